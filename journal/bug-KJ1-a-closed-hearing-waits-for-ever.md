@@ -17,3 +17,7 @@ Found by a tester of the judge's last fixes. It is new with the fix of [FC5](bug
 Nothing sets the count again while the track lives. The miss's `margin` is then 2 − 0 − 1 − 1, and `must_wait` holds the run for ever. A hearing that closes should leave a count of zero.
 
 **To repeat.** Park the witnesses at (16.6, 7) and (-14.4, 10.9), and the hider at (-22, -3). All list each other and cars at (20, -20) and (-8, 32). The witnesses add a truck at (0, 0) after 5 s. Try eight phases of their reports.
+
+**Fix.** A hearing that closes leaves a count of zero.
+
+**Test.** `HearingTest.OneThatHasClosedHoldsNoHidersRunBack` in tests/region/hearing_test.cpp. Four of its 40 seeds failed without the fix. The tester's script passes.

@@ -11,3 +11,7 @@ With four liars she is refuted, and three of them are flagged in 2.7 s. In `repl
 A build without that rule never verifies her. The rule could be kept for views that have something in the way, or for objects that were verified while every miss still counted.
 
 **To repeat.** Put the phantom at (0, 0) from 4 s, the liars 14 m from it at 2.0 to 3.7 rad, and the witnesses evenly from -1.4 to 1.4 rad, each at a random 35 to 48 m. All list each other.
+
+**Fix.** The rule holds only for a view with something in the way. A plain view casts its vote however far off the object is. In GH5's junction, unverified pedestrians went from 21,366 to 21,373, so that gain is kept.
+
+**Test.** `HearingTest.FiveLiarsVerifyNoPersonBeforeEightFarWitnessesWithAPlainView` in tests/region/hearing_test.cpp, which failed without the fix. The tester's script passes.

@@ -10,3 +10,7 @@ after 2.2 s, in two runs on three nodes. In `replay` it is so with two riders to
 **Cause.** `shade` asks of each lone person alone whether she covers three quarters of the target. What all of them cover together should count.
 
 **To repeat.** As GJ1, with people of 1.8 by 0.6 m at (3.2, 0.3) and (3.2, -0.3).
+
+**Fix.** The rays that all such people cover are added up, and then tested against three quarters of the target.
+
+**Test.** `LonePerson.OrThatSheCoversTogetherWithAnother` in tests/trust/occluders_test.cpp, which failed without the fix. The tester's script passes.

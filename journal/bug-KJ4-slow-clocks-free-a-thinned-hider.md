@@ -12,3 +12,7 @@ In `replay` a hider at 1 Hz goes free too, and one at 10 Hz that loses a tenth o
 A late report is refused by name, so only a sender that had one refused needs the excuse.
 
 **To repeat.** Put five witnesses 18 m round a truck at (0, 0), and the hider at (-24, -9). Give the three others an `arrives` that is 0.6 s after their `t`, and play it with `drive`.
+
+**Fix.** A stall excuses only a sender that had a report of its own refused as late in the last second.
+
+**Test.** `ThinnedInAStall.NorDoOthersSlowClocksExcuseAHider` in tests/region/thinned_overload_test.cpp, which failed without the fix. The tester's script passes.

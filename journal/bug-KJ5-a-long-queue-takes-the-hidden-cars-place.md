@@ -12,3 +12,9 @@ In `replay` it is flagged in 2.5 s with no outage, and never if it is silent for
 one place up the queue, and the hidden car's place is filled. So the miss is no vanishing. Any object that is first listed after the outage should do the same. An object that was too far off to be noted should take no seat.
 
 **To repeat.** The hider is at (0, 0), witnesses at (-15, -8), (20, -26), (8, -28) and (-6, -26), and the queue runs east from (4, -14). All list all. Kill the nodes at 7.5 s, and hide the first car from 8 s.
+
+**Fix.** The last list keeps far objects too, so each has a place of its own. Denying them a seat was rejected on reading: one that had been noted at the edge would leave its place free, and an honest vehicle's unlisted neighbour could take it.
+
+**Cost.** A dossier stores two more bytes for each listed object beyond 56 m.
+
+**Test.** `LongOutage.FreesNoHiderInAQueueThatRunsOutOfTheJudgedRange` in tests/fusion/last_list_test.cpp, which failed without the fix. The tester's script passes on three nodes.

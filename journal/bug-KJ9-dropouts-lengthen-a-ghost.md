@@ -9,3 +9,7 @@ Found by a tester of the judge's last fixes. It is new with the fix of GJ3, from
 **Cause,** from reading. The gap now counts in full, and `first_span_s` adds half a second for the time before the first sighting, as for a sender that is always slow. This one had reported 0.1 s before, with no ghost.
 
 **To repeat.** Put six witnesses 20 m round (0, 0), and the sender at (-12, -9). Drop its reports for 0.9 s from 4, 6 and 10.1 s. It lists the ghost at (0, 0) from 10 to 11.9 s.
+
+**Fix.** The time before a first sighting is at most the lesser of the sender's last two gaps.
+
+**Test.** `SlowLiarTest.AQuickSendersDropoutsMakeNoGhostOlderThanItIs` in tests/region/slow_liars_test.cpp, which failed without the fix. The tester's script passes.

@@ -12,3 +12,7 @@ Found by a tester of the clients and connectors.
 - **Cause,** from reading alone: the copy of a car's own body keeps a track of its own, which two witnesses see and which holds that car's sensor. `is_borne_out` in src/service/trust/blinding.cpp takes it for a second vehicle,
   though only those who also list the body see it, and five others see one car there. `blinding_of` then calls the car blinded or overlapped, and `Survey::run` judges none of its misses.
 - **To repeat:** stand eight cars on an ellipse of 22 by 16 m, each listing all the rest at 10 Hz. Give two of them a copy of each object, with another id and 0.3 m further east.
+
+**Fix.** That of [KV1](bug-KV1-one-double-listing-frees-a-liar.md).
+
+**Test.** `DoubleListings.ByTwoTakeNobodysWeight` in tests/region/double_listings_test.cpp, which failed without the fix. The tester's script passes.

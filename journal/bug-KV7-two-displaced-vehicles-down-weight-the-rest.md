@@ -13,3 +13,13 @@ Found by a tester of the clients and connectors.
 - **Cause,** from reading alone: `Aligner::fit_of` in src/service/tracker/align.cpp calls a sighting astray if a track that two witnesses see is near it, and no witness sees its own. A lost vehicle has no weight, so it seconds nobody.
   Each honest newcomer is thus alone against the same two, however many agree with it. `count_lost` in src/service/trust/bearings.cpp then charges them all.
 - **To repeat:** stand ten cars on an ellipse of 22 by 16 m round a truck, each listing all the rest at 10 Hz. Start two of them 2 s early, with 3 m added to their latitude.
+
+**Fix.** A report is not lost if more vehicles, with weight or without, give most of what it lists than give anything that it lacks. The majority then regains its weight together, and the few are lost in their turn.
+
+That alone left errors of 2.8 to 4 m, where alignment had drawn some of the majority over to the two. Every object was then verified twice, and once an honest vehicle was flagged. So a shift of 1.2 m or more is now dropped if the report fits as many witnesses without it, as a wrong clock's lead already was.
+
+Of 42 layouts with errors of 2.5 to 6 m, honest vehicles lost their weight in 32 before, and in 4 now.
+
+**Open.** In those four, four honest vehicles return after a silence. The first is aligned with the two, which makes three against three, and a tie goes to those with weight.
+
+**Tests.** `SharedError` in tests/fusion/shared_errors_test.cpp, which failed without the fix. `test_two_that_share_an_error_take_no_weight_from_four_that_were_silent_for_a_while` in tests/live/test_drifts_and_old_phantoms.py is expected to fail.

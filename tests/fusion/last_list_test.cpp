@@ -84,6 +84,16 @@ TEST_F(LongOutage, TakesNoCarInAMovingQueueForTheOneBehindIt) {
   EXPECT_TRUE(std::ranges::none_of(liar().dossier.pairs, &trust::Pair::sudden));
 }
 
+TEST_F(LongOutage, FreesNoHiderInAQueueThatRunsOutOfTheJudgedRange) {
+  for (int car = 0; car < 14; ++car)
+    things.push_back({ObjectClass::kCar, kEmptyPlace + Vec2{6 * static_cast<float>(car), 0}});
+  run(3s);
+  fail_over(2s);
+  liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
+  run(300ms);
+  EXPECT_TRUE(std::ranges::any_of(liar().dossier.pairs, &trust::Pair::sudden));
+}
+
 using TwoTakeovers = LastList;
 
 TEST_F(TwoTakeovers, FreeNoHiderOfAPersonWhoCameBetweenThem) {

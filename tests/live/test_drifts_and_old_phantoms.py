@@ -9,9 +9,10 @@ from sketch import START, Sketch, Thing, Vehicle, ring
 STOP_S = 8
 
 
-def flags_after_a_drift(folder, drifting, vehicles, drift_m=8, over_s=10, noise_m=0):
+def flags_after_a_drift(folder, drifting, vehicles, drift_m=8, over_s=10, noise_m=0, people=()):
     parked = [Thing("car", (12 * math.cos(1.1 * index), 10 * math.sin(1.1 * index))) for index in range(6)]
-    sketch = Sketch(ring(vehicles, radius=25), parked, seconds=over_s + 14, noise_m=noise_m)
+    things = parked + [Thing("pedestrian", place) for place in people]
+    sketch = Sketch(ring(vehicles, radius=25), things, seconds=over_s + 14, noise_m=noise_m)
     reports = sketch.reports()
     for report in reports:
         if int(report["vehicle"][1:]) < drifting:
@@ -25,10 +26,36 @@ def test_several_that_drift_off_together_are_not_flagged(tmp_path, drifting, veh
     assert not flags_after_a_drift(tmp_path, drifting, vehicles, noise_m=noise_m)
 
 
+@pytest.mark.parametrize("drift_m", [11, 12, 13, 15, 18, 20, 25])
+@pytest.mark.parametrize(("drifting", "vehicles"), [(3, 8), (4, 12)])
+def test_nor_are_they_if_they_drift_far(tmp_path, drifting, vehicles, drift_m):
+    people = [(0, 0), (3, -2), (-4, 1)]
+    assert not flags_after_a_drift(tmp_path, drifting, vehicles, drift_m, over_s=3, noise_m=0.1, people=people)
+
+
 @open_bug("GJ5: a report that partly fits is not lost")
 @pytest.mark.parametrize(("vehicles", "drift_m", "over_s"), [(8, 6, 20), (12, 4, 10)])
 def test_three_that_drift_slowly_are_not_flagged(tmp_path, vehicles, drift_m, over_s):
     assert not flags_after_a_drift(tmp_path, 3, vehicles, drift_m, over_s)
+
+
+@open_bug("KJ7: a shared drift that passes over other vehicles can still be taken for phantoms")
+def test_four_that_drift_into_the_middle_of_the_rest_are_not_flagged(tmp_path):
+    assert not flags_after_a_drift(tmp_path, 4, 12, 25, over_s=3, noise_m=0.1)
+
+
+@open_bug("KV7: one of the four is aligned with the two, which makes a tie")
+def test_two_that_share_an_error_take_no_weight_from_four_that_were_silent_for_a_while(tmp_path):
+    displaced = {"v3", "v4"}
+    sketch = Sketch(ring(6, radius=20), [Thing("truck", (0, 0))], seconds=30, noise_m=0.1)
+    reports = []
+    for report in sketch.reports():
+        second = report["t"] - START
+        if report["vehicle"] in displaced:
+            report["lat"] += 3.5 / 111300
+        if second >= 2 if report["vehicle"] in displaced else not 5 <= second < 9:
+            reports.append(report)
+    assert sketch.replay(tmp_path, reports).caught().keys() <= displaced
 
 
 class Arriving(Vehicle):

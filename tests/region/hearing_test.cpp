@@ -1,12 +1,15 @@
 // A new object is verified, or its miss counted, only once those who could turn the vote have had their say.
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "tests/region/cast.h"
 
 namespace harborline::region {
 namespace {
 
 constexpr Vec2 kPlace{-15, 9};
+constexpr Vec2 kFarPlace{-250, 0};  // Far from the boundary.
 
 // Three cars report at 10 Hz in the west, and five more stand `east_m` from the boundary.
 struct Crossing : Cast {
@@ -260,6 +263,38 @@ TEST(HearingTest, ManyPoorViewsDoNotOutvoteFiveThatSeeAPerson) {
   street.things = {{ObjectClass::kPedestrian, kPerson}};
   street.play(1s);
   EXPECT_EQ(Cast::object_at(street.sites[0].scenes.back(), kPerson).value().status, Status::kVerified);
+}
+
+TEST(HearingTest, FiveLiarsVerifyNoPersonBeforeEightFarWitnessesWithAPlainView) {
+  Cast street;
+  for (int seat = 0; seat < 13; ++seat) {
+    const auto turn = static_cast<float>(seat);
+    const Vec2 offset = seat < 5 ? direction_of(30 + 25 * turn) * 14 : direction_of(76 + 23 * turn) * 42;
+    street.cars.push_back({std::to_string(seat), kFarPlace + offset, 80});
+  }
+  street.play(4s);
+  for (Cast::Car& liar : std::span(street.cars).first(5))
+    liar.tamper = [](auto& seen) { seen.push_back({ObjectClass::kPedestrian, kFarPlace}); };
+  street.play(6s);
+  EXPECT_TRUE(std::ranges::none_of(street.sites[0].scenes, [](const SceneRecord& record) {
+    return Cast::object_at(record, kFarPlace).value_or(SceneObject{}).status == Status::kVerified;
+  }));
+}
+
+TEST(HearingTest, OneThatHasClosedHoldsNoHidersRunBack) {
+  constexpr Vec2 kTruck = kFarPlace;
+  for (unsigned seed = 1; seed <= 40; ++seed) {
+    Cast street;
+    street.cars = {
+        {"hider", kTruck + Vec2{-22, -3}}, {"a", kTruck + Vec2{17, 7}}, {"b", kTruck + Vec2{-14, 11}, 45, 5}};
+    // Its radio loses one report in five.
+    street.cars[0].delay = [random = std::mt19937(seed)]() mutable { return random() % 5 == 0 ? 1s : 0s; };
+    street.play(4s + seed % 5 * 100ms);
+    street.things = {{ObjectClass::kTruck, kTruck}};
+    street.cars[0].tamper = [](std::vector<Cast::Thing>& seen) { seen.erase(seen.begin()); };
+    street.play(6s);
+    EXPECT_FALSE(street.sites[0].flags.empty()) << seed;
+  }
 }
 
 TEST(HearingTest, WaitingForSlowVehiclesCostsTheCatchOfAHiderNothing) {

@@ -53,6 +53,29 @@ TEST_P(SlowLiar, TwoMissesInARowAreNoLie) {
 
 INSTANTIATE_TEST_SUITE_P(Every, SlowLiar, testing::Values(5, 7, 8, 9, 10));
 
+TEST(SlowLiarTest, AQuickSendersDropoutsMakeNoGhostOlderThanItIs) {
+  Cast street;
+  street.cars = {{"patchy", kPlace + Vec2{-12, -9}}};
+  for (int seat = 0; seat < 6; ++seat)
+    street.cars.push_back({std::to_string(seat), kPlace + direction_of(60 * static_cast<float>(seat)) * 20});
+  const auto play = [&](Duration span, bool heard) {
+    street.cars[0].every = heard ? 1 : 1000;
+    street.play(span);
+  };
+  for (int dropout = 0; dropout < 2; ++dropout) {
+    play(3s, true);
+    play(900ms, false);
+  }
+  play(2s, true);
+  street.cars[0].tamper = [](auto& seen) { seen.push_back({ObjectClass::kPedestrian, kPlace}); };
+  play(100ms, true);
+  play(900ms, false);
+  play(900ms, true);
+  street.cars[0].tamper = {};
+  play(2s, true);
+  EXPECT_TRUE(street.sites[0].flags.empty());
+}
+
 class SlowestLiar : public SlowLiar {
  protected:
   // It reports in the first two rounds of each second.

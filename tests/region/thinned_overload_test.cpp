@@ -78,6 +78,18 @@ TEST_F(ThinnedInAStall, ButOneThatIsLateAloneIs) {
   EXPECT_FALSE(sites[0].flags.empty());
 }
 
+TEST_F(ThinnedInAStall, NorDoOthersSlowClocksExcuseAHider) {
+  for (const char* name : {"x", "y", "z"}) {
+    cars.push_back({name, {-400, 5 * static_cast<float>(cars.size())}});
+    cars.back().delay = [] { return 600ms; };
+  }
+  cars[0].every = 2;
+  play(2s);
+  hiding = true;
+  play(4s);
+  EXPECT_TRUE(sites[0].stamp_of("thin").value().down_weighted());
+}
+
 INSTANTIATE_TEST_SUITE_P(Dropping, ThinnedInOverload, testing::Values(30, 50, 70, 85));
 
 }  // namespace

@@ -69,7 +69,7 @@ TEST(CloseQuarters, AVehicleThatAnotherSaysIsCoveredHasNoSayAndIsNotDownWeighted
   body.on_its_spot = true;
   Look unwitnessed = hidden(unshared(agreed(ObjectClass::kCar, {0.5F, 0}, 101)));
   unwitnessed.before = Before::kUnlisted;
-  unwitnessed.reported = true;
+  unwitnessed.reporters = 1;
   const Look own_word = unshared(agreed(ObjectClass::kCar, {0.5F, 0}, 101));
   for (const auto& [cover, excused] : {std::pair(body, true), {unwitnessed, true}, {own_word, false}}) {
     Bench bench;
@@ -86,7 +86,8 @@ TEST(CloseQuarters, AVehicleThatAnotherSaysIsCoveredHasNoSayAndIsNotDownWeighted
 TEST(CloseQuarters, AVehicleThatSeesWellKeepsItsSayWhateverAnotherPutsOverIt) {
   Bench bench;
   Look cover = hidden(unshared(agreed(ObjectClass::kCar, {0.5F, 0}, 101)));
-  cover.reported = cover.on_its_spot = true;
+  cover.reporters = 1;
+  cover.on_its_spot = true;
   std::vector looks{cover, truck()};
   EXPECT_FALSE(bench.judge.judge({bench.sender, {}, {}, {1, 0}, kReportS, {}, looks}, bench.dossier).lost);
 }

@@ -73,16 +73,26 @@ TEST(LonePerson, HidesATruckOnlyIfTheMakeIsKnownToLoseThingsBehindPeople) {
   EXPECT_FALSE(is_blamed(0, ObjectClass::kCar));
 }
 
-TEST(LonePerson, StillHidesATruckThatSheWhollyCovers) {
-  Look person = agreed(ObjectClass::kPedestrian, {0, 3.2F}, 102);
-  person.others = {};
-  person.since_witnessed_s = 100;
-  person.claim.size = person.reference.size = {0.6F, 0.6F, 1.8F};
-  Look truck = hidden(agreed(ObjectClass::kTruck, {0, 35}, 100));
-  truck.reference.axis = {0, 1};
+// People whom nobody else sees stand just ahead, each so far to the side.
+bool is_blamed_for_a_truck_behind(std::initializer_list<float> asides_m) {
+  std::vector<Look> looks;
+  for (const float aside_m : asides_m) {
+    Look& person = looks.emplace_back(agreed(ObjectClass::kPedestrian, {aside_m, 3.2F}, 102 + looks.size()));
+    person.others = {};
+    person.since_witnessed_s = 100;
+    person.claim.size = person.reference.size = {0.6F, 0.6F, 1.8F};
+  }
+  looks.emplace_back(hidden(agreed(ObjectClass::kTruck, {0, 35}, 100))).reference.axis = {0, 1};
   Bench bench;
-  bench.play(4, {person, truck});
-  EXPECT_TRUE(bench.dossier.open_flags.empty());
+  bench.play(4, looks);
+  return !bench.dossier.open_flags.empty();
+}
+
+TEST(LonePerson, StillHidesATruckThatSheWhollyCovers) { EXPECT_FALSE(is_blamed_for_a_truck_behind({0})); }
+
+TEST(LonePerson, OrThatSheCoversTogetherWithAnother) {
+  EXPECT_FALSE(is_blamed_for_a_truck_behind({-0.3F, 0.3F}));
+  EXPECT_TRUE(is_blamed_for_a_truck_behind({0.3F}));
 }
 
 TEST(OwnBody, IsNotMissedWhereWitnessesHaveASecondTrackOfIt) {

@@ -167,7 +167,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                  in_doubt ? &doubt_ : nullptr,
                                  is_resuming(tracker_.voter(), view.measured, held.returned),
                                  absent_s,
-                                 std::max(in_seconds(view.interval), elapsed_s - absent_s)};
+                                 std::max(in_seconds(view.interval), elapsed_s - absent_s),
+                                 in_seconds(view.interval)};
   examination.witness_levels = [this](const trust::Look& look) {
     return witness_levels(city_, tracker_, look);
   };

@@ -117,14 +117,14 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   look.awaited = track.denied;
   look.yet_to_speak = track.yet_to_speak;
   look.upheld = track.rounds_corroborated > kRoundsOfHearing;
-  look.reported = track.tally.reporters > 0;
+  look.reporters = static_cast<std::uint8_t>(std::min<int>(track.tally.reporters, UINT8_MAX));
   // If it has been listing the object, it may have been one of two witnesses.
   look.since_witnessed_s =
       choose(mask_if(track.tally.ballot.seen < 2),
              in_seconds(onlooker.now - (listed_before ? track.seen_by_two_more() : track.seen_by_two)), 0.0F);
   look.since_seconded_s = in_seconds(onlooker.now - track.seen_by_two);
   look.miss_nats = 0;
-  look.covered = look.may_stand = false;
+  look.covered = look.plain = look.may_stand = false;
   look.on_its_spot =
       norm_squared(look.reference.position - onlooker.standpoint) < square(trust::kOverSensorM) &&
       track.is_occupied_by_another(onlooker.tracker.voter().sender.vehicle, onlooker.now);
@@ -330,8 +330,8 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
 void Looks::list_misses(std::vector<tracker::Miss>& out) const {
   for (std::size_t index = 0; index < unlisted_.size() && out.size() < kMaxMisses; ++index) {
     const Look& look = unlisted_[index];
-    // In a crowd, many have a poor view of each person, and would outnumber all who see it.
-    const bool idle = !look.covered && look.others.seen >= trust::kManyWitnesses &&
+    // In a crowd, many have a partial view of each person, and would outnumber all who see it.
+    const bool idle = !look.covered && !look.plain && look.others.seen >= trust::kManyWitnesses &&
                       look.before == trust::Before::kUnlisted &&
                       family_of(look.reference.kind) != Family::kLarge;
     if (look.miss_nats > 0 && !idle)

@@ -99,7 +99,15 @@ struct Target {
 };
 
 // These go only into the expected shares.
-enum InnerRule : std::uint8_t { kTallWide = kRuleCount, kPeopleAlone, kTallPeople, kInnerRuleCount };
+enum InnerRule : std::uint8_t {
+  kTallWide = kRuleCount,
+  kPeopleAlone,
+  kTallPeople,
+  kLoneCover,
+  kLoneWide,
+  kTallLone,
+  kInnerRuleCount
+};
 using Hidden = std::array<Rays, kInnerRuleCount>;
 
 // A word has a bit for each box of four blocks.
@@ -183,12 +191,11 @@ float shade(const Block& block, int count, const Target target, float sensor_hei
     // Of two long boxes side by side, a small error decides which is in front.
     const Rays wider =
         across(block.wider[lane]) & solid & (in_front | (nearer & tall & is(Matter::kVehicle)));
-    const Rays covers = only_if(level > kMiddleRow) & only_if((within(to) - within(from)) * kRayCount >=
-                                                              target.span * (kRayCount - kLeastOpenRays));
+    const Rays lone = is(Matter::kLonePerson) & only_if(level > kMiddleRow);
     const Rays person =
         widened(block.wide[lane]) &
         (is(Matter::kPerson) |
-         (is(Matter::kLonePerson) & (only_if(block.height_m[lane] > kTallShare * target.height_m) | covers)));
+         (is(Matter::kLonePerson) & only_if(block.height_m[lane] > kTallShare * target.height_m)));
     const int centre = from + block.centre[lane];
     const Rays disc = rays_between(std::min(centre - block.round[lane], from),
                                    std::max(centre + block.round[lane], to), target.rays_per_bearing) &
@@ -210,12 +217,14 @@ float shade(const Block& block, int count, const Target target, float sensor_hei
     hidden[kIfTaller] |= wide & only_if(level + kTallerM * levels_per_m > kMiddleRow);
     hidden[kPeopleAlone] |= person;
     hidden[kTallPeople] |= person & (tall | only_if(rise_m > 0));
+    hidden[kLoneCover] |= widened(0) & lone;
+    hidden[kLoneWide] |= widened(block.wide[lane]) & lone;
+    hidden[kTallLone] |= widened(block.wide[lane]) & lone & (tall | only_if(rise_m > 0));
     hidden[kDoubtful] |= widened(0) & is(Matter::kDoubtful);
     hidden[kWallsWider] |= wider & is(Matter::kWall);
     tallest = std::max(tallest, std::bit_cast<std::uint32_t>(block.height_m[lane]) & only_if(wider != 0) &
                                     ~is(Matter::kWall));
   }
-  hidden[kPeople] = hidden[kFlat] | hidden[kPeopleAlone];
 #pragma GCC unroll 32
   for (std::size_t rule = 0; rule < hidden.size(); ++rule) total[rule] |= hidden[rule];
   return std::bit_cast<float>(tallest);
@@ -255,6 +264,12 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
   }
   if (count > 0) tallest_m = std::max(tallest_m, shade(in_the_way, count, target, sensor_height_m, hidden));
   if (std::popcount(hidden[kTall] & hidden[kTop]) > kRayCount - kLeastOpenRays) return false;
+  // People whom nobody else sees hide a taller thing only if together they cover most of it.
+  if (std::popcount(hidden[kLoneCover]) >= kRayCount - kLeastOpenRays) {
+    hidden[kPeopleAlone] |= hidden[kLoneWide];
+    hidden[kTallPeople] |= hidden[kTallLone];
+  }
+  hidden[kPeople] = hidden[kFlat] | hidden[kPeopleAlone];
 
   for (std::size_t rule = 0; rule < kRuleCount; ++rule)
     exposure.shares[rule] = static_cast<float>(std::popcount(~hidden[rule])) / kRayCount;

@@ -180,8 +180,9 @@ void Aligner::choose_clock(View& view, Instant now) {
   const float age_s = in_seconds(now - view.measured);
   // A lag that would date the report in the future belongs to a clock that is no longer slow.
   if (age_s + best.lead_s < -kMaybeSlowClockS / 2) best.lead_s = 0;
-  // Vehicles that share a wrong lead bear each other out, so a tie goes to the report as it was sent.
-  if (std::abs(best.lead_s) >= kDoubtfulLeadS) {
+  // Vehicles that share a wrong lead or shift bear each other out, so a tie goes to the report as it was
+  // sent.
+  if (std::abs(best.lead_s) >= kDoubtfulLeadS || norm(best.shift) >= kDoubtfulShiftM) {
     const int as_sent = support_with({}, view).total;
     if (as_sent > 0 && as_sent >= support_with(best, view).total) best = {};
   }

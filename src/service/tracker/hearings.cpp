@@ -66,10 +66,11 @@ void Hearings::end_round(const Voters& voters, Tracks& tracks, Instant now) {
                                                            : std::ranges::none_of(voter->subjects, is_on_it);
       }
     }
-    tracks[slot].yet_to_speak = static_cast<std::uint8_t>(std::min(waiting, UINT8_MAX - 1));
     // What three list stays unverified only for as long as its deniers' votes stand.
     const Ballot& ballot = tracks[slot].tally.ballot;
-    return all_knew && (ballot.seen < 3 || ballot.seen > ballot.missed + waiting);
+    const bool closes = all_knew && (ballot.seen < 3 || ballot.seen > ballot.missed + waiting);
+    tracks[slot].yet_to_speak = closes ? 0 : static_cast<std::uint8_t>(std::min(waiting, UINT8_MAX - 1));
+    return closes;
   });
 }
 

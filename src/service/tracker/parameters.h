@@ -152,6 +152,8 @@ inline constexpr float kSearchSlackM = 2;
 // A report this old is also tried as a fresh one from a slow clock, and one with this lead as having none.
 inline constexpr float kMaybeSlowClockS = 0.2F;
 inline constexpr float kDoubtfulLeadS = 0.1F;
+// One with this shift is tried as it was sent. Less matches more reports twice.
+inline constexpr float kDoubtfulShiftM = 1.2F;
 // A lone sighting is astray if the report lacks a witnessed object this near.
 inline constexpr float kAstrayWithinM = 10;
 
@@ -220,6 +222,9 @@ inline constexpr float kHeapCellM = 0.8F;
 inline constexpr int kMostInACell = 2;
 // A sighting with so many of its report's within the distance of a merge is a repeat, and starts no track.
 inline constexpr int kMostOnOneSpot = 3;
+// A vehicle's second listing may be of one this near that the report lacks. More keeps more copies' tracks,
+// and less frees a liar that moves a car onto another.
+inline constexpr float kMovedWithinM = 6.5F;
 
 // ---- Scenes
 

@@ -2,6 +2,7 @@
 
 #include "base/contains.h"
 #include "tracker/follow.h"
+#include "tracker/repeats.h"
 #include "tracker/saved_tracks.h"
 #include "tracker/scene.h"
 #include "tracker/update.h"
@@ -23,14 +24,6 @@ constexpr float kSafelyShownM = 2.2F;
 bool is_coincidence(const Claim& claim, const Track& track, Instant time) {
   return track.restored && time - track.seen > kTrackLifetime && claim.kind != ObjectClass::kUnknown &&
          family_of(claim.kind) != track.family;
-}
-
-bool is_repeat(const Claim& claim, std::span<const Claim> claims) {
-  const float spot_m = kByFamily[raw(family_of(apparent_class(claim.kind, claim.size.length)))].merge_m;
-  int tracked = 0;
-  for (const Claim& other : claims)
-    tracked += (other.slot != kNoSlot) & (norm_squared(other.position - claim.position) < square(spot_m));
-  return tracked >= kMostOnOneSpot;
 }
 
 float stands_for_s(const Claim& thinned) {
@@ -71,8 +64,8 @@ Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last
   view.lists_within = std::clamp(voter.cadence.longest_that_recurs(), view.interval, kLongestInterval) +
                       (view.sender.thinned ? from_seconds(kThinnedVehicleS) - kShortestInterval : 0s);
   // Where reports are being dropped, a long gap is no accident.
-  if (now - dropped_ < kLongestInterval)
-    view.interval = std::clamp(voter.cadence.longest(), view.interval, kLongestInterval);
+  const bool may_lack_some = now - std::max(dropped_, std::min(stalled_, voter.was_late)) < kLongestInterval;
+  if (may_lack_some) view.interval = std::clamp(voter.cadence.longest(), view.interval, kLongestInterval);
   // A slow sender's first votes at a new leader must stand until its next report.
   if (gap > 2 * kLongestInterval && since_last <= 2 * kLongestInterval)
     view.interval = std::clamp(since_last, kShortestInterval, kLongestInterval);
@@ -84,13 +77,17 @@ Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last
   note_rivals(view);
   associator_.join_parts(view);
   if (view.sender.thinned) {
-    if (2 * gap > 3 * kShortestInterval && now - dropped_ < kLongestInterval)
-      voter.after_drop = view.measured;
+    if (2 * gap > 3 * kShortestInterval && may_lack_some) voter.after_drop = view.measured;
     voter.lost_listings.note(voter, view, associator_, tracks_);
     add_standing_sightings(view);
     voter.lost_listings.excuse(view, associator_, voter.changes, now);
   }
   return fit;
+}
+
+void Tracker::note_late(VehicleId vehicle, bool with_others, Instant now) {
+  if (Voter* voter = voters_.find(vehicle)) voter->was_late = now;
+  if (with_others) stalled_ = now;
 }
 
 void Tracker::locate_aligned(View& view, Instant now) {
@@ -200,7 +197,7 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
       // Keeping tracks alive by turns takes as much of a share as starting them.
       const bool takes_up = !track.shared && associator_.last_vote(claim.slot) == nullptr;
       track.surplus = takes_up ? ++voter_->lone_tracks > kShareOfTracks : track.surplus && !track.shared;
-    } else if (!is_repeat(claim, view.claims)) {
+    } else if (!Repeats(view, associator_, tracks_).is_repeat(claim)) {
       if (now < dating_until_)
         claim.slot = find_restored_track(claim, view.instant(), misdated_s, associator_, tracks_);
       if (claim.slot != kNoSlot) {
@@ -219,12 +216,13 @@ void Tracker::note_found(Slot slot, Instant now) {
   hard_finds_ += !next_would_find && was_hard_to_find(slot, tracks_, now) ? 1 : 0;
 }
 
-// Distance can't tell two objects from two tracks of one, but a report that lists both can.
+// Distance can't tell two objects from two tracks of one, but a report that lists both, with room for both,
+// can.
 void Tracker::note_rivals(const View& view) {
   associator_.rivals(view, rivals_);
   for (const auto [taken, other] : rivals_) {
     if (!are_duplicates(tracks_, taken, other, view.instant())) continue;
-    if (associator_.claim_on(other) >= 0) {
+    if (Repeats(view, associator_, tracks_).tells_apart({taken, other})) {
       tracks_[taken].rounds_apart = tracks_[other].rounds_apart = kRoundsApart;
     } else if (tracks_[taken].rounds_apart == 0 || tracks_[other].rounds_apart == 0) {
       duplicates_.push_back({{taken, other}, {tracks_[taken].id, tracks_[other].id}});

@@ -41,8 +41,10 @@ class Tracker {
 
   Tracks& tracks() { return tracks_; }
   const Tracks& tracks() const { return tracks_; }
-  // Some vehicle's report was dropped in overload or a stall. Whose is often not known.
+  // Some vehicle's report was dropped in overload. Whose is often not known.
   void note_drop(Instant now) { dropped_ = now; }
+  // This vehicle's was refused as late. That counts as a drop, for it alone, if others' are late too.
+  void note_late(VehicleId vehicle, bool with_others, Instant now);
   Voters& voters() { return voters_; }
   const Voters& voters() const { return voters_; }
   // These two are of the view that was located last.
@@ -84,6 +86,7 @@ class Tracker {
   Aligner aligner_{tracks_, associator_};
   Hearings hearings_;
   Instant dropped_ = kLongAgo;
+  Instant stalled_ = kLongAgo;
   Voter* voter_ = nullptr;
   std::vector<Duplicates> duplicates_;
   std::vector<Watched> watched_;

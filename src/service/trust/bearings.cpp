@@ -9,7 +9,7 @@ namespace {
 constexpr float kFitsM = 1;        // A sighting this near an object lies on it.
 constexpr float kOwnedSigmas = 3;  // The farthest that a position is out, by its own sigma.
 constexpr float kPoorSigmaM = 1;   // A greater one owns to a poor position, whatever the profile allows.
-constexpr float kFarthestSharedErrorM = 10;
+constexpr float kFarthestSharedErrorM = 30;
 constexpr float kMendedShare =
     0.7F;                         // Of its sightings. More overlooks a shared error where few are witnessed.
 constexpr int kLeastShifted = 3;  // Fewer are mended by chance.
@@ -97,6 +97,19 @@ bool shares_a_misfit(const Examination& examination) {
   });
 }
 
+// A lost vehicle is no witness, so each newcomer would stand alone against a few that came first. It is they
+// that are out, if more vehicles give most of what it lists than give anything that it lacks.
+bool is_of_the_majority(std::span<const Look> looks) {
+  int most = 0;
+  for (const Look& look : looks) {
+    if (!claims(look) && look.others.seen >= 2) most = std::max<int>(most, look.reporters);
+  }
+  const auto is_backed = [&](const Look& look) {
+    return claims(look) && look.others.seen < 2 && look.reporters + 1 > most;
+  };
+  return most > 0 && 2 * std::ranges::count_if(looks, is_backed) > std::ranges::count_if(looks, claims);
+}
+
 }  // namespace
 
 bool may_be_shifted(std::span<const Look> looks, const Look& sighting) {
@@ -129,14 +142,16 @@ void update_bearings(const Examination& examination, const Scales& scales, Dossi
   // A make with many ghosts has sightings astray in reports that fit.
   const float astray = static_cast<float>(fit.astray) *
                        std::max(scales.rarity(Lie::kPhantom, Family::kCar), kLeastAstrayShare);
-  if ((astray >= kLeastAstray && astray > static_cast<float>(fit.close)) || owns_to_a_misfit(examination) ||
-      shares_a_misfit(examination)) {
+  const bool misfits = (astray >= kLeastAstray && astray > static_cast<float>(fit.close)) ||
+                       owns_to_a_misfit(examination) || shares_a_misfit(examination);
+  const bool prevails = (misfits || bearings.lost()) && is_of_the_majority(examination.looks);
+  if (misfits && !prevails) {
     count_lost(counted * (bearings.lost() ? step_s : kLossS), dossier);
     bearings.recovery_s = kRecoveryS;
     return;
   }
   // A report may have too little astray to lose a position by, and too little that fits to find one.
-  const bool fits = astray <= static_cast<float>(fit.close);
+  const bool fits = prevails || astray <= static_cast<float>(fit.close);
   if (fits) bearings.recovery_s = std::max(bearings.recovery_s - scales.heard_s, 0.0F);
   if (bearings.lost()) {
     count_lost(counted * step_s, dossier);

@@ -75,7 +75,7 @@ bool is_impossible(const Look& box, const Look* body) {
 bool is_said_to_be_covered(const Examination& examination) {
   return std::ranges::any_of(examination.looks, [&](const Look& look) {
     return look.on_its_spot ||
-           (look.reported && look.others.seen == 0 && look.listing != Listing::kOwnBody &&
+           (look.reporters > 0 && look.others.seen == 0 && look.listing != Listing::kOwnBody &&
             !is_small(look.reference) &&
             norm_squared(look.reference.position - examination.position) < square(kOverSensorM));
   });

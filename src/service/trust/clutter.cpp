@@ -23,7 +23,7 @@ bool stands(Vec2 velocity) { return norm_squared(velocity) < square(kCreepMps); 
 
 // A box is still there in the few reports in which its sensor misses it, and is not new when it comes back.
 bool has_blinked(const Look& look, const ClutterMemory* memory) {
-  return look.tracked_s >= kEstablishedS && !look.reported &&
+  return look.tracked_s >= kEstablishedS && look.reporters == 0 &&
          (look.listing == Listing::kNone ? look.reference.size.length > 0 && !family_of(look.reference)
                                          : is_new_clutter(look)) &&
          (look.before == Before::kListed ||

@@ -311,8 +311,7 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
             ramp(look.others.seen_weight / (look.others.seen_weight + look.others.missed_weight), 0.2F, 0.8F),
             norm(object.velocity - velocity_of(examination).value_or(object.velocity)),
             norm(object.position - examination.position)};
-  for (std::size_t share = 0; share < kShownCues.size(); ++share)
-    cues[kShownCues[share]] = static_cast<float>(miss.shown_percent[share]) / 100;
+  for (const Cue cue : kShownCues) cues[cue] = miss.shown(cue);
   cues[kTallestM] = miss.tallest_m;
   cues[kOverhangM] =
       std::clamp(miss.tallest_m - survey_.sensor_m() + kOverhangRangeM, 0.0F, 2 * kOverhangRangeM);

@@ -11,11 +11,7 @@ constexpr float kStepM = 0.5F;
 // that was never listed for its neighbour, and less overlooks one that was dropped in an outage.
 constexpr float kStraysMps = 0.3F;
 constexpr float kStraysShare = 0.15F;
-constexpr std::size_t kMostPlaces = 256;  // To which it may be extended.
-
-bool is_near(const Examination& examination, const Look& look) {
-  return norm_squared(look.reference.position - examination.position) < square(kLookRangeM);
-}
+constexpr std::size_t kMostPlaces = 512;  // To which it may be extended.
 
 char step_of(float metres) { return static_cast<char>(std::lrint(metres / kStepM)); }
 
@@ -38,8 +34,7 @@ void LastList::note(const Examination& examination) {
   age_s = 0;
   for (const Look& look : examination.looks) {
     const Vec2 place = look.reference.position;
-    if ((lists(look) || look.before == Before::kListed) && is_near(examination, look))
-      places += {step_of(place.x), step_of(place.y)};
+    if (lists(look) || look.before == Before::kListed) places += {step_of(place.x), step_of(place.y)};
   }
 }
 
@@ -47,8 +42,7 @@ void LastList::extend(const Examination& examination) {
   const Reckoning reckoning(*this, examination.looks);
   for (const Look& look : examination.looks) {
     const Vec2 then = look.reference.position - look.reference.velocity * age_s;
-    if (lists(look) && look.others.seen > 0 && is_near(examination, look) &&
-        places.size() < 2 * kMostPlaces && !reckoning.has_seated(look))
+    if (lists(look) && look.others.seen > 0 && places.size() < 2 * kMostPlaces && !reckoning.has_seated(look))
       places += {step_of(then.x), step_of(then.y)};
   }
 }

@@ -8,8 +8,9 @@
 
 namespace harborline::trust {
 
-// Where the nearby objects were that a vehicle listed in its last judged report, or dropped in it. It is for
-// a leader that never heard that report, and goes by place because an outage may renumber the tracks.
+// Where the objects were that a vehicle listed in its last judged report, or dropped in it. It is for
+// a leader that never heard that report, and goes by place because an outage may renumber the tracks. Far
+// ones are kept too, since each would otherwise take a nearer one's place.
 struct LastList {
   void note(const Examination& examination);
   // Adds what the report lists and another vehicle sees, and keeps the rest.

@@ -76,8 +76,8 @@ struct Look {
   bool awaited =
       false;  // Its sender has fallen silent, and its next report will be judged by the votes on it.
   std::uint8_t yet_to_speak = 0;  // At most so many witnesses near it have had no chance to deny it.
-  bool upheld = false;    // Three witnesses and most of the votes were for it lately, and not only at first.
-  bool reported = false;  // Another vehicle's current report lists it, with weight or without.
+  bool upheld = false;  // Three witnesses and most of the votes were for it lately, and not only at first.
+  std::uint8_t reporters = 0;  // Other vehicles whose current reports list it, with weight or without.
   // Since two independent witnesses, other than this vehicle's group if that is known, last saw it at once.
   float since_witnessed_s = 0;
   float since_seconded_s = INFINITY;  // The same, counting this vehicle.
@@ -96,6 +96,7 @@ struct Look {
   // The judge fills these in, for an object that the vehicle didn't list. They are its vote.
   float miss_nats = 0;   // How surprising the miss of a real object would be. Zero casts no vote.
   bool covered = false;  // Its view was good enough to count it among the scene's witnesses.
+  bool plain = false;    // Nothing was in the way, though the object may be far off.
 
   // The reference, with the hearsay.
   Figure likeliest() const {
@@ -145,6 +146,7 @@ struct Examination {
   bool resuming = false;  // The judging here has begun so lately that slow witnesses may have no votes yet.
   float unheard_s = 0;    // Of `elapsed_s`, in which it would have sent reports, and none was judged.
   float interval_s = 0;   // A gap between its reports that is usual of late.
+  float least_interval_s = INFINITY;  // The lesser of its last two gaps.
   // The levels on which an object's witnesses stand, one entry for each. It is slow.
   std::function<std::vector<Levels>(const Look&)> witness_levels{};
   ClutterMemory* clutter = nullptr;  // From its last reports, if any are kept.

@@ -93,6 +93,7 @@ class Update {
         pairs_(dossier.pairs),
         elapsed_s_(examination.elapsed_s),
         moved_s_(examination.moved_s),
+        least_interval_s_(examination.least_interval_s),
         doubt_(examination.doubt),
         resuming_(examination.resuming),
         returned_(examination.unheard_s > 0),
@@ -279,7 +280,8 @@ class Update {
     if (finding.lie != Lie::kPhantom || finding.ago_s > 0) return own_s;
     // A ghost is as old as its first sighting.
     const bool seldom = finding.listed_before && own_s < step_s && (scales_.flawless || scales_.spotless);
-    return std::max(own_s + (seldom ? step_s : kReportS), finding.unanswered_s);
+    return std::max(seldom ? std::min(own_s, least_interval_s_) + step_s : own_s + kReportS,
+                    finding.unanswered_s);
   }
 
   void disagree(int index, const Finding& finding) {
@@ -502,6 +504,7 @@ class Update {
   std::vector<Pair>& pairs_;
   float elapsed_s_;
   float moved_s_;
+  float least_interval_s_;
   const Doubt* doubt_;
   bool resuming_;
   bool returned_;  // This is its first judged report after an outage or a silence.

@@ -18,6 +18,10 @@ struct Miss {
   float nats = 0;  // The odds that an honest sensor would have seen it. Zero if they are poor.
   std::array<std::uint8_t, kShownCues.size()> shown_percent{};
   float tallest_m = 0;  // Of the vehicles that may be in the way.
+
+  float shown(Cue cue) const {
+    return static_cast<float>(shown_percent[std::ranges::find(kShownCues, cue) - kShownCues.begin()]) / 100;
+  }
 };
 
 struct StandingView {

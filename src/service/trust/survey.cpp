@@ -106,7 +106,7 @@ bool matters(const Look& look) {
   const bool large = harborline::family_of(apparent_class(figure.kind, figure.size.length)) == Family::kLarge;
   const bool open = (look.others.seen - look.others.missed - look.yet_to_speak < kManyWitnesses) |
                     (look.before != Before::kUnlisted) | large;
-  const bool claimed = (look.age_s < kVotedOnForS) | look.awaited | look.reported;
+  const bool claimed = (look.age_s < kVotedOnForS) | look.awaited | (look.reporters > 0);
   return choose(mask_if(look.others.seen == 0), int{claimed}, int{open}) != 0;
 }
 
@@ -254,6 +254,7 @@ void Survey::vote(Look& look, std::size_t index, const StandingView& view) {
   misses_[index] = view.miss;
   look.miss_nats = view.vote_nats;
   look.covered = view.vote_nats >= kCoveredNats;
+  look.plain = view.miss.shown(kShownPlainly) >= kPlainShare[1];
   in_view_ += view.vote_nats > 0 ? 1 : 0;
 }
 
