@@ -22,3 +22,11 @@ A home could let go of its own copy, or pass inquiries on, once its pointer has 
 
 **To repeat.** Found twelve nodes on twelve regions. Have a vehicle flagged in its home, and play it in a region that is not a neighbour. Once `dossier` names that holder, kill the first three of the home's `replicas`.
 Vouch, clear the flag within 10 s, and compare `dossier` with `flags list` half a minute later.
+
+**Fix.** A home whose pointer names another holder takes its own copy for superseded. It passes inquiries and reports on at once, and parks the copy in the next sync, which sends it to the holder to be merged as it would have been
+10 s later. That holds for a home that lacks commits too, since a merge only adds open flags. No format changes, and nothing changes while disks are sound.
+
+**Limits.** The home learns of the holder from its reminder, which comes every 2 s for a flagged vehicle, and `vouch` waits for that. Until it comes, as when the holder's region is down, a clear still lands on the old copy.
+The flag then stays in force, `dossier` gives its id, and clearing that again works. Letting a clearing win the merge was not built, because a lower hop would then raise trust.
+
+**Tests.** `OldCopyTest` in `tests/region/cross_check_test.cpp`. Its first was seen to fail without the fix, and its second is a strict expected failure for the limit.

@@ -17,3 +17,14 @@ An id can be guessed, unless it is a long one, or read from the audit if the fla
 Printing the ids of a dossier's open flags would let an operator decide them.
 
 **To repeat.** Found twelve nodes on twelve regions. Copy the `data` of a region's five nodes while they are paused, and have a vehicle of another home flagged there. Play it in its home, restore the copies, and list its flags.
+
+**Partial fix.** `dossier` and the console's page for a vehicle give the ids of its open flags, and `flags clear`, `hold` and `confirm` take those without a record. So the flag can be decided, and the vehicle restored.
+
+**Still open.** The lists lack the flag. None of these was built.
+
+| option | verdict |
+| --- | --- |
+| make a listed flag from its events | It would have no place, kind or witnesses, which the list, the map and the filters all need. A flag with no event elsewhere would still be missing |
+| have each region list the open flags of the dossiers that it holds or has parked | This removes the cause. It needs the same flag without a place, and a home would read every parked dossier each time that the console asks |
+
+**Tests.** `ADossierGivesIdsThatMeanItsOpenFlagsThoughNoRegionListsThem` in `tests/console/flag_id_test.cpp`. `AConfirmedFlagIsListedThoughTheRegionThatRaisedItHasLostItsRecord` in `tests/console/ledger_test.cpp` is a strict expected failure.

@@ -23,6 +23,15 @@ TEST(FlagId, ANameMayHaveDashesAndDots) {
     EXPECT_FALSE(parse_flag_id(text)) << text;
 }
 
+TEST(FlagId, ADossierGivesIdsThatMeanItsOpenFlagsThoughNoRegionListsThem) {
+  const FlagKey later{5001, FlagMark{0xc3}};
+  const trust::Dossier dossier{
+      .open_flags = {{.serial = 1, .mark = kInDossier.mark}, {.serial = later.serial, .mark = later.mark}},
+      .latest_flags = {kListed, kInDossier, later}};
+  EXPECT_THAT(ids_of_open_flags("bus", dossier), testing::ElementsAre("bus-1.000000b2", "bus-5001"));
+  EXPECT_EQ(meant_by("bus-5001", dossier), later);
+}
+
 TEST(FlagId, ASerialAloneIsEnoughUnlessTwoFlagsHaveIt) {
   EXPECT_EQ(meant_by("bus-1", {}), kListed);
   const trust::Dossier dossier{.flags_raised = 1, .latest_flags = {kInDossier}};

@@ -125,6 +125,7 @@ def test_clearing_a_flag_that_took_a_lost_ones_number_leaves_the_lost_one(tmp_pa
         cluster.run("vouch", "--all-stuck", "--reason", "restored from backups")
         cluster.run("flags clear", ids["cleared"], "--reason", "a false flag")
         assert (dossier(cluster, "bus35")["flags"], states(cluster)[ids["confirmed"]]) == (1, "confirmed")
+        assert dossier(cluster, "bus35")["open_flags"] == [ids["confirmed"]]
         cluster.run("flags clear", ids["confirmed"], "--reason", "its sensor was replaced")
         assert set(states(cluster).values()) == {"cleared"}
         assert not dossier(cluster, "bus35")["behind"]

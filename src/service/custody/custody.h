@@ -64,6 +64,8 @@ class Custody {
   void note_flagged(VehicleId vehicle, std::uint64_t version);
   // Nothing unless the dossier is held here.
   std::optional<Hop> hop_of(VehicleId vehicle) const;
+  // This is the home, and has heard of a later holder than itself. Its copy must be parked, which merges it.
+  bool is_superseded(VehicleId vehicle) const;
   // Where to pass something meant for the holder of a dossier that is not held here. Nothing when this is the
   // home, and the dossier is parked or has never existed.
   std::optional<RegionId> towards_holder(VehicleId vehicle) const;

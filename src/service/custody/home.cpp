@@ -17,6 +17,11 @@ ByteView Custody::parked(VehicleId vehicle) const {
   return found == homes_.end() ? ByteView{} : schema::bytes_in(found->second.dossier());
 }
 
+bool Custody::is_superseded(VehicleId vehicle) const {
+  return home(vehicle) == self_ && held_.contains(vehicle) &&
+         towards_holder(vehicle).value_or(self_) != self_;
+}
+
 Received Custody::take_up(VehicleId vehicle) {
   const pb::Home parked = std::exchange(homes_[vehicle], {});
   hold(vehicle, parked.hop() + 1, true);
@@ -62,6 +67,7 @@ void Custody::on_notice(RegionId from, const pb::Claim& claim) {
   if (home(vehicle) != self_) return;
   if (!homes_.contains(vehicle) || claim.hop() > homes_.at(vehicle).hop())
     point_to(from, vehicle, claim.hop());
+  if (is_superseded(vehicle)) note_rollback();
   pb::Home& record = homes_.at(vehicle);
   if (claim.hop() == record.hop() && claim.flagged_version() > record.flagged_version()) {
     record.set_flagged_version(claim.flagged_version());

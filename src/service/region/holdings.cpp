@@ -169,8 +169,9 @@ std::size_t Holdings::send_off(fusion::Engine& engine, custody::Custody& custody
   std::size_t handed_off = 0;
   for (auto item = held_.begin(); item != held_.end();) {
     auto& [vehicle, held] = *item;
-    if (!is_leaving(held, now)) held.leaving.reset();
-    if (!held.leaving && !is_silent(held, now)) {
+    const bool is_superseded = custody.is_superseded(vehicle);
+    if (is_superseded || !is_leaving(held, now)) held.leaving.reset();
+    if (!held.leaving && !is_superseded && !is_silent(held, now)) {
       ++item;
       continue;
     }

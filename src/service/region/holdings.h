@@ -69,7 +69,7 @@ class Holdings {
   void allow_for_loss(trust::Dossier& dossier) const;
   bool shows_closed(const FlagRecord& flag) const;
   Need need(Instant now) const;
-  // Hands over the dossiers that are leaving or silent. Returns how many went to another holder.
+  // Hands over the dossiers that are leaving, silent or superseded. Returns how many went to another holder.
   std::size_t send_off(fusion::Engine& engine, custody::Custody& custody, Instant now);
   // Records those that are new here or have a new stamp or, at a `checkpoint`, all that have changed.
   void prepare_sync(bool checkpoint, custody::Custody& custody, Changes& out);

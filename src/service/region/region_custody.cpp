@@ -49,7 +49,7 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
   if (setup_.stands_in) return;
   pb::ForHolder& message = *envelope.mutable_for_holder();
   const VehicleId vehicle{message.vehicle()};
-  Held* held = holdings_.find(vehicle);
+  Held* held = custody_.is_superseded(vehicle) ? nullptr : holdings_.find(vehicle);
   if (held == nullptr) {
     if (const auto onward = likely_holder ? likely_holder : custody_.towards_holder(vehicle)) {
       const bool holder_missed =

@@ -16,7 +16,8 @@ console::HeldDossier restored(console::Desk& desk, console::HeldDossier held, co
   const console::Ledger ledger = desk.ledger();
   held.dossier = console::with_lost_flags(desk, ledger, held.vehicle, std::move(held.dossier));
   console::require_all_lost_flags(ledger, held.dossier);
-  if (held.dossier.stamp().flags > 0) throw Error("it has open flags. Clearing them restores it too");
+  if (held.dossier.stamp().flags > 0)
+    throw Error("it has open flags. Clearing them restores it too, and `dossier` gives their ids");
   return desk.order(held.vehicle, host::ClearFlags{held.vehicle, held.dossier.flags_raised, reason,
                                                    trust::seen_in(held.dossier)});
 }

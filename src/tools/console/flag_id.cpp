@@ -27,6 +27,15 @@ std::string id_of(std::string_view name, FlagKey flag, bool shares_serial) {
                        : fmt::format("{}-{}", name, flag.serial);
 }
 
+std::vector<std::string> ids_of_open_flags(std::string_view name, const trust::Dossier& dossier) {
+  std::vector<std::string> ids;
+  ids.reserve(dossier.open_flags.size());
+  for (const trust::OpenFlag& flag : dossier.open_flags)
+    ids.push_back(
+        id_of(name, flag.key(), flags_fitting({.serial = flag.serial}, {}, {}, dossier).size() > 1));
+  return ids;
+}
+
 std::set<FlagKey> flags_fitting(const FlagId& id, VehicleId vehicle, const Ledger& ledger,
                                 const trust::Dossier& dossier) {
   std::set<FlagKey> flags(dossier.latest_flags.begin(), dossier.latest_flags.end());

@@ -18,6 +18,8 @@ struct FlagId {
 // Nothing if it has no such form.
 std::optional<FlagId> parse_flag_id(std::string_view text);
 std::string id_of(std::string_view name, FlagKey flag, bool shares_serial);
+// The dossier has these even if the region that raised them has lost its record.
+std::vector<std::string> ids_of_open_flags(std::string_view name, const trust::Dossier& dossier);
 
 // The flags of the vehicle, in the ledger or the dossier, that the id may mean.
 std::set<FlagKey> flags_fitting(const FlagId& id, VehicleId vehicle, const Ledger& ledger,

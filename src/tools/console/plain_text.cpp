@@ -144,6 +144,7 @@ std::string dossier_report(const Json& dossier) {
     if (item.value().is_null() || item.value().is_array()) continue;
     rows.push_back({absl::StrReplaceAll(item.key(), {{"_", " "}}), plain(item.value())});
   }
+  for (const Json& id : dossier.value("open_flags", Json::array())) rows.push_back({"open flag", plain(id)});
   std::vector<Row> pairs{{"tier", "kind", "class", "sum", "pair_score", "lat", "lon"}};
   for (const Json& pair : dossier["pairs"]) {
     Row row;

@@ -216,6 +216,7 @@ Json Presenter::dossier(const HeldDossier& held) {
           {"trust", rounded(stamp.trust)},
           {"down_weighted", stamp.down_weighted()},
           {"flags", stamp.flags},
+          {"open_flags", ids_of_open_flags(registry_.name_of(held.vehicle), held.dossier)},
           {"flags_raised", held.dossier.count_of_flags()},
           {"work_off_in_s", time_to_work_off(held.dossier, cluster_->hold_all_flags)},
           {"version", stamp.version},

@@ -20,6 +20,7 @@ function outlookOf({held, work_off_in_s: seconds}) {
 const dossierFacts = (dossier) => facts([
   ["Trust", html("span", {class: "bar"}, dossier.trust.toFixed(2), standingOf(dossier))],
   ["Open flags", `${dossier.flags}${outlookOf(dossier)}`],
+  ["Their ids", dossier.open_flags.join(", ") || "none"],
   ["Flags ever raised", dossier.flags_raised],
   ["Agreement overall", dossier.broad_mean.toFixed(2)],
   [
