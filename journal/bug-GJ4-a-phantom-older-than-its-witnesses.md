@@ -23,9 +23,12 @@ so the liar earns the higher bar by lying for longer. That bar rose from 1.1 to 
 
 **To repeat.** With tests/live/sketch.py, put the liar at (-3, -9) and the phantom at (0, 0). Let `ring`'s vehicles come straight in at 15 m/s and brake at 5 m/s², giving their true speed and heading.
 
-**Fix, in part.** The age counts from when two first saw the object or missed it. A car is now caught by the time of the stop with two witnesses at up to 28 m, or five at 33 m, and a person with five at 28 m.
+**Fix.** The age counts from when two first saw the object, or missed it in a good view. The riders of the table are now caught 0.3, 0.2 and 0.7 s after the stop, the cars before it, and the people after 1.4 and 1.3 s.
+[GJ5](bug-GJ5-three-that-drift-together-are-flagged.md) has the evaluation.
 
-**Open.** Witnesses that drive up cast poor votes first, and those start the clock. The riders of the table take 17 s, 13.5 s and for ever, which is still worse than 7015ad8. Its last row is unchanged, and so is a car with two witnesses at 33 m.
-A lower bar for old riders was not tried.
+**Tried first.** Any two misses started the clock. Witnesses that drive up cast poor votes first, so the riders took 17 s, 13.5 s and for ever.
 
-**Test.** `test_a_phantom_that_was_listed_before_its_witnesses_came` in `tests/live/test_drifts_and_old_phantoms.py`. Its rider is expected to fail.
+**Open.** A view that is only just good enough starts the clock before the run is strong. So two witnesses that stop 33 m from an old phantom car never catch it, and they catch a new one in 3 s.
+A lower bar for what is old was not tried.
+
+**Test.** `test_a_phantom_that_was_listed_before_its_witnesses_came` in `tests/live/test_drifts_and_old_phantoms.py`. Its car at 33 m with two witnesses is expected to fail.

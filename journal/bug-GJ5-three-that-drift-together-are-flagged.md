@@ -20,6 +20,27 @@ objects that the report lacks. Of 18 drifts of three or four cars (4 to 8 m, wit
 
 **Tried first.** The first half alone left 9 of the 18. Counting any sighting that fewer see than the object that it is shifted to down-weighted one more honest vehicle of 6,813 on raycast.
 
-**Open.** Some slow drifts of 4 to 6 m end in a flag for a moved or hidden car, as they did with 7015ad8. So do some of two vehicles.
+## Slow drifts
 
-**Tests.** The first two in `tests/live/test_drifts_and_old_phantoms.py`. The second is expected to fail.
+**Cause.** Alignment takes up 2.2 m of a drift by a shift, and more of it by turning the report, so that no one shift mends what is left. Wide gates keep many sightings matched to their objects meanwhile, and those counted as fitting.
+The vehicles were then not lost. They were flagged for moving or hiding their own bodies, and their sightings got bystanders flagged too.
+
+**Fix.** The shift is also tried without the alignment's turn. It may mend a sighting that is matched already, or whose object only has more witnesses. Each of those counts for half of the four that it takes.
+
+We replayed 64 drifts of two to four cars, of 3 to 8 m, each until 25 s after its end. A flag was raised in 28 of them, and a bystander was accused in 7. Now no flag is raised, and no bystander is accused.
+
+**Cost.** A vehicle that stays lost for over 15 s is down-weighted, as ever. That now happens in 46 of the 64, all of 4 m or more. A vehicle was flagged or down-weighted in 37 before.
+
+**Tried first,** in a working copy. Counting matched sightings, with the turn left in, left 18 of the 28. A tolerance that grows with range left 26.
+Counting every mended sighting in full left none, but down-weighted four more of flatland's 6,874 honest vehicles, in makes whose reports often have only four or five sightings.
+
+**Evaluation,** with the fixes of EH4 and GJ4, on seed 8100000.
+
+| | simulator | flatland | raycast | validation |
+| --- | --- | --- | --- | --- |
+| honest vehicles accused, before | 13 | 19 | 23 | 22 |
+| after | 13 | 20 | 23 | 23 |
+
+No share of lies caught in 3 s or 10 s moved by more than a point. Only flatland was measured after the last change, the count of a half.
+
+**Tests.** The first two in `tests/live/test_drifts_and_old_phantoms.py`.

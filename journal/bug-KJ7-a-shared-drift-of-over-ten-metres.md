@@ -11,8 +11,8 @@ In `replay`, drifts of 12 or 15 m by three or four cars ended in flags in 6 of 2
 
 **To repeat.** Use GJ5's scene with eight cars, three people at (0, 0), (3, -2) and (-4, 1), noise of 0.1 m, and a drift towards 115 degrees.
 
-**Fix, in part.** Shifts of up to 30 m are tried. The tester's script passes.
+**Fix.** Shifts of up to 30 m are tried. The tester's script passes.
 
-**Open.** Four of twelve that drift 25 m, into the middle of the ring on which they all stand, are flagged as before. That is not traced.
+That left four of twelve that drift 25 m, into the middle of the ring on which they all stand. GJ5's fix for slow drifts mends those too: none of 42 drifts of 14 to 28 m ends in a flag.
 
-**Tests.** `test_nor_are_they_if_they_drift_far` in tests/live/test_drifts_and_old_phantoms.py, one of whose cases failed without the fix. `test_four_that_drift_into_the_middle_of_the_rest_are_not_flagged` is expected to fail.
+**Tests.** `test_nor_are_they_if_they_drift_far` in tests/live/test_drifts_and_old_phantoms.py, one of whose cases failed without the fix. `test_four_that_drift_into_the_middle_of_the_rest_are_not_flagged` shows the rest.

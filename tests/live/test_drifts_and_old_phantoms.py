@@ -33,13 +33,11 @@ def test_nor_are_they_if_they_drift_far(tmp_path, drifting, vehicles, drift_m):
     assert not flags_after_a_drift(tmp_path, drifting, vehicles, drift_m, over_s=3, noise_m=0.1, people=people)
 
 
-@open_bug("GJ5: a report that partly fits is not lost")
 @pytest.mark.parametrize(("vehicles", "drift_m", "over_s"), [(8, 6, 20), (12, 4, 10)])
 def test_three_that_drift_slowly_are_not_flagged(tmp_path, vehicles, drift_m, over_s):
     assert not flags_after_a_drift(tmp_path, 3, vehicles, drift_m, over_s)
 
 
-@open_bug("KJ7: a shared drift that passes over other vehicles can still be taken for phantoms")
 def test_four_that_drift_into_the_middle_of_the_rest_are_not_flagged(tmp_path):
     assert not flags_after_a_drift(tmp_path, 4, 12, 25, over_s=3, noise_m=0.1)
 
@@ -79,7 +77,10 @@ class Arriving(Vehicle):
         ("car", 2, 20),
         ("car", 5, 33),
         ("pedestrian", 5, 28),
-        pytest.param("cyclist", 5, 22, marks=open_bug("GJ4: the phantom is old before the views are good")),
+        ("pedestrian", 2, 28),
+        ("cyclist", 2, 15),
+        ("cyclist", 5, 22),
+        pytest.param("car", 2, 33, marks=open_bug("GJ4: the phantom is old before its run is strong")),
     ],
 )
 def test_a_phantom_that_was_listed_before_its_witnesses_came(tmp_path, kind, count, radius):

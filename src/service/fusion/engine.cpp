@@ -173,6 +173,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
     return witness_levels(city_, tracker_, look);
   };
   examination.clutter = &held.clutter;
+  examination.turn_rad = view.alignment.turn_rad;
   held.clips.lapse_unnamed_refutations(dossier.pairs);
   trust::Verdict verdict = judge_.judge(examination, dossier);
   dossier.bearings.alignment =

@@ -124,7 +124,7 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
              in_seconds(onlooker.now - (listed_before ? track.seen_by_two_more() : track.seen_by_two)), 0.0F);
   look.since_seconded_s = in_seconds(onlooker.now - track.seen_by_two);
   look.miss_nats = 0;
-  look.covered = look.plain = look.may_stand = false;
+  look.covered = look.plain = look.contested = look.may_stand = false;
   look.on_its_spot =
       norm_squared(look.reference.position - onlooker.standpoint) < square(trust::kOverSensorM) &&
       track.is_occupied_by_another(onlooker.tracker.voter().sender.vehicle, onlooker.now);
@@ -331,8 +331,8 @@ void Looks::list_misses(std::vector<tracker::Miss>& out) const {
   for (std::size_t index = 0; index < unlisted_.size() && out.size() < kMaxMisses; ++index) {
     const Look& look = unlisted_[index];
     // In a crowd, many have a partial view of each person, and would outnumber all who see it.
-    const bool idle = !look.covered && !look.plain && look.others.seen >= trust::kManyWitnesses &&
-                      look.before == trust::Before::kUnlisted &&
+    const bool idle = !look.covered && !look.plain && !look.contested &&
+                      look.others.seen >= trust::kManyWitnesses && look.before == trust::Before::kUnlisted &&
                       family_of(look.reference.kind) != Family::kLarge;
     if (look.miss_nats > 0 && !idle)
       out.push_back({look.reference.position, look.object, look.miss_nats, slots_[index], look.covered});

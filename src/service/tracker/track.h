@@ -91,7 +91,7 @@ struct alignas(kCacheLineBytes) Track {
   Tally tally;
   std::uint8_t rounds_unwitnessed = 0;
   std::uint8_t rounds_unheaded = 0;  // In which three witnesses saw it, and none gave a heading.
-  std::uint8_t rounds_examined = 0;  // Since two first saw it, or two missed it.
+  std::uint8_t rounds_examined = 0;  // Since two first saw it, or two missed it in a good view.
   VehicleId occupant{};              // The connected vehicle that this object is, until the time below.
   Instant occupied_until = kLongAgo;
 

@@ -68,7 +68,7 @@ void age(Track& track, Instant now) {
     track.rounds_corroborated = 0;
   }
   count_up(track.rounds);
-  if (track.rounds_examined > 0 || seen >= 2 || ballot.missed >= 2) count_up(track.rounds_examined);
+  if (track.rounds_examined > 0 || seen >= 2 || ballot.covered >= 2) count_up(track.rounds_examined);
   count_up(track.rounds_unwitnessed);
   if (ballot.seen > 0) track.rounds_unwitnessed = 0;
   count_up(track.rounds_unheaded);

@@ -10,9 +10,13 @@ constexpr float kFitsM = 1;        // A sighting this near an object lies on it.
 constexpr float kOwnedSigmas = 3;  // The farthest that a position is out, by its own sigma.
 constexpr float kPoorSigmaM = 1;   // A greater one owns to a poor position, whatever the profile allows.
 constexpr float kFarthestSharedErrorM = 30;
+constexpr float kFarthestFittingErrorM =
+    10;  // Of a report that seems to fit. More tries more shifts for each.
 constexpr float kMendedShare =
-    0.7F;                         // Of its sightings. More overlooks a shared error where few are witnessed.
-constexpr int kLeastShifted = 3;  // Fewer are mended by chance.
+    0.7F;  // Of its sightings. More overlooks a shared error where few are witnessed.
+// What a mended sighting counts for if witnesses bear it out as it is. More takes short lists for lost.
+constexpr float kBorneOutShare = 0.5F;
+constexpr int kLeastShifted = 3;      // Fewer are mended by chance.
 constexpr int kMostShiftsTried = 24;  // More finds a shift among more objects, and costs more.
 
 void count_lost(float lost_s, Dossier& dossier) {
@@ -68,11 +72,12 @@ bool is_lacked_for(const Look& real, const Look& claimed) {
   return !claims(real) && real.others.seen >= 2 && (claimed.others.seen < 2 || is_outvoted(claimed));
 }
 
+bool is_shared_error(Vec2 shift) { return norm(shift) >= 2 * kFitsM && norm(shift) <= kFarthestSharedErrorM; }
+
 // How many objects that the report lacks get a sighting, by the shift that takes `sighting` to `seen_as`.
 int mended_by(std::span<const Look> looks, const Look& sighting, const Look& seen_as) {
   const Vec2 shift = seen_as.reference.position - sighting.claim.position;
-  if (!is_lacked_for(seen_as, sighting) || norm(shift) < 2 * kFitsM || norm(shift) > kFarthestSharedErrorM)
-    return 0;
+  if (!is_lacked_for(seen_as, sighting) || !is_shared_error(shift)) return 0;
   return static_cast<int>(std::ranges::count_if(looks, [&](const Look& real) {
     return std::ranges::any_of(looks, [&](const Look& claimed) {
       return claims(claimed) && is_lacked_for(real, claimed) && lies_on(claimed, shift, real);
@@ -80,21 +85,56 @@ int mended_by(std::span<const Look> looks, const Look& sighting, const Look& see
   }));
 }
 
+// Where few have a view in which to deny the sighting, it is enough that more see the object.
+bool may_be_of(const Look& real, const Look& claimed) {
+  return is_lacked_for(real, claimed) ||
+         (!claims(real) && real.others.seen > std::max<int>(claimed.others.seen, 1));
+}
+
+// The object on which the shift, with a turn about the vehicle, puts the sighting. A gate is wide, so the
+// sighting may be matched to that object already.
+const Look* mended_to(const Examination& examination, const Look& claimed, Vec2 shift, float turn_rad) {
+  const Vec2 lever = claimed.claim.position - examination.position;
+  const Vec2 mend = shift + Vec2{lever.y, -lever.x} * turn_rad;
+  const auto found = std::ranges::find_if(examination.looks, [&](const Look& real) {
+    return lies_on(claimed, mend, real) &&
+           (&real == &claimed ? real.others.seen >= 2 : may_be_of(real, claimed));
+  });
+  return found == examination.looks.end() ? nullptr : &*found;
+}
+
+// One car's length along a queue mends some sightings by chance.
+bool mends_most(const Examination& examination, Vec2 shift, float turn_rad) {
+  float spare = (1 - kMendedShare) * static_cast<float>(std::ranges::count_if(examination.looks, claims));
+  float astray = 0;
+  for (const Look& look : examination.looks) {
+    if (!claims(look)) continue;
+    if (const Look* real = mended_to(examination, look, shift, turn_rad)) {
+      astray += is_lacked_for(*real, look) ? 1 : kBorneOutShare;
+    } else if (--spare < 0) {
+      return false;
+    }
+  }
+  return astray >= kLeastAstray;
+}
+
 // Vehicles that share an error of position second each other's sightings, so none of those is astray. But the
-// shift to where witnesses see the vehicle itself puts its sightings on what it lacks.
+// shift to where more witnesses see the vehicle itself puts its sightings on what they see.
 bool shares_a_misfit(const Examination& examination) {
   const std::span<const Look> looks = examination.looks;
-  if (examination.fit.close - std::ranges::count_if(looks, is_outvoted) >= kLeastAstray) return false;
   const Look* body = own_body(examination);
+  if (body == nullptr) return false;
+  const bool fits = examination.fit.close - std::ranges::count_if(looks, is_outvoted) >= kLeastAstray;
+  const auto mends = [&](const Look& seen_as) {
+    const Vec2 shift = seen_as.reference.position - body->claim.position;
+    if (!may_be_of(seen_as, *body) || !is_shared_error(shift) ||
+        (fits && norm(shift) > kFarthestFittingErrorM))
+      return false;
+    // Alignment takes up a part of a slow drift by turning the report.
+    return mends_most(examination, shift, 0) || mends_most(examination, shift, -examination.turn_rad);
+  };
   // Witnesses take a heap of vehicles for one.
-  if (body == nullptr || is_said_to_be_covered(examination)) return false;
-  return std::ranges::any_of(looks, [&](const Look& seen_as) {
-    const int mended = mended_by(looks, *body, seen_as);
-    // One car's length along a queue mends some sightings by chance.
-    return mended >= kLeastAstray &&
-           static_cast<float>(mended) >=
-               kMendedShare * static_cast<float>(std::ranges::count_if(looks, claims));
-  });
+  return std::ranges::any_of(looks, mends) && !is_said_to_be_covered(examination);
 }
 
 // A lost vehicle is no witness, so each newcomer would stand alone against a few that came first. It is they

@@ -239,6 +239,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     find_phantom(examination, looks[index]);
     find_overlap(examination, looks[index], rates);
   }
+  survey_.vote_past_denied_boxes(examination, model, rates, dossier.pairs);
   if (dossier.forgotten_s == 0) {
     dossier.last_list.note(examination);
   } else {

@@ -72,7 +72,7 @@ struct Look {
   float sigma_m = 0;     // Of the reference's position, on each axis.
   float age_s = 0;       // Since any vehicle listed it.
   float tracked_s = 0;   // Since its track began, up to 25 s.
-  float examined_s = 0;  // Since two witnesses first saw it or missed it, likewise.
+  float examined_s = 0;  // Since two witnesses first saw it, or missed it in a good view, likewise.
   bool awaited =
       false;  // Its sender has fallen silent, and its next report will be judged by the votes on it.
   std::uint8_t yet_to_speak = 0;  // At most so many witnesses near it have had no chance to deny it.
@@ -94,9 +94,10 @@ struct Look {
   float confidence = 1;  // As the vehicle gave it.
 
   // The judge fills these in, for an object that the vehicle didn't list. They are its vote.
-  float miss_nats = 0;   // How surprising the miss of a real object would be. Zero casts no vote.
-  bool covered = false;  // Its view was good enough to count it among the scene's witnesses.
-  bool plain = false;    // Nothing was in the way, though the object may be far off.
+  float miss_nats = 0;     // How surprising the miss of a real object would be. Zero casts no vote.
+  bool covered = false;    // Its view was good enough to count it among the scene's witnesses.
+  bool plain = false;      // Nothing was in the way, though the object may be far off.
+  bool contested = false;  // It is a vehicle that few see, and the report denies such a one in a good view.
 
   // The reference, with the hearsay.
   Figure likeliest() const {
@@ -150,6 +151,7 @@ struct Examination {
   // The levels on which an object's witnesses stand, one entry for each. It is slow.
   std::function<std::vector<Levels>(const Look&)> witness_levels{};
   ClutterMemory* clutter = nullptr;  // From its last reports, if any are kept.
+  float turn_rad = 0;                // By which alignment has turned the report, clockwise about the vehicle.
 };
 
 }  // namespace harborline::trust

@@ -3,6 +3,7 @@
 #include "base/lanes.h"
 #include "base/masks.h"
 #include "base/ramp.h"
+#include "trust/likeness.h"
 #include "trust/occluders.h"
 #include "trust/pose.h"
 #include "trust/standing_walls.h"
@@ -47,6 +48,16 @@ std::pair<Rate, bool> kind_of(const sight::View& view, Family family) {
             pure};
   }
   return {kMissInPart, !edge && !small && view[kFlat] >= 0.45F && view[kFlat] <= 0.75F};
+}
+
+void add_rates(const Rates& rates, Rate like_this, Family family, sight::View& view) {
+  view[sight::kMissedLikeThis] = rates[like_this];
+  view[sight::kMissedInOpen] = rates[is_small(family) ? kMissOpenSmall : kMissOpen];
+  view[sight::kMissedInPart] = rates[kMissInPart];
+  view[sight::kMissedOverLower] = rates[kMissOverLower];
+  view[sight::kMissedBehindLower] = rates[kMissBehindLower];
+  view[sight::kMissedBesideLong] = rates[kMissBesideLong];
+  view[sight::kMissedBehindPeople] = rates[kMissBehindPeople];
 }
 
 Miss miss_of(const sight::View& view, float tallest_m, float nats) {
@@ -99,13 +110,16 @@ class NearPairs {
   std::array<Floats, (kMaxPairs + 3) / 4> x_{}, y_{};
 };
 
+bool is_settled(const Look& look) {
+  return look.others.seen - look.others.missed - look.yet_to_speak >= kManyWitnesses;
+}
+
 // A vote on what many see changes nothing, so such a view is worked out only where it may be evidence: here,
 // and near a pair.
 bool matters(const Look& look) {
   const Figure& figure = look.reference;
   const bool large = harborline::family_of(apparent_class(figure.kind, figure.size.length)) == Family::kLarge;
-  const bool open = (look.others.seen - look.others.missed - look.yet_to_speak < kManyWitnesses) |
-                    (look.before != Before::kUnlisted) | large;
+  const bool open = !is_settled(look) | (look.before != Before::kUnlisted) | large;
   const bool claimed = (look.age_s < kVotedOnForS) | look.awaited | (look.reporters > 0);
   return choose(mask_if(look.others.seen == 0), int{claimed}, int{open}) != 0;
 }
@@ -327,6 +341,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   cast_shadows(examination, dossier);
   in_view_ = static_cast<std::uint32_t>(listed_.size());
   misses_.assign(examination.looks.size(), {});
+  chosen_.clear();
   if (blinding_.blinded || blinding_.overlapped) return;
   // A flood of reports, or a stopped clock, makes no view stand for more of them.
   unkept_.views.clear();
@@ -356,13 +371,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     sight::View view;
     if (!view_of(examination, index, family, view)) continue;
     const auto [rate, pure] = kind_of(view, family);
-    view[sight::kMissedLikeThis] = rates[rate];
-    view[sight::kMissedInOpen] = rates[is_small(family) ? kMissOpenSmall : kMissOpen];
-    view[sight::kMissedInPart] = rates[kMissInPart];
-    view[sight::kMissedOverLower] = rates[kMissOverLower];
-    view[sight::kMissedBehindLower] = rates[kMissBehindLower];
-    view[sight::kMissedBesideLong] = rates[kMissBesideLong];
-    view[sight::kMissedBehindPeople] = rates[kMissBehindPeople];
+    add_rates(rates, rate, family, view);
     const bool counts = missed && (rate < kMissOverLower || !may_be_flicker(look, dossier.pairs));
     // What two liars invent must not teach that honest sensors miss such things.
     const bool undecided =
@@ -382,6 +391,40 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const StandingView seen{.vote_nats = known ? nats / (shared ? 2.0F : 1.0F) : unknown_nats, .miss = miss};
     let_stand(look, family, seen);
     vote(look, index, seen);
+  }
+}
+
+void Survey::vote_past_denied_boxes(const Examination& examination, const MakeModel& model,
+                                    const Rates& rates, std::span<const Pair> pairs) {
+  if (!holders_.empty()) return;
+  const std::span<Look> looks = examination.looks;
+  std::erase_if(chosen_, [&](std::size_t index) {
+    const Look& look = looks[index];
+    return look.listing != Listing::kNone || look.others.seen < 2 || !family_of(look.reference) ||
+           may_be_flicker(look, pairs);
+  });
+  const auto is_doubted_box = [&](std::size_t index) {
+    return !is_small(looks[index].reference) && !is_settled(looks[index]);
+  };
+  if (std::ranges::none_of(chosen_, [&](std::size_t index) {
+        return misses_[index].nats >= kCoveredNats && is_doubted_box(index);
+      }))
+    return;
+  // All go at once, since boxes of unknown size or heading may each hide the other.
+  for (const std::size_t index : chosen_) {
+    looks[index].contested = is_doubted_box(index);
+    if (!looks[index].contested) continue;
+    shadows_.remove_matter(index);
+    if (twins_[index]) shadows_.remove_matter(*twins_[index]);
+  }
+  for (const std::size_t index : chosen_) {
+    Look& look = looks[index];
+    const Family family = *family_of(look.reference);
+    sight::View view;
+    if (look.miss_nats > 0 || !view_of(examination, index, family, view)) continue;
+    add_rates(rates, kind_of(view, family).first, family, view);
+    const float nats = sight::odds_nats(model.forest, view);
+    if (nats >= kLeastVoteNats) look.miss_nats = std::min(nats, kSharedNats);
   }
 }
 

@@ -38,6 +38,11 @@ class Survey {
   // all.
   void run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
            Dossier& dossier);
+  // Colluders' phantoms would shield each other from most witnesses, and outvote the few that are left. So a
+  // vehicle also votes on what is hidden only by boxes that it misses in a good view. Those may be real, so
+  // the vote counts a head and is no evidence. Call it last, so that it is never held against the vehicle.
+  void vote_past_denied_boxes(const Examination& examination, const MakeModel& model, const Rates& rates,
+                              std::span<const Pair> pairs);
 
   const sight::Reach& reach() const { return reach_; }
   std::uint32_t in_view() const { return in_view_; }
@@ -78,7 +83,7 @@ class Survey {
   bool uncut_ = false;  // Its list had room for all that witnesses see beyond its end.
   sight::Optics optics_;
   sight::Exposure exposure_;  // Of the last view.
-  // Shared by a thread's regions, so that it stays in the cache. Only run() uses it.
+  // Shared by a thread's regions, so that it stays in the cache. It holds for one report.
   static inline thread_local sight::Shadows shadows_;
   std::optional<Levels> levels_;  // The vehicle's, where a bridge or a tunnel is near.
   Blinding blinding_;
