@@ -22,3 +22,12 @@ The liars list a car at (4, 11) from 7 s. Kill the leader at 8 s, start it at on
 The liars' trust rises, and some are never caught. Pausing every node for 0.6 s verifies it too. With the roles turned, three that hide a real car get it `refuted` for up to 0.3 s after an outage of 3 s, in two or three streets of 20.
 With witnesses that send whole lists, neither the delay nor the outage makes a scene wrong.
 A radio that loses everything for 3 s verifies the phantom for a second, unmarked, in 18 of 20 streets. After one kill, three that move a real car by 4 m get it verified in the false place, in 15.
+
+**Fix.** A thinned witness whose omissions are excused has not had its say. It stays yet to speak in `Hearings`, and after a takeover it stays a missing witness, until its omissions count.
+On real nodes, wrong streets of 20 fell from 18 to none after a kill, from 16 to none after the delay, and from 17 to none after the loss. None was wrong after a pause, repeated handovers, or with the hidden or moved car.
+
+**Cost.** Among thinned witnesses, real objects too stay unverified for up to 1.15 s longer after a takeover.
+
+**Left.** If the late reports were a neighbour's, this region does not know that they were refused, and the phantom is still verified. Views would have to say so, which changes their format. Guessing it from a gap between views was set aside, since a thinned sender may be silent for a second by right.
+
+**Tests.** `ThinnedWitnessesAreAwaitedUntilANewLeaderCanCountTheirOmissions` and `ThinnedWitnessesAreAwaitedAfterTheirReportsCameTooLate` in tests/region/hearing_test.cpp. The second has what is left, as an expected failure.

@@ -18,3 +18,10 @@ Found by a tester of the core, on 80c963b. It is what the fixes of [XC7](bug-XC7
 A thinned liar's one listing of that second goes unanswered. `Update::follow` (trust/pairs.cpp) marks it `relisted` and lets `quiet_s` grow, so the run ends as after a pause.
 
 **To repeat.** Use KC1's scene with its first four witnesses and its first liar. For the rise, thin the liar, begin its lie 2.1 s before the kill, and read its trust in `drive`'s log.
+
+**Partly fixed.** Since KC1's fix, thinned witnesses count as missing while a new leader can't use their omissions. In two runs of 40 streets with one kill, no trust rose, where it had in two streets.
+
+**Open.** Catches are as late as before: up to 6.2 s after one kill, and 12.7 s with a kill each second. A leader that lives for under 1.15 s can count no omission, unless it inherits what each thinned witness has listed. That would add every such list to the saved state, and was not tried.
+After a radio's delay of 0.7 s or outage of 3 s, the first of KC1's three liars still gains trust before it is caught, in 8 or 9 streets of 20, as it did before. Among witnesses at 1 Hz, an outage of 2 s does so in 4, down from 8. That rise is not traced, and has no test.
+
+**Test.** `TakeoversDoNotHoldOffACatchAmongThinnedWitnesses` in tests/region/hearing_test.cpp is expected to fail.

@@ -16,3 +16,12 @@ Once the first liar is flagged, the others have under two seconders, and `refusa
 The next runs meet the higher bars of an object that was once witnessed and is long tracked. `seen_by_three` could wait for the hearing, as a scene's status does.
 
 **To repeat.** Use KC1's scene with those witnesses, begin the lie 1 to 2.5 s before the kill, and read all three liars' trust in `drive`'s log.
+
+**Fix.** A track is first corroborated only once those who have yet to speak, and those whom a fault keeps away, could not level the votes. A phantom therefore never is, and a takeover has nothing to renew: a restored track that had ever been corroborated in the last 4 s counted as just seen by three.
+What is already corroborated is renewed as before, so that a long cut takes nothing from real objects.
+
+On real nodes with witnesses at 1 Hz, the slowest of 20 streets' first liars is now caught in 4.8 s, where three were never caught, and no trust rises, where six did. Among thinned witnesses it is 4.9 s, down from 8.5 s.
+
+**Cost.** None was measured. In 88 driving hours and 778 lies on two models of sensor, the same vehicles were accused, and the shares of lies caught and of objects verified were the same.
+
+**Test.** `ATakeoverSavesNoLiarWhoseAccomplicesAreCaughtFirst` in tests/region/hearing_test.cpp.

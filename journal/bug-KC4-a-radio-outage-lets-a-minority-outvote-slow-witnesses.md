@@ -14,3 +14,12 @@ If the three hide a real car, it is `refuted` in 4 streets after 2 s and in 6 af
 The timing suggests a second cause: after so long a gap a witness's interval is unknown, so its first votes lapse before its next report, and it counts as having spoken.
 
 **To repeat.** Use KC1's scene with those witnesses, each at its own phase. Drop every datagram from the vehicles from 8 s to 10 s, and read the car's status in `drive`'s log.
+
+**Fix.** Both causes were real. While a region hears nobody, `Hearings` remembers its witnesses, for up to 10 s, and awaits them for 1.26 s once anybody is heard again. Each one's first votes then stand for as long as its last ones did.
+On real nodes, wrong streets of 20 fell from 11 to none for the phantom after 2 s. For the hidden car after 5 s, they fell from 6 to 3 with the first half of the fix, and to none with both.
+
+**Cost.** After such a silence, a new object waits up to 1.26 s for witnesses that have driven off.
+
+**Left.** An outage that spares some of a region's vehicles is no silence, so the others are awaited for a second only, as before. It has no test.
+
+**Tests.** `WitnessesAreAwaitedAfterALongOutageOfTheRadio`, `ThreeHidersRefuteNothingAsSlowWitnessesReturnFromALongOutage` and `WitnessesThatLeftInAnOutageAreNotAwaitedForLong` in tests/region/hearing_test.cpp.

@@ -14,3 +14,11 @@ It leaves out a vehicle that is known to be down-weighted, but not one on trial,
 By the code, `Absentees::add_silent` counts silent vehicles on trial after a fault too.
 
 **To repeat.** Found twelve nodes on twelve regions, and put six vehicles that share a home on trial. Kill three of that home's nodes, and play them beside five admitted vehicles in a served region, of which one invents a pedestrian.
+
+**Fix.** A sender on trial is never noted as a missing witness.
+
+**Cost.** Such vehicles' absence no longer puts in doubt what others on trial say of each other.
+
+**Left.** For 2.35 s after a takeover, silent vehicles on trial still count, since a dossier does not say that its vehicle is on trial.
+
+**Test.** `ThoseOnTrialDelayNoCatch` in tests/region/doubt_test.cpp. The twelve-node case was not run again.

@@ -23,6 +23,7 @@ class Cast : public Street {
     std::function<void(std::vector<Thing>&)> tamper;
     std::function<bool()> is_shed;    // Whether its node drops this report, in overload.
     std::function<Duration()> delay;  // How old this report is when it comes.
+    bool on_trial = false;
   };
 
   void play(Duration span) {
@@ -71,6 +72,7 @@ class Cast : public Street {
           {.kind = thing.kind, .offset = thing.place - car.place, .velocity = thing.velocity});
     Identity sender{vehicle_id(car.name), group_id("", car.name)};
     sender.thinned = car.thinned;
+    sender.on_trial = car.on_trial;
     deliver(site, sender, sent);
   }
   void deliver(int site, const Identity& sender, const Report& sent) {

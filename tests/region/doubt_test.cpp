@@ -303,6 +303,21 @@ TEST_F(StrangersTest, NorDoesASlowLinkToTheirHolderLeaveThemOutOfTheCount) {
   }
 }
 
+TEST_F(StrangersTest, ThoseOnTrialDelayNoCatch) {
+  cars = {{"liar", kPlace + Vec2{-15, -7}},
+          {"a", kPlace + Vec2{15, -7}},
+          {"b", kPlace + Vec2{-15, 7}},
+          {"c", kPlace + Vec2{15, 7}}};
+  play(3s);
+  cut();
+  for (const float east_m : {-25.0F, -15.0F, -5.0F, 5.0F, 15.0F, 25.0F})
+    cars.push_back({.name = next_stranger(), .place = kPlace + Vec2{east_m, -45}, .on_trial = true});
+  play(2s);
+  cars[0].tamper = invent;
+  play(3s);
+  EXPECT_TRUE(dossier_of("liar").stamp().down_weighted());
+}
+
 TEST_F(StrangersTest, ManyThatAreFarOffOnBothSidesDelayNoCatch) {
   for (const int strangers : {17, 40, 300}) {
     const std::string liar = "liar" + std::to_string(strangers);

@@ -1,4 +1,5 @@
 // A new object is verified, or its miss counted, only once those who could turn the vote have had their say.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -227,6 +228,109 @@ TEST_P(Hearing, ARadioThatStallsEndsNoHearing) {
     for (const Cast::Car& car : std::span(street.cars).subspan(3))
       EXPECT_GE(street.trust_of(car), kDownWeightedBelow) << car.name << " " << period;
   }
+}
+
+// Of ten streets, whose lies begin up to two seconds before the fault.
+int verified_through(const std::function<void(Crossing&)>& fault, float east_m, int every, bool thinned) {
+  int verified = 0;
+  for (int rounds = 1; rounds < 20; rounds += 2) {
+    Crossing street(east_m, every, 0ms, 0);
+    street.phantom = ObjectClass::kCar;
+    for (Cast::Car& car : std::span(street.cars).subspan(3)) car.thinned = thinned;
+    street.play(2s);
+    street.lie(true);
+    street.play(rounds * 100ms);
+    fault(street);
+    street.play(3s);
+    verified += street.was_verified() ? 1 : 0;
+  }
+  return verified;
+}
+
+TEST(HearingTest, ThinnedWitnessesAreAwaitedUntilANewLeaderCanCountTheirOmissions) {
+  EXPECT_EQ(verified_through([](Crossing& street) { street.fail_over(0); }, -3, 1, true), 0);
+  EXPECT_EQ(verified_through([](Crossing& street) { street.fail_over(1); }, 3, 1, true), 0);
+}
+
+TEST(HearingTest, ThinnedWitnessesAreAwaitedAfterTheirReportsCameTooLate) {
+  const auto delay = [](Crossing& street) {
+    for (Cast::Car& car : street.cars) car.delay = [] { return Duration{700ms}; };
+    street.play(700ms);
+    for (Cast::Car& car : street.cars) car.delay = {};
+  };
+  EXPECT_EQ(verified_through(delay, -3, 1, true), 0);
+  // KC1 is open where they are a neighbour's.
+  const int beyond_a_boundary = verified_through(delay, 3, 1, true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(beyond_a_boundary, 0), "beyond_a_boundary");
+}
+
+TEST(HearingTest, WitnessesAreAwaitedAfterALongOutageOfTheRadio) {
+  for (const Duration span : {1500ms, 2000ms, 3000ms, 5000ms}) {
+    const auto outage = [=](Crossing& street) { street.wait(span); };
+    for (const float east_m : {-3.0F, 3.0F}) {
+      EXPECT_EQ(verified_through(outage, east_m, 10, false), 0) << seconds(span) << " " << east_m;
+      EXPECT_EQ(verified_through(outage, east_m, 1, true), 0) << seconds(span) << " " << east_m;
+    }
+  }
+}
+
+TEST(HearingTest, ThreeHidersRefuteNothingAsSlowWitnessesReturnFromALongOutage) {
+  Crossing street(-3, 1, 0ms, 0);
+  street.things = {{ObjectClass::kCar, kPlace}};
+  const std::vector<Cast::Car> all = street.cars;
+  // Each of the five reports once a second, in a round of its own.
+  const auto play_rounds = [&](int rounds, bool hiding) {
+    for (int turn = 0; turn < rounds; ++turn, street.play(100ms)) {
+      street.cars.assign(all.begin(), all.begin() + 3);
+      for (Cast::Car& hider : street.cars) {
+        if (hiding) hider.tamper = [](std::vector<Cast::Thing>& seen) { seen.erase(seen.begin()); };
+      }
+      if (turn % 2 == 0) street.cars.push_back(all[3 + turn % 10 / 2]);
+    }
+  };
+  play_rounds(40, false);
+  street.wait(5s);
+  play_rounds(30, true);
+  for (const SceneRecord& record : street.sites[0].scenes)
+    ASSERT_NE(Cast::object_at(record, kPlace).value_or(SceneObject{}).status, Status::kRefuted);
+}
+
+TEST(HearingTest, ATakeoverSavesNoLiarWhoseAccomplicesAreCaughtFirst) {
+  for (const int every : {2, 5, 10}) {
+    for (int rounds = 5; rounds < 30; rounds += 2) {
+      Crossing street(-3, every, 0ms, 0);
+      street.phantom = ObjectClass::kCar;
+      street.lie(true, 2);
+      street.play(200ms);
+      street.lie(true);
+      street.play(rounds * 100ms);
+      street.fail_over(0);
+      street.play(5500ms - rounds * 100ms);
+      for (const Cast::Car& liar : std::span(street.cars).first(3))
+        EXPECT_LT(street.trust_of(liar), kDownWeightedBelow) << liar.name << " " << every << " " << rounds;
+    }
+  }
+}
+
+TEST(HearingTest, TakeoversDoNotHoldOffACatchAmongThinnedWitnesses) {
+  Crossing street(-3, 1, 0ms, 0);
+  street.phantom = ObjectClass::kCar;
+  for (Cast::Car& car : std::span(street.cars).subspan(1)) car.thinned = true;
+  street.play(2s);
+  street.lie(true, 1);
+  for (int second = 0; second < 8; ++second, street.play(1s)) street.fail_over(0);
+  // KC2 is open.
+  const bool caught = street.trust_of(street.cars[0]) < kDownWeightedBelow;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+}
+
+TEST(HearingTest, WitnessesThatLeftInAnOutageAreNotAwaitedForLong) {
+  Crossing street(-3, 10, 0ms, 0);
+  street.cars.resize(3);
+  street.wait(3s);
+  street.things = {{ObjectClass::kPedestrian, kPlace}};
+  street.play(1600ms);
+  EXPECT_TRUE(street.was_verified());
 }
 
 TEST(HearingTest, APhantomThatWalksUpToAnOldObjectIsNotSeconded) {

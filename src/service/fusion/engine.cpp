@@ -346,7 +346,8 @@ void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributo
 }
 
 Load Engine::end_round(Instant now) {
-  tracker_.end_round(now);
+  tracker_.end_round(
+      now, [this](Vec2 place, int needed) { return doubt_.any() && doubt_.may_be_denied(place, 0, needed); });
   if (now - std::exchange(round_ended_, now) > kStall) woke_ = now;
   slowest_listing_ = tracker_.voters().slowest_listing(now);
   judge_.end_round();

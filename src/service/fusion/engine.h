@@ -92,10 +92,11 @@ class Engine {
     const tracker::Voter* voter = tracker_.voters().find(vehicle);
     return voter != nullptr && now <= voter->expires;
   }
-  // A report that nobody could judge denies nothing.
+  // A report that nobody could judge denies nothing, nor does a thinned list whose omissions are excused.
   bool has_had_its_say(VehicleId vehicle, Instant now) {
     const tracker::Voter* voter = tracker_.voters().find(vehicle);
-    return has_vote(vehicle, now) && voter->unjudged != voter->measured;
+    return has_vote(vehicle, now) && voter->unjudged != voter->measured &&
+           !voter->may_have_listed_anything(voter->measured);
   }
   // How long the slowest of the vehicles lately heard takes to list all that it sees, as of the last round.
   Duration slowest_listing() const { return slowest_listing_; }

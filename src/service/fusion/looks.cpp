@@ -221,14 +221,6 @@ void recall_changes(const tracker::Changes& changes, const tracker::Tracks& trac
   }
 }
 
-// What a thinned list gave before it was first heard here, or in a report that the node dropped, is not
-// known.
-bool may_have_listed_anything(const tracker::Voter& voter, const tracker::View& view, bool has_last) {
-  return view.sender.thinned &&
-         (!has_last || voter.may_have_been_dropped(view.measured) ||
-          in_seconds(view.measured - voter.first_measured) < tracker::kThinnedVehicleS);
-}
-
 // A slow sender's first sighting with no velocity soon says nothing of where its object is. Others still vote
 // on a lone one, since that counts if its sender lists it there again.
 bool may_have_moved_on(const Track& track, const Look& look) {
@@ -301,7 +293,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
            track.restored | (track.seen_by_two > now - kWitnessedGoneAfter) | matches.was_listed(slot);
   });
 
-  const bool may_stand = may_have_listed_anything(voter, view, has_last);
+  const bool may_stand = voter.may_have_listed_anything(view.measured);
   unlisted_ = {end, slots_.size()};
   for (const Slot slot : slots_) {
     Look& look = *end++;

@@ -73,7 +73,7 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
       held->range_m = std::max(held->range_m.value_or(0), std::ceil(range_m));
       held->dossier.bearings.range_m = held->range_m;
     }
-    if (lacks_dossier(sender.vehicle, held)) {
+    if (!sender.on_trial && lacks_dossier(sender.vehicle, held)) {
       absentees_.note_stranger(arrival, range_m, now.mono);
     } else {
       absentees_.forget_stranger(sender.vehicle);

@@ -3,8 +3,13 @@
 namespace harborline::tracker {
 namespace {
 
+// Witnesses are remembered through a silence of the whole region for this long. Longer waits for more that
+// have driven off.
+constexpr Duration kLongestSilence = 10s;
+
 // A track takes about as long to reach a neighbour as that neighbour's view took to come here.
 Instant knew_until(const Voter& voter) {
+  if (voter.may_have_listed_anything(voter.measured)) return kLongAgo;
   if (voter.judged_here) return voter.heard;
   return voter.measured - (voter.heard - voter.measured) - kViewWait;
 }
@@ -32,8 +37,7 @@ void Hearings::reopen(const Voters& voters, const Tracks& tracks, Instant known_
   }
 }
 
-void Hearings::end_round(const Voters& voters, Tracks& tracks, Instant now) {
-  if (open_.empty()) return;
+void Hearings::find_listeners(const Voters& voters, Instant now) {
   listeners_.clear();
   for (const Voter& voter : voters.all()) {
     // On a slow link, a neighbour's vehicle has weight in some rounds and not in others.
@@ -45,6 +49,40 @@ void Hearings::end_round(const Voters& voters, Tracks& tracks, Instant now) {
       listeners_.push_back({knew_until(voter), &voter});
     }
   }
+}
+
+// While nobody is heard, a witness's silence is no sign that it has gone.
+void Hearings::find_silenced(const Voters& voters, Instant now) {
+  const bool is_silent = std::ranges::none_of(
+      voters.all(), [&](const Voter& voter) { return now - voter.heard <= kShortestInterval + kVoteGrace; });
+  if (is_silent) {
+    for (const auto& [knew, voter] : listeners_) {
+      const Duration interval = std::min(voter->overdue - voter->heard - kVoteGrace, kLongestInterval);
+      silenced_[voter->sender.vehicle] = {voter->standpoint, interval, now + kLongestSilence};
+    }
+  }
+  absl::erase_if(silenced_, [&](const auto& entry) { return now > entry.second.awaited_until; });
+  for (auto& [vehicle, witness] : silenced_) {
+    witness.is_listener = false;
+    if (!is_silent)
+      witness.awaited_until = std::min(witness.awaited_until, now + kLongestInterval + kVoteGrace);
+  }
+  if (silenced_.empty()) return;
+  for (const Listener& listener : listeners_) {
+    const auto found = silenced_.find(listener.voter->sender.vehicle);
+    if (found != silenced_.end()) found->second.is_listener = true;
+  }
+}
+
+Duration Hearings::interval_before_silence(VehicleId vehicle) const {
+  const auto found = silenced_.find(vehicle);
+  return found == silenced_.end() ? Duration{} : found->second.interval;
+}
+
+void Hearings::end_round(const Voters& voters, Tracks& tracks, Instant now) {
+  find_listeners(voters, now);
+  find_silenced(voters, now);
+  if (open_.empty()) return;
   std::ranges::sort(listeners_, {}, &Listener::knew_until);
   absl::erase_if(open_, [&](const auto& entry) {
     const auto& [slot, hearing] = entry;
@@ -53,8 +91,10 @@ void Hearings::end_round(const Voters& voters, Tracks& tracks, Instant now) {
     const auto is_on_it = [&](const Subject& vote) {
       return vote.slot == entry.first && vote.generation == entry.second.generation;
     };
-    bool all_knew = true;
-    int waiting = 0;
+    auto waiting = static_cast<int>(std::ranges::count_if(silenced_, [&](const auto& one) {
+      return !one.second.is_listener && norm_squared(one.second.standpoint - place) <= square(kDeniedWithinM);
+    }));
+    bool all_knew = waiting == 0;
     for (const auto& [knew, voter] : listeners_) {
       const bool lapses = voter->expires <= now + kShortestInterval;
       if (knew > hearing.opened) {

@@ -69,6 +69,9 @@ Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last
   // A slow sender's first votes at a new leader must stand until its next report.
   if (gap > 2 * kLongestInterval && since_last <= 2 * kLongestInterval)
     view.interval = std::clamp(since_last, kShortestInterval, kLongestInterval);
+  // So must those after a long outage.
+  if (gap > 2 * kLongestInterval)
+    view.interval = std::max(view.interval, hearings_.interval_before_silence(view.sender.vehicle));
 
   associator_.begin(voter, now);
   const Fit fit = aligner_.align(view, searching, now);
@@ -370,7 +373,7 @@ void Tracker::show_as_reported(Claim claim, Vec2 place, Instant measured, Voter*
   if (tracks_[slot].tally.reporters == 0) tracks_[slot].seen = std::max(tracks_[slot].seen, measured);
 }
 
-void Tracker::end_round(Instant now) {
+void Tracker::end_round(Instant now, const MayBeDenied& may_be_denied) {
   voters_.end_round(now);
   for (const auto& [slots, ids] : duplicates_) {
     const Track& one = tracks_[slots.taken];
@@ -388,8 +391,8 @@ void Tracker::end_round(Instant now) {
     show_as_reported(sighting.claim, sighting.place, sighting.measured, voters_.find(sighting.vehicle), now);
     return true;
   });
-  tracks_.end_round(now);
   hearings_.end_round(voters_, tracks_, now);
+  tracks_.end_round(now, may_be_denied);
 }
 
 void Tracker::retime(Duration later) {

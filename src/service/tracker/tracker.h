@@ -26,7 +26,7 @@ class Tracker {
   bool show(View& view, Instant now);
 
   // Merges, prunes and ages the tracks, about every 100 ms.
-  void end_round(Instant now);
+  void end_round(Instant now, const MayBeDenied& may_be_denied = {});
   void reopen_hearings(Instant known_from) { hearings_.reopen(voters_, tracks_, known_from); }
   // Adopts an earlier leader's tracks in place of all that it has. False, with no change, if malformed.
   bool restore(ByteView saved, Duration age, Instant now, bool is_sure = false);

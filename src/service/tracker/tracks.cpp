@@ -48,7 +48,7 @@ HARBORLINE_VECTORISED void find_cells(std::span<const Columns> blocks, float tim
 void count_up(std::uint8_t& rounds) { rounds += rounds < UINT8_MAX; }
 void count_down(std::uint8_t& rounds) { rounds -= rounds > 0; }
 
-void age(Track& track, Instant now) {
+void age(Track& track, Instant now, const auto& may_be_outvoted) {
   // It is kept through an outage, but what turns up in its place may be another thing.
   const bool long_gone = now - track.seen > kTrackLifetime && !track.denied;
   // So it may where witnesses have seen a vehicle's place empty. That may be a lapse, so scenes still refute
@@ -61,7 +61,10 @@ void age(Track& track, Instant now) {
   const int seen = ballot.seen - track.seen_otherwise();
   if (seen >= 2) track.seen_by_two = now;
   track.unsettled &= seen < 2;
-  if (seen >= 3 && seen > ballot.covered) {
+  // Corroboration shields those who list it, so it begins only once no absent witnesses could level the
+  // votes.
+  if (seen >= 3 && seen > ballot.covered &&
+      (track.rounds_corroborated > 0 || !may_be_outvoted(seen - ballot.covered))) {
     track.seen_by_three = now;
     count_up(track.rounds_corroborated);
   } else if (now - track.seen_by_three >= kCorroboration) {
@@ -307,7 +310,7 @@ bool Tracks::has_ended(const Track& track, Instant now) const {
   return track.surplus || (now - track.seen > lifetime && !(track.restored && now < spared_until_));
 }
 
-HARBORLINE_VECTORISED void Tracks::end_round(Instant now) {
+HARBORLINE_VECTORISED void Tracks::end_round(Instant now, const MayBeDenied& may_be_denied) {
   const float step_s = in_seconds(now - epoch_);
   epoch_ = now;
   for (Columns& columns : columns_) {
@@ -321,7 +324,10 @@ HARBORLINE_VECTORISED void Tracks::end_round(Instant now) {
   std::erase_if(order_, [&](Slot slot) {
     hint(tracks_[order_[std::min(next++, order_.size() - 1)]]);
     Track& track = tracks_[slot];
-    age(track, now);
+    age(track, now, [&](int lead) {
+      const int needed = lead - track.yet_to_speak;
+      return needed <= 0 || (may_be_denied && may_be_denied(position(slot, now), needed));
+    });
     if (!has_ended(track, now)) {
       update_shape(slot, now);
       return false;

@@ -56,6 +56,11 @@ struct Voter {
 
   // Whether what a thinned list of that date leaves out may have been in a report that the node dropped.
   bool may_have_been_dropped(Instant date) const { return in_seconds(date - after_drop) < kThinnedVehicleS; }
+  // The same, or in one from before it was first heard here. Such a list denies nothing.
+  bool may_have_listed_anything(Instant date) const {
+    return sender.thinned && (date - measured >= 2 * kLongestInterval || may_have_been_dropped(date) ||
+                              in_seconds(date - first_measured) < kThinnedVehicleS);
+  }
 };
 
 // Whether a voter's expired votes may judge a report that was held up. If it is empty, nobody's may.
