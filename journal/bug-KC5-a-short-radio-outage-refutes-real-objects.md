@@ -25,3 +25,13 @@ The tracks were pruned after 1.3 s, or the object came into view in the outage. 
 A gap of the sender's own could set `after_drop` for tracks that are younger than the gap, if that gives a hider nothing.
 
 **To repeat.** Make such a recording, delete all its lines in a span of 1.4 s, and run `replay`. Compare each refuted object with the truth.
+
+**Fix.** For 1.15 s after a silence of its own, a thinned list casts no vote against a track that began in the silence, or in the second before it. Its sender counts as yet to speak on such a track.
+Its misses still count in its own runs, so a hider gains nothing by falling silent. The tester's script refutes nothing in `replay`, for three seeds with outages of 0.5, 1 and 1.4 s.
+
+**What failed.** A sender that sends only when an object is due has long gaps by habit, and would seldom vote. Exempting any gap that had recurred within 10 s left a second outage unprotected, and up to nine objects were refuted.
+The habit is now a mean in which each gap weighs as much as it lasts.
+
+**Cost.** After an outage, thinned witnesses refute a new phantom up to 1.15 s later.
+
+**Test.** `ThinnedOutage` in tests/region/thinned_outage_test.cpp, which failed without the fix.

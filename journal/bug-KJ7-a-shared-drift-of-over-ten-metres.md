@@ -16,3 +16,5 @@ In `replay`, drifts of 12 or 15 m by three or four cars ended in flags in 6 of 2
 That left four of twelve that drift 25 m, into the middle of the ring on which they all stand. GJ5's fix for slow drifts mends those too: none of 42 drifts of 14 to 28 m ends in a flag.
 
 **Tests.** `test_nor_are_they_if_they_drift_far` in tests/live/test_drifts_and_old_phantoms.py, one of whose cases failed without the fix. `test_four_that_drift_into_the_middle_of_the_rest_are_not_flagged` shows the rest.
+
+**A cost that has gone.** The first fix (839ac989) down-weighted five more honest vehicles of 13,700, on flatland and raycast. With GJ5's change, the three on raycast keep their weight. It also freed some colluders (NJ2).

@@ -13,3 +13,7 @@ All four are flagged for phantoms after 2.9 s, and some of the flags are held, i
 The judge leaves their group out, so nobody seconds their sightings, and `may_be_shifted` is never asked. The majority should be one of groups.
 
 **To repeat.** Use GJ5's scene with seven cars on a ring of 25 m. Give the first four one `group`, and add 8 m to their positions from 5 s.
+
+**Fix.** The majority is counted in groups, and the vehicle's own counts once.
+
+**Test.** `test_four_of_one_group_that_share_an_error_are_not_flagged` in tests/live/test_drifts_and_old_phantoms.py, which failed at 8 m without the fix. The tester's script passes.

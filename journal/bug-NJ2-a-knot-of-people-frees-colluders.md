@@ -13,3 +13,7 @@ The phantom is refuted, but the liars keep 0.9 for all 16 s, in two runs on thre
 Each sighting should mend one object at most. Nor does it ask whether the shift spoils the sightings that fit already, which here are nine.
 
 **To repeat.** Put the liars at (-12, -6), (-12, 0) and (-12, 6), facing east with a `fov` of 100, and the witnesses on an arc of 14 m round (6, 0). The people are round (-2, 24). The phantom is at (0, 0) from 4 s.
+
+**Fix.** Each sighting mends one object at most, and this excuse again takes a shift of up to 10 m. A longer one makes a vehicle lost if it mends most of the report, which is all that KJ7 needs.
+
+**Test.** `test_a_knot_of_people_that_three_inventors_lack_does_not_excuse_their_phantom` in tests/live/test_drifts_and_old_phantoms.py, which failed without the fix. The tester's script passes.

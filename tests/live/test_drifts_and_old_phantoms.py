@@ -30,7 +30,7 @@ def test_several_that_drift_off_together_are_not_flagged(tmp_path, drifting, veh
 @pytest.mark.parametrize(("drifting", "vehicles"), [(3, 8), (4, 12)])
 def test_nor_are_they_if_they_drift_far(tmp_path, drifting, vehicles, drift_m):
     people = [(0, 0), (3, -2), (-4, 1)]
-    assert not flags_after_a_drift(tmp_path, drifting, vehicles, drift_m, over_s=3, noise_m=0.1, people=people)
+    assert not flags_after_a_drift(tmp_path, drifting, vehicles, drift_m, 3, noise_m=0.1, people=people)
 
 
 @pytest.mark.parametrize(("vehicles", "drift_m", "over_s"), [(8, 6, 20), (12, 4, 10)])
@@ -54,6 +54,30 @@ def test_two_that_share_an_error_take_no_weight_from_four_that_were_silent_for_a
         if second >= 2 if report["vehicle"] in displaced else not 5 <= second < 9:
             reports.append(report)
     assert sketch.replay(tmp_path, reports).caught().keys() <= displaced
+
+
+@pytest.mark.parametrize("jump_m", [4, 8])
+def test_four_of_one_group_that_share_an_error_are_not_flagged(tmp_path, jump_m):
+    parked = [Thing("car", (12 * math.cos(1.1 * index), 10 * math.sin(1.1 * index))) for index in range(6)]
+    sketch = Sketch(ring(7, radius=25), parked, seconds=14, noise_m=0.1)
+    reports = sketch.reports()
+    for report in reports:
+        if int(report["vehicle"][1:]) < 4:
+            report["group"] = "depot"
+            report["lat"] += jump_m * (report["t"] >= START + 5) / 111300
+    assert not sketch.replay(tmp_path, reports).flags
+
+
+@pytest.mark.parametrize("apart_m", [8, 24])
+def test_a_knot_of_people_that_three_inventors_lack_does_not_excuse_their_phantom(tmp_path, apart_m):
+    knot = [Thing("pedestrian", (-2 + step * 0.85, apart_m)) for step in (-1, 0, 1)]
+
+    def tells(second, seen):
+        return [thing for thing in seen if thing not in knot] + [Thing("pedestrian", (0, 0))] * (second >= 4)
+
+    liars = [Vehicle(f"liar{north}", (-32, north), tells=tells) for north in (-6, 0, 6)]
+    log = Sketch([*liars, *ring(7, (6, 0), 14)], knot, seconds=9).replay(tmp_path)
+    assert {flag["vehicle"] for flag in log.flags if flag["kind"] == "phantom"} == {one.name for one in liars}
 
 
 class Arriving(Vehicle):

@@ -1,5 +1,7 @@
 #include "fusion/engine.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include "base/codec.h"
 #include "fusion/view_codec.h"
 #include "tracker/saved_tracks.h"
@@ -30,6 +32,21 @@ Load load_of(const trust::Verdict& verdict, const trust::Dossier& dossier) {
 void mark_stacked(const City& city, tracker::View& view) {
   if (!city.has_levels_near(view.standpoint, kTrackingMarginM)) return;
   for (tracker::Claim& claim : view.claims) claim.stacked = !city.levels_at(claim.position).is_one();
+}
+
+int other_groups_listing(const tracker::Tracker& tracker, const trust::Look& look) {
+  const tracker::Sender& judged = tracker.voter().sender;
+  const tracker::Slot slot = tracker.tracks().find(look.object);
+  const auto is_on_it = [&](const tracker::SeenVote& vote) {
+    return vote.slot == slot && tracker.tracks().holds(slot, vote.generation);
+  };
+  absl::flat_hash_set<GroupId> groups;
+  for (const tracker::Voter& voter : tracker.voters().all()) {
+    if (voter.counted && voter.sender.group != judged.group && (!voter.sender.on_trial || judged.on_trial) &&
+        std::ranges::any_of(voter.sightings, is_on_it))
+      groups.insert(voter.sender.group);
+  }
+  return static_cast<int>(groups.size());
 }
 
 std::vector<Levels> witness_levels(const City& city, const tracker::Tracker& tracker,
@@ -171,6 +188,9 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                  in_seconds(view.interval)};
   examination.witness_levels = [this](const trust::Look& look) {
     return witness_levels(city_, tracker_, look);
+  };
+  examination.other_groups_listing = [this](const trust::Look& look) {
+    return other_groups_listing(tracker_, look);
   };
   examination.clutter = &held.clutter;
   examination.turn_rad = view.alignment.turn_rad;

@@ -294,6 +294,8 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
   });
 
   const bool may_stand = voter.may_have_listed_anything(view.measured);
+  const Instant denies_until = std::min(voter.lost_listings.denies_until(view.measured), view.measured);
+  least_tracked_s_ = in_seconds(view.measured - denies_until);
   unlisted_ = {end, slots_.size()};
   for (const Slot slot : slots_) {
     Look& look = *end++;
@@ -326,7 +328,7 @@ void Looks::list_misses(std::vector<tracker::Miss>& out) const {
     const bool idle = !look.covered && !look.plain && !look.contested &&
                       look.others.seen >= trust::kManyWitnesses && look.before == trust::Before::kUnlisted &&
                       family_of(look.reference.kind) != Family::kLarge;
-    if (look.miss_nats > 0 && !idle)
+    if (look.miss_nats > 0 && !idle && look.tracked_s >= least_tracked_s_)
       out.push_back({look.reference.position, look.object, look.miss_nats, slots_[index], look.covered});
   }
 }

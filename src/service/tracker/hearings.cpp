@@ -10,7 +10,7 @@ constexpr Duration kLongestSilence = 10s;
 // A track takes about as long to reach a neighbour as that neighbour's view took to come here.
 Instant knew_until(const Voter& voter) {
   if (voter.may_have_listed_anything(voter.measured)) return kLongAgo;
-  if (voter.judged_here) return voter.heard;
+  if (voter.judged_here) return std::min(voter.heard, voter.lost_listings.denies_until(voter.measured));
   return voter.measured - (voter.heard - voter.measured) - kViewWait;
 }
 

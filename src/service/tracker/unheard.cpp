@@ -11,6 +11,12 @@ constexpr Duration kEarly = 50ms;
 constexpr Duration kLate = 150ms;
 // Each report lets the usual gap grow by this part of itself, so that a rate that falls is no loss for long.
 constexpr int kGapGrowth = 8;
+// A gap that is this much longer than twice its sender's habit is a silence. Less keeps more votes from
+// phantoms on a lossy link.
+constexpr Duration kSilence = 250ms;
+constexpr Duration kHabitMemory = 5s;
+// One vehicle may see an object for this long before the next does.
+constexpr Duration kComingIntoView = 1s;
 
 // ETSI's CPM rules demand an object again after this time, or once it has come this far.
 Duration period_of(const Claim& claim) {
@@ -46,12 +52,24 @@ void Changes::note(const Voter& voter, const View& view, bool judged, const Asso
   }
 }
 
+// A thinned sender may send nothing until an object is due, so long gaps may be its habit.
+void LostListings::note_silence(Instant from, Instant to) {
+  const Duration gap = to - from;
+  if (gap <= 0s || gap > 2 * kLongestInterval) return;
+  if (gap > std::min(2 * habitual_gap_, kLongestInterval) + kSilence) {
+    silent_from_ = from - kComingIntoView;
+    silent_to_ = to;
+  }
+  habitual_gap_ += from_seconds(seconds(gap - habitual_gap_) * seconds(gap) / seconds(kHabitMemory));
+}
+
 void LostListings::note(const Voter& voter, const View& view, const Associator& matches,
                         const Tracks& tracks) {
   std::erase_if(listings_, [&](const Listing& listing) {
     return !tracks.holds(listing.slot, listing.generation) || matches.claim_on(listing.slot) >= 0;
   });
   const Duration gap = view.measured - voter.measured;
+  note_silence(voter.measured, view.measured);
   const Duration usual = std::exchange(
       usual_gap_,
       std::clamp(std::min(gap, usual_gap_ + usual_gap_ / kGapGrowth), kShortestInterval, kLongestInterval));

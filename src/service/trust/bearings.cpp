@@ -1,5 +1,6 @@
 #include "trust/bearings.h"
 
+#include "base/contains.h"
 #include "trust/blinding.h"
 #include "trust/pose.h"
 
@@ -74,15 +75,21 @@ bool is_lacked_for(const Look& real, const Look& claimed) {
 
 bool is_shared_error(Vec2 shift) { return norm(shift) >= 2 * kFitsM && norm(shift) <= kFarthestSharedErrorM; }
 
-// How many objects that the report lacks get a sighting, by the shift that takes `sighting` to `seen_as`.
+// How many objects that the report lacks get a sighting each, by the shift that takes `sighting` to
+// `seen_as`.
 int mended_by(std::span<const Look> looks, const Look& sighting, const Look& seen_as) {
   const Vec2 shift = seen_as.reference.position - sighting.claim.position;
-  if (!is_lacked_for(seen_as, sighting) || !is_shared_error(shift)) return 0;
-  return static_cast<int>(std::ranges::count_if(looks, [&](const Look& real) {
-    return std::ranges::any_of(looks, [&](const Look& claimed) {
-      return claims(claimed) && is_lacked_for(real, claimed) && lies_on(claimed, shift, real);
+  if (!is_lacked_for(seen_as, sighting) || !is_shared_error(shift) || norm(shift) > kFarthestFittingErrorM)
+    return 0;
+  std::vector<const Look*> mended;
+  for (const Look& claimed : looks) {
+    const auto real = std::ranges::find_if(looks, [&](const Look& look) {
+      return claims(claimed) && is_lacked_for(look, claimed) && lies_on(claimed, shift, look) &&
+             !contains(mended, &look);
     });
-  }));
+    if (real != looks.end()) mended.push_back(&*real);
+  }
+  return static_cast<int>(mended.size());
 }
 
 // Where few have a view in which to deny the sighting, it is enough that more see the object.
@@ -138,16 +145,19 @@ bool shares_a_misfit(const Examination& examination) {
 }
 
 // A lost vehicle is no witness, so each newcomer would stand alone against a few that came first. It is they
-// that are out, if more vehicles give most of what it lists than give anything that it lacks.
-bool is_of_the_majority(std::span<const Look> looks) {
+// that are out, if more groups give most of what it lists than vehicles give anything that it lacks.
+bool is_of_the_majority(const Examination& examination) {
+  const std::span<const Look> looks = examination.looks;
   int most = 0;
   for (const Look& look : looks) {
     if (!claims(look) && look.others.seen >= 2) most = std::max<int>(most, look.reporters);
   }
   const auto is_backed = [&](const Look& look) {
-    return claims(look) && look.others.seen < 2 && look.reporters + 1 > most;
+    return claims(look) && look.others.seen < 2 && look.reporters + 1 > most &&
+           examination.other_groups_listing(look) + 1 > most;
   };
-  return most > 0 && 2 * std::ranges::count_if(looks, is_backed) > std::ranges::count_if(looks, claims);
+  return most > 0 && examination.other_groups_listing &&
+         2 * std::ranges::count_if(looks, is_backed) > std::ranges::count_if(looks, claims);
 }
 
 }  // namespace
@@ -184,7 +194,7 @@ void update_bearings(const Examination& examination, const Scales& scales, Dossi
                        std::max(scales.rarity(Lie::kPhantom, Family::kCar), kLeastAstrayShare);
   const bool misfits = (astray >= kLeastAstray && astray > static_cast<float>(fit.close)) ||
                        owns_to_a_misfit(examination) || shares_a_misfit(examination);
-  const bool prevails = (misfits || bearings.lost()) && is_of_the_majority(examination.looks);
+  const bool prevails = (misfits || bearings.lost()) && is_of_the_majority(examination);
   if (misfits && !prevails) {
     count_lost(counted * (bearings.lost() ? step_s : kLossS), dossier);
     bearings.recovery_s = kRecoveryS;

@@ -150,6 +150,8 @@ struct Examination {
   float least_interval_s = INFINITY;  // The lesser of its last two gaps.
   // The levels on which an object's witnesses stand, one entry for each. It is slow.
   std::function<std::vector<Levels>(const Look&)> witness_levels{};
+  // How many other groups list an object, with weight or without. It is slow too.
+  std::function<int(const Look&)> other_groups_listing{};
   ClutterMemory* clutter = nullptr;  // From its last reports, if any are kept.
   float turn_rad = 0;                // By which alignment has turned the report, clockwise about the vehicle.
 };
