@@ -28,6 +28,6 @@ On real nodes, wrong streets of 20 fell from 18 to none after a kill, from 16 to
 
 **Cost.** Among thinned witnesses, real objects too stay unverified for up to 1.15 s longer after a takeover.
 
-**Left.** If the late reports were a neighbour's, this region does not know that they were refused, and the phantom is still verified. Views would have to say so, which changes their format. Guessing it from a gap between views was set aside, since a thinned sender may be silent for a second by right.
+That left the case in which the late reports were a neighbour's, since this region does not know that they were refused. KC5's fix mends it: a gap between views that is longer than the sender's habit is a silence.
 
-**Tests.** `ThinnedWitnessesAreAwaitedUntilANewLeaderCanCountTheirOmissions` and `ThinnedWitnessesAreAwaitedAfterTheirReportsCameTooLate` in tests/region/hearing_test.cpp. The second has what is left, as an expected failure.
+**Tests.** `ThinnedWitnessesAreAwaitedUntilANewLeaderCanCountTheirOmissions` and `ThinnedWitnessesAreAwaitedAfterTheirReportsCameTooLate` in tests/region/hearing_test.cpp.

@@ -259,9 +259,7 @@ TEST(HearingTest, ThinnedWitnessesAreAwaitedAfterTheirReportsCameTooLate) {
     for (Cast::Car& car : street.cars) car.delay = {};
   };
   EXPECT_EQ(verified_through(delay, -3, 1, true), 0);
-  // KC1 is open where they are a neighbour's.
-  const int beyond_a_boundary = verified_through(delay, 3, 1, true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(beyond_a_boundary, 0), "beyond_a_boundary");
+  EXPECT_EQ(verified_through(delay, 3, 1, true), 0);
 }
 
 TEST(HearingTest, WitnessesAreAwaitedAfterALongOutageOfTheRadio) {
@@ -272,6 +270,17 @@ TEST(HearingTest, WitnessesAreAwaitedAfterALongOutageOfTheRadio) {
       EXPECT_EQ(verified_through(outage, east_m, 1, true), 0) << seconds(span) << " " << east_m;
     }
   }
+}
+
+// Expected to fail: KC4 is open where the outage spares somebody.
+TEST(HearingTest, SoAreThoseOfOneStreetWhileAnotherIsStillHeard) {
+  const auto outage = [](Crossing& street) {
+    const std::vector<Cast::Car> all = std::exchange(street.cars, {{"far", kFarPlace}});
+    street.play(3100ms);
+    street.cars = all;
+  };
+  const int verified = verified_through(outage, -3, 10, false);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verified, 0), "verified");
 }
 
 TEST(HearingTest, ThreeHidersRefuteNothingAsSlowWitnessesReturnFromALongOutage) {

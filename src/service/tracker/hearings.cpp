@@ -10,8 +10,9 @@ constexpr Duration kLongestSilence = 10s;
 // A track takes about as long to reach a neighbour as that neighbour's view took to come here.
 Instant knew_until(const Voter& voter) {
   if (voter.may_have_listed_anything(voter.measured)) return kLongAgo;
-  if (voter.judged_here) return std::min(voter.heard, voter.lost_listings.denies_until(voter.measured));
-  return voter.measured - (voter.heard - voter.measured) - kViewWait;
+  const Instant told =
+      voter.judged_here ? voter.heard : voter.measured - (voter.heard - voter.measured) - kViewWait;
+  return std::min(told, voter.lost_listings.denies_until(voter.measured));
 }
 
 // Its votes have lapsed so lately that its reports may only be waiting for a radio that has stalled.

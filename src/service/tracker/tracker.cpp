@@ -107,8 +107,10 @@ void Tracker::locate_aligned(View& view, Instant now) {
     if (claim.slot != kNoSlot && claim.apart) tracks_[claim.slot].rounds_apart |= kRoundsToShow;
   }
   locate_misses(view);
+  if (!view.sender.thinned) return;
   // Its new holder knows nothing of what it listed beyond that region's tracked area.
-  if (view.sender.thinned) add_standing_sightings(view);
+  add_standing_sightings(view);
+  voter_->lost_listings.note_silence(voter_->measured, view.measured);
 }
 
 void Tracker::locate_misses(View& view) {

@@ -40,6 +40,8 @@ class LostListings {
   void note(const Voter& voter, const View& view, const Associator& matches, const Tracks& tracks);
   // Excuses their absence until they are due once more. What is absent then has been dropped.
   void excuse(const View& view, Associator& matches, Changes& changes, Instant now);
+  // Takes the gap between two of its reports. `note` does so too.
+  void note_silence(Instant from, Instant to);
   // A report of that date denies no track that began after this, since a silence may have swallowed its
   // listing. It is the end of time if there has been none.
   Instant denies_until(Instant date) const {
@@ -52,8 +54,6 @@ class LostListings {
     Duration period{};
     int lost = 0;
   };
-
-  void note_silence(Instant from, Instant to);
 
   std::vector<Listing> listings_;
   Duration habitual_gap_ = kShortestInterval;  // A mean in which each gap weighs as much as it lasts.
