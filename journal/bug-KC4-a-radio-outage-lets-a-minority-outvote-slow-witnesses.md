@@ -20,6 +20,6 @@ On real nodes, wrong streets of 20 fell from 11 to none for the phantom after 2 
 
 **Cost.** After such a silence, a new object waits up to 1.26 s for witnesses that have driven off.
 
-**Left.** An outage that spares some of a region's vehicles is no silence, so the others are awaited for a second only, as before. It has no test.
+**Left.** An outage that spares some of a region's vehicles is no silence, so the others are awaited for a second only, as before. `SoAreThoseOfOneStreetWhileAnotherIsStillHeard` shows it, and is expected to fail.
 
 **Tests.** `WitnessesAreAwaitedAfterALongOutageOfTheRadio`, `ThreeHidersRefuteNothingAsSlowWitnessesReturnFromALongOutage` and `WitnessesThatLeftInAnOutageAreNotAwaitedForLong` in tests/region/hearing_test.cpp.
