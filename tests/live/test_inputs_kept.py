@@ -1,5 +1,7 @@
 """No command writes over a file that it reads."""
 
+import ctypes
+import json
 import resource
 import signal
 import subprocess
@@ -93,6 +95,28 @@ def test_a_model_that_is_updated_in_place_survives_a_failed_write(tmp_path):
     harborline(*calibrate, "--keep", model, "--out", link)
     assert link.is_symlink() and model.stat().st_mode & 0o777 == 0o640
     assert sorted(tmp_path.iterdir()) == [city, link, model, reports]
+
+
+def die_at_the_first_truncation():
+    allow, kill = ctypes.c_uint32(0x7FFF0000), ctypes.c_uint32(0x80000000)
+    seccomp = ctypes.CDLL("libseccomp.so.2")
+    seccomp.seccomp_init.restype = ctypes.c_void_p
+    rules = ctypes.c_void_p(seccomp.seccomp_init(allow))
+    seccomp.seccomp_rule_add(rules, kill, seccomp.seccomp_syscall_resolve_name(b"ftruncate"), 0)
+    resource.setrlimit(resource.RLIMIT_CORE, (0, 0))
+    assert seccomp.seccomp_load(rules) == 0
+
+
+def test_a_model_that_is_updated_in_place_survives_a_crash(tmp_path):
+    city, reports, model = (tmp_path / name for name in ("city", "reports", "model"))
+    harborline("simulate", "--scenario", TOWN, "--duration", 20, "--city", city, "--reports", reports)
+    calibrate = ["calibrate", "--force", "--city", city, "--reports", reports]
+    harborline(*calibrate, "--out", model)
+    whole = json.loads(model.read_text())
+    model.write_text(json.dumps(whole, indent=8))  # So the new text is shorter.
+    command = [PROGRAM, *calibrate, "--keep", model, "--out", model]
+    assert subprocess.run(command, preexec_fn=die_at_the_first_truncation).returncode == -signal.SIGSYS
+    assert [json.loads(spare.read_text()) for spare in tmp_path.glob("model.*")] == [whole]
 
 
 def test_an_earlier_city_survives_a_failed_import(tmp_path, city):

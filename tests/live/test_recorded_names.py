@@ -5,8 +5,9 @@ from dataclasses import replace
 
 import convoy
 import pytest
+from recordings import Desk, read, write
 from rig import harborline
-from sketch import Sketch, Thing, ring
+from sketch import START, Sketch, Thing, lying, ring
 
 PERSON = Thing("pedestrian", (0, 0))
 
@@ -38,6 +39,33 @@ def test_check_knows_a_group_by_any_spelling(tmp_path):
     files = ["--city", tmp_path / "city.geojson", "--log", tmp_path / "log"]
     files += ["--reports", tmp_path / "reports"]
     assert statuses(log) == {"verified"} and harborline("check", *files, check=False).returncode == 1
+
+
+def model_of(folder, *makes):
+    """They may all miss a truck for 10 s."""
+    patient = [{"make": make, "limits_s": {"hidden": {"large": 10}}} for make in makes]
+    return write(folder / "model", [{"format": 2, "makes": patient}])
+
+
+@pytest.mark.parametrize("make, limit_s", [("\u00d6ko  Drive ", 10), ("Oko Drive", 2)])
+def test_replay_finds_a_makes_model_by_any_spelling(tmp_path, make, limit_s):
+    desk, truck = Desk(tmp_path), Thing("truck", (0, 0))
+    first, *others = ring(5, fields={"make": make})
+    hider = lying(first, hides=truck, when=lambda second: second >= 2)
+    write(desk.reports, desk.sketch(Sketch([hider, *others], [truck], seconds=14)))
+    files = ["--city", desk.city, "--reports", desk.reports, "--out", desk.log]
+    harborline("replay", *files, "--sensor-model", model_of(tmp_path, "\u00f6ko drive"))
+    [flag] = (one for one in read(desk.log) if one["type"] == "flag")
+    assert flag["t"] - START - 2 == pytest.approx(limit_s, abs=1)
+
+
+def test_calibrate_replaces_a_kept_model_of_another_spelling(tmp_path):
+    desk, model = Desk(tmp_path), model_of(tmp_path, "\u00f6ko drive", "other")
+    fleet = ring(7, fields={"make": "\u00d6ko Drive"})
+    write(desk.reports, desk.sketch(Sketch(fleet, [PERSON], seconds=100)))
+    files = ["--city", desk.city, "--reports", desk.reports]
+    harborline("calibrate", "--force", *files, "--keep", model, "--out", model)
+    assert {make["make"] for make in json.loads(model.read_text())["makes"]} == {"\u00d6ko Drive", "other"}
 
 
 def test_drive_enrols_only_what_enrol_would(trio, tmp_path):

@@ -22,7 +22,8 @@ FileHandle open(const std::filesystem::path& path, const char* mode, std::FILE* 
   return file;
 }
 
-// Devices and pipes can be shared, since writing to one destroys nothing.
+}  // namespace
+
 bool is_one_file(const std::filesystem::path& one, const std::filesystem::path& other) {
   namespace fs = std::filesystem;
   if (one.empty() || other.empty()) return false;
@@ -31,8 +32,6 @@ bool is_one_file(const std::filesystem::path& one, const std::filesystem::path& 
     return fs::is_regular_file(one, ignored) && fs::equivalent(one, other, ignored);
   return fs::absolute(one).lexically_normal() == fs::absolute(other).lexically_normal();
 }
-
-}  // namespace
 
 void require_apart(const Paths& inputs, const Paths& outputs) {
   for (auto output = outputs.begin(); output != outputs.end(); ++output) {

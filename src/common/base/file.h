@@ -16,6 +16,9 @@ using FileHandle = std::unique_ptr<std::FILE, int (*)(std::FILE*)>;
 
 using Paths = std::vector<std::filesystem::path>;
 
+// Under whatever name. Devices and pipes never are, since writing to one destroys nothing.
+bool is_one_file(const std::filesystem::path& one, const std::filesystem::path& other);
+
 // Refuses an output that is an input or another output, under whatever name. Empty paths are passed over.
 void require_apart(const Paths& inputs, const Paths& outputs);
 

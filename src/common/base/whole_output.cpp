@@ -6,11 +6,13 @@
 #include <unistd.h>
 
 #include <cerrno>
+#include <climits>
 #include <cstring>
 #include <tuple>
 
 #include "base/error.h"
 #include "base/file.h"
+#include "base/replace_file.h"
 
 namespace harborline {
 namespace {
@@ -56,6 +58,15 @@ void write_whole_output(const std::filesystem::path& path, std::string_view text
   OutputFile file(path);
   file.write(text);
   file.flush();
+}
+
+void update_whole_output(const std::filesystem::path& path, std::string_view text) {
+  const std::filesystem::path spare = std::filesystem::canonical(path) += ".harborline-new";
+  if (spare.filename().native().size() > NAME_MAX || access(spare.parent_path().c_str(), R_OK | W_OK) != 0)
+    return write_whole_output(path, text);
+  replace_file(spare, Bytes(text.begin(), text.end()), Readers::kOwner);
+  write_whole_output(path, text);
+  std::filesystem::remove(spare);
 }
 
 }  // namespace harborline

@@ -9,4 +9,8 @@ namespace harborline {
 // was there is as it was. Throws Error.
 void write_whole_output(const std::filesystem::path& path, std::string_view text);
 
+// For a file that holds the only copy of something. If its folder can be written, the text is first stored
+// beside it as NAME.harborline-new, which is left there if the writing fails or is cut short. Throws Error.
+void update_whole_output(const std::filesystem::path& path, std::string_view text);
+
 }  // namespace harborline

@@ -8,6 +8,9 @@ namespace harborline::records {
 // Takes a recording's senders for what enrolling them from their first reports would.
 class Senders {
  public:
+  // Unless the make has a spelling already, its reports will have this one.
+  void spell_make(const std::string& make) { spellings_.makes.add(make); }
+
   // Gives the report its vehicle's name, group, make, station and thinning. Call it in order of arrival.
   void identify(RecordedReport& report);
 

@@ -1,5 +1,6 @@
 #include "base/error.h"
 #include "base/file.h"
+#include "base/names.h"
 #include "base/whole_output.h"
 #include "calibrate/summary.h"
 #include "city/city_file.h"
@@ -40,8 +41,13 @@ Action declare(CLI::App& app) {
           "`harborline diagnose` on the recording, or give --force",
           fmt::join(makes, ", "));
     }
-    for (const auto& [id, make] : calibration.model.makes) model.put(make);
-    write_whole_output(arguments->out, trust::to_json(model));
+    for (const auto& [id, make] : calibration.model.makes) {
+      const std::string name = folded(make.name);
+      std::erase_if(model.makes, [&](const auto& kept) { return folded(kept.second.name) == name; });
+      model.put(make);
+    }
+    const bool is_in_place = arguments->out != "-" && is_one_file(arguments->out, arguments->keep);
+    (is_in_place ? update_whole_output : write_whole_output)(arguments->out, trust::to_json(model));
     return 0;
   };
 }

@@ -17,7 +17,11 @@ class Run {
         output_(writer_),
         pool_(threads_for(city),
               [this] { return output_.write_some() || input_.parse_some() || output_.format_some(); }),
-        replay_(city, model, {}, &pool_) {}
+        replay_(city, model, {}, &pool_) {
+    // A model is found by its own spelling. Of two for one make the last counts, as in a cluster.
+    for (auto make = model.makes.rbegin(); make != model.makes.rend(); ++make)
+      input_.spell_make(make->second.name);
+  }
 
   void play() {
     input_.drain(

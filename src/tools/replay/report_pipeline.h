@@ -20,6 +20,8 @@ class ReportPipeline {
 
   ReportPipeline(records::RecordingLines lines, records::VehicleNames& names, Voice voice = kAloud);
 
+  void spell_make(const std::string& make) { senders_.spell_make(make); }
+
   // One of the pool's tasks. Throws Error if the file can't be read.
   bool parse_some();
   // For the pool's leader. Passes on each report in order, and names each broken line on standard error.
