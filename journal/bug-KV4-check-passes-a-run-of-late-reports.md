@@ -8,3 +8,9 @@ Found by a tester of the clients and connectors. It is what is left of [AV4](bug
 - **Control:** with a delay of 50 ms, the log has scenes and the reports are examined.
 - **Cause:** `Accuracy::examined_too_little` in src/lab/check/summary.h compares with the timely reports, and not with the recording. Reports that are late or under 30 ms apart are not counted, and zero is not under half of zero.
 - **To repeat:** give each line of a recording an `arrives` of `t` + 0.6, replay it, and check the log with `--reports`.
+
+**Fix.** There is no verdict, and the status is 2, unless at least half of all the recording's reports were examined.
+
+**Cost.** A recording of mostly late reports, or of senders at over 33 Hz, can no longer pass with `--reports`. Summaries lose a field, and have a new version.
+
+**Test.** `CheckFiles.ARecordingWhoseReportsWereAllLateIsNotPassed`, which failed before the fix.

@@ -69,6 +69,17 @@ TEST_F(CheckFiles, ARecordingThatWasMostlyNotExaminedIsNotPassed) {
   EXPECT_THAT(verdict_text(check()), HasSubstr("Verdict: none"));
 }
 
+TEST_F(CheckFiles, ARecordingWhoseReportsWereAllLateIsNotPassed) {
+  for (RecordedReport& recorded : run.reports) recorded.arrives = recorded.report.measured + 600ms;
+  run.scenes.clear();
+  run.flags.clear();
+  write();
+  files.truth.clear();
+  EXPECT_THAT(names_of_breaches(check()), IsEmpty());
+  EXPECT_FALSE(verdict_json(check())["passed"]);
+  EXPECT_THAT(verdict_text(check()), HasSubstr("Verdict: none"));
+}
+
 TEST_F(CheckFiles, AShuffledLogIsScoredLikeAnOrderedOne) {
   write();
   const Summary summary = check();

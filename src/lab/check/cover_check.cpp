@@ -131,7 +131,6 @@ void CoverCheck::add(Claims claims) {
   last.position = claims.position;
   const Duration delay = claims.arrives - claims.measured;
   if (!spaced || delay > kSurelyOnTime) return;
-  ++summary_.accuracy.timely_reports;
   awaited_.push_back(std::move(claims));
 }
 

@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kMaxSummaryBytes = std::size_t{256} << 20;
 
 struct SummaryFile {
-  static constexpr std::uint32_t kVersion = 7;
+  static constexpr std::uint32_t kVersion = 8;
 
   std::uint32_t version = kVersion;
   std::uint64_t checksum = 0;
@@ -83,7 +83,6 @@ void Accuracy::merge(const Accuracy& other) {
   real_refuted.merge(other.real_refuted);
   reported_shown.merge(other.reported_shown);
   reports_examined.merge(other.reports_examined);
-  timely_reports += other.timely_reports;
   colluders_phantoms_verified += other.colluders_phantoms_verified;
 }
 

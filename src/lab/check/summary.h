@@ -109,17 +109,16 @@ struct Accuracy {
   Share verified_unreal;   // Of verified objects: those with no true object near.
   Share verified_lone;     // Of verified objects: those that only one vehicle has reported of late.
   Share surplus;  // Of objects not refuted: second copies and ghosts, which are no true object's nearest.
-  Share real_refuted;                // Of true objects shown: those shown only as refuted.
-  Share reported_shown;              // Of reported objects.
-  Share reports_examined;            // Of the recording's reports: those whose objects were looked for.
-  std::uint64_t timely_reports = 0;  // Those that the service may not refuse for their dates.
+  Share real_refuted;      // Of true objects shown: those shown only as refuted.
+  Share reported_shown;    // Of reported objects.
+  Share reports_examined;  // Of the recording's reports: those whose objects were looked for.
   std::uint64_t colluders_phantoms_verified = 0;
 
-  bool examined_too_little() const { return 2 * reports_examined.hits < timely_reports; }
+  bool examined_too_little() const { return 2 * reports_examined.hits < reports_examined.total; }
   void merge(const Accuracy& other);
   void fields(auto& io) {
     io(fused, single, id_kept, covered_verified, verified_unreal, verified_lone, surplus, real_refuted,
-       reported_shown, reports_examined, timely_reports, colluders_phantoms_verified);
+       reported_shown, reports_examined, colluders_phantoms_verified);
   }
 };
 

@@ -104,8 +104,6 @@ std::string_view unchecked(int promise, const Summary& summary, const Score& sco
   if (summary.scenes == 0) return "not checked: the log has no scenes";
   if (promise == 3 && summary.accuracy.reported_shown.total == 0)
     return "kept, as far as shows without the reports";
-  if (promise == 3 && summary.accuracy.reports_examined.value() < 0.5)
-    return "kept, but most reports could not be examined";
   if (promise == 5 && score.falsely_flagged.total == 0 && score.by_script.empty())
     return "not checked: it needs the truth";
   if (promise == 5 && score.plain_lies_caught.total == 0 && score.left_out.total() > 0)
@@ -160,7 +158,8 @@ std::string verdict_text(const Summary& summary) {
          scenes_text(summary) + promises_text(summary, score, breaches) +
          (breaches.any() ? "Verdict: a promise was broken.\n"
           : summary.accuracy.examined_too_little()
-              ? "Verdict: none. Most reports are in no scene of this log, or not on this city's map.\n"
+              ? "Verdict: none. Most reports were late, under 30 ms apart, in no scene of this log, or not "
+                "on this city's map.\n"
               : "Verdict: passed.\n");
 }
 
