@@ -192,6 +192,11 @@ TEST(Diagnosis, TheFrontBumperIsNamedAndTheClockIsNot) {
   EXPECT_THAT(Ring(8).faults([&](RecordedReport& r) { move_to_the_bumper(r), from_the_bumper(r); }), named);
 }
 
+TEST(Diagnosis, AnErrorThatTurnsWithTheVehicleIsNoDriftThoughADriftCouldBeAsLarge) {
+  EXPECT_THAT(Ring(8).faults([](RecordedReport& r) { move_to_the_bumper(r), r.report.sigma_m = 0.68F; }),
+              ElementsAre(HasSubstr("front bumper")));
+}
+
 TEST(Diagnosis, ObjectsMeasuredFromOrToTheWrongPointAreNamed) {
   EXPECT_THAT(Ring(8).faults(
                   offsets([](const Detection& object, Vec2 forward) { return object.offset - forward * 2; })),

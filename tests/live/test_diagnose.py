@@ -5,6 +5,7 @@ from collections import Counter
 
 import pytest
 from recordings import Desk
+from rig import ROOT, harborline
 
 
 @pytest.fixture(scope="module")
@@ -115,3 +116,10 @@ def test_dates_in_whole_seconds_are_named(desk, town):
 def test_an_honest_fleet_has_no_fault(tmp_path, vehicles, seed):
     desk = Desk(tmp_path)
     assert desk.faults(desk.town(40, vehicles, "--seed", seed)) == {}
+
+
+@pytest.mark.parametrize("seconds, seed", [(60, 5), (10, 1), (10, 3)], ids=["drift", "brief", "southward"])
+def test_the_stock_town_has_no_fault(desk, seconds, seed):
+    harborline("simulate", "--scenario", ROOT / "scenarios" / "town.toml", "--duration", seconds,
+               "--seed", seed, "--reports", desk.reports)
+    harborline("diagnose", "--reports", desk.reports)

@@ -11,6 +11,7 @@ constexpr int kToleranceSteps = 7;
 constexpr float kLeastVotes = 12;
 // An honest position drifts by less.
 constexpr float kLeastErrorM = 1.5F;
+constexpr float kLeastTurningSigmas = 3;
 constexpr int kLeastTurnDeg = 20;
 constexpr float kMovingMps = 4;
 constexpr float kAtRestMps = 1;
@@ -48,10 +49,14 @@ void BodyCheck::add(const Sender& sender, std::span<const Reference> references,
     if (!sender.course_deg || std::abs(cross(forward, seen.offset)) > kSamePlaceM ||
         lists(report, seen.offset, 2 * kSamePlaceM))
       continue;
+    const float ahead_m = -dot(forward, seen.offset);
     for (int vote = 0; vote < reference.support(); ++vote) {
-      if (std::abs(dot(forward, seen.offset)) < length_m_)
-        ahead_m_.add_if_in_range(-dot(forward, seen.offset));
-      if (speed_mps >= kMovingMps) clock.add_sighting(dot(forward, seen.offset) / speed_mps);
+      if (speed_mps >= kMovingMps) clock.add_sighting(-ahead_m / speed_mps);
+      if (std::abs(ahead_m) >= length_m_) continue;
+      ahead_m_.add_if_in_range(ahead_m);
+      if (std::abs(ahead_m) < kLeastErrorM) continue;
+      ++large_errors_;
+      error_directions_ += forward * std::copysign(1.0F, ahead_m);
     }
   }
   if (near_neighbours < 2) return;
@@ -61,7 +66,10 @@ void BodyCheck::add(const Sender& sender, std::span<const Reference> references,
 
 std::optional<float> BodyCheck::misplaced_by_m() const {
   const std::optional<float> ahead_m = ahead_m_.agreed(kToleranceSteps, kLeastVotes);
-  const bool is_large = ahead_m && std::abs(*ahead_m) >= std::max(kLeastErrorM, 3 * sigma_m_);
+  // A drift keeps its direction over the ground, and a wrong reference point turns with the vehicle.
+  const float steadiness = norm(error_directions_) / std::max(large_errors_, 1.0F);
+  const float sigmas = std::max(kLeastTurningSigmas, kLeastSigmas * steadiness);
+  const bool is_large = ahead_m && std::abs(*ahead_m) >= std::max(kLeastErrorM, sigmas * sigma_m_);
   return is_large && ahead_m_.near(0, kToleranceSteps) < ahead_m_.total() / 8 ? ahead_m : std::nullopt;
 }
 

@@ -48,7 +48,9 @@ Verdict HeadingCheck::verdict() const {
   const float total = errors_deg_.total();
   if (total < kLeastSamples) return Verdict::unknown();
   const float best = std::ranges::max(fits_);
-  if (fits_[0] >= total / 2 && fits_[0] >= best * 0.8F) return Verdict::sound();
+  // Where two conventions nearly agree, as mirrored ones do due south, noise can favour either.
+  const float nearly_right = errors_deg_.near(0, 2 * kToleranceDeg);
+  if (fits_[0] >= total / 2 && nearly_right >= best * 0.8F) return Verdict::sound();
   // On one straight road, several conventions fit alike.
   std::vector<const char*> names;
   for (std::size_t index = 1; index < kKnown.size(); ++index) {

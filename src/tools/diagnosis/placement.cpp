@@ -19,8 +19,6 @@ constexpr float kLeastReports = 6;
 constexpr float kLongestShiftM = 15;
 constexpr float kLeastShiftM = 1.5F;  // Along the vehicle.
 constexpr float kLeastDriftM = 3;     // In any other direction.
-// A position drifts slowly, so a short drive is one sample of it. One vehicle in 5,000 is this far out.
-constexpr float kLeastSigmas = 3.75F;
 constexpr float kLongestLagS = 2;
 constexpr float kLeastLagS = 0.15F;
 constexpr float kLeastAnchor = 0.6F;

@@ -8,6 +8,8 @@ namespace harborline::diagnosis {
 
 // A sender at 1 Hz is still followed, and a thinned list names each object again within this.
 inline constexpr Duration kMemory = 1250ms;
+// A position drifts slowly, so a short drive is one sample of it. One vehicle in 5,000 is this far out.
+inline constexpr float kLeastSigmas = 3.75F;
 
 // One report, placed on a plane.
 struct Fix {
