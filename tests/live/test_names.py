@@ -10,6 +10,7 @@ from contextlib import ExitStack
 import convoy
 import pytest
 from client_kit import kit, next_scene
+from network import Namespace, shell
 from rig import BASE_PORT, PROGRAM, Cluster, eventually
 
 APART = ["unshare", "--map-root-user", "--mount"]
@@ -46,7 +47,7 @@ def test_a_file_that_is_published_while_look_ups_fail_keeps_addresses_and_links(
 
 
 class Cabinets(ExitStack):
-    """Three nodes that are listed by name, in a hosts file of their own."""
+    """Three nodes that are listed by name. The folder's `hosts` and `*.conf` stand in for those in /etc."""
 
     def __init__(self, folder, city):
         super().__init__()
@@ -56,7 +57,8 @@ class Cabinets(ExitStack):
         self.run("init", "--city", city, "--nodes-file", listing)
 
     def command(self, name, *arguments):
-        script = f'mount --bind {self.hosts} /etc/hosts && exec "$@"'
+        mounts = [f"mount --bind {path} /etc/{path.name}" for path in self.hosts.parent.glob("*.conf")]
+        script = " && ".join([*mounts, f"mount --bind {self.hosts} /etc/hosts", 'exec "$@"'])
         return [*APART, "sh", "-c", script, "sh", PROGRAM, name, "--dir", self.dir, *arguments]
 
     def run(self, *arguments):
@@ -106,6 +108,28 @@ def test_peers_learn_a_new_address_though_no_link_has_failed(tmp_path, city, cap
             return "".join(logged).count("n2 is now at 127.0.0.13") >= 3
 
         eventually(all_know, timeout=45)
+
+
+@needs_namespace
+def test_a_node_keeps_its_ipv4_address_while_only_that_look_up_fails(tmp_path, city, capfd):
+    (tmp_path / "nsswitch.conf").write_text("hosts: files dns\n")
+    (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.1\n")  # Nothing listens there.
+    with ExitStack() as closer, Namespace(closer).entered(), Cabinets(tmp_path, city) as cabinets:
+        shell("ip link set lo up")
+        for name in ("n0", "n1", "n2"):
+            cabinets.start(name, threads="1")
+        cabinets.run("status", "--wait", "20")
+        logged = []
+
+        def knows_of(address):
+            logged.append(capfd.readouterr().err)
+            return "".join(logged).count(f"n2 is now at {address}") >= 3
+
+        # By the second move, a whole turn of look-ups has found n1 with only an IPv6 address.
+        for address in ("127.0.0.13", "127.0.0.14"):
+            cabinets.hosts.write_text(f"127.0.0.10 cabinet0\nfd00::11 cabinet1\n{address} cabinet2\n")
+            eventually(lambda: knows_of(address), timeout=45)
+        assert "n1 is now at" not in "".join(logged)
 
 
 @needs_namespace

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "base/codec.h"
+#include "base/contains.h"
 #include "base/error.h"
 #include "base/socket_address.h"
 #include "cluster/cluster_codec.h"
@@ -101,15 +102,20 @@ Bytes joined(const ClusterFile& own, const ClusterFile& other) {
   return file.parts.size() == 1 ? encode(file.parts.front()) : encode(file);
 }
 
-std::optional<Address> look_up(const std::string& host, int flags, std::optional<Address> preferred = {}) {
+std::optional<Address> look_up(const std::string& host, int flags, const Endpoint& known = {},
+                               bool is_sound = false) {
   // IPv4 comes first, since a name often has an IPv6 address that nothing routes.
   for (const int family : {AF_INET, AF_INET6}) {
     const addrinfo wanted{.ai_flags = flags, .ai_family = family};
     addrinfo* found = nullptr;
-    if (getaddrinfo(host.c_str(), nullptr, &wanted, &found) != 0) continue;
+    const int error = getaddrinfo(host.c_str(), nullptr, &wanted, &found);
+    // A name server that fails has not said that the IPv4 address is gone.
+    if (error != 0 && is_ipv4(known) && !contains(std::array{EAI_NONAME, EAI_NODATA, EAI_ADDRFAMILY}, error))
+      break;
+    if (error != 0) continue;
     Address address = endpoint_of(*found->ai_addr).address;
     for (const addrinfo* other = found; other != nullptr; other = other->ai_next) {
-      if (preferred && endpoint_of(*other->ai_addr).address == *preferred) address = *preferred;
+      if (is_sound && endpoint_of(*other->ai_addr).address == known.address) address = known.address;
     }
     freeaddrinfo(found);
     return address;
@@ -182,9 +188,8 @@ ClusterFile resolve_hosts(const ClusterFile& file, const std::function<bool(Node
     if (node.is_revoked() || (only && !only(node.id)) || look_up(node.host, AI_NUMERICHOST)) continue;
     if (lookups.size() == kLookupsAtOnce) lookups.clear();
     lookups.push_back(std::async(std::launch::async, [&node, &is_sound] {
-      const auto preferred =
-          is_sound && is_sound(node.id) ? std::optional(node.endpoint.address) : std::nullopt;
-      node.endpoint.address = look_up(node.host, 0, preferred).value_or(node.endpoint.address);
+      node.endpoint.address =
+          look_up(node.host, 0, node.endpoint, is_sound && is_sound(node.id)).value_or(node.endpoint.address);
     }));
   }
   lookups.clear();
