@@ -126,6 +126,19 @@ def test_new_roads_are_refused_while_a_region_is_out_of_reach(tmp_path, city):
         cluster.run("publish", "--city", city)
 
 
+def test_new_roads_are_refused_while_no_node_answers_unless_all_are_stopped(trio, city):
+    streets = json.loads(city.read_text())
+    streets["features"][5]["geometry"]["coordinates"][-1][1] += 0.001
+    city.write_text(json.dumps(streets))
+    before = (trio.dir / "cluster").read_bytes()
+    with paused(trio, *trio.names):
+        refused = trio.run("publish", "--city", city, check=False)
+    assert refused.returncode == 2 and "regions are served within reach" in refused.stderr
+    assert (trio.dir / "cluster").read_bytes() == before
+    trio.run("down")
+    trio.run("publish", "--city", city)
+
+
 def test_a_drive_logs_a_segment_that_a_new_map_adds_while_it_plays(trio, city):
     drive = convoy.drive_honestly(trio, seconds=8)
     drive.wait_until(2)

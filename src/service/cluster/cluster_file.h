@@ -7,8 +7,10 @@
 
 namespace harborline::cluster {
 
-// Of what the authority signs at once. Nearly all of it is the map. The pilot takes under 1 MiB.
+// Of a file with a new map or new vehicles. Nearly all of it is the map. The pilot takes under 1 MiB.
 inline constexpr std::size_t kMaxClusterFileBytes = 64 << 20;
+// Of any other that the authority signs, so that a full file can still shut out a key or replace a node.
+inline constexpr std::size_t kMaxAmendedFileBytes = 2 * kMaxClusterFileBytes;
 // Until the next publication, a file also carries any rival that revoked more than it did.
 inline constexpr std::size_t kMaxJoinedFileBytes = 8 * kMaxClusterFileBytes;
 

@@ -37,10 +37,11 @@ void enlist(const cluster::NodeFolder& folder, cluster::Node node, cluster::Clus
   cluster.nodes.push_back(std::move(node));
 }
 
-Bytes sign_within_limit(const cluster::Cluster& cluster, const wire::SigningKey& authority) {
+Bytes sign_within_limit(const cluster::Cluster& cluster, const wire::SigningKey& authority,
+                        std::size_t max_bytes) {
   Bytes file = cluster::sign_cluster(cluster, authority);
-  if (file.size() > cluster::kMaxClusterFileBytes)
-    throw Error("the cluster file would be over the limit of {} MiB", cluster::kMaxClusterFileBytes >> 20);
+  if (file.size() > max_bytes)
+    throw Error("the cluster file would be over the limit of {} MiB", max_bytes >> 20);
   return file;
 }
 

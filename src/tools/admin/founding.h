@@ -15,7 +15,8 @@ cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
 void enlist(const cluster::NodeFolder& folder, cluster::Node node, cluster::Cluster& cluster);
 
 // Throws Error if the file would be too large.
-Bytes sign_within_limit(const cluster::Cluster& cluster, const wire::SigningKey& authority);
+Bytes sign_within_limit(const cluster::Cluster& cluster, const wire::SigningKey& authority,
+                        std::size_t max_bytes = cluster::kMaxClusterFileBytes);
 
 // What a cluster of fewer than three nodes does not protect. Empty for a bigger one.
 std::string_view lack_of_protection(const cluster::Cluster& cluster);

@@ -5,6 +5,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/replace_file.h"
+#include "cluster/revocations.h"
 #include "node/node.h"
 #include "node/process_lock.h"
 
@@ -27,6 +28,14 @@ bool runs_here(const cluster::Directory& directory, const NodeView& view) {
 // Such a node will start from the directory's cluster file.
 bool is_stopped_here(const cluster::Directory& directory, const NodeView& view) {
   return node::is_local(view.node) && has_folder(directory, view) && !runs_here(directory, view);
+}
+
+// A revocation lists the vehicles that were waiting for a publication, and those must not hold it up.
+std::size_t limit_for(const cluster::Cluster& draft, const cluster::Cluster& before) {
+  const bool fills =
+      draft.city->plan() != before.city->plan() || draft.vehicles.size() > before.vehicles.size();
+  const bool revokes = !cluster::has_revocations_of(before, draft);
+  return fills && !revokes ? cluster::kMaxClusterFileBytes : cluster::kMaxAmendedFileBytes;
 }
 
 }  // namespace
@@ -190,11 +199,14 @@ void Publication::leave_with_stopped_nodes() {
 
 void Publication::require_all_served() {
   constexpr Duration kTakeoversEndWithin = 5s;
-  const auto is_safe = [](const Survey& survey) {
-    return survey.all_served() ||
-           std::ranges::none_of(survey.nodes, [](const NodeView& node) { return node.status.has_value(); });
+  const auto is_stopped = [this](const NodeView& view) {
+    return !view.status && is_stopped_here(directory_, view);
+  };
+  const auto is_safe = [&](const Survey& survey) {
+    return survey.all_served() || std::ranges::all_of(survey.nodes, is_stopped);
   };
   if (is_safe(before_)) return;
+  require_newest();
   const Survey survey = survey_until(client_, kTakeoversEndWithin, is_safe);
   if (is_safe(survey)) return;
   throw Error(
@@ -222,7 +234,8 @@ Published Publication::publish(Risk risk) {
   ++draft_.version;
   spell_as_enrolled(draft_.sensor_model, registry_);
   const cluster::ClusterFile file =
-      cluster::open_cluster(sign_within_limit(draft_, authority_), draft_.authority, before_.cluster.get());
+      cluster::open_cluster(sign_within_limit(draft_, authority_, limit_for(draft_, *before_.cluster)),
+                            draft_.authority, before_.cluster.get());
   directory_.keep(file);
   for (const auto& step : steps_) step();
   client_.adopt(file);

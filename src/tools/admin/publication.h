@@ -35,7 +35,8 @@ class Publication {
   // Throws Error unless so.
   void require_newest() const;
   // For new roads. A region that is cut off would go on by the old ones, and not know whose reports it lacks.
-  // Throws Error if some nodes answer, and a region is not served within a few seconds.
+  // Throws Error unless every region is served within a few seconds, or every node is stopped on this
+  // machine.
   void require_all_served();
   cluster::Cluster& draft() { return draft_; }
   // It knows the draft's enrolments too. Those that the draft lacks are published with it.
