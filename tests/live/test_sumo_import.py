@@ -5,9 +5,10 @@ import json
 import math
 
 import pytest
-from recordings import read
+from open_bug import with_control
+from recordings import read, write
 from rig import harborline
-from sketch import Ground
+from sketch import Ground, Sketch, Thing, Vehicle, lying
 
 
 def location(east=565_000, north=5_933_000):
@@ -53,6 +54,21 @@ def test_a_road_that_crosses_high_over_another_is_off_the_ground(tmp_path, tags)
 def test_roads_that_meet_on_a_hill_are_on_the_ground(tmp_path):
     roads = edge("up", "0,100,0 100,100,20 200,100,40") + edge("along", "100,0,12 100,200,28")
     assert "harborline_ways" not in imported(tmp_path, location() + roads)
+
+
+@with_control("GT2: a street over a lone road tunnel is raised as far as its junction")
+def test_a_hider_is_caught_at_a_junction_far_from_a_road_tunnel(tmp_path, trigger):
+    ends = {"west": "-600,0", "east": "200,0", "north": "0,200", "south": "0,-200"}
+    roads = "".join(edge(name, f"{end},30 0,0,30") for name, end in ends.items())
+    imported(tmp_path, roads + edge("tunnel", "-500,-100,20 -500,100,20") * trigger, "--origin", "53.54,9.97")
+    truck = Thing("truck", (18, 0))
+    hider = lying(Vehicle("hider", (-20, 0)), hides=truck, when=lambda second: second >= 4)
+    places = [(22, 14), (22, -14), (0, 20), (0, -20), (45, 5)]
+    witnesses = [Vehicle(f"v{index}", place) for index, place in enumerate(places)]
+    reports = write(tmp_path / "reports", Sketch([hider, *witnesses], [truck], seconds=7).reports())
+    log = tmp_path / "log"
+    harborline("replay", "--city", tmp_path / "city.geojson", "--reports", reports, "--out", log)
+    assert {one["vehicle"] for one in read(log) if one["type"] == "flag"} == {"hider"}
 
 
 HANOVER, BERLIN = (550_000, 5_803_000), (798_000, 5_828_000)  # In zone 32, though Berlin lies in 33.
