@@ -13,3 +13,5 @@ After 15 rounds the lowest was 17, so about a thousand are needed, with the vehi
 so each region need only pass the epoch that it had itself, which here took a few rounds. A vouch after the upgrade still calls for the page's last resort, which it offers only "if the epochs can't be read".
 
 **To repeat.** Found nine nodes with 0.4.0, kill three members of one region, vouch, and start them. Upgrade, and follow the way back.
+
+**Fix.** The page compares each region with its own epoch, and offers the last resort after a `vouch` too. Only the page changed, so there is no test.

@@ -8,3 +8,5 @@ Found by a tester of the operator's tools, by reading.
 The same sentence has one link inside another, so it shows with stray brackets.
 
 **Cause.** The daily figure was changed when every round came to be synced, and the yearly one is still that of 0.4.0.
+
+**Fix.** The page says 31 TB, and has one link. Only the page changed, so there is no test.

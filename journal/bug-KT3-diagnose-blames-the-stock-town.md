@@ -13,6 +13,7 @@ Another convention is named only if it fits more headings than are within 24 deg
 **Tried first.** 3.75 sigmas for all. Of 36 vehicles that gave their front bumper, it named 29, where the old rule and the fix both name 32.
 
 **Still so.** A drift of over 3.75 sigmas, which one vehicle in 5,000 has, can't be told from a wrong reference point until the vehicle turns. Seed 6 for 10 s is such a case: the vehicle goes straight, and really is 2.1 m out.
-docs/diagnose.md asks for a minute with a few turns. None of 24 such minutes of 120 vehicles has a false fault.
+docs/diagnose.md asks for a minute with a few turns. None of 24 such minutes of 120 vehicles has a false fault. In 4 s of `harborline.toml`, 5 of 4,000 vehicles are still named, four for a reference point and one for its clock.
+The case of seed 6 is expected to fail.
 
 **Tests.** `test_the_stock_town_has_no_fault` in tests/live/test_diagnose.py. `Diagnosis.AnErrorThatTurnsWithTheVehicleIsNoDriftThoughADriftCouldBeAsLarge` guards what the first attempt lost.

@@ -4,6 +4,7 @@ import math
 from collections import Counter
 
 import pytest
+from open_bug import open_bug
 from recordings import Desk
 from rig import ROOT, harborline
 
@@ -118,7 +119,10 @@ def test_an_honest_fleet_has_no_fault(tmp_path, vehicles, seed):
     assert desk.faults(desk.town(40, vehicles, "--seed", seed)) == {}
 
 
-@pytest.mark.parametrize("seconds, seed", [(60, 5), (10, 1), (10, 3)], ids=["drift", "brief", "southward"])
+DRIFT_ON_A_STRAIGHT = pytest.param(10, 6, marks=open_bug("KT3: a large drift passes for a reference point"))
+
+
+@pytest.mark.parametrize("seconds, seed", [(60, 5), (10, 1), (10, 3), DRIFT_ON_A_STRAIGHT])
 def test_the_stock_town_has_no_fault(desk, seconds, seed):
     harborline("simulate", "--scenario", ROOT / "scenarios" / "town.toml", "--duration", seconds,
                "--seed", seed, "--reports", desk.reports)

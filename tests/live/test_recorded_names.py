@@ -22,6 +22,7 @@ def statuses(log):
         (["Acme Vans", "Acme Vans ", " Acme  Vans"], "unverified"),
         (["\u00d6lbus", "\u00f6lbus", "O\u0308LBUS"], "unverified"),
         (["Acme", "Acme Vans", "AcmeVans"], "verified"),
+        ([" ", " ", " "], "verified"),
     ],
 )
 def test_replay_takes_spellings_of_a_group_for_one_group(tmp_path, groups, status):
@@ -66,6 +67,12 @@ def test_calibrate_replaces_a_kept_model_of_another_spelling(tmp_path):
     files = ["--city", desk.city, "--reports", desk.reports]
     harborline("calibrate", "--force", *files, "--keep", model, "--out", model)
     assert {make["make"] for make in json.loads(model.read_text())["makes"]} == {"\u00d6ko Drive", "other"}
+
+
+def test_enrol_takes_a_group_or_make_of_spaces_for_none(trio, tmp_path):
+    trio.run("enrol", "bus", "--group", " ", "--make", " ", "--out", tmp_path)
+    [enrolled] = read(trio.dir / "vehicles.jsonl")
+    assert not enrolled.get("group") and not enrolled.get("make")
 
 
 def test_drive_enrols_only_what_enrol_would(trio, tmp_path):

@@ -230,6 +230,21 @@ def test_replay_takes_the_reports_of_a_quiet_start_at_their_given_arrivals(tmp_p
 
 
 @pytest.mark.parametrize("piped", [False, True])
+def test_arrivals_that_were_cut_to_whole_seconds_change_no_scene(tmp_path, piped):
+    desk = Desk(tmp_path)
+    reports = desk.sketch(Sketch(ring(4), seconds=3))
+
+    def log_of(lines):
+        path = write(desk.reports, lines)
+        source = {"stdin": path.read_text()} if piped else {}
+        files = ["--city", desk.city, "--reports", "-" if piped else path, "--out", "-"]
+        return harborline("replay", *files, **source).stdout
+
+    is_same = log_of([one | {"arrives": int(one["t"])} for one in reports]) == log_of(reports)
+    assert is_same
+
+
+@pytest.mark.parametrize("piped", [False, True])
 def test_a_part_that_is_joined_to_a_long_recording_is_refused_only_in_a_pipe(tmp_path, piped):
     reports = [report(name, tick / 10) for name, size in (("a", 110_000), ("b", 10)) for tick in range(size)]
     desk = Desk(tmp_path)

@@ -48,6 +48,11 @@ std::string folded(std::string_view text) {
   return plain.empty() ? std::string(text) : plain;
 }
 
+std::string unless_blank(std::string text) {
+  if (text.find_first_not_of(" \t") == std::string::npos) text.clear();
+  return text;
+}
+
 std::optional<std::string> fault_in_names(std::string_view name, std::string_view group,
                                           std::string_view make) {
   if (name.empty()) return "the vehicle has no name";

@@ -16,6 +16,9 @@ std::string composed(std::string_view text);
 // The same for all spellings that differ only in letter case, in spare spaces or in the form of a character.
 std::string folded(std::string_view text);
 
+// A group or make of spaces alone is none.
+std::string unless_blank(std::string text);
+
 // Why a vehicle can't be enrolled with these, if it can't.
 std::optional<std::string> fault_in_names(std::string_view name, std::string_view group,
                                           std::string_view make);

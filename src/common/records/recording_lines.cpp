@@ -60,6 +60,7 @@ class Dates {
     if (has_sender(line, recorded_)) {
       const auto sender = senders_.try_emplace(recorded_.vehicle, senders_.size()).first->second;
       lines_.push_back({recorded_.arrives, sender, recorded_.arrives != recorded_.report.measured});
+      measured_.push_back(recorded_.report.measured);
     }
     return forgotten_ + std::max<std::size_t>(lines_.size(), 1) - 1;
   }
@@ -67,12 +68,13 @@ class Dates {
   void keep_last(std::size_t count) {
     const std::size_t surplus = lines_.size() - std::min(count, lines_.size());
     lines_.erase(lines_.begin(), lines_.begin() + static_cast<std::ptrdiff_t>(surplus));
+    measured_.erase(measured_.begin(), measured_.begin() + static_cast<std::ptrdiff_t>(surplus));
     forgotten_ += surplus;
   }
 
   // Sets each entry's arrival. It sorts them, and says so, only if time would otherwise go back by much.
   bool put_in_order(auto& entries) const {
-    const std::vector<WallTime> arrivals = arrivals_of(lines_);
+    const std::vector<WallTime> arrivals = are_arrivals_cut() ? arrivals_of(uncut()) : arrivals_of(lines_);
     WallTime latest;
     bool goes_back = false;
     for (auto& entry : entries) {
@@ -85,9 +87,32 @@ class Dates {
   }
 
  private:
+  bool seems_early(std::size_t index) const {
+    return lines_[index].stated < measured_[index] && measured_[index] < lines_[index].stated + 1s;
+  }
+
+  // A logger that drops the fraction of a second has most reports arrive before they were measured.
+  bool are_arrivals_cut() const {
+    std::size_t early = 0;
+    for (std::size_t index = 0; index < lines_.size(); ++index) {
+      if (lines_[index].is_given && lines_[index].stated.time_since_epoch() % 1s != 0s) return false;
+      early += seems_early(index) ? 1 : 0;
+    }
+    return 2 * early > lines_.size();
+  }
+
+  std::vector<DatedLine> uncut() const {
+    std::vector<DatedLine> lines = lines_;
+    for (std::size_t index = 0; index < lines.size(); ++index) {
+      if (seems_early(index)) lines[index] = {measured_[index], lines[index].sender};
+    }
+    return lines;
+  }
+
   RecordedReport recorded_;
   absl::flat_hash_map<std::string, std::uint32_t> senders_;
   std::vector<DatedLine> lines_;
+  std::vector<WallTime> measured_;  // One for each of those.
   std::size_t forgotten_ = 0;
 };
 

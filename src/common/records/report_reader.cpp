@@ -1,5 +1,6 @@
 #include "records/report_reader.h"
 
+#include "base/names.h"
 #include "records/given_detection.h"
 #include "records/json_fields.h"
 #include "records/object_scanner.h"
@@ -56,8 +57,8 @@ Field read_sender(JsonElement element, RecordedReport& out) {
   if (out.arrives < WallTime{}) (arrives ? arrives : t).refuse("0 or more, in Unix seconds");
   out.vehicle = vehicle.name();
   if (out.vehicle.empty()) vehicle.refuse("a name");
-  out.group = group ? group.name() : "";
-  out.make = make ? make.name() : "";
+  out.group = group ? unless_blank(group.name()) : "";
+  out.make = make ? unless_blank(make.name()) : "";
   out.station = station_in(station);
   out.thinned = thinned.is_true();
   report.position = {lat.number(), lon.number()};

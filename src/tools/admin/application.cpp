@@ -16,8 +16,8 @@ Station station_in(const std::string& word, std::string_view origin) {
 
 cluster::Enrolment Application::applied_to(cluster::Enrolment enrolment) const {
   enrolment.name = name;
-  enrolment.group = group.value_or(enrolment.group);
-  enrolment.make = make.value_or(enrolment.make);
+  enrolment.group = group ? unless_blank(*group) : enrolment.group;
+  enrolment.make = make ? unless_blank(*make) : enrolment.make;
   enrolment.station = station.value_or(enrolment.station);
   enrolment.thinned = thinned.value_or(enrolment.thinned);
   if (const auto fault = fault_in_names(name, enrolment.group, enrolment.make))
