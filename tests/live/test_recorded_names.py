@@ -71,8 +71,8 @@ def test_calibrate_replaces_a_kept_model_of_another_spelling(tmp_path):
 
 def test_enrol_takes_a_group_or_make_of_spaces_for_none(trio, tmp_path):
     trio.run("enrol", "bus", "--group", " ", "--make", " ", "--out", tmp_path)
-    [enrolled] = read(trio.dir / "vehicles.jsonl")
-    assert not enrolled.get("group") and not enrolled.get("make")
+    enrolled = json.loads((trio.dir / "vehicles.jsonl").read_text())
+    assert (enrolled.get("group", ""), enrolled.get("make", "")) == ("", "")
 
 
 def test_drive_enrols_only_what_enrol_would(trio, tmp_path):
