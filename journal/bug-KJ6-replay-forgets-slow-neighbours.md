@@ -11,3 +11,9 @@ With one region, or on three nodes, she is never refuted and both hiders are fla
 neither side has a report for that long. A region with slow voters should pulse all the same.
 
 **To repeat.** Let regions meet at x = 0, with the person at (0, 0), the hiders 15 m to the west and in step, and the others 20 m to the east, at random phases.
+
+**Fix.** A region that is not durable pulses to each neighbour for which it has a slow witness's stamp to renew. Nodes are durable, and send what they did before.
+
+**Cost.** A replay of slow senders near a boundary passes a small batch every 60 ms.
+
+**Test.** `test_slow_witnesses_keep_their_weight_across_a_boundary` in tests/live/test_replay.py, which failed in four phases of five without the fix. The tester's script now flags both hiders, and refutes nobody.

@@ -6,6 +6,7 @@ import os
 import convoy
 import pytest
 from rig import PROGRAM, harborline, read_log
+from sketch import Log, Sketch, Thing, Vehicle, lying
 from trial import simulated
 
 
@@ -111,3 +112,19 @@ def test_calibrate_names_standard_input_and_not_its_copy(files, tmp_path):
     result = harborline("calibrate", *options, stdin="oops\n" + reports, check=False)
     assert "standard input:1: " in result.stderr and "/proc" not in result.stderr
     assert "standard input: no line is a report" in replay(city, "oops\n", check=False).stderr
+
+
+@pytest.mark.parametrize("phase", range(0, 10, 2))
+def test_slow_witnesses_keep_their_weight_across_a_boundary(tmp_path, phase):
+    person = Thing("pedestrian", (0, 0))
+    honest = [Vehicle(f"east-{n}", (16, 14 * n - 14)) for n in range(3)]
+    hiders = [lying(Vehicle(f"west-{n}", (-14, 8 * n)), person, when=lambda at: at >= 5) for n in range(2)]
+    roads = {"main": [(-500, 0), (0, 0)], "next": [(0, 0), (500, 0)]}
+    sketch = Sketch(honest + hiders, [person], seconds=15, roads=roads, stagger_s=0.005)
+    sketch.write_with_a_region_for_each_road(tmp_path)
+    ticks = {"west-0": 0, "west-1": 0} | {f"east-{n}": (phase + n) % 10 for n in range(3)}
+    once_a_second = [one for one in sketch.reports() if round(one["t"] * 10) % 10 == ticks[one["vehicle"]]]
+    result = replay(tmp_path / "city.geojson", "".join(json.dumps(one) + "\n" for one in once_a_second))
+    log = Log(map(json.loads, result.stdout.splitlines()), sketch.ground)
+    assert "refuted" not in {status for status, _ in log.verdicts(person, 3, 14)}
+    assert log.flagged == {("west-0", "hidden"), ("west-1", "hidden")}

@@ -317,7 +317,8 @@ Instant Neighbours::flush(const Attestation& own, Now now) {
     return next_beat(last + gap - kViewGap, kViewGap);
   };
   for (auto& [region, neighbour] : neighbours_) {
-    const bool pulses = awaits(neighbour) || now.mono < neighbour.listens_until;
+    const bool pulses = awaits(neighbour) || now.mono < neighbour.listens_until ||
+                        (renews_unasked_ && !neighbour.slow.empty());
     // A batch that left during a commit attested less than its date, so the next is due sooner.
     const Instant pulsed = own.through > neighbour.attested ? neighbour.attested : neighbour.sent;
     const int views = neighbour.outgoing.views().views_size();

@@ -62,6 +62,8 @@ class Neighbours {
 
   // Returns whether it begins to.
   bool listen(bool listening);
+  // Where no region ever listens, pulses must still carry the renewals of slow witnesses' stamps.
+  void renew_unasked() { renews_unasked_ = true; }
   // Listens to every region from which a sensor of that range could see into this one's scenes.
   void listen_as_far_as(float range_m);
   // A vehicle here says that it sees this far, so those within its reach must listen before it sees anything.
@@ -143,6 +145,7 @@ class Neighbours {
   float range_m_ = 0;  // The longest that has been noted, until the instant below.
   Instant range_noted_until_;
   bool listening_ = false;
+  bool renews_unasked_ = false;
   bool anything_queued_ = false;
   Instant next_flush_;
   Instant next_pulse_ = Instant::max();

@@ -33,6 +33,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
   if (raw(setup.epoch) >> kEpochBits != 0)
     throw Error("the epoch of region r{} is too high for a frame number", raw(setup.id));
   neighbours_.listen(setup.durable);
+  if (!setup.durable) neighbours_.renew_unasked();
   if (upgrade_.empty()) {
     restore(committed, now);
   } else {

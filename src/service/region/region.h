@@ -20,7 +20,7 @@ struct Setup {
   Epoch epoch{};
   Duration round_phase{};  // Spreads different nodes' commits over the round.
   Restart restart;
-  bool durable = true;  // False where nothing can crash or be lost: no saved rounds, and no pulses.
+  bool durable = true;  // False where nothing can crash or be lost: no saved rounds, and no listening.
   trust::ObserverMaker make_observer;  // For calibration, which blames nobody.
   bool stands_in = false;  // For a leader that is gone: it never commits, and hears from no other region.
 };
