@@ -10,3 +10,12 @@ It was flagged for an altered car 3.8 s after the kill, in one of two runs, in t
 **Cause,** from reading. `Reckoning` gives any free place to any missed object within its gate, of whatever class. B, which was never listed, takes a place that one of the two has left, and seems to have vanished as A appeared.
 
 **To repeat.** In EV9's scene, let the vehicle alone list cars at (6, 3.2) and (0, 3.2) until 8.5 s, and A only from then. Kill the nodes at 7.8 s.
+
+**Fix.** The two halves of a jump were measured differently. The object had vanished if it could have reached any free place, at up to 3 m/s², but the sighting was new unless its own course led back to a place.
+After an outage, a jump now also needs the object's course to lead back to a place. A plain miss keeps the wide gate, which [GH3](bug-GH3-an-outage-frees-the-hider-of-a-car-that-pulls-away.md) needs.
+Storing each place's class would have mended only the case of the two people.
+
+**Cost.** A car that leaves its course in an outage, and is moved in the same outage, is judged as a moved car that did not jump. That needs a view of it, or witnesses that deny the sighting.
+
+**Test.** `LongOutage.InWhichTwoCarsLeaveItsViewMakesNoJumpOfTheOneThatTheyUncover` in tests/fusion/last_list_test.cpp, which failed without the fix.
+The tester's script, with a restart after 2 s, flagged the vehicle in one live run without the fix, and not in one with it.

@@ -94,6 +94,27 @@ TEST_F(LongOutage, FreesNoHiderInAQueueThatRunsOutOfTheJudgedRange) {
   EXPECT_TRUE(std::ranges::any_of(liar().dossier.pairs, &trust::Pair::sudden));
 }
 
+TEST_F(LongOutage, InWhichTwoCarsLeaveItsViewMakesNoJumpOfTheOneThatTheyUncover) {
+  const Vec2 neighbour = kEmptyPlace + Vec2{0, -3.2F};
+  things.push_back({ObjectClass::kCar, kEmptyPlace});
+  things.push_back({ObjectClass::kCar, (liar().place + kEmptyPlace) * 0.5F});
+  std::vector<Vec2> its_own{neighbour - Vec2{6, 0}, neighbour - Vec2{11, 0}};
+  liar().tamper = [&](Report& report, int) {
+    hide(report, kEmptyPlace);
+    for (const Vec2 place : its_own) {
+      report.objects.push_back(report.objects.back());
+      report.objects.back().offset = place - liar().place;
+    }
+  };
+  run(1s);
+  fail_over(2400ms);
+  its_own = {neighbour};
+  run(300ms);
+  EXPECT_TRUE(std::ranges::none_of(liar().dossier.pairs, [](const trust::Pair& pair) {
+    return pair.lie == trust::Lie::kMoved && pair.sudden;
+  }));
+}
+
 using TwoTakeovers = LastList;
 
 TEST_F(TwoTakeovers, FreeNoHiderOfAPersonWhoCameBetweenThem) {

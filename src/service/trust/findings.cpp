@@ -248,6 +248,15 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   return findings_;
 }
 
+// Whether the sighting came as the object vanished. After an outage, a free place that the object could have
+// reached may be that of anything that has left the view. So one measure, their courses, must show that the
+// object was listed and the sighting was not.
+bool Finder::replaces(const Look& lone, const Look& missed) const {
+  if (!vanished(missed)) return false;
+  if (!findings_.forgotten) return lone.before != Before::kListed;
+  return (missed.before == Before::kListed || last_list_->has(missed)) && !last_list_->has(lone);
+}
+
 // A sighting that nobody shares, near an object that the report lacks, is that object in the wrong place.
 void Finder::find_moves(const Examination& examination, const Rates& rates, std::span<const Pair> pairs) {
   const std::span<const Look> looks = examination.looks;
@@ -264,9 +273,7 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
       // What it had been listing long before the jump is another object, and so is its own body then.
       const Pair* jump = jump_of(look, pairs, examination.moved_s);
       const bool went_on = jump != nullptr && lone.tracked_s < 2 * jump->length_s + kPairMemoryS;
-      const bool stepped = vanished(look) &&
-                           (findings_.forgotten ? !last_list_->has(lone) : lone.before != Before::kListed) &&
-                           has_stepped(lone.claim, look);
+      const bool stepped = replaces(lone, look) && has_stepped(lone.claim, look);
       // The rest of its list shows that it is not lost, so it knows where it is.
       const bool left_its_body = lone.listing == Listing::kOwnBody && (look.was_own_body || went_on) &&
                                  examination.fit.close >= 2 * kLeastAstray;

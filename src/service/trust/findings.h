@@ -49,6 +49,7 @@ class Finder {
   const Survey& survey() const { return survey_; }
 
  private:
+  bool replaces(const Look& lone, const Look& missed) const;
   void find_moves(const Examination& examination, const Rates& rates, std::span<const Pair> pairs);
   void find_miss(const Examination& examination, std::size_t index, std::span<const Pair> pairs);
   void count_other_misses(const Examination& examination);
