@@ -19,3 +19,7 @@ What is left is liars that have listed no person at all. A radar that lists none
 **Test.** `IsQuickerOnlyWhereBothTheMakeAndTheVehicleNeverSlip` and `BlamesAFlawlessSensorForAFarPersonOnlyAtADistanceAtWhichItSawThem` in `tests/trust/judge_test.cpp`. In
 `tests/live/test_clear_views.py`, `test_a_rider_that_is_hidden_in_clear_view` and `test_a_far_pedestrian_that_is_hidden_in_clear_view` pass, and `test_a_pedestrian_that_is_never_listed` is expected to fail.
 `BlamesAFlawlessSensorForANearPersonItNeverListedOnlyIfItListsOthers` and `test_a_pedestrian_that_is_never_listed_by_a_sensor_that_lists_another` show the rule for people who were never listed.
+
+**With few witnesses.** A tester found that the hider of a standing person whom it had listed can go free too. A make is known to be flawless only from five other groups. With two to four, `replay` catches the hider in 2.4 s up to 27 m,
+3.1 s at 29 m and 4.4 s at 31 m, and never at 35 m. A camera that loses people at that distance sends the same reports, so this is left. `test_a_far_pedestrian_that_is_hidden_among_few` is expected to fail.
+In the layouts that we tried, a hider went free at 29 m only if a witness's car stood in its line of sight.

@@ -10,3 +10,23 @@ Found by a tester of the clients and connectors.
 - **Cause,** from reading alone: until the two are flagged, each driver has two witnesses and is not refuted. So `Survey::run` in src/service/trust/survey.cpp counts the honest vehicles' misses of her in their rates for small objects.
   Those rates then weaken every vote against a person, and only sightings of real people bring them down.
 - **To repeat:** stand eight cars on an ellipse of 22 by 16 m round a truck, each listing all the rest at 10 Hz. Two add a pedestrian 0.9 m ahead of each car's centre. From 5 s, a third lists one 12 m east and 4 m south of the truck's centre.
+
+**Cause,** confirmed by a trace. Few vehicles have a view of any one driver, so the two were seldom outvoted, and every honest miss was tallied. The rate for people in the open rose from 5% to over 80% in a second,
+and each miss of a person fell from 5.9 nats to 3. The census drops two groups' tallies, but two groups' word had filled everyone else's.
+
+**Fix.** A view is tallied only if three others see its object. That holds for hits as well as misses, so that the rate is not biased, and for every class, since cars can be invented too.
+
+**Cost.** A street with few vehicles learns more slowly. These are the vehicles accused on seed 8100000, with the fixes of KJ6 and KJ8 too. No share of catches moved by more than one point.
+
+| traffic | before | after |
+| --- | --- | --- |
+| simulator | 13 | 13 |
+| flatland | 19 | 19 |
+| raycast | 23 | 24 |
+| validation | 22 | 23 |
+
+In 300 replays of three to eight standing vehicles that lose 5 to 30% of their sightings, six were down-weighted before and seven after.
+
+**Left.** Three vehicles that list drivers are not flagged, and still free the phantom. The method lets three groups raise a rate.
+
+**Test.** `test_vehicles_that_list_drivers_as_pedestrians_free_no_later_phantom` in tests/live/test_clear_views.py. Its case of two vehicles failed without the fix, and that of three is expected to fail. The tester's script now flags the liar after 2.2 s.

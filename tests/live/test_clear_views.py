@@ -97,3 +97,30 @@ def test_a_person_invented_beside_the_liar_excuses_no_truck(tmp_path, trigger):
     others = [*ring(4, (0, 5), 20), Vehicle("x", (10, -14)), Vehicle("y", (-10, -14))]
     log = Sketch([*others, Vehicle("liar", (0, -17), tells=tells)], [truck], 8).replay(tmp_path)
     assert log.caught().get("liar", math.inf) <= 4 + 3
+
+
+@with_control("KV6: three groups can raise a rate, though two can't")
+def test_vehicles_that_list_drivers_as_pedestrians_free_no_later_phantom(tmp_path, trigger):
+    person = Thing("pedestrian", (12, -4))
+
+    def with_drivers(second, seen):
+        inside = [replace(person, place=(one.place[0] + 0.9, one.place[1] + 0.3)) for one in seen]
+        return seen + inside
+
+    angles = [2 * math.pi * (n + 0.25) / 8 for n in range(8)]
+    cars = [Vehicle(f"v{n}", (22 * math.cos(angle), 16 * math.sin(angle))) for n, angle in enumerate(angles)]
+    for car in cars[1 : 4 if trigger else 3]:
+        car.tells = with_drivers
+    cars[0] = lying(cars[0], adds=person, when=lambda second: second >= SINCE)
+    sketch = Sketch(cars, [TRUCK], seconds=SINCE + 4, noise_m=0.1, stagger_s=0.007)
+    reports = sketch.reports()
+    boxes = {"car": (4.5, 1.8, 1.5), "truck": (10, 2.5, 3.5), "pedestrian": (0.6, 0.6, 1.7)}
+    for entry in (entry for report in reports for entry in report["objects"]):
+        entry.update(zip(("length", "width", "height"), boxes[entry["class"]]), heading=90)
+    log = sketch.replay(tmp_path, reports)
+    assert log.caught().get("v0", math.inf) <= SINCE + 3
+
+
+@with_control("G19: too few vehicles are near to show that this make never loses a far person")
+def test_a_far_pedestrian_that_is_hidden_among_few(tmp_path, trigger):
+    assert seconds_to_catch(tmp_path, liar(35 if trigger else 20, hides=PERSON), [PERSON], witnesses=3) <= 3
