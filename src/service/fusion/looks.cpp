@@ -80,6 +80,8 @@ bool is_of_a_car(Size size) {
 void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& look) {
   trust::Figure& reference = look.reference;
   look.hearsay = {};
+  look.size_is_disputed = ballot.with_length >= 2 * ballot.agreeing[tracker::kSize];
+  look.axis_is_disputed = ballot.headed >= 2 * std::max<int>(ballot.agreeing[tracker::kHeading], 2);
   reference.has_height = ballot.with_height >= std::min<int>(ballot.seen, 2);
   if (!track.axis_borne_out) look.hearsay.axis = std::exchange(reference.axis, {});
   if (ballot.seen < 2) {

@@ -10,6 +10,8 @@ namespace {
 constexpr float kShortestStepS = 0.02F;
 // Others that know less than this still say what is far off, or a dissenter would take long to lose weight.
 constexpr float kMostOthersVariance = 1;
+// Within this share of its scale, a median is smooth. More leaves it off the majority, and less is slower.
+constexpr float kMedianScales = 0.3F;
 
 // A first sighting with no velocity takes the track's, unless that is one vehicle's word. It is then unknown.
 void borrow_velocity(const Track& track, Vec2 fused, SeenVote& vote) {
@@ -81,6 +83,7 @@ struct Comparison {
   float lengths, widths, heights, axes_x, axes_y;  // These are sums, with the next two weights.
   int size_weight, heading_weight;
   int seen, sized, headed, precision, reporters;
+  int with_length, agreeing_on_size, agreeing_on_heading;
 };
 
 struct Weights {
@@ -128,10 +131,13 @@ Comparison comparison_of(const SeenVote& vote, const Track& track, Floats at_epo
           others.ballot.sized,
           others.ballot.headed,
           others.ballot.precision,
-          others.reporters};
+          others.reporters,
+          others.ballot.with_length,
+          others.ballot.agreeing[kSize],
+          others.ballot.agreeing[kHeading]};
 }
 
-// Cauchy's weight. Its long tail tells the far from the very far, so a fit recovers from any start.
+// Cauchy's weight. Its long tail tells the far from the very far.
 float agreement(Mask compared, float squared_residual, float squared_scale) {
   return choose(compared, squared_scale / (squared_scale + squared_residual), 1.0F);
 }
@@ -139,6 +145,15 @@ float agreement(Mask compared, float squared_residual, float squared_scale) {
 float agreement(Mask compared, float squared_residual, float variance, float others_variance) {
   return agreement(compared, squared_residual,
                    kScaleVariances * (variance + std::min(others_variance, float{kMostOthersVariance})));
+}
+
+// By Cauchy's weight, far dissenters can't move the mean of a few who came first, however many they are. So
+// while most witnesses gainsay a mean, each pulls on it equally hard, which takes it to their median.
+// The counts are of the other witnesses.
+float weight_among(int given, int agreeing, float share, float squared_scales) {
+  const int upholding = agreeing + (1 & mask_if(share >= kLeastAgreement));
+  const Mask outvoted = mask_if(given >= 2) & mask_if(given + 1 > 2 * upholding);
+  return choose(outvoted, 1 / std::sqrt(1 + squared_scales / square(kMedianScales)), share);
 }
 
 int steps_of(float weight) {
@@ -181,12 +196,21 @@ Weights weights_of(const Comparison& one, const Casting& casting, float time_s) 
   const auto bit = [](Aspect aspect, Mask given, float share) {
     return 1 << aspect & given & mask_if(share >= kLeastAgreement);
   };
+  const auto off_mean = [share = per(one.size_weight)](float side, float sum) {
+    return square((side - sum * share) / (kSizeScale * (sum * share + 0.1F)));
+  };
+  const float size_weight =
+      weight_among(one.with_length & ~outsider & mask_if(one.has_length != 0), one.agreeing_on_size, size,
+                   off_mean(one.length, one.lengths) + off_mean(one.width, one.widths) +
+                       off_mean(one.height, one.heights));
+  const float heading_weight = weight_among(one.headed & ~outsider, one.agreeing_on_heading, heading,
+                                            norm_squared(turn) / square(kHeadingScale));
   const Vec2 correction = casting.view.bounded_correction({one.x, one.y}, track_velocity);
   return {steps_of(std::min(precision, most) * place * casting.view.weight),
           steps_of(velocity / std::max(velocity_variance, 1 / kMostWeight)),
-          steps_of(size * choose(mask_if(one.has_length != 0), 1.0F, kLengthlessShare)) &
+          steps_of(size_weight * choose(mask_if(one.has_length != 0), 1.0F, kLengthlessShare)) &
               mask_if(one.has_girth != 0),
-          steps_of(heading) & mask_if(one.has_heading != 0),
+          steps_of(heading_weight) & mask_if(one.has_heading != 0),
           static_cast<int>(256 * precision + 1),
           bit(kVelocity, mask_if(true), velocity) | bit(kSize, mask_if(one.has_length != 0), size) |
               bit(kHeading, mask_if(one.has_heading != 0), heading),

@@ -453,7 +453,7 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
   if (look.listing != Listing::kOwnBody) tally(kPlaceVariance, error_m2 / (2 * growth * growth));
 
   if (!is_small(*family) && claim.size.length > 0) {
-    const bool measured = look.others.sized >= 2 && reference.size.length > 0;
+    const bool measured = look.others.sized >= 2 && reference.size.length > 0 && !look.size_is_disputed;
     const float error = measured ? size_error(claim, reference) : shortfall(claim, *family);
     if (error * error > square(kResizedSigmas[0]) * rates[kSizeVariance])
       find(Lie::kResized, rising(error / std::sqrt(rates[kSizeVariance]), kResizedSigmas));
@@ -469,7 +469,7 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
   }
   const float sine = std::abs(cross(claim.axis, reference.axis));
   if (sine > kTurnedSine[0] && !is_small(*family) && look.listing == Listing::kListed &&
-      look.others.sized >= 2)
+      look.others.sized >= 2 && !look.axis_is_disputed)
     find(Lie::kTurned, rising(sine, kTurnedSine));
   findings_.agreeing += findings_.against.size() == before ? 1 : 0;
   return strongest;

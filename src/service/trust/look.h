@@ -69,6 +69,9 @@ struct Look {
   // witnesses see, it has only what two of them give.
   Figure reference;
   Hearsay hearsay;
+  // As many of the other witnesses gainsay the reference's size, or its heading, as bear it out.
+  bool size_is_disputed = false;
+  bool axis_is_disputed = false;
   float sigma_m = 0;     // Of the reference's position, on each axis.
   float age_s = 0;       // Since any vehicle listed it.
   float tracked_s = 0;   // Since its track began, up to 25 s.
