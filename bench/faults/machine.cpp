@@ -140,6 +140,19 @@ bool Machine::all_synced() const {
   return running_ && std::ranges::all_of(lanes_, [](const auto& lane) { return lane->unsynced.empty(); });
 }
 
+bool Machine::records_synced() const {
+  const auto keeps_record = [this](const replica::DiskWrite& write) {
+    const auto stored = disk_.find(write.region);
+    if (write.wipe || stored == disk_.end()) return false;
+    State state = stored->second.state;
+    if (write.changes) apply_changes(*write.changes, state);
+    return Lineage::hash_of(state).record == Lineage::hash_of(stored->second.state).record;
+  };
+  return running_ && std::ranges::all_of(lanes_, [&](const auto& lane) {
+           return std::ranges::all_of(lane->unsynced, keeps_record);
+         });
+}
+
 std::optional<replica::ReplicaStatus> Machine::status(RegionId region) const {
   if (!running_) return std::nullopt;
   for (replica::ReplicaStatus& status :

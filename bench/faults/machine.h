@@ -48,6 +48,8 @@ class Machine final : public Station {
   int number() const { return number_; }
   bool running() const { return running_; }
   bool all_synced() const;
+  // No write that is under way changes a region's record. Even a sleeping region writes other things.
+  bool records_synced() const;
   // What outlasts a kill.
   const Disk& disk() const { return disk_; }
   // Only while the machine is down.

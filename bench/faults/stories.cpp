@@ -193,7 +193,7 @@ void vouching(Testbed& testbed, Nemesis& nemesis) {
   for (Vehicle& vehicle : testbed.vehicles) vehicle.fall_silent(kLull);
   world.run_for(kLull - 1s);
   const auto is_like_the_first = [&](const Machine& machine) {
-    return machine.all_synced() && has_same_records(machine, testbed.machines[0]);
+    return machine.records_synced() && has_same_records(machine, testbed.machines[0]);
   };
   require(std::ranges::all_of(testbed.machines, is_like_the_first), "standbys catch up: not in a lull");
   nemesis.lose_most_disks(world.scattered(20ms, 2s));
