@@ -17,3 +17,12 @@ for that flag, without changing the dossier's trust.
 
 **To repeat.** Found twelve nodes on twelve regions. Have a vehicle flagged in its home r0, and copy the `data` of r4's five nodes while they are paused. Play the vehicle in r4, clear the flag, and play it in r0 again.
 Restore the copies, list the flags, and try to clear the one that is open.
+
+**Fix.** A clear's order names the chosen flags that the list has open and the dossier has closed, provided that every region has answered. The holder checks that it has closed each, and puts them in the clearing's event.
+If the vehicle has no open flag and is not behind, its trust and evidence stay as they are. Like any clear, it is refused while the vehicle has an open flag that it may not take.
+
+Closing such a flag in the list unasked was not built. The list would have to read a dossier for each open flag, and the audit would name nobody for the closing.
+
+**Cost.** An order's packed layout gained a list, and no release has used that layout. The flag is listed as open until an operator clears it again, and then as cleared even if it had been worked off.
+
+**Tests.** The two `AFlagWhoseClosingWasLost…` in `tests/console/clearance_test.cpp`, both seen to fail without the fix.

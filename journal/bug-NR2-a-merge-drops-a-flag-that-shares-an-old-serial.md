@@ -15,3 +15,10 @@ It is not behind, `status` does not name it, and `vouch --all-stuck` mends nothi
 
 **To repeat.** Found twelve nodes on twelve regions with 0.4.0. Let a vehicle park, and copy its home's `data` folders while the nodes are paused. Have it flagged in a region that shares no node with the home, clear the flag, and upgrade.
 Play it there again, and at once kill the home's nodes and three of that region's. Start the home's from the copies, have the vehicle flagged there, and confirm that. Start the other three, and compare `dossier` with `flags list`.
+
+**Fix.** A dossier takes an unlisted flag with a mark for its own only if its list is full, and the flag is older than all in it. The list now stays full once it has forgotten anything: flags that share the oldest serial go only when 16 later ones are there.
+When a dossier takes on a flag whose serial an unmarked one of its own had, it lists that one too. Otherwise its own closed flag would seem to be lost from then on, and an old copy could revive it.
+
+**Cost.** A stored dossier may list up to 32 flags, where the limit was 16. No release has stored that list.
+
+**Tests.** `AMarkedFlagIsNotTakenForAnEarlierReleasesThatHadItsSerial` in `tests/trust/flags_test.cpp` was seen to fail without the fix. `ForgettingFlagsThatShareASerialRevivesNeither` guards the change to the list.

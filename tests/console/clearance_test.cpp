@@ -82,5 +82,30 @@ TEST_F(ClearanceTest, AFlagThatAnEarlierReleaseHeldIsTakenUnnamedOnlyIfEveryRegi
   EXPECT_EQ(clear_as_listed(Firmness::kConfirmed), "");
 }
 
+TEST_F(ClearanceTest, AFlagWhoseClosingWasLostIsClearedOnRecordOnceAndTrustStays) {
+  dossier = {.flags_raised = 2, .trust = 0.6F};
+  ledger = {.flags = {{.record = {kBus, 2}, .state = FlagState::kConfirmed}}, .silent = {RegionId{3}}};
+  EXPECT_THAT(clear_latest(), HasSubstr("no open flag"));
+  ledger.silent.clear();
+  const trust::Seen seen = terms_of({kBus, "bus", {{FlagKey{2}, Firmness::kConfirmed}}}, dossier, ledger);
+  const FlagEvent order{.vehicle = kBus, .serial = 2};
+  EXPECT_THAT(trust::carry_out(order, seen, dossier).flags, testing::ElementsAre(FlagKey{2}));
+  EXPECT_FALSE(trust::carry_out(order, seen, dossier).carried_out);
+  EXPECT_EQ(dossier.trust, 0.6F);
+}
+
+TEST_F(ClearanceTest, AFlagWhoseClosingWasLostIsClearedWithALaterOneOnlyIfItIsNamed) {
+  first_is(HoldCause::kOperator, Confirmed::kYes, FlagState::kConfirmed);
+  dossier.open_flags.erase(dossier.open_flags.begin());
+  const auto taken = [&](std::map<FlagKey, Firmness> chosen) {
+    trust::Dossier held = dossier;
+    const trust::Seen seen = terms_of({kBus, "bus", std::move(chosen), true}, dossier, ledger);
+    return trust::carry_out({.vehicle = kBus, .serial = 2}, seen, held).flags;
+  };
+  EXPECT_THAT(taken({{FlagKey{2}, Firmness::kOpen}}), testing::ElementsAre(FlagKey{2}));
+  EXPECT_THAT(taken({{FlagKey{1}, Firmness::kConfirmed}, {FlagKey{2}, Firmness::kOpen}}),
+              testing::UnorderedElementsAre(FlagKey{1}, FlagKey{2}));
+}
+
 }  // namespace
 }  // namespace harborline::console

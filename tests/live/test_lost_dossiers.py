@@ -129,3 +129,15 @@ def test_clearing_a_flag_that_took_a_lost_ones_number_leaves_the_lost_one(tmp_pa
         cluster.run("flags clear", ids["confirmed"], "--reason", "its sensor was replaced")
         assert set(states(cluster).values()) == {"cleared"}
         assert not dossier(cluster, "bus35")["behind"]
+
+
+def test_a_clear_that_is_on_record_succeeds_though_the_dossier_cannot_be_read(tmp_path):
+    with Cluster(tmp_path, convoy.write_city(tmp_path / "city.geojson", 12), nodes=12) as cluster:
+        cluster.settle()
+        home = members_of(cluster, "r4")
+        catch(cluster, ["bus35"])
+        clear = ("flags clear", "bus35-1", "--reason", "a false flag")
+        assert json.loads(cluster.run(*clear, "--json").stdout)["holder"] == "r0"
+        end(cluster, *home)
+        repeated = cluster.run(*clear, "--timeout", 2)
+        assert "cleared" in repeated.stdout and "the dossier can't be shown" in repeated.stderr

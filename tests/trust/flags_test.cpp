@@ -193,5 +193,36 @@ TEST(Flags, ADossierTellsItsLatestFlagsFromALostCopysAndTakesOlderOnesAsItsOwn) 
   EXPECT_EQ(dossier.latest_flags.size(), kFlagsRemembered);
 }
 
+TEST(Flags, AMarkedFlagIsNotTakenForAnEarlierReleasesThatHadItsSerial) {
+  Dossier rival;
+  const FlagKey marked{raise_flag({}, 1, false, rival)->serial, FlagMark{7}};
+  rival.mark(marked);
+  Dossier dossier;
+  raise_flag({}, 1, false, dossier);
+  const Dossier before_the_clear = dossier;
+  dossier.clear_flags();
+  EXPECT_FALSE(dossier.knows_of(marked));
+
+  dossier.merge_flags(rival);
+  dossier = read_dossier(stored(dossier)).value();
+  dossier.merge_flags(before_the_clear);
+  EXPECT_THAT(dossier.open_flags, ElementsAre(Field(&OpenFlag::mark, marked.mark)));
+  dossier.clear_flags();
+  dossier.merge_flags(rival);
+  EXPECT_EQ(dossier.stamp().flags, 0);
+}
+
+TEST(Flags, ForgettingFlagsThatShareASerialRevivesNeither) {
+  const Dossier rival{.flags_raised = 1, .open_flags = {{.serial = 1, .mark = FlagMark{8}}}};
+  Dossier dossier;
+  for (std::size_t count = 0; count < 2 * kFlagsRemembered; ++count) {
+    dossier.mark({raise_flag({}, 1, false, dossier)->serial, FlagMark{7}});
+    if (count == 0) dossier.merge_flags(rival);
+    dossier.clear_flags();
+    dossier = read_dossier(stored(dossier)).value();
+    EXPECT_TRUE(dossier.knows_of({1, FlagMark{7}}) && dossier.knows_of({1, FlagMark{8}})) << count;
+  }
+}
+
 }  // namespace
 }  // namespace harborline::trust

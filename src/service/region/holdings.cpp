@@ -104,8 +104,7 @@ void Holdings::allow_for_loss(trust::Dossier& dossier) const {
 bool Holdings::shows_closed(const FlagRecord& flag) const {
   const auto found = index_.find(flag.vehicle);
   if (found == index_.end() || !found->second->is_believed()) return false;
-  const trust::Dossier& dossier = found->second->dossier;
-  return dossier.knows_of(flag.key()) && !contains(dossier.open_flags, flag.key(), &trust::OpenFlag::key);
+  return found->second->dossier.has_closed(flag.key());
 }
 
 Held* Holdings::find(VehicleId vehicle) {

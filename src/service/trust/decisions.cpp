@@ -23,10 +23,14 @@ std::uint64_t digest_of(const FlagEvent& order, FlagKey subject) {
                                             raw(subject.mark), order.by.size(), order.by, order.reason));
 }
 
+bool needs_clearing(const Dossier& dossier) { return !dossier.open_flags.empty() || dossier.behind; }
+
 std::string obstacle_to_clear(const FlagEvent& order, const Seen& seen, const Dossier& dossier) {
   if (order.serial > dossier.flags_raised)
     return fmt::format("the vehicle's latest flag is number {}, not {}", dossier.flags_raised, order.serial);
-  if (dossier.open_flags.empty() && !dossier.behind) return "the vehicle has no open flag";
+  const auto is_closed = [&](FlagKey flag) { return dossier.has_closed(flag); };
+  if (!needs_clearing(dossier) && std::ranges::none_of(seen.unrecorded, is_closed))
+    return "the vehicle has no open flag";
   for (const OpenFlag& flag : dossier.open_flags) {
     const auto chosen = std::ranges::find(seen.flags, flag.key(), &SeenFlag::key);
     if (chosen == seen.flags.end() || flag.serial > order.serial) {
@@ -50,7 +54,14 @@ Ruling clear(const FlagEvent& order, const Seen& seen, bool is_known, Dossier& d
   if (dossier.behind) dossier.skip_serials(order.time);
   Ruling ruling{.carried_out = true};
   for (const OpenFlag& flag : dossier.open_flags) ruling.flags.push_back(flag.key());
-  dossier.clear_flags();
+  for (const FlagKey flag : seen.unrecorded) {
+    if (dossier.has_closed(flag)) ruling.flags.push_back(flag);
+  }
+  if (needs_clearing(dossier)) {
+    dossier.clear_flags();
+  } else {
+    ++dossier.version;  // Only the record is mended, so the trust and the evidence stay.
+  }
   dossier.decisions.latest.clear();
   return ruling;
 }

@@ -24,11 +24,13 @@ std::vector<Skipped> unknown_to_both(const Dossier& one, const Dossier& other) {
   return common;
 }
 
-// Flags that share a serial are forgotten together, or one of them would seem to be lost.
+// Flags that share a serial are forgotten together, or one of them would seem to be lost. A list that has
+// forgotten any stays full, which is how that is known.
 void remember(FlagKey flag, std::vector<FlagKey>& latest) {
   if (!contains(latest, flag)) latest.insert(std::ranges::upper_bound(latest, flag), flag);
-  if (latest.size() <= kFlagsRemembered) return;
-  std::erase_if(latest, [oldest = latest.front().serial](FlagKey each) { return each.serial == oldest; });
+  const auto later = std::ranges::upper_bound(latest, latest.front().serial, {}, &FlagKey::serial);
+  if (latest.end() - later >= std::ptrdiff_t{kFlagsRemembered} || latest.size() > kMostFlagsRemembered)
+    latest.erase(latest.begin(), later);
 }
 
 }  // namespace
@@ -50,9 +52,17 @@ void Dossier::skip_serials(WallTime lost_before) {
 bool Dossier::knows_of(FlagKey flag) const {
   const std::uint32_t serial = flag.serial;
   if (contains(latest_flags, serial, &FlagKey::serial)) return contains(latest_flags, flag);
+  // Every flag with a mark is listed until later ones push it out. Those of earlier releases never were.
+  const bool may_be_forgotten =
+      latest_flags.size() >= kFlagsRemembered && serial < latest_flags.front().serial;
+  if (flag.mark != FlagMark::kNone && !may_be_forgotten) return contains(open_flags, flag, &OpenFlag::key);
   return serial <= flags_raised && std::ranges::none_of(skipped, [serial](const Skipped& range) {
            return range.after < serial && serial <= range.through;
          });
+}
+
+bool Dossier::has_closed(FlagKey flag) const {
+  return knows_of(flag) && !contains(open_flags, flag, &OpenFlag::key);
 }
 
 void Dossier::mark(FlagKey flag) {
@@ -99,7 +109,11 @@ void Dossier::merge_flags(const Dossier& rival) {
     trust = std::min(trust, kFlaggedTrust);
   }
   std::ranges::sort(open_flags, {}, &OpenFlag::key);
-  for (const FlagKey flag : learnt) remember(flag, latest_flags);
+  for (const FlagKey flag : learnt) {
+    // Its own flag of that serial, from an earlier release, would otherwise seem to be lost from now on.
+    if (const FlagKey unmarked{flag.serial}; knows_of(unmarked)) remember(unmarked, latest_flags);
+    remember(flag, latest_flags);
+  }
   skipped = unknown_to_both(*this, rival);
   flags_raised = std::max(flags_raised, rival.flags_raised);
   if (rival.decisions.count > decisions.count) decisions = rival.decisions;

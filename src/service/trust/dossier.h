@@ -121,6 +121,7 @@ struct Dossier {
   }
   // Whether it has the flag, or has closed it.
   bool knows_of(FlagKey flag) const;
+  bool has_closed(FlagKey flag) const;
   // Gives its mark to a flag that has just been raised.
   void mark(FlagKey flag);
   std::uint32_t count_of_flags() const;

@@ -227,9 +227,10 @@ inline constexpr std::size_t kMaxFlags = 4;    // No more are raised while this 
 inline constexpr std::size_t kMaxOpenFlags = 16;  // With those that are merged in.
 // More finds a lost flag after more later ones have been raised, and enlarges an often flagged dossier.
 inline constexpr std::size_t kFlagsRemembered = 16;
-inline constexpr float kWorkOffS = 600;        // Of witnessed agreement.
-inline constexpr float kHeldLieS = 10;         // Of witnessed lying, over all open flags.
-inline constexpr float kInterruptionS = 1.5F;  // A longer gap in an episode holds its flag.
+inline constexpr std::size_t kMostFlagsRemembered = 32;  // With those that share the oldest one's serial.
+inline constexpr float kWorkOffS = 600;                  // Of witnessed agreement.
+inline constexpr float kHeldLieS = 10;                   // Of witnessed lying, over all open flags.
+inline constexpr float kInterruptionS = 1.5F;            // A longer gap in an episode holds its flag.
 inline constexpr float kHistoryS =
     6 * 3600;  // Of witnessed agreement, in which the count of past flags fades to 1/e.
 inline constexpr float kHeldHistory = 1.4F;  // A flag that follows this many is held.

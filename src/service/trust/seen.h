@@ -32,8 +32,10 @@ struct Seen {
   std::vector<SeenFlag>
       flags;  // The one that a hold means, or those that a clear may take unless firmer now.
   std::optional<LostFlag> lost;  // A hold puts it back, unless the dossier knows it to be closed.
+  // The dossier has closed these, but no archive says so any more. A clear puts that on record again.
+  std::vector<FlagKey> unrecorded;
 
-  void fields(auto& io) { io(decisions, flags, lost); }
+  void fields(auto& io) { io(decisions, flags, lost, unrecorded); }
 };
 
 }  // namespace harborline::trust

@@ -148,7 +148,7 @@ std::vector<Skipped> skipped_in(const pb::Dossier& in) {
 }
 
 std::optional<Dossier> read(const pb::Dossier& in) {
-  if (in.open_flags_size() > int{kMaxOpenFlags} || in.latest_serials_size() > int{kFlagsRemembered})
+  if (in.open_flags_size() > int{kMaxOpenFlags} || in.latest_serials_size() > int{kMostFlagsRemembered})
     return std::nullopt;
   Numbers numbers;
   Dossier dossier{.version = in.version(),

@@ -60,7 +60,14 @@ int show(const Arguments& arguments, console::Desk& desk) {
 int decide_one(const Arguments& arguments, console::Desk& desk) {
   const console::Outcome outcome = console::decide(desk, arguments.decision).front();
   if (!outcome.failure.empty()) throw Error("{}", admin::printable(outcome.flag + ": " + outcome.failure));
-  const console::HeldDossier held = desk.dossier(outcome.flag.substr(0, outcome.flag.rfind('-')));
+  console::HeldDossier held;
+  try {
+    held = desk.dossier(outcome.flag.substr(0, outcome.flag.rfind('-')));
+  } catch (const Error& error) {
+    fmt::print(stderr, "harborline: the decision is on record, but the dossier can't be shown: {}\n",
+               admin::printable(error.what()));
+    return arguments.print(console::outcomes_of(arguments.decision.kind, {outcome}), console::outcomes_table);
+  }
   return arguments.print(console::Presenter(desk).dossier(held), console::dossier_report);
 }
 

@@ -54,6 +54,13 @@ trust::Seen terms_of(const Clearance& clearance, const trust::Dossier& dossier, 
     }
     seen.flags.push_back({flag.key(), std::max(accepted, trust::firmness_of(flag))});
   }
+  // A silent region may have the closing.
+  if (!ledger.silent.empty()) return seen;
+  for (const auto& [flag, firmness] : clearance.chosen) {
+    const LedgerFlag* listed = ledger.find(clearance.vehicle, flag);
+    if (listed != nullptr && !listed->is_closed() && dossier.has_closed(flag))
+      seen.unrecorded.push_back(flag);
+  }
   return seen;
 }
 

@@ -33,12 +33,15 @@ struct Order {
   VehicleId vehicle{};
   std::vector<Cover> covers;  // It decides these.
   std::map<FlagKey, trust::Firmness> chosen;
-  trust::Dossier dossier;  // As it was before.
+  trust::Dossier dossier;           // As it was before.
+  std::vector<FlagKey> unrecorded;  // Open in the ledger alone.
   bool has_dossier = false;
   std::string failure;
 
   FlagKey latest() const { return chosen.rbegin()->first; }
-  bool was_open(FlagKey flag) const { return contains(dossier.open_flags, flag, &trust::OpenFlag::key); }
+  bool was_open(FlagKey flag) const {
+    return contains(dossier.open_flags, flag, &trust::OpenFlag::key) || contains(unrecorded, flag);
+  }
   // A clear may be given by the vehicle's latest id alone, even if that flag is closed.
   bool may_have_decided(FlagKey flag) const {
     return failure.empty() && (was_open(flag) || std::ranges::none_of(chosen, [&](const auto& each) {
@@ -95,12 +98,13 @@ bool needs_ledger(const Order& order) {
           flags_fitting(order.covers.front().id, order.vehicle, {}, order.dossier).empty());
 }
 
-void clear(Desk& desk, const Decision& decision, const Ledger& ledger, const Order& order) {
+void clear(Desk& desk, const Decision& decision, const Ledger& ledger, Order& order) {
   require_all_lost_flags(ledger, order.dossier);
   const Clearance clearance{order.vehicle, desk.registry().name_of(order.vehicle), order.chosen,
                             decision.clears_earlier};
-  desk.order(order.vehicle, host::ClearFlags{order.vehicle, order.latest().serial, decision.reason,
-                                             terms_of(clearance, order.dossier, ledger)});
+  const trust::Seen seen = terms_of(clearance, order.dossier, ledger);
+  order.unrecorded = seen.unrecorded;
+  desk.order(order.vehicle, host::ClearFlags{order.vehicle, order.latest().serial, decision.reason, seen});
 }
 
 void hold(Desk& desk, const Decision& decision, Order& order) {
