@@ -1,0 +1,45 @@
+"""Open bugs in what operators can see of records, and do with them."""
+
+import json
+
+import convoy
+from liars import catch
+from open_bug import open_bug, with_control
+from rig import Cluster, eventually
+from test_after_operators import dossier
+from test_lost_dossiers import members_of
+from trial import copy_disk, end, paused, swap_disk
+
+
+@open_bug("KS3: only a clear restores a dossier that is behind")
+def test_a_vehicle_is_restored_without_clearing_its_confirmed_flag(tmp_path):
+    with Cluster(tmp_path, convoy.write_city(tmp_path / "city.geojson", 12), nodes=12) as cluster:
+        cluster.settle()
+        home = members_of(cluster, "r4")
+        with paused(cluster, *home):
+            backups = {node: copy_disk(cluster, node) for node in home}
+        cluster.settle()
+        catch(cluster, ["bus35"])
+        cluster.run("flags confirm", "bus35-1", "--reason", "on camera")
+        catch(cluster, ["bus35"], east=2250, witnesses=7)
+        end(cluster, *home)
+        for node, backup in backups.items():
+            swap_disk(cluster, node, backup)
+        cluster.run("up")
+        cluster.settle()
+        eventually(lambda: cluster.run("dossier", "bus35", check=False).returncode == 0)
+        eventually(lambda: dossier(cluster, "bus35")["behind"])
+        cluster.run("vouch", "--all-stuck", "--reason", "restored from backups")
+        cluster.run("dossier", "bus35", "--restore", "checked")
+        assert (dossier(cluster, "bus35")["behind"], dossier(cluster, "bus35")["flags"]) == (False, 1)
+
+
+@with_control("KS4: a flag keeps only the hash of its group")
+def test_a_flag_names_a_group_that_has_no_vehicles_left(tmp_path, city, trigger):
+    with Cluster(tmp_path, city, nodes=3) as cluster:
+        cluster.settle()
+        for name in ["bus"] if trigger else ["bus", "tram"]:
+            cluster.run("enrol", name, "--group", "east", "--out", tmp_path)
+        catch(cluster, ["bus"])
+        cluster.run("rekey", "bus", "--group", "west", "--out", tmp_path)
+        assert json.loads(cluster.run("flags show", "bus-1", "--json").stdout)["group"] == "east"
