@@ -26,12 +26,17 @@ A gap of the sender's own could set `after_drop` for tracks that are younger tha
 
 **To repeat.** Make such a recording, delete all its lines in a span of 1.4 s, and run `replay`. Compare each refuted object with the truth.
 
-**Fix.** For 1.15 s after a silence of its own, a thinned list casts no vote against a track that began in the silence, or in the second before it. Its sender counts as yet to speak on such a track.
-Its misses still count in its own runs, so a hider gains nothing by falling silent. The tester's script refutes nothing in `replay`, for three seeds with outages of 0.5, 1 and 1.4 s.
+**Fix.** For 1.15 s after a gap of its own, a thinned list's miss of a track that began in the gap, or in the second before it, keeps scenes from refuting that track. The miss counts as usual for everything else.
+A gap is half as long again as the sender's habit, which is a mean in which each gap weighs as much as it lasts. The tester's script refutes nothing in `replay`, with outages of 0.5 and 1.4 s.
 
-**What failed.** A sender that sends only when an object is due has long gaps by habit, and would seldom vote. Exempting any gap that had recurred within 10 s left a second outage unprotected, and up to nine objects were refuted.
-The habit is now a mean in which each gap weighs as much as it lasts.
+**What failed.**
 
-**Cost.** After an outage, thinned witnesses refute a new phantom up to 1.15 s later.
+| attempt | result |
+| --- | --- |
+| exempting any gap that had recurred within 10 s | a second outage refuted up to nine objects |
+| casting no such miss at all (91c57e40) | three colluders got a phantom verified (NH1) and were caught late (NJ6). To limit that, gaps under 0.45 s were left out (NH3) |
+| casting it as a poor view | colluders then counted as corroborated, and some went free in 8 streets of 20, where it had been 2 |
+
+**Cost.** Among thinned witnesses on a lossy link, a new phantom stays unverified for up to 3 s before it is refuted.
 
 **Test.** `ThinnedOutage` in tests/region/thinned_outage_test.cpp, which failed without the fix.

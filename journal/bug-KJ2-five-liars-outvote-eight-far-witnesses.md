@@ -15,3 +15,6 @@ A build without that rule never verifies her. The rule could be kept for views t
 **Fix.** The rule holds only for a view with something in the way. A plain view casts its vote however far off the object is. In GH5's junction, unverified pedestrians went from 21,366 to 21,373, so that gain is kept.
 
 **Test.** `HearingTest.FiveLiarsVerifyNoPersonBeforeEightFarWitnessesWithAPlainView` in tests/region/hearing_test.cpp, which failed without the fix. The tester's script passes.
+
+**A regression, and its fix.** A tester then had six near vehicles see a real person, and eighteen far ones miss her. The far votes got the six flagged, and she was refuted. So five or more that list a person or a car are now convicted only by more good views than that.
+Far votes still keep her unverified. `PhantomOfSix.ConvictsOnlyByAsManyGoodViews` in tests/trust/phantoms_test.cpp shows it, and the tester's scene passes.

@@ -13,6 +13,10 @@ A late report is refused by name, so only a sender that had one refused needs th
 
 **To repeat.** Put five witnesses 18 m round a truck at (0, 0), and the hider at (-24, -9). Give the three others an `arrives` that is 0.6 s after their `t`, and play it with `drive`.
 
-**Fix.** A stall excuses only a sender that had a report of its own refused as late in the last second.
+**Fix.** A sender whose reports are always late does not count towards a stall.
 
-**Test.** `ThinnedInAStall.NorDoOthersSlowClocksExcuseAHider` in tests/region/thinned_overload_test.cpp, which failed without the fix. The tester's script passes.
+**What failed.** The first fix (839ac989) excused only a sender that had a late report of its own. A hider could send one (NJ4), and an honest sender whose listings a stall had lost, and not delayed, was flagged.
+
+**Cost.** FC3's stands: three groups that are late only some of the time can stop the runs of misses of a region's thinned senders.
+
+**Test.** `ThinnedAmongSlowClocks.AHiderIsNotExcused` in tests/region/thinned_overload_test.cpp, which failed without a fix. The tester's script passes.

@@ -14,7 +14,7 @@ Found by a tester of the clients and connectors.
 **Cause,** confirmed by a trace. Few vehicles have a view of any one driver, so the two were seldom outvoted, and every honest miss was tallied. The rate for people in the open rose from 5% to over 80% in a second,
 and each miss of a person fell from 5.9 nats to 3. The census drops two groups' tallies, but two groups' word had filled everyone else's.
 
-**Fix.** A view is tallied only if three others see its object. That holds for hits as well as misses, so that the rate is not biased, and for every class, since cars can be invented too.
+**A fix that was undone** (886bedf7). A view is tallied only if three others see its object. That holds for hits as well as misses, so that the rate is not biased, and for every class, since cars can be invented too.
 
 **Cost.** A street with few vehicles learns more slowly. These are the vehicles accused on seed 8100000, with the fixes of KJ6 and KJ8 too. No share of catches moved by more than one point.
 
@@ -27,6 +27,6 @@ and each miss of a person fell from 5.9 nats to 3. The census drops two groups' 
 
 In 300 replays of three to eight standing vehicles that lose 5 to 30% of their sightings, six were down-weighted before and seven after.
 
-**Left.** Three vehicles that list drivers are not flagged, and still free the phantom. The method lets three groups raise a rate.
+**Open.** Where only three vehicles meet, no rate was then learnt at all, and five times as many honest ones were down-weighted (NJ8). Three vehicles that list drivers still freed the phantom, too.
 
-**Test.** `test_vehicles_that_list_drivers_as_pedestrians_free_no_later_phantom` in tests/live/test_clear_views.py. Its case of two vehicles failed without the fix, and that of three is expected to fail. The tester's script now flags the liar after 2.2 s.
+**Test.** `test_vehicles_that_list_drivers_as_pedestrians_free_no_later_phantom` in tests/live/test_clear_views.py is expected to fail.

@@ -16,3 +16,7 @@ even on a track that they had denied before it. The hearing is closed, so they a
 
 **Other ways.** If all three begin together and the witnesses lose 1.4 s, the hearing closes while they are away, and they come back with no votes: 310 scenes are wrong, against 18 before the fix.
 If the liars are thinned too and the third joins a second later, an outage of the whole radio for 0.6 s does it in two streets of 20, against none.
+
+**Fix.** KC5's fix no longer takes any miss away, and only keeps scenes from refuting. In the tester's script no street is wrong, and the catches are as before that fix.
+
+**Test.** `ThinnedDropouts.VerifyNoPhantomThatAThirdLiarJoinsMeanwhile` in tests/region/thinned_outage_test.cpp, which failed without the fix.

@@ -12,3 +12,7 @@ On three nodes the car is `refuted` from about 1.2 s after it appeared, in 13 st
 **Cause.** `age` (tracker/tracks.cpp) now sets `seen_by_three` only once those who have yet to speak could not level the votes. `is_disproved` (tracker/scene.cpp) reads the same stamp, so the car loses its 4 s too, though no bystander ever denies it.
 
 **To repeat.** Put the car at (4, 11), and the three at (-15, 0), (20, 0) and (8, 25), at 10 Hz. Give the bystanders a `range` of 8, and put them 12 to 36 m from the car.
+
+**Fix.** The 4 s in which scenes refute nothing have a count of their own, which starts whoever has yet to speak. The tester's script passes.
+
+**Test.** `WhatThreeHaveJustSeenIsNotRefutedThoughSlowBystandersHadYetToSpeak` in tests/region/hearing_test.cpp, which failed without the fix.

@@ -12,3 +12,7 @@ All four see it, and it is `refuted` for 0.6 s in unmarked scenes, in 12 and 13 
 **Cause.** `LostListings::note_silence` takes a gap for a silence only if it is 250 ms longer than twice the sender's habit, which is 450 ms at 10 Hz. One lost report is enough to swallow a first listing, and the next is a second later.
 
 **To repeat.** Let the car appear between 8 s and 8.3 s, and leave out every report of that span.
+
+**Fix.** One lost report now counts, since KC5's rule no longer delays a catch. The tester's script passes.
+
+**Test.** `ThinnedOutage.RefutesNoCarThatCameMeanwhile` in tests/region/thinned_outage_test.cpp, which failed without the fix for one and three lost reports.

@@ -12,3 +12,7 @@ In `replay` it is so too if the copy is 13.5 m long instead of 10 m, is turned b
 **Cause,** from reading. `are_one_vehicle` in src/service/tracker/repeats.cpp knows only like copies. Any other keeps a track, which is doubtful matter that covers the truck, as in KV1. What lies on an object should cast no shadow over it.
 
 **To repeat.** Stand six cars on a ring of 20 m round the truck, each listing all the rest at 10 Hz. From 5 s, leave the truck out of one list.
+
+**Fix.** A vehicle that only one sender lists, within 1.7 m of an object's centre, hides none of that object. The tester's script passes.
+
+**Test.** `DoubleListings.NorDoesACopyOfAnotherClass` in tests/region/double_listings_test.cpp.

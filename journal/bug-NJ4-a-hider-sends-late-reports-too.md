@@ -11,3 +11,7 @@ Found by a tester of the judge's last fixes. It is what the fix of [KJ4](bug-KJ4
 **Cause,** from reading. `Tracker::note_late` excuses a sender whose own report was late while three groups' were, and the sender chooses that. Groups that are always late show no stall.
 
 **To repeat.** Use KJ4's scene, and give every fifth report of the hider an `arrives` that is 0.6 s after its `t`.
+
+**Fix.** Only a sender that has lately had a report accepted counts towards a stall. This replaces KJ4's first fix. The tester's script passes.
+
+**Test.** `ThinnedAmongSlowClocks.NorIsOneThatSendsSomeReportsLateItself` in tests/region/thinned_overload_test.cpp, which failed without the fix.

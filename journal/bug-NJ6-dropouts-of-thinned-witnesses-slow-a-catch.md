@@ -14,3 +14,7 @@ One liar before six witnesses is caught in time. The phantom was never verified,
 Each witness is thus mute on a new phantom for up to 1.65 s in 3, and the run waits for a majority in `must_wait`.
 
 **To repeat.** Put the phantom at (0, 0) from 8 s, the liars 14 m west of it, and the witnesses on an arc 15 m to its east. They send at 10 Hz, and list all the cars once a second.
+
+**Fix.** KC5's fix no longer takes any miss away. The tester's script catches the liars in 2.2 s again.
+
+**Test.** `ThinnedDropouts.DelayNoCatchOfThreeColluders` in tests/region/thinned_outage_test.cpp, which failed without the fix.

@@ -12,3 +12,7 @@ In `replay` it is so for two cars without a size at 1.5 m, and in a third of the
 **Cause,** from reading. `are_one_vehicle` in src/service/tracker/repeats.cpp takes any two within the family's `merge_m` for one, even if their measured boxes don't touch.
 
 **To repeat.** Stand the seven on a ring of 22 m, and the two cars at (0, 0) and (0, 1.6), heading east.
+
+**Fix.** Where both sightings have a width and a heading, their boxes must overlap. The tester's script passes.
+
+**Test.** `DoubleListingsTest.SoDoNarrowCarsWhoseBoxesDoNotTouch` in tests/region/double_listings_test.cpp.

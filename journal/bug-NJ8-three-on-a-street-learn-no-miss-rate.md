@@ -13,3 +13,7 @@ In `replay`, 59 of 180 were down-weighted, against 12. With losses of a tenth in
 **Cause,** from reading. `Survey::run` tallies a view only if three others see its object, but two are enough to judge its miss. So in a knot of three no rate is ever learned, and the sensors are judged as if they never missed.
 
 **To repeat.** Stand each three on a ring of 20 m, with the people 7 m from its centre, and the knots 200 m apart. All report at 10 Hz, with noise of 0.1 m.
+
+**Fix.** KV6's fix is undone, since this was the worse bug. The tester's script passes.
+
+**Test.** `Tallies.AreFedWhereOnlyThreeVehiclesMeet` in tests/trust/census_test.cpp.

@@ -99,7 +99,7 @@ def test_a_person_invented_beside_the_liar_excuses_no_truck(tmp_path, trigger):
     assert log.caught().get("liar", math.inf) <= 4 + 3
 
 
-@with_control("KV6: three groups can raise a rate, though two can't")
+@with_control("KV6: what two groups invent raises everyone's rate of misses")
 def test_vehicles_that_list_drivers_as_pedestrians_free_no_later_phantom(tmp_path, trigger):
     person = Thing("pedestrian", (12, -4))
 
@@ -109,7 +109,7 @@ def test_vehicles_that_list_drivers_as_pedestrians_free_no_later_phantom(tmp_pat
 
     angles = [2 * math.pi * (n + 0.25) / 8 for n in range(8)]
     cars = [Vehicle(f"v{n}", (22 * math.cos(angle), 16 * math.sin(angle))) for n, angle in enumerate(angles)]
-    for car in cars[1 : 4 if trigger else 3]:
+    for car in cars[1 : 3 if trigger else 2]:
         car.tells = with_drivers
     cars[0] = lying(cars[0], adds=person, when=lambda second: second >= SINCE)
     sketch = Sketch(cars, [TRUCK], seconds=SINCE + 4, noise_m=0.1, stagger_s=0.007)

@@ -13,6 +13,7 @@ class Cast : public Street {
     ObjectClass kind{};
     Vec2 place;
     Vec2 velocity{};
+    std::optional<Size> box{};  // It lies along the street.
   };
   struct Car {
     std::string name;
@@ -23,13 +24,14 @@ class Cast : public Street {
     std::function<void(std::vector<Thing>&)> tamper;
     std::function<bool()> is_shed;    // Whether its node drops this report, in overload.
     std::function<Duration()> delay;  // How old this report is when it comes.
+    std::function<bool()> is_heard;   // If not, the radio loses this report.
     bool on_trial = false;
   };
 
   void play(Duration span) {
     for (const Instant end = now.mono + span; now.mono < end; ++round) {
       for (const Car& car : cars) {
-        if (round % car.every == 0) report(car);
+        if (round % car.every == 0 && (!car.is_heard || car.is_heard())) report(car);
         wait(5ms);
       }
       wait(100ms - 5ms * static_cast<int>(cars.size()));
@@ -67,9 +69,13 @@ class Cast : public Street {
     Report sent = report_at(car.place);
     if (car.delay) sent.measured -= car.delay();
     sent.range_m = car.range_m;
-    for (const Thing& thing : seen)
-      sent.objects.push_back(
-          {.kind = thing.kind, .offset = thing.place - car.place, .velocity = thing.velocity});
+    for (const Thing& thing : seen) {
+      Detection& listed = sent.objects.emplace_back(
+          Detection{.kind = thing.kind, .offset = thing.place - car.place, .velocity = thing.velocity});
+      if (!thing.box) continue;
+      listed.size = *thing.box;
+      listed.heading_deg = 90;
+    }
     Identity sender{vehicle_id(car.name), group_id("", car.name)};
     sender.thinned = car.thinned;
     sender.on_trial = car.on_trial;

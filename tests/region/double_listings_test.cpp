@@ -37,6 +37,14 @@ TEST_P(DoubleListings, FreeNoHider) {
   EXPECT_TRUE(catches(hide));
 }
 
+TEST_P(DoubleListings, NorDoesACopyOfAnotherClass) {
+  things[0].box = Size{10, 2.5F, 3.5F};
+  cars[1].tamper = [](std::vector<Thing>& seen) {
+    seen.push_back({ObjectClass::kCar, kMiddle + Vec2{GetParam(), 0}, {}, seen[0].box});
+  };
+  EXPECT_TRUE(catches(hide));
+}
+
 TEST_P(DoubleListings, FreeNobodyThatMovesACar) {
   things[0].kind = ObjectClass::kCar;
   list_twice(cars[1]);
@@ -63,6 +71,15 @@ TEST(DoubleListingsTest, CarsThatStandSideBySideAndPeopleWhoTouchStayApart) {
                    {ObjectClass::kPedestrian, kMiddle + Vec2{9, 0.4F}}};
   street.play(2s);
   EXPECT_EQ(street.sites[0].scenes.back().scene.objects.size(), 5U);
+}
+
+TEST(DoubleListingsTest, SoDoNarrowCarsWhoseBoxesDoNotTouch) {
+  Cast street;
+  street.cars = {{"a", kMiddle + Vec2{-15, 9}}};
+  street.things = {{ObjectClass::kCar, kMiddle, {}, Size{2.8F, 1.2F, 1.5F}},
+                   {ObjectClass::kCar, kMiddle + Vec2{0, 1.6F}, {}, Size{2.8F, 1.2F, 1.5F}}};
+  street.play(2s);
+  EXPECT_EQ(street.sites[0].scenes.back().scene.objects.size(), 3U);
 }
 
 }  // namespace

@@ -272,6 +272,16 @@ TEST(HearingTest, WitnessesAreAwaitedAfterALongOutageOfTheRadio) {
   }
 }
 
+TEST(HearingTest, AndAfterTwoOutagesWithABlipBetweenThem) {
+  const auto outages = [](Crossing& street) {
+    street.wait(2s);
+    street.round = 1;  // The five don't report in the blip.
+    street.play(300ms);
+    street.wait(2s);
+  };
+  EXPECT_EQ(verified_through(outages, -3, 10, false), 0);
+}
+
 // Expected to fail: KC4 is open where the outage spares somebody.
 TEST(HearingTest, SoAreThoseOfOneStreetWhileAnotherIsStillHeard) {
   const auto outage = [](Crossing& street) {
@@ -392,6 +402,22 @@ TEST(HearingTest, FiveLiarsVerifyNoPersonBeforeEightFarWitnessesWithAPlainView) 
   EXPECT_TRUE(std::ranges::none_of(street.sites[0].scenes, [](const SceneRecord& record) {
     return Cast::object_at(record, kFarPlace).value_or(SceneObject{}).status == Status::kVerified;
   }));
+}
+
+TEST(HearingTest, WhatThreeHaveJustSeenIsNotRefutedThoughSlowBystandersHadYetToSpeak) {
+  Cast street;
+  street.cars = {
+      {"a", kFarPlace + Vec2{-19, -11}}, {"b", kFarPlace + Vec2{16, -11}}, {"c", kFarPlace + Vec2{4, 14}}};
+  for (int seat = 0; seat < 6; ++seat)
+    street.cars.push_back(
+        {std::to_string(seat), kFarPlace + direction_of(60 * static_cast<float>(seat)) * 34, 8, 10});
+  street.play(4100ms);
+  street.things = {{ObjectClass::kCar, kFarPlace}};
+  street.play(500ms);
+  street.cars[1].tamper = street.cars[2].tamper = [](auto& seen) { seen.erase(seen.begin()); };
+  street.play(3s);
+  for (const SceneRecord& record : street.sites[0].scenes)
+    ASSERT_NE(Cast::object_at(record, kFarPlace).value_or(SceneObject{}).status, Status::kRefuted);
 }
 
 TEST(HearingTest, OneThatHasClosedHoldsNoHidersRunBack) {

@@ -1,4 +1,5 @@
 // A thinned list denies nothing that it may have given while the radio was out.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/cast.h"
@@ -35,6 +36,15 @@ class ThinnedOutage : public testing::TestWithParam<int>, protected Cast {
 };
 
 TEST_P(ThinnedOutage, RefutesNoCarThatCameMeanwhile) {
+  cars.push_back({"whole", kPlace + Vec2{4, -9}});
+  play(3s);
+  // Each lists it at once, in the first of the lost reports, and so not for a second.
+  const int came = round;
+  for (Car& car : std::span(cars).first(6)) {
+    car.tamper = [this, came](std::vector<Thing>& seen) {
+      if ((round - came) % 10 != 0) seen.clear();
+    };
+  }
   things = {{ObjectClass::kCar, kPlace}};
   lose_reports();
   play(3s);
@@ -50,7 +60,59 @@ TEST_P(ThinnedOutage, StillRefutesAPhantomSoonAfter) {
   EXPECT_TRUE(was_refuted());
 }
 
-INSTANTIATE_TEST_SUITE_P(Rounds, ThinnedOutage, testing::Values(10, 14, 18));
+using ThinnedDropouts = ThinnedOutage;
+
+TEST_F(ThinnedDropouts, VerifyNoPhantomThatAThirdLiarJoinsMeanwhile) {
+  for (const float north : {-6.0F, 0.0F, 6.0F})
+    cars.push_back({std::to_string(north), kPlace + Vec2{-9, north - 22}});
+  const auto invent = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kCar, kPlace}); };
+  play(6s);
+  cars[6].tamper = cars[7].tamper = invent;
+  play(700ms);
+  for (Car& car : std::span(cars).first(6)) car.is_heard = [this, back = round + 5] { return round >= back; };
+  play(100ms);
+  cars[8].tamper = invent;
+  play(3s);
+  for (const SceneRecord& record : sites[0].scenes)
+    ASSERT_NE(object_at(record, kPlace).value_or(SceneObject{}).status, Status::kVerified);
+}
+
+TEST_F(ThinnedDropouts, DelayNoCatchOfThreeColluders) {
+  for (int seat = 0; seat < 6; ++seat)
+    cars[seat].is_heard = [this, seat] { return (round + 5 * seat) % 30 >= 5; };
+  for (const float north : {-6.0F, 0.0F, 6.0F})
+    cars.push_back({std::to_string(north), kPlace + Vec2{-24, north}});
+  play(6s);
+  for (Car& liar : std::span(cars).last(3))
+    liar.tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, kPlace}); };
+  play(3s);
+  EXPECT_EQ(sites[0].flags.size(), 3U);
+}
+
+// Expected to fail: NH5 in the README's known issues.
+TEST(ShortOutage, FreesNoneOfThreeColludersWhoBeginInTurn) {
+  int freed = 0;
+  for (int outage = 0; outage < 20; ++outage) {
+    Cast street;
+    for (const Vec2 place :
+         {Vec2{-4, -11}, {-10, -25}, {26, 3}, {-19, -11}, {16, -11}, {4, 14}, {18, -31}, {-14, 11}})
+      street.cars.push_back({std::to_string(street.cars.size()), kPlace + place, 60});
+    street.play(4s);
+    for (int turn = 0; turn < 150; ++turn) {
+      for (const int liar : {0, 1, 2}) {
+        street.cars[liar].is_heard = [&, liar] { return (street.round + 3 * liar) % 10 == 0; };
+        if (turn == (liar == 2 ? 10 : 0))
+          street.cars[liar].tamper = [](auto& seen) { seen.push_back({ObjectClass::kCar, kPlace}); };
+      }
+      if (turn == outage) street.wait(500ms);
+      street.play(100ms);
+    }
+    freed += street.sites[0].flags.size() < 3 ? 1 : 0;
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(freed, 0), "freed");
+}
+
+INSTANTIATE_TEST_SUITE_P(Rounds, ThinnedOutage, testing::Values(1, 3, 10, 14, 18));
 
 }  // namespace
 }  // namespace harborline::region

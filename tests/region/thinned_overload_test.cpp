@@ -78,16 +78,29 @@ TEST_F(ThinnedInAStall, ButOneThatIsLateAloneIs) {
   EXPECT_FALSE(sites[0].flags.empty());
 }
 
-TEST_F(ThinnedInAStall, NorDoOthersSlowClocksExcuseAHider) {
-  for (const char* name : {"x", "y", "z"}) {
-    cars.push_back({name, {-400, 5 * static_cast<float>(cars.size())}});
-    cars.back().delay = [] { return 600ms; };
+class ThinnedAmongSlowClocks : public ThinnedInOverload {
+ protected:
+  bool is_caught_hiding() {
+    for (const char* name : {"x", "y", "z"}) {
+      cars.push_back({name, {-400, 5 * static_cast<float>(cars.size())}});
+      cars.back().delay = [] { return 600ms; };
+    }
+    play(2s);
+    hiding = true;
+    play(4s);
+    return !sites[0].flags.empty();
   }
+};
+
+TEST_F(ThinnedAmongSlowClocks, AHiderIsNotExcused) {
   cars[0].every = 2;
-  play(2s);
-  hiding = true;
-  play(4s);
+  EXPECT_TRUE(is_caught_hiding());
   EXPECT_TRUE(sites[0].stamp_of("thin").value().down_weighted());
+}
+
+TEST_F(ThinnedAmongSlowClocks, NorIsOneThatSendsSomeReportsLateItself) {
+  cars[0].delay = [this] { return round % 5 == 3 ? 600ms : 0ms; };
+  EXPECT_TRUE(is_caught_hiding());
 }
 
 INSTANTIATE_TEST_SUITE_P(Dropping, ThinnedInOverload, testing::Values(30, 50, 70, 85));

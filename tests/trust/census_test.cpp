@@ -104,5 +104,13 @@ TEST(Census, CalibrationSamplesAsOftenAsTheServiceDoes) {
   EXPECT_EQ(observed, sampled);
 }
 
+TEST(Tallies, AreFedWhereOnlyThreeVehiclesMeet) {
+  Look person = agreed(ObjectClass::kPedestrian, {0, 12}, 100);
+  person.others = {2, 2, 2, 0, 1.8F};
+  Bench bench;
+  bench.play(3, {person});
+  EXPECT_GT(bench.dossier.tallies[kMissOpenSmall].samples, 0);
+}
+
 }  // namespace
 }  // namespace harborline::trust

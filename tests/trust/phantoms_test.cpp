@@ -103,6 +103,17 @@ TEST_F(Phantoms, AFarTruckWhoseSightingOftenLiesOnItsTrackIsNone) {
             INFINITY);
 }
 
+TEST(PhantomOfSix, ConvictsOnlyByAsManyGoodViews) {
+  for (const std::uint8_t covering : {3, 18}) {
+    Look person = phantom();
+    person.others = {5, 5, 5, 18, 4.5F, 16.2F, 68};
+    person.covering = covering;
+    Bench bench;
+    bench.play(6, {person});
+    EXPECT_EQ(bench.dossier.open_flags.empty(), covering == 3);
+  }
+}
+
 TEST(PhantomLimits, GrowWithFarMissesOnlyIfTheMakeOftenSlipsToo) {
   const auto seconds_to_catch = [](float slips) {
     Bench bench;

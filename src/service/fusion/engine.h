@@ -114,9 +114,8 @@ class Engine {
   // A report was dropped in overload or a stall, and a thinned list does not answer for what may have been in
   // it.
   void note_drop(Instant now) { tracker_.note_drop(now); }
-  void note_late(VehicleId vehicle, bool with_others, Instant now) {
-    tracker_.note_late(vehicle, with_others, now);
-  }
+  // Whether a report of this vehicle was lately accepted.
+  bool knows(VehicleId vehicle) { return tracker_.voters().find(vehicle) != nullptr; }
 
   // Sets aside the existence beliefs for the next commit. At most one commit is pending, and commits may come
   // more often than rounds. Appends the tracks to `out`, unless that is null.

@@ -118,6 +118,7 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   look.examined_s = static_cast<float>(track.rounds_examined) * kReportS;
   look.awaited = track.denied;
   look.yet_to_speak = track.yet_to_speak;
+  look.covering = static_cast<std::uint8_t>(std::min<int>(track.tally.ballot.covered, UINT8_MAX));
   look.upheld = track.rounds_corroborated > kRoundsOfHearing;
   look.reporters = static_cast<std::uint8_t>(std::min<int>(track.tally.reporters, UINT8_MAX));
   // If it has been listing the object, it may have been one of two witnesses.
@@ -180,6 +181,7 @@ Vec2 last_error(const Onlooker& onlooker, Slot slot, const Look& look) {
 
 void take_denial(const Denial& denial, Look& look) {
   look.others = denial.others;
+  look.covering = denial.others.missed;
   look.since_witnessed_s = denial.since_witnessed_s;
   look.may_be_misplaced = denial.may_be_misplaced;
 }
@@ -296,8 +298,6 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
   });
 
   const bool may_stand = voter.may_have_listed_anything(view.measured);
-  const Instant denies_until = std::min(voter.lost_listings.denies_until(view.measured), view.measured);
-  least_tracked_s_ = in_seconds(view.measured - denies_until);
   unlisted_ = {end, slots_.size()};
   for (const Slot slot : slots_) {
     Look& look = *end++;
@@ -330,7 +330,7 @@ void Looks::list_misses(std::vector<tracker::Miss>& out) const {
     const bool idle = !look.covered && !look.plain && !look.contested &&
                       look.others.seen >= trust::kManyWitnesses && look.before == trust::Before::kUnlisted &&
                       family_of(look.reference.kind) != Family::kLarge;
-    if (look.miss_nats > 0 && !idle && look.tracked_s >= least_tracked_s_)
+    if (look.miss_nats > 0 && !idle)
       out.push_back({look.reference.position, look.object, look.miss_nats, slots_[index], look.covered});
   }
 }

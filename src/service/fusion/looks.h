@@ -26,7 +26,6 @@ class Looks {
   std::vector<trust::Look> room_;  // It never shrinks, which saves clearing each look.
   std::span<trust::Look> unlisted_;
   std::vector<tracker::Slot> slots_;  // Of those.
-  float least_tracked_s_ = 0;         // The view casts no miss on a younger track.
 };
 
 }  // namespace harborline::fusion

@@ -57,8 +57,10 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   if (delay > 0s && engine_.proves_prompt(arrival, now.mono)) arrival.measured = now.mono;
   if (const Outcome outcome = fuse(arrival, held, waiter && waiter->hurried, now); outcome.refusal) {
     count_refusal(*outcome.refusal);
-    if (outcome.refusal == Refusal::kLate)
-      engine_.note_late(sender.vehicle, admission_.is_late_with_others(sender.group, now.mono), now.mono);
+    // A sender that is always late shows no stall.
+    if (outcome.refusal == Refusal::kLate && engine_.knows(sender.vehicle) &&
+        admission_.is_late_with_others(sender.group, now.mono))
+      engine_.note_drop(now.mono);
     // A resend adds nothing, but its vehicle still wants the scene.
     if (outcome.refusal != Refusal::kRepeated) return *outcome.refusal;
   } else {

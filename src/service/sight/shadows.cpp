@@ -18,6 +18,8 @@ constexpr float kMostRound = 70 * kBearingsPerDegree;
 constexpr float kTallShare = 0.75F;
 constexpr float kVanM = 2;  // So is one over this height that stands above the sensor.
 constexpr float kTallerM = 0.8F;
+// A doubtful vehicle this near an object is that object again, and hides none of it.
+constexpr float kSameGroundM = 1.7F;
 // The heights of the rows of rays, as shares of the object's.
 constexpr float kLowerRow = 0.33F;
 constexpr float kMiddleRow = 0.55F;
@@ -93,7 +95,7 @@ HARBORLINE_VECTORISED void project_all(std::span<Block> blocks) {
 
 // The box whose outline the rays cross.
 struct Target {
-  Vec2 right, left;
+  Vec2 centre, right, left;
   float range_m, far_m, height_m, rays_per_bearing;
   int first, span;
 };
@@ -220,7 +222,9 @@ float shade(const Block& block, int count, const Target target, float sensor_hei
     hidden[kLoneCover] |= widened(0) & lone;
     hidden[kLoneWide] |= widened(block.wide[lane]) & lone;
     hidden[kTallLone] |= widened(block.wide[lane]) & lone & (tall | only_if(rise_m > 0));
-    hidden[kDoubtful] |= widened(0) & is(Matter::kDoubtful);
+    const Vec2 from_target = Vec2{block.x[lane], block.y[lane]} - target.centre;
+    hidden[kDoubtful] |=
+        widened(0) & is(Matter::kDoubtful) & only_if(norm_squared(from_target) > square(kSameGroundM));
     hidden[kWallsWider] |= wider & is(Matter::kWall);
     tallest = std::max(tallest, std::bit_cast<std::uint32_t>(block.height_m[lane]) & only_if(wider != 0) &
                                     ~is(Matter::kWall));
@@ -235,7 +239,8 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
                                       Block& in_the_way, Exposure& exposure) {
   const Block& own = blocks[box / kLanes];
   const std::size_t lane = box % kLanes;
-  const Target target{{own.right_x[lane], own.right_y[lane]},
+  const Target target{{own.x[lane], own.y[lane]},
+                      {own.right_x[lane], own.right_y[lane]},
                       {own.left_x[lane], own.left_y[lane]},
                       norm({own.x[lane], own.y[lane]}),
                       own.far_m[lane],

@@ -10,9 +10,10 @@ constexpr Duration kLongestSilence = 10s;
 // A track takes about as long to reach a neighbour as that neighbour's view took to come here.
 Instant knew_until(const Voter& voter) {
   if (voter.may_have_listed_anything(voter.measured)) return kLongAgo;
-  const Instant told =
-      voter.judged_here ? voter.heard : voter.measured - (voter.heard - voter.measured) - kViewWait;
-  return std::min(told, voter.lost_listings.denies_until(voter.measured));
+  if (voter.judged_here) return voter.heard;
+  // Its holder may have excused all that it omits after a silence.
+  return std::min(voter.measured - (voter.heard - voter.measured) - kViewWait,
+                  voter.lost_listings.denies_until(voter.measured));
 }
 
 // Its votes have lapsed so lately that its reports may only be waiting for a radio that has stalled.
@@ -62,11 +63,13 @@ void Hearings::find_silenced(const Voters& voters, Instant now) {
       silenced_[voter->sender.vehicle] = {voter->standpoint, interval, now + kLongestSilence};
     }
   }
-  absl::erase_if(silenced_, [&](const auto& entry) { return now > entry.second.awaited_until; });
+  absl::erase_if(silenced_, [&](const auto& entry) {
+    return now > entry.second.awaited_until || entry.second.unheard > kLongestInterval + kVoteGrace;
+  });
   for (auto& [vehicle, witness] : silenced_) {
     witness.is_listener = false;
-    if (!is_silent)
-      witness.awaited_until = std::min(witness.awaited_until, now + kLongestInterval + kVoteGrace);
+    // Only time in which others are heard uses up the wait.
+    if (!is_silent) witness.unheard += kShortestInterval;
   }
   if (silenced_.empty()) return;
   for (const Listener& listener : listeners_) {

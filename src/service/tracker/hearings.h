@@ -32,6 +32,7 @@ class Hearings {
     Vec2 standpoint;
     Duration interval{};  // Between its reports.
     Instant awaited_until;
+    Duration unheard{};        // While others were heard.
     bool is_listener = false;  // It is then counted as one.
   };
 

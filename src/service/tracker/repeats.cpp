@@ -17,8 +17,10 @@ bool are_one_vehicle(const Claim& one, const Claim& other) {
   const Size size = size_or_typical(other.size, other.kind);
   const bool headed = one.has_heading && other.has_heading;
   const Vec2 axis = kDirections[other.heading];
-  return (norm_squared(offset) < square(kByFamily[raw(family)].merge_m) ||
-          (headed && box_holds(size, axis, offset, 0))) &&
+  const bool overlap = headed && one.size.width > 0 && other.size.width > 0
+                           ? box_holds(size, axis, offset, 0) || norm(offset) < size.width
+                           : norm_squared(offset) < square(kByFamily[raw(family)].merge_m);
+  return overlap &&
          std::abs(size_or_typical(one.size, one.kind).length - size.length) < kSameBoxShare * size.length &&
          (!headed || std::abs(cross(kDirections[one.heading], axis)) < kCrossingSine) &&
          (!one.has_velocity || !other.has_velocity ||

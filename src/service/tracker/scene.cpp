@@ -12,7 +12,7 @@ namespace {
 struct Evidence {
   int seen, missed, covered, nats;  // Of the ballot.
   int seen_otherwise, reporters, seconders, yet_to_speak;
-  int rounds, rounds_corroborated, rounds_to_show;
+  int rounds, rounds_corroborated, rounds_to_show, rounds_unrefutable;
   int since_seen_us, since_three_us;
   int is_committed, is_adrift;
   float committed, affirmed;
@@ -44,6 +44,7 @@ Evidence evidence_of(const Track& track, Vec2 velocity, Instant now) {
           track.rounds,
           track.rounds_corroborated,
           track.rounds_to_show,
+          track.rounds_unrefutable,
           microseconds(now - track.seen),
           microseconds(now - track.seen_by_three),
           track.belief.is_committed,
@@ -86,7 +87,7 @@ Mask is_borne_out(const Evidence& track, int witnesses) {
 Mask is_disproved(const Evidence& track) {
   return mask_if(track.covered >= 2) & mask_if(track.covered > track.seen + track.yet_to_speak) &
          mask_if(static_cast<float>(track.nats) >= kRefutingNats * kStepsPerNat) &
-         mask_if(track.committed < kRefutedBelow) &
+         mask_if(track.committed < kRefutedBelow) & mask_if(track.rounds_unrefutable == 0) &
          mask_if(track.since_three_us >= microseconds(kCorroboration));
 }
 

@@ -89,6 +89,7 @@ struct alignas(kCacheLineBytes) Track {
   std::uint8_t yet_to_speak = 0;  // Witnesses near it that could not have denied it yet. All, until counted.
 
   Tally tally;
+  std::uint8_t rounds_unrefutable = 0;  // Counts down from when three saw it, or a miss of it was in doubt.
   std::uint8_t rounds_unwitnessed = 0;
   std::uint8_t rounds_unheaded = 0;  // In which three witnesses saw it, and none gave a heading.
   std::uint8_t rounds_examined = 0;  // Since two first saw it, or two missed it in a good view.

@@ -64,7 +64,7 @@ Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last
   view.lists_within = std::clamp(voter.cadence.longest_that_recurs(), view.interval, kLongestInterval) +
                       (view.sender.thinned ? from_seconds(kThinnedVehicleS) - kShortestInterval : 0s);
   // Where reports are being dropped, a long gap is no accident.
-  const bool may_lack_some = now - std::max(dropped_, std::min(stalled_, voter.was_late)) < kLongestInterval;
+  const bool may_lack_some = now - dropped_ < kLongestInterval;
   if (may_lack_some) view.interval = std::clamp(voter.cadence.longest(), view.interval, kLongestInterval);
   // A slow sender's first votes at a new leader must stand until its next report.
   if (gap > 2 * kLongestInterval && since_last <= 2 * kLongestInterval)
@@ -86,11 +86,6 @@ Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last
     voter.lost_listings.excuse(view, associator_, voter.changes, now);
   }
   return fit;
-}
-
-void Tracker::note_late(VehicleId vehicle, bool with_others, Instant now) {
-  if (Voter* voter = voters_.find(vehicle)) voter->was_late = now;
-  if (with_others) stalled_ = now;
 }
 
 void Tracker::locate_aligned(View& view, Instant now) {
@@ -246,6 +241,18 @@ void Tracker::take_spot(View& view, const std::optional<Stamp>& stamp, Instant n
   spot.occupied_until = voter_->expires + kSpotGrace;
 }
 
+// Its misses count as usual, but scenes refute nothing while they may be due to a lost listing.
+void Tracker::spare_what_it_may_have_listed(const View& view) {
+  const Instant denies_until = voter_->lost_listings.denies_until(view.measured);
+  if (denies_until > view.measured) return;
+  const auto vote_rounds = static_cast<std::uint8_t>((view.interval + kVoteGrace) / kShortestInterval + 2);
+  for (const Miss& miss : view.misses) {
+    Track& track = tracks_[miss.slot];
+    if (track.rounds * kShortestInterval < view.measured - denies_until)
+      track.rounds_unrefutable = std::max(track.rounds_unrefutable, vote_rounds);
+  }
+}
+
 void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now) {
   Voter& voter = *voter_;
   const Instant instant = view.instant();
@@ -286,6 +293,7 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
                 miss.covered,
                 quantise<std::uint8_t>(miss.nats, kStepsPerNat)};
   });
+  spare_what_it_may_have_listed(view);
   voter.stamp = voter.weighed_by = stamp;
   voter.awaits_stamp = false;
   voter.standpoint = view.standpoint;

@@ -41,10 +41,8 @@ class Tracker {
 
   Tracks& tracks() { return tracks_; }
   const Tracks& tracks() const { return tracks_; }
-  // Some vehicle's report was dropped in overload. Whose is often not known.
+  // Some vehicle's report was dropped in overload or a stall. Whose is often not known.
   void note_drop(Instant now) { dropped_ = now; }
-  // This vehicle's was refused as late. That counts as a drop, for it alone, if others' are late too.
-  void note_late(VehicleId vehicle, bool with_others, Instant now);
   Voters& voters() { return voters_; }
   const Voters& voters() const { return voters_; }
   // These two are of the view that was located last.
@@ -73,6 +71,7 @@ class Tracker {
   Slot spawn(const Claim& claim, Heading ahead, Instant time, Voter* sender, Instant now);
   void note_rivals(const View& view);
   void locate_misses(View& view);
+  void spare_what_it_may_have_listed(const View& view);
   void take_spot(View& view, const std::optional<Stamp>& stamp, Instant now);
   bool stands_for(Slot slot, Vec2 place, Instant time, float within_m) const;
   void keep_shown(const View& view, Instant now);
@@ -86,7 +85,6 @@ class Tracker {
   Aligner aligner_{tracks_, associator_};
   Hearings hearings_;
   Instant dropped_ = kLongAgo;
-  Instant stalled_ = kLongAgo;
   Voter* voter_ = nullptr;
   std::vector<Duplicates> duplicates_;
   std::vector<Watched> watched_;

@@ -61,6 +61,9 @@ void age(Track& track, Instant now, const auto& may_be_outvoted) {
   const int seen = ballot.seen - track.seen_otherwise();
   if (seen >= 2) track.seen_by_two = now;
   track.unsettled &= seen < 2;
+  count_down(track.rounds_unrefutable);
+  if (long_gone) track.rounds_unrefutable = 0;
+  if (seen >= 3 && seen > ballot.covered) track.rounds_unrefutable = kCorroboration / kShortestInterval + 1;
   // Corroboration shields those who list it, so it begins only once no absent witnesses could level the
   // votes.
   if (seen >= 3 && seen > ballot.covered &&

@@ -11,9 +11,6 @@ constexpr Duration kEarly = 50ms;
 constexpr Duration kLate = 150ms;
 // Each report lets the usual gap grow by this part of itself, so that a rate that falls is no loss for long.
 constexpr int kGapGrowth = 8;
-// A gap that is this much longer than twice its sender's habit is a silence. Less keeps more votes from
-// phantoms on a lossy link.
-constexpr Duration kSilence = 250ms;
 constexpr Duration kHabitMemory = 5s;
 // One vehicle may see an object for this long before the next does.
 constexpr Duration kComingIntoView = 1s;
@@ -56,7 +53,7 @@ void Changes::note(const Voter& voter, const View& view, bool judged, const Asso
 void LostListings::note_silence(Instant from, Instant to) {
   const Duration gap = to - from;
   if (gap <= 0s || gap > 2 * kLongestInterval) return;
-  if (gap > std::min(2 * habitual_gap_, kLongestInterval) + kSilence) {
+  if (2 * gap > 3 * habitual_gap_ || gap > kLongestInterval + kLate) {
     silent_from_ = from - kComingIntoView;
     silent_to_ = to;
   }

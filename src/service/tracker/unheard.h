@@ -42,7 +42,7 @@ class LostListings {
   void excuse(const View& view, Associator& matches, Changes& changes, Instant now);
   // Takes the gap between two of its reports. `note` does so too.
   void note_silence(Instant from, Instant to);
-  // A report of that date denies no track that began after this, since a silence may have swallowed its
+  // A report of that date refutes no track that began after this, since a silence may have swallowed its
   // listing. It is the end of time if there has been none.
   Instant denies_until(Instant date) const {
     return in_seconds(date - silent_to_) < kThinnedVehicleS ? silent_from_ : Instant::max();

@@ -26,7 +26,6 @@ struct Voter {
   Instant instant = kLongAgo;     // What its votes describe.
   Instant first_measured;         // Of the reports that have come without a break.
   Instant after_drop = kLongAgo;  // The date of its last report that may follow one which the node dropped.
-  Instant was_late = kLongAgo;    // When a report of its own was last refused as late.
   Instant heard;
   Instant held_up_from = kLongAgo;  // The two ends of the last wait for a report that was due.
   Instant held_up_until = kLongAgo;

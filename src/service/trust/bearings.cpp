@@ -135,7 +135,7 @@ bool shares_a_misfit(const Examination& examination) {
   const auto mends = [&](const Look& seen_as) {
     const Vec2 shift = seen_as.reference.position - body->claim.position;
     if (!may_be_of(seen_as, *body) || !is_shared_error(shift) ||
-        (fits && norm(shift) > kFarthestFittingErrorM))
+        (fits && body->others.missed < 2 && norm(shift) > kFarthestFittingErrorM))
       return false;
     // Alignment takes up a part of a slow drift by turning the report.
     return mends_most(examination, shift, 0) || mends_most(examination, shift, -examination.turn_rad);
@@ -153,7 +153,7 @@ bool is_of_the_majority(const Examination& examination) {
     if (!claims(look) && look.others.seen >= 2) most = std::max<int>(most, look.reporters);
   }
   const auto is_backed = [&](const Look& look) {
-    return claims(look) && look.others.seen < 2 && look.reporters + 1 > most &&
+    return claims(look) && look.others.seen <= most && look.reporters + 1 > most &&
            examination.other_groups_listing(look) + 1 > most;
   };
   return most > 0 && examination.other_groups_listing &&

@@ -59,6 +59,10 @@ bool is_disowned(const Examination& examination, Vec2 place) {
 float refusal_of_several(const Look& look) {
   const Ballot& others = look.others;
   if (!claims(look) || look.upheld || others.missed <= others.seen + 1 || !is_refuted(others)) return 0;
+  // Honest sensors lose what is far off, so against many it takes as many good views.
+  if (others.seen + 1 >= kManyWitnesses && family_of(look.claim) != Family::kLarge &&
+      look.covering <= others.seen + 1)
+    return 0;
   const float needed_nats =
       kRefusalNats[raw(family_of(look.claim).value_or(Family::kCar))] + kSeconderNats * others.seen;
   const float strength = (others.miss_nats - kSharedNats * others.missed) / needed_nats;

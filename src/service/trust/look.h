@@ -79,6 +79,7 @@ struct Look {
   bool awaited =
       false;  // Its sender has fallen silent, and its next report will be judged by the votes on it.
   std::uint8_t yet_to_speak = 0;  // At most so many witnesses near it have had no chance to deny it.
+  std::uint8_t covering = 0;      // Of the others that miss it, those with a good view.
   bool upheld = false;  // Three witnesses and most of the votes were for it lately, and not only at first.
   std::uint8_t reporters = 0;  // Other vehicles whose current reports list it, with weight or without.
   // Since two independent witnesses, other than this vehicle's group if that is known, last saw it at once.

@@ -9,7 +9,7 @@ namespace harborline::trust {
 
 // These numbers are stored. Add to the end.
 enum Rate : std::uint8_t {
-  // The share of looks that miss an object which three others see, by the kind of view.
+  // The share of looks that miss an object which two others see, by the kind of view.
   kMissOpen,
   kMissOpenSmall,  // A pedestrian or a rider.
   kMissFar,        // In the open, but far off.

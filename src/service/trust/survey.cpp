@@ -373,11 +373,10 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const auto [rate, pure] = kind_of(view, family);
     add_rates(rates, rate, family, view);
     const bool counts = missed && (rate < kMissOverLower || !may_be_flicker(look, dossier.pairs));
-    // What liars invent must not teach that honest sensors miss such things. The census leaves out two
-    // groups' tallies, so two groups' word must not fill everyone else's either.
+    // What two liars invent must not teach that honest sensors miss such things.
     const bool undecided =
         look.yet_to_speak > 0 && look.others.seen <= look.others.missed + look.yet_to_speak;
-    if (sampled && pure && look.others.sure > kTrimmedGroups && !undecided && !is_refuted(look.others))
+    if (sampled && pure && !undecided && !is_refuted(look.others))
       dossier.tallies[rate].add(counts ? 1 : 0, 1, kRateTraits[rate].memory);
     if (sampled && observer_ != nullptr) observer_->sample(examination, look, view);
     if (!missed) continue;
