@@ -13,3 +13,7 @@ The phantom is then `verified` for up to 0.6 s in unmarked scenes, in 4, 9 and 2
 Why the earlier program was spared is not traced.
 
 **To repeat.** Use KC1's scene with those senders. Drop every datagram from the vehicles from 8 s to 10 s, and from 10.3 s to 12.3 s.
+
+**Fix.** Only rounds in which somebody is heard use up the wait for a silenced witness. The tester's script passes.
+
+**Test.** `HearingTest.AndAfterTwoOutagesWithABlipBetweenThem` in tests/region/hearing_test.cpp, which failed without the fix.

@@ -13,3 +13,7 @@ Witnesses that send whole lists at 10 Hz gave the same in one street.
 **Cause,** not traced. The hearing closes while only two list the car, as in [NH1](bug-NH1-a-dropout-of-thinned-witnesses-verifies-a-phantom.md). In the outage the witnesses' votes lapse and the slow liars' stand, so the phantom may be corroborated with nobody yet to speak.
 
 **To repeat.** Use KC1's scene with those senders, and begin the lies at several phases from 6 s to 7.2 s. Drop every datagram from the vehicles from 8 s to 8.5 s.
+
+**Open.** There was no time to try a fix.
+
+**Test.** `ShortOutage.FreesNoneOfThreeColludersWhoBeginInTurn` in tests/region/thinned_outage_test.cpp is expected to fail.

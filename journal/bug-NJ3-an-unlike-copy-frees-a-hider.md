@@ -15,4 +15,4 @@ In `replay` it is so too if the copy is 13.5 m long instead of 10 m, is turned b
 
 **Fix.** A vehicle that only one sender lists, within 1.7 m of an object's centre, hides none of that object. The tester's script passes.
 
-**Test.** `DoubleListings.NorDoesACopyOfAnotherClass` in tests/region/double_listings_test.cpp.
+**Test.** `DoubleListings.NorDoesACopyOfAnotherClass` in tests/region/double_listings_test.cpp, which failed without the fix.

@@ -15,4 +15,4 @@ In `replay` it is so for two cars without a size at 1.5 m, and in a third of the
 
 **Fix.** Where both sightings have a width and a heading, their boxes must overlap. The tester's script passes.
 
-**Test.** `DoubleListingsTest.SoDoNarrowCarsWhoseBoxesDoNotTouch` in tests/region/double_listings_test.cpp.
+**Test.** `DoubleListingsTest.SoDoNarrowCarsWhoseBoxesDoNotTouch` in tests/region/double_listings_test.cpp, which failed without the fix.

@@ -16,4 +16,4 @@ In `replay`, 59 of 180 were down-weighted, against 12. With losses of a tenth in
 
 **Fix.** KV6's fix is undone, since this was the worse bug. The tester's script passes.
 
-**Test.** `Tallies.AreFedWhereOnlyThreeVehiclesMeet` in tests/trust/census_test.cpp.
+**Test.** `Tallies.AreFedWhereOnlyThreeVehiclesMeet` in tests/trust/census_test.cpp, which failed without the fix.
