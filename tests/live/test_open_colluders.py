@@ -3,8 +3,8 @@
 import math
 
 import pytest
-from open_bug import open_bug
-from sketch import Sketch, Thing, Vehicle, ring
+from open_bug import open_bug, with_control
+from sketch import START, Sketch, Thing, Vehicle, lying, ring
 
 
 def caught_among(folder, vehicles, liars, kind, count, phantoms_at_m, vehicles_at_m):
@@ -51,3 +51,24 @@ def test_those_that_miss_a_real_truck_refute_nothing_behind_it(tmp_path):
     log = Sketch(blind + seeing, [truck, car], 10).replay(tmp_path)
     assert {status for status, _ in log.verdicts(car, 2)} <= {"verified", "unverified"}
     assert not [flag for flag in log.flags if math.dist(log.ground.place(flag), car.place) < 2]
+
+
+@with_control("NH5: while the witnesses' votes have lapsed, the three bear each other out")
+def test_a_short_dropout_of_the_witnesses_frees_none_of_three_colluders(tmp_path, trigger):
+    phantom = Thing("car", (4, 11))
+    begins = {(0, 0): 6.9, (-6, -14): 6.1, (30, 14): 6.1}
+    liars = [
+        lying(Vehicle(f"liar{index}", place), adds=phantom, when=lambda second, since=since: second >= since)
+        for index, (place, since) in enumerate(begins.items())
+    ]
+    places = [(-15, 0), (20, 0), (8, 25), (22, -20), (-10, 22)]
+    witnesses = [Vehicle(f"witness{index}", place) for index, place in enumerate(places)]
+    sketch = Sketch(witnesses + liars, [], seconds=13, noise_m=0.08)
+    reports = [
+        report | {"range": 48, "sigma": 0.3}
+        for report in sketch.reports()
+        if not (trigger and report["vehicle"].startswith("witness") and 8 <= report["t"] - START < 8.5)
+    ]
+    for entry in (entry for report in reports for entry in report["objects"]):
+        entry.update(length=4.5, width=1.8, height=1.5, heading=90, sigma=0.3)
+    assert sketch.replay(tmp_path, reports).caught().keys() == {one.name for one in liars}
