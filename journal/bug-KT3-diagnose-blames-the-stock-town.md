@@ -17,3 +17,5 @@ docs/diagnose.md asks for a minute with a few turns. None of 24 such minutes of 
 The case of seed 6 is expected to fail.
 
 **Tests.** `test_the_stock_town_has_no_fault` in tests/live/test_diagnose.py. `Diagnosis.AnErrorThatTurnsWithTheVehicleIsNoDriftThoughADriftCouldBeAsLarge` guards what the first attempt lost.
+
+**Cost.** Fewer vehicles with mirrored headings of objects are named ([NT4](bug-NT4-diagnose-misses-more-mirrored-headings.md)).

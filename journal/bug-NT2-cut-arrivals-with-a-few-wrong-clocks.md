@@ -13,3 +13,6 @@ With 18 s, as GPS time gives, one and three were, and `check` called a promise b
 `are_arrivals_cut` needs most of all lines to seem early, which the other two recordings don't give.
 
 **To repeat.** Simulate the town, round each `arrives` down, add 18 s to the `t` of every eighth vehicle, and replay it.
+
+**Open.** No fix was tried. It needs each sender's clock to be estimated from cut arrivals, which changes the order of every such recording and is no small change.
+`test_cut_arrivals_get_no_vehicle_flagged_for_its_fast_clock` in tests/live/test_open_tools.py is expected to fail. It covers the clocks that are 0.6 s fast, and not the other two kinds of rounding.

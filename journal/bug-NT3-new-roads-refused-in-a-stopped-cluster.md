@@ -11,3 +11,6 @@ Found by a tester of the operator's tools. It is a small regression from [KT1](b
 **Cause.** `Publication::require_all_served` in src/tools/admin/publication.cpp wants every listed node's folder, even that of a node which holds no replica. It can't tell a lost folder from one that was moved and is in use.
 
 **To repeat.** Run `up` with four nodes, `nodes drain n3` and `down`. Remove `nodes/n3`, and publish a map with one more road.
+
+**Open.** No fix was tried. Passing over drained nodes is not safe: one holds its replicas until they have moved, and while no node answers, nothing shows that they have.
+`test_a_stopped_cluster_takes_new_roads_without_a_drained_nodes_folder` in tests/live/test_open_tools.py is expected to fail.

@@ -13,3 +13,6 @@ Headings from east, in radians or 20 degrees out were named as before.
 then reaches four fifths of the best fit, though all its crossing traffic is 180 degrees out.
 
 **To repeat.** Simulate the town with 60 connected vehicles and seed 1 for 15 s, negate the objects' headings of every third vehicle, and run `diagnose`.
+
+**Open.** No fix was tried. A narrower tolerance risks KT3's false faults, and a new rule would have to be measured on many sound fleets.
+`test_diagnose_names_mirrored_headings_of_objects` in tests/live/test_open_tools.py is expected to fail. It asks for the 14 of 20 that were named before KT3's fix, and 10 are.
