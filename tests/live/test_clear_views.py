@@ -109,7 +109,7 @@ def test_vehicles_that_list_drivers_as_pedestrians_free_no_later_phantom(tmp_pat
 
     angles = [2 * math.pi * (n + 0.25) / 8 for n in range(8)]
     cars = [Vehicle(f"v{n}", (22 * math.cos(angle), 16 * math.sin(angle))) for n, angle in enumerate(angles)]
-    for car in cars[1 : 3 if trigger else 2]:
+    for car in cars[1:][: 2 if trigger else 1]:
         car.tells = with_drivers
     cars[0] = lying(cars[0], adds=person, when=lambda second: second >= SINCE)
     sketch = Sketch(cars, [TRUCK], seconds=SINCE + 4, noise_m=0.1, stagger_s=0.007)

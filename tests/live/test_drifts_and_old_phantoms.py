@@ -1,6 +1,7 @@
 """Phantoms that are older than their witnesses, and shared errors of position that look like phantoms."""
 
 import math
+import random
 
 import pytest
 from open_bug import open_bug
@@ -66,6 +67,30 @@ def test_four_of_one_group_that_share_an_error_are_not_flagged(tmp_path, jump_m)
             report["group"] = "depot"
             report["lat"] += jump_m * (report["t"] >= START + 5) / 111300
     assert not sketch.replay(tmp_path, reports).flags
+
+
+def flags_after_a_jump_in_a_queue(folder, jump_m, seed):
+    draw = random.Random(seed)
+    places = [(7.5 * step + draw.gauss(0, 0.4), 3.5 * lane) for step in range(-4, 4) for lane in range(3)]
+    draw.shuffle(places)
+    vehicles = [Vehicle(f"v{index}", place) for index, place in enumerate(places[:4])]
+    sketch = Sketch(vehicles, [Thing("car", place) for place in places[4:]], seconds=12, noise_m=0.1)
+    reports = sketch.reports()
+    for report in reports:
+        if report["vehicle"] == "v0" and report["t"] >= START + 4:
+            report["lon"] += jump_m[0] / 66300
+            report["lat"] += jump_m[1] / 111300
+    return sketch.replay(folder, reports).flags
+
+
+@pytest.mark.parametrize("seed", [3, 6, 7])
+def test_one_vehicle_whose_position_jumps_is_no_majority(tmp_path, seed):
+    assert not flags_after_a_jump_in_a_queue(tmp_path, (2.9, 2), seed)
+
+
+@open_bug("PJ1: most of its sightings then lie on the cars of the next lane, so it is not taken for lost")
+def test_nor_is_it_flagged_if_it_jumps_by_a_lane(tmp_path):
+    assert not flags_after_a_jump_in_a_queue(tmp_path, (0, 3.5), seed=1)
 
 
 @pytest.mark.parametrize("apart_m", [8, 24])

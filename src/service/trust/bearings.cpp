@@ -153,7 +153,11 @@ bool is_of_the_majority(const Examination& examination) {
     if (!claims(look) && look.others.seen >= 2) most = std::max<int>(most, look.reporters);
   }
   const auto is_backed = [&](const Look& look) {
-    return claims(look) && look.others.seen <= most && look.reporters + 1 > most &&
+    // What the other side sees too is no account of its own.
+    const Ballot& others = look.others;
+    const bool contested =
+        others.seen < 2 || (others.seen <= most && others.seen < look.reporters && others.missed > 0);
+    return claims(look) && contested && look.reporters + 1 > most &&
            examination.other_groups_listing(look) + 1 > most;
   };
   return most > 0 && examination.other_groups_listing &&
