@@ -4,7 +4,7 @@ Found by a tester of the judge's last fixes, on b7f0c3e7. By reading, it is new 
 
 **Promise.** Honest vehicles are not flagged (B10), and one whose report misfits as a whole has `null` trust until it fits (T27).
 
-**How it showed.** Two of six vehicles in a queue share an error of 3.5 m along it. A correct one is flagged for hiding after 4.1 s, on three nodes. In `replay` it is down-weighted too.
+**How it showed.** Two of six vehicles in a queue share an error of 3.5 m along it. A correct one is flagged for hiding after 4.1 s, in five runs of eight on three nodes. In `replay` it is down-weighted too.
 With two of nine that are 9 m out, both are flagged and held, on three nodes and in `replay`. About eight of 1,150 random layouts were worse than before in these ways.
 
 **Controls.** Nobody is flagged without the error, or by the program from before this round's last fixes.
