@@ -13,3 +13,9 @@ Found by a tester of the judge's last fixes. It is new with the fix of [NJ5](bug
 **To repeat.** Stand eight cars on a ring of 15 to 30 m among some other objects, each listing all the rest at 10 Hz with noise of 0.1 m. From 4 s, add the offset to one's position. Try many layouts.
 
 **An older case.** In a dense queue of two or three lanes, a vehicle that is 2 to 9 m out, or turned by 4 to 18 degrees, is often down-weighted by the earlier program too. That was so in about a third of 300 queues, in `replay`.
+
+**Fix.** A sighting that two witnesses see is backed only if some that list it have no weight, and a witness misses it. The tester's cases pass.
+
+**Open.** The older case. No fix was tried.
+
+**Tests.** `test_one_vehicle_whose_position_jumps_is_no_majority` in tests/live/test_drifts_and_old_phantoms.py, which failed without the fix. `test_nor_is_it_flagged_if_it_jumps_by_a_lane` is expected to fail.

@@ -12,3 +12,14 @@ With two of nine that are 9 m out, both are flagged and held, on three nodes and
 **Cause.** `is_of_the_majority` in src/service/trust/bearings.cpp backs a sighting that under two witnesses see, though nobody denies it. A trial build that asks for two witnesses' misses mends five of the eight layouts, and keeps what NJ5's fix gained.
 
 **To repeat.** Stand about twenty cars in two or three lanes, 6.5 to 9 m apart. Let six of them list all the rest at 10 Hz, and add one offset to the positions of two from the start. Try many layouts.
+
+**Open.** KV7's fix is kept, since without it two vehicles take the weight of all the rest in 32 of 42 layouts. These narrower rules were built and measured.
+
+| a sighting is backed only if | the tester's five layouts that still fail | the cost |
+| --- | --- | --- |
+| two witnesses miss it | none | KV7's first case is back, and 14 of its 42 layouts fail, against 4 |
+| that, or no witness sees it | four | 14 of the 42 |
+| that, or two without weight list it and under two see it | five | 5 of the 42 |
+| that, or more without weight list it than list anything lacked | two | 3 of the 42, but a correct vehicle lost its weight in 37 of 40 queues of six, against none |
+
+**Test.** The last case of `test_two_in_a_queue_that_share_an_error_get_nobody_flagged` in tests/live/test_drifts_and_old_phantoms.py is expected to fail. That layout also fails without KV7's fix. The layouts that are new with it have no test.

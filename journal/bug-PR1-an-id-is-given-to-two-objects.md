@@ -15,3 +15,7 @@ Only objects that are new in that round are affected. No flag or trust was seen 
 If it ends first, the next leader skips from the same saved counter to the same place. Saving the new counter before serving, or skipping further for each epoch since the save, should mend it.
 
 **To repeat.** Park eight vehicles along a road, each of which lists a new cyclist in every report. Kill the leader, and kill the next as soon as a frame of its epoch is read. Compare each id's places in the scenes of the two new epochs.
+
+**Open.** It was found too late for a fix to be tried and tested.
+
+**Test.** `ObjectIds.AreNotGivenAgainAfterTwoTakeoversInOneRound` in tests/fusion/object_ids_test.cpp is expected to fail.

@@ -93,6 +93,26 @@ def test_nor_is_it_flagged_if_it_jumps_by_a_lane(tmp_path):
     assert not flags_after_a_jump_in_a_queue(tmp_path, (0, 3.5), seed=1)
 
 
+@pytest.mark.parametrize(
+    ("seed", "out_m"),
+    [(0, 3.5), (1, 3.5), pytest.param(2, 9, marks=open_bug("PJ2: their sightings lie on other cars"))],
+)
+def test_two_in_a_queue_that_share_an_error_get_nobody_flagged(tmp_path, seed, out_m):
+    draw = random.Random(seed)
+    places = [(7.5 * step + draw.gauss(0, 0.4), 3.5 * lane) for step in range(-4, 4) for lane in range(2)]
+    draw.shuffle(places)
+    vehicles = [Vehicle(f"v{index}", place) for index, place in enumerate(places[:6])]
+    sketch = Sketch(vehicles, [Thing("car", place) for place in places[6:]], seconds=12, noise_m=0.1)
+    reports = sketch.reports()
+    for report in reports:
+        report["lon"] -= out_m * (report["vehicle"] in ("v0", "v1")) / 66300
+        for entry in report["objects"]:
+            entry.update(length=4.5, width=1.8, height=1.5, heading=90)
+    log = sketch.replay(tmp_path, reports)
+    assert not log.flags
+    assert log.caught().keys() <= {"v0", "v1"}
+
+
 @pytest.mark.parametrize("apart_m", [8, 24])
 def test_a_knot_of_people_that_three_inventors_lack_does_not_excuse_their_phantom(tmp_path, apart_m):
     knot = [Thing("pedestrian", (-2 + step * 0.85, apart_m)) for step in (-1, 0, 1)]
