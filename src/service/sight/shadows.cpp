@@ -29,6 +29,8 @@ using Rays = std::uint32_t;  // One bit for each ray, spread evenly over an obje
 constexpr int kRayCount = 32;
 constexpr int kLeastOpenRays = 8;
 
+constexpr Rays only_if(bool holds) { return -static_cast<Rays>(holds); }
+
 // The rays between two bearings, counted from the object's first.
 Rays rays_between(int from, int to, float rays_per_bearing) {
   const auto below = [&](int bearing) {
@@ -155,7 +157,6 @@ float shade(const Block& block, int count, const Target target, float sensor_hei
   Hidden hidden{};
   std::uint32_t tallest = 0;  // The bits of floats that are not negative sort as those do.
   const float tall_m = std::min(kTallShare * target.height_m, std::max(kVanM, sensor_height_m));
-  const auto only_if = [](bool holds) { return -static_cast<Rays>(holds); };
 #pragma GCC unroll 1
   for (int lane = 0; lane < int{kLanes}; ++lane) {
     const int span = block.span[lane];
