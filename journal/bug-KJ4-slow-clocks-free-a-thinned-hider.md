@@ -17,6 +17,6 @@ A late report is refused by name, so only a sender that had one refused needs th
 
 **What failed.** The first fix (839ac989) excused only a sender that had a late report of its own. A hider could send one (NJ4), and an honest sender whose listings a stall had lost, and not delayed, was flagged.
 
-**Cost.** FC3's stands: three groups that are late only some of the time can stop the runs of misses of a region's thinned senders.
+**Cost.** FC3's stands: three groups that are late only some of the time can stop the runs of misses of a region's thinned senders. `NorIsOneWhileThoseAreLateOnlyAtTimes` shows that, and is expected to fail.
 
 **Test.** `ThinnedAmongSlowClocks.AHiderIsNotExcused` in tests/region/thinned_overload_test.cpp, which failed without a fix. The tester's script passes.

@@ -13,4 +13,4 @@ Found by a tester of the clients and connectors. It is what is left of [AV4](bug
 
 **Cost.** A recording of mostly late reports, or of senders at over 33 Hz, can no longer pass with `--reports`. Summaries lose a field, and have a new version.
 
-**Test.** `CheckFiles.ARecordingWhoseReportsWereAllLateIsNotPassed`, which failed before the fix.
+**Test.** `UnexaminedFiles.ARecordingWhoseReportsWereAllLateIsNotPassed`, which failed before the fix.

@@ -58,26 +58,27 @@ TEST_F(CheckFiles, ALiveLogThatEndsBeforeItsRecordingIsNotPassed) {
   EXPECT_THAT(names_of_breaches(check()), ElementsAre("object_missing"));
 }
 
-TEST_F(CheckFiles, ARecordingThatWasMostlyNotExaminedIsNotPassed) {
+class UnexaminedFiles : public CheckFiles {
+ protected:
+  void expect_no_verdict_on_an_empty_log() {
+    run.scenes.clear();
+    run.flags.clear();
+    write();
+    files.truth.clear();
+    EXPECT_THAT(names_of_breaches(check()), IsEmpty());
+    EXPECT_FALSE(verdict_json(check())["passed"]);
+    EXPECT_THAT(verdict_text(check()), HasSubstr("Verdict: none"));
+  }
+};
+
+TEST_F(UnexaminedFiles, ARecordingThatWasMostlyNotExaminedIsNotPassed) {
   for (RecordedReport& recorded : run.reports) recorded.report.position.lon += 1;
-  run.scenes.clear();
-  run.flags.clear();
-  write();
-  files.truth.clear();
-  EXPECT_THAT(names_of_breaches(check()), IsEmpty());
-  EXPECT_FALSE(verdict_json(check())["passed"]);
-  EXPECT_THAT(verdict_text(check()), HasSubstr("Verdict: none"));
+  expect_no_verdict_on_an_empty_log();
 }
 
-TEST_F(CheckFiles, ARecordingWhoseReportsWereAllLateIsNotPassed) {
+TEST_F(UnexaminedFiles, ARecordingWhoseReportsWereAllLateIsNotPassed) {
   for (RecordedReport& recorded : run.reports) recorded.arrives = recorded.report.measured + 600ms;
-  run.scenes.clear();
-  run.flags.clear();
-  write();
-  files.truth.clear();
-  EXPECT_THAT(names_of_breaches(check()), IsEmpty());
-  EXPECT_FALSE(verdict_json(check())["passed"]);
-  EXPECT_THAT(verdict_text(check()), HasSubstr("Verdict: none"));
+  expect_no_verdict_on_an_empty_log();
 }
 
 TEST_F(CheckFiles, AShuffledLogIsScoredLikeAnOrderedOne) {

@@ -69,12 +69,16 @@ def test_four_of_one_group_that_share_an_error_are_not_flagged(tmp_path, jump_m)
     assert not sketch.replay(tmp_path, reports).flags
 
 
-def flags_after_a_jump_in_a_queue(folder, jump_m, seed):
+def queue(seed, lanes, connected):
     draw = random.Random(seed)
-    places = [(7.5 * step + draw.gauss(0, 0.4), 3.5 * lane) for step in range(-4, 4) for lane in range(3)]
+    places = [(7.5 * step + draw.gauss(0, 0.4), 3.5 * lane) for step in range(-4, 4) for lane in range(lanes)]
     draw.shuffle(places)
-    vehicles = [Vehicle(f"v{index}", place) for index, place in enumerate(places[:4])]
-    sketch = Sketch(vehicles, [Thing("car", place) for place in places[4:]], seconds=12, noise_m=0.1)
+    vehicles = [Vehicle(f"v{index}", place) for index, place in enumerate(places[:connected])]
+    return Sketch(vehicles, [Thing("car", place) for place in places[connected:]], seconds=12, noise_m=0.1)
+
+
+def flags_after_a_jump_in_a_queue(folder, jump_m, seed):
+    sketch = queue(seed, lanes=3, connected=4)
     reports = sketch.reports()
     for report in reports:
         if report["vehicle"] == "v0" and report["t"] >= START + 4:
@@ -98,11 +102,7 @@ def test_nor_is_it_flagged_if_it_jumps_by_a_lane(tmp_path):
     [(0, 3.5), (1, 3.5), pytest.param(2, 9, marks=open_bug("PJ2: their sightings lie on other cars"))],
 )
 def test_two_in_a_queue_that_share_an_error_get_nobody_flagged(tmp_path, seed, out_m):
-    draw = random.Random(seed)
-    places = [(7.5 * step + draw.gauss(0, 0.4), 3.5 * lane) for step in range(-4, 4) for lane in range(2)]
-    draw.shuffle(places)
-    vehicles = [Vehicle(f"v{index}", place) for index, place in enumerate(places[:6])]
-    sketch = Sketch(vehicles, [Thing("car", place) for place in places[6:]], seconds=12, noise_m=0.1)
+    sketch = queue(seed, lanes=2, connected=6)
     reports = sketch.reports()
     for report in reports:
         report["lon"] -= out_m * (report["vehicle"] in ("v0", "v1")) / 66300

@@ -1,4 +1,5 @@
 // A thinned list does not answer for what it gave in the reports that its node dropped.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -80,10 +81,11 @@ TEST_F(ThinnedInAStall, ButOneThatIsLateAloneIs) {
 
 class ThinnedAmongSlowClocks : public ThinnedInOverload {
  protected:
-  bool is_caught_hiding() {
+  // Their reports are too late in one round of so many.
+  bool is_caught_hiding(int late_every = 1) {
     for (const char* name : {"x", "y", "z"}) {
       cars.push_back({name, {-400, 5 * static_cast<float>(cars.size())}});
-      cars.back().delay = [] { return 600ms; };
+      cars.back().delay = [this, late_every] { return round % late_every == 0 ? 600ms : 0ms; };
     }
     play(2s);
     hiding = true;
@@ -101,6 +103,13 @@ TEST_F(ThinnedAmongSlowClocks, AHiderIsNotExcused) {
 TEST_F(ThinnedAmongSlowClocks, NorIsOneThatSendsSomeReportsLateItself) {
   cars[0].delay = [this] { return round % 5 == 3 ? 600ms : 0ms; };
   EXPECT_TRUE(is_caught_hiding());
+}
+
+// Expected to fail: KJ4 in the README's known issues.
+TEST_F(ThinnedAmongSlowClocks, NorIsOneWhileThoseAreLateOnlyAtTimes) {
+  cars[0].every = 2;
+  const bool caught = is_caught_hiding(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
 }
 
 INSTANTIATE_TEST_SUITE_P(Dropping, ThinnedInOverload, testing::Values(30, 50, 70, 85));
