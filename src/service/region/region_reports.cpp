@@ -190,6 +190,8 @@ std::optional<Stamp> Region::judge(const fusion::Arrival& arrival, const Stamp& 
   if (weight.down_weighted() || !discredits(held.dossier.stamp(), weight)) return judgement.stamp;
   // The new stamp can't be used yet, and the old one must not travel further.
   sync_now_ |= held.dossier.stamp() != held.proposed;
+  // Nor may it outlast this lease here. No commit replaces it if the dossier is handed off meanwhile.
+  engine_.expire_by(arrival.sender.vehicle, lease_from_ + kTrustLease);
   return std::nullopt;
 }
 
