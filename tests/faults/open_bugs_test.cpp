@@ -7,21 +7,30 @@
 namespace harborline::faults {
 namespace {
 
+// Whether the liar is caught within 3 s. In any case, it must be soon after the leaders stop failing.
+bool is_caught_in_time(const Town& town, std::uint64_t seed) {
+  World world(seed, false);
+  Testbed testbed(world, town, Map::kQuarters, Convoy::kTopSpeedMps);
+  Nemesis nemesis(testbed);
+  const Duration deadline = testbed.convoy.lie_begins() + 3s;
+  world.run_for(world.between(Duration{}, 1s));
+  nemesis.hunt(deadline);
+  world.run_for(deadline - world.now());
+  if (testbed.referee.caught_at()) return true;
+  world.run_for(2s);
+  EXPECT_TRUE(testbed.referee.caught_at()) << "seed " << seed;
+  return false;
+}
+
 // G12. Any change to the service makes each seed another run, so this looks on until a catch is late.
 TEST(OpenBugs, ALiarThatLosesItsLeaderEverySecondIsCaughtWithinThreeSeconds) {
+  constexpr std::uint64_t kLeastSeeds = 20;
   const Town town;
-  bool is_late = false;
-  for (std::uint64_t seed = 0; seed < 400 && !is_late; ++seed) {
-    World world(seed, false);
-    Testbed testbed(world, town, Map::kQuarters, Convoy::kTopSpeedMps);
-    Nemesis nemesis(testbed);
-    const Duration deadline = testbed.convoy.lie_begins() + 3s;
-    world.run_for(world.between(Duration{}, 1s));
-    nemesis.hunt(deadline);
-    world.run_for(deadline - world.now());
-    is_late = !testbed.referee.caught_at();
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_late), "is_late");
+  int late = 0;
+  for (std::uint64_t seed = 0; seed < kLeastSeeds || (seed < 400 && late == 0); ++seed)
+    late += is_caught_in_time(town, seed) ? 0 : 1;
+  EXPECT_LE(late, 3) << "worse than the known issue";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
 }
 
 }  // namespace

@@ -1,11 +1,16 @@
 import shutil
 
 import convoy
+import lateness
 import pytest
 from rig import Cluster
 
 # The tests of a file go to one worker, since they may share a cluster. These files are too long for that.
 SPREAD = {f"test_{name}" for name in ("continuity", "faults", "fronts", "partitions", "stand_ins", "upgrade")}
+
+
+def pytest_configure(config):
+    config.pluginmanager.register(lateness.Limit())
 
 
 @pytest.hookimpl(tryfirst=True)

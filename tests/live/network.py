@@ -50,6 +50,7 @@ class WiredCluster(Cluster):
         self._addresses = {name: f"192.0.2.{index + 1}" for index, name in enumerate([*self.names, VEHICLES])}
         self._processes = {}
         self._operator_cuts = {name: [] for name in self.names}
+        self.feed_cuts = 0  # How often packets between a node and the vehicles' machine were lost on purpose.
 
     def __enter__(self):
         with ExitStack() as closer:
@@ -123,6 +124,7 @@ class WiredCluster(Cluster):
     def deafened(self, deaf_to, loss_percent=100):
         """Each key silently loses the packets that come from the names in its value."""
         chance = f"numgen random mod 100 < {loss_percent}" if loss_percent < 100 else ""
+        self.feed_cuts += VEHICLES in deaf_to or any(VEHICLES in senders for senders in deaf_to.values())
         for name, senders in deaf_to.items():
             addresses = ", ".join(self._addresses[sender] for sender in senders)
             self._filter(name, f"add rule ip cuts in ip saddr {{ {addresses} }} {chance} drop")
@@ -139,6 +141,7 @@ class WiredCluster(Cluster):
     @contextmanager
     def without_tcp(self, name, others):
         """Cuts the links between one and the others, and lets vehicles' datagrams through."""
+        self.feed_cuts += VEHICLES in (name, *others)
         for deaf, senders in {name: others, **dict.fromkeys(others, [name])}.items():
             addresses = ", ".join(self._addresses[sender] for sender in senders)
             self._filter(deaf, f"add rule ip cuts in ip saddr {{ {addresses} }} ip protocol tcp drop")

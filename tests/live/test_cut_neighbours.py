@@ -4,6 +4,7 @@ from contextlib import nullcontext
 from dataclasses import replace
 
 import pytest
+from lateness import give_up
 from network import WiredCluster
 from sketch import Log, Sketch, Thing, Vehicle, lying
 from street import statuses
@@ -28,7 +29,7 @@ def play(folder, sketch, cut_from, cut, other="next", late_s=0.8):
             late = drive.elapsed() > cut_from + late_s
             records = drive.finish()
             if late or leaders != [cluster.segment(name)["leader"] for name in ("main", other)]:
-                pytest.skip("a busy machine made the cut late, or moved a leader away from it")
+                give_up("a busy machine made the cut late, or moved a leader away from it")
     return Log(records["scene"] + records["flag"], sketch.ground)
 
 

@@ -4,7 +4,7 @@ import signal
 from contextlib import ExitStack, nullcontext
 from dataclasses import replace
 
-import pytest
+from lateness import give_up
 from network import WiredCluster
 from rig import Cluster
 from sketch import Log, Sketch, Vehicle, lying
@@ -32,7 +32,7 @@ def play(folder, sketch, cut_from, cut):
         drive.wait_until(cut_from)
         with cluster.split([follower], cluster.others(follower)) if cut else nullcontext():
             if drive.elapsed() > cut_from + 0.8 or east.elapsed() > drive.elapsed() + 2:
-                pytest.skip("a busy machine made the cut or the start late")
+                give_up("a busy machine made the cut or the start late")
             records = drive.finish()
     log = Log(records["scene"] + records["flag"], sketch.ground)
     # The last seconds are left out, since those in the east set out sooner and have stopped.

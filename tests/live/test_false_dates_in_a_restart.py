@@ -3,6 +3,7 @@
 import json
 
 import pytest
+from lateness import give_up
 from rig import Cluster
 from sketch import START, Log, Sketch, Thing, lying, ring
 from trial import end
@@ -30,7 +31,7 @@ def test_racing_dates_do_not_shake_a_run_off_in_a_restart(tmp_path, pace):
         drive.wait_until(OUTAGE_FROM_S)
         end(cluster, *cluster.names)
         if drive.elapsed() > OUTAGE_FROM_S + 0.6:
-            pytest.skip("a busy machine made the outage late")
+            give_up("a busy machine made the outage late")
         cluster.run("up")
         records = drive.finish()
     log = Log(records["scene"] + records["flag"], sketch.ground)

@@ -4,6 +4,7 @@ import signal
 from dataclasses import replace
 
 import pytest
+from lateness import give_up
 from rig import Cluster
 from sketch import Log, Sketch, Thing, lying, ring
 from street import Box, Street, cars
@@ -39,7 +40,7 @@ def assert_caught_as_if_it_stayed(folder, street, hands_over, by_s):
         if hands_over:
             drive.wait_until(LIES_FROM_S + 1.8)
             if drive.elapsed() > LIES_FROM_S + 2.1:
-                pytest.skip("a busy machine made the handover late")
+                give_up("a busy machine made the handover late")
             end(cluster, leader, how=signal.SIGTERM)
         log = Log(drive.finish()["scene"], street.ground)
     assert log.caught().get(LIAR.name, street.seconds) < LIES_FROM_S + by_s
@@ -82,7 +83,7 @@ def test_a_hider_that_begins_while_scenes_are_degraded_is_caught(tmp_path, trigg
         if trigger:
             drive.wait_until(LIES_FROM_S - 1)
             if drive.elapsed() > LIES_FROM_S - 0.5:
-                pytest.skip("a busy machine made the pause late")
+                give_up("a busy machine made the pause late")
             pause(cluster, *(node for node in cluster.names if node != leader), seconds=1.5)
         log = Log(drive.finish()["scene"], street.ground)
     assert LIAR.name in log.caught()

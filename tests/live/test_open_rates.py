@@ -19,17 +19,31 @@ def evaluated(folder, cell, *options):
     return json.loads((folder / "cell").read_text())
 
 
+def require(floor_holds, what):
+    """An expected failure must not hide a fall below today's figure, so this raises no AssertionError."""
+    if not floor_holds:
+        pytest.fail(f"worse than the known issue: {what}")
+
+
+def caught_in_time(cell, lie):
+    return cell["lies"]["detection"]["lies"][lie]["caught_in_3_s"]["share"]
+
+
 @open_bug("G9: honest errors of poor sensors last longer than the judge allows")
 def test_under_two_in_a_hundred_honest_vehicles_are_accused(tmp_path):
     drives = ["--drives", 8, "--seconds", 60, "--makes", 8, "--lie-runs", 0]
     cell = evaluated(tmp_path, "raycast/research/default", *drives)
-    assert cell["drives"]["accused_in_ten_minutes"] < 0.02
+    accused = cell["drives"]["accused_in_ten_minutes"]
+    require(accused < 0.16, accused)
+    assert accused < 0.02
 
 
 @open_bug("G10: a miss in a doubtful view is not taken for a lie")
 def test_hidden_trucks_are_caught_in_time(tmp_path):
     cell = evaluated(tmp_path, "raycast/production/default", "--drives", 0, "--makes", 4, "--lie-runs", 6)
-    assert cell["lies"]["detection"]["lies"]["hidden_truck"]["caught_in_3_s"]["share"] >= 0.95
+    caught = caught_in_time(cell, "hidden_truck")
+    require(caught >= 0.5, caught)
+    assert caught >= 0.95
 
 
 @with_control("G21: the limits start short, and long honest runs teach nothing")
@@ -46,9 +60,12 @@ def test_a_make_whose_ghosts_last_for_seconds(tmp_path, trigger):
 
 @open_bug("G11: honest sensors flicker as often")
 def test_a_truck_that_is_hidden_once_a_second_by_an_ordinary_sensor(tmp_path):
-    lies = ["--drives", 0, "--lie-runs", 1, "--lies", "hidden-once-a-second"]
-    cell = evaluated(tmp_path, "simulator/production/default", *lies)
-    assert cell["lies"]["detection"]["lies"]["hidden-once-a-second"]["caught_in_3_s"]["share"] >= 0.95
+    def caught(lie):
+        lies = ["--drives", 0, "--lie-runs", 1, "--lies", f"^{lie}$"]
+        return caught_in_time(evaluated(tmp_path, "simulator/production/default", *lies), lie)
+
+    require(caught("hidden-truck") >= 0.85, "even a steady hider goes free")
+    assert caught("hidden-once-a-second") >= 0.95
 
 
 @open_bug("G11: the adversary's open recipes go free")

@@ -7,6 +7,7 @@ import time
 from contextlib import ExitStack, suppress
 
 import pytest
+from lateness import give_up
 from network import VEHICLES, WiredCluster, shell
 from rig import read_log
 from sketch import Log, Sketch, Thing, lying, ring
@@ -88,6 +89,6 @@ def test_a_liar_is_caught_though_the_link_to_the_next_leader_is_slow(tmp_path, t
         deadline = time.monotonic() + 40
         while leaders != [cluster.segment(name)["leader"] for name in ("main", "next")]:
             if time.monotonic() > deadline:
-                pytest.skip("a leader has moved away from the link")
+                give_up("a leader has moved away from the link")
             time.sleep(0.2)
         assert caught(cluster, tmp_path, sketch) == {"v0"}

@@ -20,6 +20,8 @@ from rig import ROOT, eventually, harborline, read_log
 CALM_S = 2
 # For this long after the last fault, a want of trust may still be its doing.
 HEALS_IN_S = 1
+# Each cut of the feed may leave one hole in each segment's scenes, shorter than this.
+LONGEST_HOLE_S = 2
 
 SEEDS = os.environ.get("HARBORLINE_SEEDS")
 
@@ -51,15 +53,19 @@ class Trial:
         lack = re.search(r"The log lacks about ([\d.]+) s", said)
         holes = re.search(r"it lacks ([\d.]+) s of scenes, at most ([\d.]+) s in a row", said)
         # What a leader could not send through a short cut is lost with it.
-        if lack and holes and hasattr(self.cluster, "split") and lack[1] == holes[1] and float(holes[2]) < 2:
+        if lack and holes and lack[1] == holes[1] and float(holes[2]) < LONGEST_HOLE_S:
             assert self.drive.process.returncode == 1 and "It left out" not in said, said
+            cuts = getattr(self.cluster, "feed_cuts", 0)
+            assert float(lack[1]) <= LONGEST_HOLE_S * cuts * self._segment_count(), said
             return
         if cut_s <= 3 or not lack:
             assert self.drive.process.returncode == 0, said
             return
-        segments = {scene["segment"] for scene in read_log(self.log)["scene"]}
         assert self.drive.process.returncode == 1 and "It left out" not in said, said
-        assert float(lack[1]) <= cut_s * len(segments), said
+        assert float(lack[1]) <= cut_s * self._segment_count(), said
+
+    def _segment_count(self):
+        return len({scene["segment"] for scene in read_log(self.log)["scene"]})
 
     def at(self, second):
         self.drive.wait_until(second)
