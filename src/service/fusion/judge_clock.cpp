@@ -2,8 +2,15 @@
 
 #include <algorithm>
 
+#include "tracker/parameters.h"
+
 namespace harborline::fusion {
 namespace {
+
+// No vote is recalled after this long.
+constexpr Duration kLongStall = tracker::kLongestInterval + tracker::kVoteGrace;
+// Older reports are refused.
+constexpr Duration kLongestBunch = 500ms;
 
 float seconds_within(Duration span, Duration least, Duration most) {
   return static_cast<float>(seconds(std::clamp(span, least, most)));
@@ -33,7 +40,9 @@ float JudgeClock::count(const Arrival& arrival, trust::Dossier& dossier, Instant
   Mark& mark = entry->second;
   if (fresh) mark = mark_from(dossier, arrival, now);
   const Duration dated = std::max(arrival.measured - std::exchange(mark.measured, arrival.measured), {});
-  const Instant counted_to = std::clamp(mark.counted_to + dated, now - kDateSlack, now);
+  // The first report after a long stall meets no witness, so it must leave the rest of its bunch their time.
+  const Duration slack = now - mark.counted_to > kLongStall ? kLongestBunch : kDateSlack;
+  const Instant counted_to = std::clamp(mark.counted_to + dated, now - slack, now);
   const Duration elapsed = counted_to - std::exchange(mark.counted_to, counted_to);
   dossier.judged = arrival.report.measured;
   dossier.counted_beyond = arrival.time_of_day - (now - counted_to) - dossier.judged;

@@ -9,7 +9,8 @@
 namespace harborline::fusion {
 
 // Time is the node's. A sender's dates only even out its radio's jitter: over any number of reports, the time
-// counted differs from the time that has passed by at most kDateSlack, whatever they say.
+// counted differs from the time that has passed by at most kDateSlack, whatever they say, but for the first
+// report after a long stall.
 class JudgeClock {
  public:
   // More evens out a worse radio, and lets a liar put off its catch by as much.

@@ -79,15 +79,14 @@ Bytes StampBook::save() const {
 }
 
 std::vector<std::pair<VehicleId, Stamp>> StampBook::committed() {
-  std::vector<std::pair<VehicleId, Stamp>> lowered;
+  std::vector<std::pair<VehicleId, Stamp>> changed;
   for (auto& [vehicle, entry] : entries_) {
     if (!entry.proposed) continue;
-    if (entry.committed && discredits(*entry.proposed, *entry.committed))
-      lowered.emplace_back(vehicle, *entry.proposed);
+    changed.emplace_back(vehicle, *entry.proposed);
     entry.committed = std::exchange(entry.proposed, std::nullopt);
   }
-  std::ranges::sort(lowered, {}, &std::pair<VehicleId, Stamp>::first);
-  return lowered;
+  std::ranges::sort(changed, {}, &std::pair<VehicleId, Stamp>::first);
+  return changed;
 }
 
 void StampBook::restore(ByteView saved, Instant now) {

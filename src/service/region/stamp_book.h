@@ -30,7 +30,7 @@ class StampBook {
   // Those in the record are not saved: a leader may be left with this round, and without the sync beside it.
   bool prepare_commit(Instant now, const std::function<bool(VehicleId)>& is_in_record);
   Bytes save() const;
-  // Returns the stamps that discredit the ones before them.
+  // Returns the stamps that have changed. A vote may stand for over a second, and must not keep the old one.
   std::vector<std::pair<VehicleId, Stamp>> committed();
   void restore(ByteView saved, Instant now);
 

@@ -63,9 +63,11 @@ Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last
                                                       kShortestInterval, kLongestInterval);
   view.lists_within = std::clamp(voter.cadence.longest_that_recurs(), view.interval, kLongestInterval) +
                       (view.sender.thinned ? from_seconds(kThinnedVehicleS) - kShortestInterval : 0s);
-  // Where reports are being dropped, a long gap is no accident.
+  // Where reports are being dropped, a long gap is no accident. But once a sender is heard at its own rate
+  // again, weight that outlasted its next report would be for time that no judge counts.
   const bool may_lack_some = now - dropped_ < kLongestInterval;
-  if (may_lack_some) view.interval = std::clamp(voter.cadence.longest(), view.interval, kLongestInterval);
+  if (may_lack_some && 2 * std::max(gap, voter.last_gap) > 3 * kShortestInterval)
+    view.interval = std::clamp(voter.cadence.longest(), view.interval, kLongestInterval);
   // A slow sender's first votes at a new leader must stand until its next report.
   if (gap > 2 * kLongestInterval && since_last <= 2 * kLongestInterval)
     view.interval = std::clamp(since_last, kShortestInterval, kLongestInterval);

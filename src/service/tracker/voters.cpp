@@ -68,12 +68,7 @@ void Voters::leave(const Voter& voter) {
 
 void Voters::restamp(Voter& voter, const Stamp& stamp) {
   if (voter.weighed_by && stamp.version > voter.weighed_by->version) voter.weighed_by = stamp;
-  if (!voter.stamp || stamp.version <= voter.stamp->version) return;
-  if (stamp.down_weighted() == voter.stamp->down_weighted()) {
-    voter.stamp = stamp;
-  } else {
-    recount(voter, [&] { voter.stamp = stamp; });
-  }
+  if (voter.stamp && stamp.version > voter.stamp->version) recount(voter, [&] { voter.stamp = stamp; });
 }
 
 // A member that sees the object speaks before one that misses it.

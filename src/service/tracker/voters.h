@@ -78,7 +78,7 @@ class Voters {
   void withdraw(Voter& voter);
   // Counts the voter's votes.
   void cast(Voter& voter);
-  // Gaining or losing the standing of a witness acts at once. A finer change waits for the next report.
+  // Its standing votes take the new weight at once.
   void restamp(Voter& voter, const Stamp& stamp);
 
   // The track's own tally, or a copy without the vote of the voter's group if that has one. The voter's own
