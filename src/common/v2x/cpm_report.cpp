@@ -1,0 +1,148 @@
+#include "v2x/cpm_report.h"
+
+#include "v2x/bits.h"
+#include "v2x/cpm_detection.h"
+#include "v2x/places.h"
+
+namespace harborline::v2x {
+namespace {
+
+// 2004 began at this Unix time. TAI has since counted five leap seconds that Unix time has not.
+constexpr WallTime kEpoch{1072915200s - 5s};
+// In two dimensions, 95% of errors are within this many standard deviations.
+constexpr float kSigmasInEllipse = 2.448F;
+constexpr int kLeastPercentSeen = 50;
+constexpr std::size_t kObjectsInASegment = 200;
+
+template <class Content>
+void for_each(const cpm::Payload& payload, const auto& act) {
+  for (const cpm::Container& container : payload.containers) {
+    if (const auto* content = std::get_if<Content>(&container.content)) act(*content);
+  }
+}
+
+// ETSI places a vehicle by the middle of its front. Orange's senders give their centres.
+Vec2 centre_from_reference(const Report& report, const Outfit& outfit) {
+  if (outfit.station == Station::kRoadside || outfit.format == Format::kOrange || !report.heading())
+    return {};
+  return direction_of(report.heading_deg) * (-size_or_typical(report.size, ObjectClass::kCar).length / 2);
+}
+
+cpm::Shape shape_of(const Report& report, Vec2 centre, cpm::Dictionary dictionary) {
+  const cpm::Point apex{rounded(100 * centre.x, -32768, 32767), rounded(100 * centre.y, -32768, 32767)};
+  const cpm::Length range = rounded(10 * report.range_m, 0, cpm::Length::kMost);
+  if (report.fov_deg >= 360) return cpm::Circle{apex, range};
+  if (!report.heading() || report.fov_deg < 1) return cpm::Circle{apex, 0};
+  const float middle_deg =
+      dictionary == cpm::Dictionary::kCdd211 ? report.heading_deg : 90 - report.heading_deg;
+  return cpm::Radial{
+      {range, in_tenths(middle_deg - report.fov_deg / 2), in_tenths(middle_deg + report.fov_deg / 2)}, apex};
+}
+
+}  // namespace
+
+WallTime time_of(const cpm::Payload& payload) {
+  return kEpoch + std::chrono::milliseconds(payload.management.time.value);
+}
+
+void CpmReader::read_outlook(const cpm::Payload& payload, const Outfit& outfit, Vec2 centre, Report& report) {
+  const bool is_fixed = outfit.station == Station::kRoadside;
+  const auto turn_to = [&](Sector sector) {
+    report.range_m = sector.range_m;
+    report.fov_deg = sector.fov_deg;
+    if (is_fixed) report.heading_deg = sector.heading_deg;
+  };
+  const auto largest = [&](const Outlook& outlook) {
+    return outlook.largest_sector(centre,
+                                  is_fixed ? std::nullopt : std::optional(report.heading().value_or(0)));
+  };
+  Outlook of_sensors(dictionary_of(outfit.format));
+  std::optional<std::bitset<256>> relaying;
+  for_each<cpm::Sensors>(payload, [&](const cpm::Sensors& sensors) {
+    if (!relaying) relaying.emplace();
+    for (const cpm::Sensor& sensor : sensors) {
+      if (sensor.type == cpm::Sensor::kOthersMessagesFused) {
+        relaying->set(sensor.id);
+      } else if (sensor.shape && sensor.confidence.value_or(kLeastPercentSeen) >= kLeastPercentSeen) {
+        of_sensors.add(*sensor.shape);
+      } else if (sensor.shape) {
+        of_sensors.add(centre, {});
+      }
+    }
+  });
+  if (relaying) relaying_ = *relaying;
+  if (!of_sensors.is_empty()) sector_ = largest(of_sensors);
+  if (sector_) turn_to(*sector_);
+
+  // Regions hold for this message alone.
+  for_each<cpm::Regions>(payload, [&](const cpm::Regions& regions) {
+    Outlook now = of_sensors;
+    if (now.is_empty()) now.add(centre, {report.range_m, report.fov_deg, report.heading().value_or(0)});
+    for (const cpm::Region& region : regions)
+      region.confidence >= kLeastPercentSeen ? now.add(region.shape) : now.take_away(region.shape);
+    turn_to(largest(now));
+  });
+}
+
+bool CpmReader::is_hearsay(const cpm::Object& object) const {
+  if (relaying_.none()) return false;
+  if (!object.sensors) refuse("its list is fused from others' messages");
+  return std::ranges::all_of(*object.sensors, [&](cpm::Byte id) { return relaying_.test(id); });
+}
+
+Report CpmReader::report_of(const cpm::Payload& payload, const Outfit& outfit) {
+  const cpm::ReferencePosition& reference = payload.management.position;
+  Report report = outfit.blank_report();
+  report.measured = time_of(payload);
+  report.position = place_at(reference.lat, reference.lon);
+  if (reference.semi_major != 0 && reference.semi_major != cpm::Length::kMost)
+    report.sigma_m = 0.01F * static_cast<float>(reference.semi_major) / kSigmasInEllipse;
+  for_each<cpm::FromVehicle>(payload, [&](const cpm::FromVehicle& vehicle) {
+    if (vehicle.heading.is_available()) report.heading_deg = 0.1F * static_cast<float>(vehicle.heading.value);
+  });
+  const Vec2 centre = centre_from_reference(report, outfit);
+  if (centre != Vec2{}) report.position = displaced(report.position, centre);
+  read_outlook(payload, outfit, centre, report);
+  for_each<cpm::Objects>(payload, [&](const cpm::Objects& objects) {
+    report.objects.reserve(objects.listed.size());
+    for (const cpm::Object& object : objects.listed) {
+      if (!is_hearsay(object)) report.objects.emplace_back(detection_of(object)).offset += centre * -1;
+    }
+  });
+  return report;
+}
+
+std::vector<cpm::Message> cpms_of(const Report& report, const Outfit& outfit, std::uint32_t station_id) {
+  const Vec2 centre = centre_from_reference(report, outfit);
+  const LatLon reference = displaced(report.position, centre * -1);
+  const cpm::Length bound = rounded(100 * kSigmasInEllipse * report.sigma_m, 1, 4094);
+  cpm::Message first{.station = station_id};
+  first.payload.management = {std::chrono::round<std::chrono::milliseconds>(report.measured - kEpoch).count(),
+                              {in_steps(reference.lat), in_steps(reference.lon), bound, bound}};
+  const cpm::Angle heading{report.heading() ? in_tenths(report.heading_deg) : cpm::AngleValue{3601}};
+  first.payload.containers = {outfit.station == Station::kRoadside
+                                  ? cpm::Container{cpm::FromRoadside{}}
+                                  : cpm::Container{cpm::FromVehicle{heading}}};
+  const int count = static_cast<int>(report.objects.size() + kObjectsInASegment - 1) / kObjectsInASegment;
+  std::vector<cpm::Message> messages(std::max(count, 1), first);
+  cpm::Sensors sensors(1);
+  sensors.front().type = cpm::Sensor::kOwnSensorsFused;
+  sensors.front().shape = shape_of(report, centre, dictionary_of(outfit.format));
+  messages.front().payload.containers.push_back({std::move(sensors)});
+
+  std::span<const Detection> left = report.objects;
+  for (int number = 1; number <= count; ++number) {
+    cpm::Objects objects{static_cast<int>(std::min<std::size_t>(report.objects.size(), cpm::Byte::kMost))};
+    for (Detection detection : left.first(std::min(left.size(), kObjectsInASegment))) {
+      detection.offset += centre;
+      objects.listed.push_back(cpm_object_of(detection));
+    }
+    left = left.subspan(objects.listed.size());
+    cpm::Payload& payload = messages[number - 1].payload;
+    payload.containers.push_back({std::move(objects)});
+    if (count > 1) payload.management.segment = {count, number};
+  }
+  return messages;
+}
+
+}  // namespace harborline::v2x

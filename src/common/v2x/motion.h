@@ -1,0 +1,26 @@
+#pragma once
+
+#include <deque>
+#include <optional>
+
+#include "model/report.h"
+
+namespace harborline::v2x {
+
+// A sender's speed and heading, worked out from its places. No CPM gives the first, and no SDSM either.
+class Motion {
+ public:
+  // Fills in whichever of the two the report lacks, once its places tell.
+  void complete(Report& report);
+
+ private:
+  struct Fix {
+    WallTime time;
+    LatLon place;
+  };
+
+  std::deque<Fix> fixes_;  // In order of time.
+  std::optional<float> heading_deg_;
+};
+
+}  // namespace harborline::v2x

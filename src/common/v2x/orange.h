@@ -1,0 +1,13 @@
+// Orange's JSON form of a CPM, version 2.
+#pragma once
+
+#include <string_view>
+
+#include "v2x/cpm.h"
+
+namespace harborline::v2x::orange {
+
+// Reads the fields that a report is made from. Throws Error, with only its cause.
+cpm::Message decode(std::string_view text);
+
+}  // namespace harborline::v2x::orange

@@ -1,0 +1,1 @@
+harborline_test(v2x hl_v2x)
