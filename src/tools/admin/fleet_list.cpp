@@ -68,14 +68,6 @@ struct Columns {
   }
 };
 
-// No figure of a profile reaches a thousand, so a comma in one can only be a decimal mark.
-float number_in(const std::string& cell, std::string_view field, const std::string& origin) {
-  float value = 0;
-  if (!absl::SimpleAtof(absl::StrReplaceAll(cell, {{",", "."}}), &value))
-    throw Error("{}{} is \"{}\", which is not a number", origin, field, cell);
-  return value;
-}
-
 bool truth_in(const std::string& cell, std::string_view field, const std::string& origin) {
   bool value = false;
   if (!absl::SimpleAtob(cell, &value))
@@ -103,6 +95,15 @@ Application application_in(TableRow row, const Columns& columns, std::string_vie
       application.profile[field] = number_in(*number, kProfileFields[field].name, origin);
   }
   return application;
+}
+
+OtherCells other_cells_in(const TableRow& row, const TableRow& header, const Columns& columns) {
+  OtherCells cells;
+  for (std::size_t index = 0; index < std::min(row.cells.size(), columns.count); ++index) {
+    if (!row.cells[index].empty() && contains(columns.ignored, header.cells[index]))
+      cells.emplace(plain_heading(header.cells[index]), row.cells[index]);
+  }
+  return cells;
 }
 
 // A spreadsheet labels its sums in the first column, which may not be the names'.
@@ -200,6 +201,14 @@ void require_no_repeats(const std::vector<Application>& vehicles) {
 
 }  // namespace
 
+// No figure in the list reaches a thousand, so a comma in one can only be a decimal mark.
+float number_in(const std::string& cell, std::string_view field, const std::string& origin) {
+  float value = 0;
+  if (!absl::SimpleAtof(absl::StrReplaceAll(cell, {{",", "."}}), &value))
+    throw Error("{}{} is \"{}\", which is not a number", origin, field, cell);
+  return value;
+}
+
 FleetList parse_fleet_list(std::string_view text, std::string_view source) {
   if (text.find('\0') != std::string_view::npos)
     throw Error("{}: not UTF-8 text: save it as CSV UTF-8", source);
@@ -211,6 +220,7 @@ FleetList parse_fleet_list(std::string_view text, std::string_view source) {
       list.lines_of_totals.push_back(row.line);
     } else if (!std::ranges::equal(row.cells, rows.front().cells, {}, plain_heading, plain_heading)) {
       list.vehicles.push_back(application_in(row, columns, source));
+      list.other_cells.push_back(other_cells_in(row, rows.front(), columns));
     }
   }
   if (list.vehicles.empty()) throw Error("{}: it lists no vehicle", source);

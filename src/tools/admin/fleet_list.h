@@ -1,12 +1,18 @@
 // A list of vehicles, as a spreadsheet saves it in CSV.
 #pragma once
 
+#include <map>
+
 #include "admin/application.h"
 
 namespace harborline::admin {
 
+// A row's cells that are not blank and that enrolment ignores, by their plain headings.
+using OtherCells = std::map<std::string, std::string>;
+
 struct FleetList {
   std::vector<Application> vehicles;
+  std::vector<OtherCells> other_cells;  // Of each vehicle.
   std::vector<std::string> ignored_columns;
   std::vector<std::size_t> lines_of_totals;  // These rows are no vehicles.
 };
@@ -16,5 +22,8 @@ struct FleetList {
 // commas, semicolons or tabs, as the header is. Throws Error, naming the line.
 FleetList parse_fleet_list(std::string_view text, std::string_view source);
 FleetList read_fleet_list(const std::filesystem::path& path);
+
+// With a decimal point or comma. Throws Error, whose message begins with `origin`.
+float number_in(const std::string& cell, std::string_view field, const std::string& origin);
 
 }  // namespace harborline::admin

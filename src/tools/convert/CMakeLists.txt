@@ -1,0 +1,1 @@
+harborline_library(convert hl_v2x hl_admin)

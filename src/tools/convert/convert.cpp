@@ -1,0 +1,133 @@
+#include "convert/convert.h"
+
+#include <sodium.h>
+
+#include "admin/columns.h"
+#include "base/counted.h"
+#include "base/names.h"
+#include "records/json_fields.h"
+#include "records/report_reader.h"
+#include "records/report_writer.h"
+#include "v2x/translator.h"
+
+namespace harborline::convert {
+namespace {
+
+constexpr std::size_t kMostSendersNamed = 50;
+
+struct Captured {
+  WallTime arrives;
+  Bytes message;
+};
+
+Captured parse_captured(std::string_view line) {
+  const auto [arrives, hex] = records::pick(records::parse_json(line), {"arrives", "hex"});
+  const std::string_view digits = hex.text();
+  Captured captured{arrives.time(), Bytes(digits.size() / 2 + 1)};
+  std::size_t size = 0;
+  if (sodium_hex2bin(captured.message.data(), captured.message.size(), digits.data(), digits.size(), " :",
+                     &size, nullptr) != 0)
+    throw Error("\"hex\" must be pairs of hexadecimal digits");
+  captured.message.resize(size);
+  return captured;
+}
+
+// What one sender's messages lost.
+struct Losses {
+  std::size_t refused = 0;
+  std::size_t objects = 0;
+  std::string last_cause;
+};
+
+void print_losses(std::span<const Sender> senders, std::span<const Losses> all,
+                  const v2x::Translator& translator) {
+  std::size_t troubled = 0;
+  for (std::size_t index = 0; index < senders.size(); ++index) {
+    const Losses& losses = all[index];
+    std::vector<std::string> parts;
+    if (losses.refused > 0)
+      parts.push_back(fmt::format("{} refused ({})", counted(losses.refused, "message"), losses.last_cause));
+    if (const std::size_t lists = translator.incomplete_lists(index); lists > 0)
+      parts.push_back(counted(lists, "list") + " left out for want of a segment");
+    if (losses.objects > 0) parts.push_back(counted(losses.objects, "object") + " beyond a report's limits");
+    if (!parts.empty() && troubled++ < kMostSendersNamed)
+      fmt::print(stderr, "{}: {}\n", admin::printable(senders[index].identity.vehicle),
+                 fmt::join(parts, "; "));
+  }
+  if (troubled > kMostSendersNamed) fmt::print(stderr, "and {} more senders\n", troubled - kMostSendersNamed);
+}
+
+}  // namespace
+
+bool write_recording(std::span<const Sender> senders, const std::filesystem::path& capture,
+                     const std::filesystem::path& out) {
+  v2x::Translator translator;
+  for (const Sender& sender : senders) translator.add_sender(sender.outfit, sender.station_ids);
+  records::LineReader lines(capture);
+  records::ReportWriter writer(out);
+  records::BrokenLines broken;
+  std::vector<Losses> losses(senders.size());
+  std::size_t reports = 0;
+  std::size_t repeats = 0;
+  while (const auto line = lines.next()) {
+    Captured captured;
+    try {
+      captured = parse_captured(line->text);
+    } catch (const Error& fault) {
+      broken.add(line->broken(fault.what()).what());
+      continue;
+    }
+    v2x::Translation result = translator.translate(captured.message, captured.arrives);
+    repeats += result.outcome == v2x::Translation::kRepeat ? 1 : 0;
+    if (result.outcome == v2x::Translation::kRefused) broken.add(line->broken(result.cause).what());
+    if (!result.sender) continue;
+    Losses& lost = losses[*result.sender];
+    lost.objects += result.left_out;
+    if (result.outcome == v2x::Translation::kRefused) {
+      ++lost.refused;
+      lost.last_cause = std::move(result.cause);
+    } else if (result.outcome == v2x::Translation::kReport) {
+      RecordedReport recorded = senders[*result.sender].identity;
+      recorded.arrives = captured.arrives;
+      recorded.report = std::move(result.report);
+      writer.write(recorded);
+      ++reports;
+    }
+  }
+  writer.flush();
+  print_losses(senders, losses, translator);
+  fmt::print(stderr, "Wrote {}. Refused {}, and passed over {}.\n", counted(reports, "report"),
+             counted(broken.count(), "line"), counted(repeats, "repeat"));
+  return reports > 0;
+}
+
+bool write_capture(std::span<const Sender> senders, const std::filesystem::path& recording,
+                   const std::filesystem::path& out) {
+  absl::flat_hash_map<std::string, const Sender*> by_name;
+  for (const Sender& sender : senders) by_name[composed(sender.identity.vehicle)] = &sender;
+  records::ReportReader reader(recording);
+  OutputFile file(out);
+  records::BrokenLines broken;
+  std::size_t messages = 0;
+  for (RecordedReport recorded; reader.next(recorded, broken);) {
+    std::vector<Bytes> encoded;
+    try {
+      const auto found = by_name.find(composed(recorded.vehicle));
+      if (found == by_name.end()) throw Error("\"{}\" is no sender", admin::printable(recorded.vehicle));
+      encoded = v2x::messages_of(recorded.report, found->second->outfit, found->second->station_ids.front());
+    } catch (const Error& fault) {
+      broken.add(reader.line().broken(fault.what()).what());
+    }
+    for (const Bytes& message : encoded) {
+      file.write(fmt::format("{{\"arrives\":{:.6f},\"hex\":\"{:02x}\"}}\n", unix_seconds(recorded.arrives),
+                             fmt::join(message, "")));
+    }
+    messages += encoded.size();
+  }
+  file.flush();
+  fmt::print(stderr, "Wrote {}. Refused {}.\n", counted(messages, "message"),
+             counted(broken.count(), "line"));
+  return messages > 0;
+}
+
+}  // namespace harborline::convert

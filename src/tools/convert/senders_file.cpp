@@ -1,0 +1,93 @@
+#include "convert/senders_file.h"
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+
+#include "admin/fleet_list.h"
+#include "admin/table.h"
+#include "base/error.h"
+
+namespace harborline::convert {
+namespace {
+
+// One sender's further cells.
+class Row {
+ public:
+  Row(const admin::OtherCells& cells, const std::string& origin) : cells_(cells), origin_(origin) {}
+
+  v2x::Format format() const {
+    const std::string& word = required("format");
+    for (std::size_t index = 0; index < v2x::kFormatNames.size(); ++index) {
+      if (admin::plain_heading(word) == admin::plain_heading(std::string(v2x::kFormatNames[index])))
+        return static_cast<v2x::Format>(index);
+    }
+    throw Error("{}format is \"{}\", and must be one of {}", origin_, word,
+                fmt::join(v2x::kFormatNames, ", "));
+  }
+
+  std::vector<std::uint32_t> ids() const {
+    std::vector<std::uint32_t> ids;
+    for (const absl::string_view word :
+         absl::StrSplit(required("ids"), absl::ByAnyChar(" \t\n"), absl::SkipEmpty())) {
+      if (!absl::SimpleAtoi(word, &ids.emplace_back()))
+        throw Error("{}the id \"{}\" is not a whole number under 2^32", origin_, std::string(word));
+    }
+    return ids;
+  }
+
+  // Its heading may end in its unit, as "Length (m)" does.
+  std::optional<float> figure(const std::string& name, const std::string& unit, float most) const {
+    const auto cell = cells_.find(cells_.contains(name) ? name : name + unit);
+    if (cell == cells_.end()) return std::nullopt;
+    const float value = admin::number_in(cell->second, name, origin_);
+    if (!(value >= 0 && value <= most))
+      throw Error("{}{} is {}, and must be from 0 to {}", origin_, name, value, most);
+    return value;
+  }
+
+ private:
+  const std::string& required(const std::string& name) const {
+    const auto cell = cells_.find(name);
+    if (cell == cells_.end()) throw Error("{}the sender has no {}", origin_, name);
+    return cell->second;
+  }
+
+  const admin::OtherCells& cells_;
+  const std::string& origin_;
+};
+
+Sender sender_of(const admin::Application& application, const Row& row) {
+  const cluster::Enrolment enrolled = application.applied_to({});
+  const auto side = [&](const char* name) { return row.figure(name, "m", kMaxDimensionM).value_or(0); };
+  v2x::Outfit outfit{row.format(), enrolled.station, {side("length"), side("width"), side("height")}};
+  outfit.range_m = row.figure("range", "m", kMaxOffsetM).value_or(outfit.range_m);
+  outfit.fov_deg = row.figure("fov", "deg", 360).value_or(outfit.fov_deg);
+  outfit.heading_deg = row.figure("heading", "deg", 360);
+  return {{.vehicle = enrolled.name,
+           .group = enrolled.group,
+           .make = enrolled.make,
+           .station = enrolled.station,
+           .thinned = application.thinned.value_or(outfit.format != v2x::Format::kSdsm)},
+          outfit,
+          row.ids()};
+}
+
+}  // namespace
+
+std::vector<Sender> read_senders(const std::filesystem::path& path) {
+  const admin::FleetList list = admin::read_fleet_list(path);
+  std::vector<Sender> senders;
+  absl::flat_hash_map<std::uint32_t, std::size_t> owners;
+  for (std::size_t index = 0; index < list.vehicles.size(); ++index) {
+    const admin::Application& application = list.vehicles[index];
+    senders.push_back(sender_of(application, Row(list.other_cells[index], application.origin)));
+    for (const std::uint32_t id : senders.back().station_ids) {
+      if (const std::size_t owner = owners.try_emplace(id, index).first->second; owner != index)
+        throw Error("{}the id {} is also \"{}\"'s", application.origin, id, list.vehicles[owner].name);
+    }
+  }
+  return senders;
+}
+
+}  // namespace harborline::convert
