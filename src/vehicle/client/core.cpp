@@ -91,7 +91,9 @@ void Core::on_datagram(ByteView datagram, Instant now) {
     if (answer.sequence + 1 == next_sequence_ && !answer.refusal) contacts_.served_by(opened->node);
     return;
   }
-  answered_by_ = opened->node;
+  // A spare that passes on a contact's scene must not make the vehicle forget which contact is alive.
+  if (!answered_by_ || contains(contacts_.steering().contacts, opened->node, &wire::Contact::node))
+    answered_by_ = opened->node;
   if (answer.city) city_ = answer.city;
   note_answer(*pending, *opened, now);
   if (answer.refusal) {
