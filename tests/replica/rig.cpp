@@ -52,6 +52,7 @@ class Rig::Node final : public Environment {
   std::vector<NodeId> preferred_nodes(RegionId /*region*/) override {
     return rig_.old_files.contains(index) ? rig_.old_files.at(index) : rig_.preferred_;
   }
+  const Layout& layout() override { return rig_.layout; }
   std::uint64_t file_version() override { return rig_.know_of_revocation.contains(index) ? 2 : 1; }
   bool was_withdrawn(RegionId /*region*/, const Word& word, std::uint64_t by) override {
     return word.file_version == 1 && std::min(by, file_version()) == 2;

@@ -73,6 +73,7 @@ class Rig {
   Duration jitter{};                               // Reorders messages, and repeats a few.
   std::map<int, std::size_t> bytes_per_second_to;  // Messages to such a node wait in line.
   Traffic traffic;
+  Layout layout;
   std::set<int> revoked;
   std::set<int> know_of_revocation;  // They have the second cluster file, which revokes every operator.
   std::map<int, std::vector<NodeId>>

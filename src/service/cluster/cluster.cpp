@@ -14,9 +14,27 @@ const Item* first_of(const std::vector<Item>& items, const auto& matches) {
   return found == items.end() ? nullptr : &*found;
 }
 
+// Of the corners of its roads. A region that has none left lies at the origin.
+Vec2 centre_of(const City& city, RegionId region) {
+  Vec2 sum;
+  float corners = 0;
+  for (const SegmentId segment : city.segments_of(region)) {
+    for (const Vec2 corner : city.segment(segment).line) {
+      sum += corner;
+      ++corners;
+    }
+  }
+  return sum * (1 / std::max(corners, 1.0F));
+}
+
 }  // namespace
 
-void Cluster::place_regions() { placement = place(placement, city->region_count(), active_nodes()); }
+void Cluster::place_regions() {
+  std::vector<Vec2> centres(city->region_count());
+  for (std::size_t region = 0; region < centres.size(); ++region)
+    centres[region] = centre_of(*city, static_cast<RegionId>(region));
+  placement = place(placement, centres.size(), layout(), centres);
+}
 
 const Node* Cluster::find(NodeId id) const {
   const auto found = std::ranges::lower_bound(nodes, id, {}, &Node::id);
@@ -57,6 +75,25 @@ std::vector<NodeId> Cluster::active_nodes() const {
     if (node.standing == Standing::kActive) active.push_back(node.id);
   }
   return active;
+}
+
+std::vector<std::string> Cluster::zones() const {
+  std::set<std::string> names;
+  for (const Node& node : nodes) {
+    if (!node.is_revoked() && !node.zone.empty()) names.insert(node.zone);
+  }
+  return {names.begin(), names.end()};
+}
+
+Layout Cluster::layout() const {
+  const std::vector<std::string> names = zones();
+  Layout layout{active_nodes()};
+  for (const Node& node : nodes) {
+    if (node.is_revoked() || node.zone.empty()) continue;
+    layout.zones.resize(raw(node.id) + 1);
+    layout.zones.back() = 1 + (std::ranges::lower_bound(names, node.zone) - names.begin());
+  }
+  return layout;
 }
 
 std::vector<NodeId> Cluster::preferred_nodes(RegionId region) const {

@@ -33,6 +33,7 @@ struct Node {
   std::uint16_t metrics_port = 0;
   Standing standing = Standing::kActive;
   wire::Signature succession{};  // The authority's, if it replaced another. See succession.h.
+  std::string zone;              // Nodes of one zone may all fail together. Empty if it has none.
 
   bool is_revoked() const { return standing == Standing::kRevoked; }
   bool is_resolved() const { return endpoint.address != Endpoint{}.address; }
@@ -107,6 +108,10 @@ struct Cluster {
   // For logs and messages, so it copes with an id that only a newer cluster file has.
   std::string name_of(NodeId id) const;
   std::vector<NodeId> active_nodes() const;
+  // Those of the nodes that are not revoked, in order of name.
+  std::vector<std::string> zones() const;
+  // It numbers the zones in that order.
+  Layout layout() const;
   // The leader, two active followers, two standbys and a spare. Empty if the city has no such region.
   std::vector<NodeId> preferred_nodes(RegionId region) const;
   // The regions that the node should lead or follow, in rising order.

@@ -26,6 +26,7 @@ void write(const Node& node, pb::Node& entry) {
   entry.set_key(field_of(node.key));
   entry.set_standing(raw(node.standing));
   if (node.succession != wire::Signature{}) entry.set_succession(field_of(node.succession));
+  entry.set_zone(node.zone);
 }
 
 Node read(const pb::Node& entry) {
@@ -36,7 +37,8 @@ Node read(const pb::Node& entry) {
           .host = entry.host(),
           .metrics_port = static_cast<std::uint16_t>(entry.metrics_port()),
           .standing = static_cast<Standing>(entry.standing()),
-          .succession = key_in<wire::Signature>(entry.succession())};
+          .succession = key_in<wire::Signature>(entry.succession()),
+          .zone = entry.zone()};
 }
 
 void write(const Enrolment& enrolment, pb::Enrolment& entry) {

@@ -2,44 +2,44 @@
 
 #include <algorithm>
 #include <map>
+#include <set>
 #include <tuple>
 
 #include "base/contains.h"
 #include "base/error.h"
+#include "cluster/districts.h"
 
 namespace harborline::cluster {
 namespace {
 
-// A fixed shuffle of the nodes for each region, by SplitMix64's finaliser.
-std::uint64_t lot(std::size_t region, NodeId node) {
-  std::uint64_t mixed = (region << 16 | raw(node)) + 0x9E3779B97F4A7C15;
-  mixed = (mixed ^ mixed >> 30) * 0xBF58476D1CE4E5B9;
-  mixed = (mixed ^ mixed >> 27) * 0x94D049BB133111EB;
-  return mixed ^ mixed >> 31;
-}
-
 class Placer {
  public:
-  Placer(const Placement& previous, std::size_t region_count, const std::vector<NodeId>& nodes)
-      : nodes_(nodes),
-        replicas_(std::min(kActivePerRegion, nodes.size())),
+  Placer(const Placement& previous, std::size_t region_count, const Layout& layout)
+      : layout_(layout),
+        nodes_(layout.active),
+        replicas_(std::min(kActivePerRegion, nodes_.size())),
         members_before_(region_count),
         placement_(region_count),
-        load_(raw(std::ranges::max(nodes)) + 1) {
+        load_(raw(std::ranges::max(nodes_)) + 1) {
     for (std::size_t region = 0; region < std::min(region_count, previous.size()); ++region) {
       members_before_[region] = previous[region];
       members_before_[region].resize(std::min(kActivePerRegion, previous[region].size()));
     }
   }
 
-  Placement run() && {
+  Placement run(std::span<const Vec2> centres) && {
     choose_leaders();
+    if (std::ranges::all_of(nodes_, [this](NodeId node) { return layout_.zone_of(node) == 0; }))
+      districts_ = {placement_, centres};
     keep_followers();
     fill_followers();
-    while (even_out_once()) {
-    }
+    even_out();
     add_spares();
     return std::move(placement_);
+  }
+
+  bool fail_together(NodeId one, NodeId other) const {
+    return layout_.fail_together(one, other) || districts_.are_near(one, other);
   }
 
  private:
@@ -65,7 +65,9 @@ class Placer {
   void keep_followers() {
     for (std::size_t region = 0; region < placement_.size(); ++region) {
       for (const NodeId node : members_before_[region]) {
-        if (placement_[region].size() < replicas_ && contains(nodes_, node) && !has(region, node))
+        const auto is_better = [&](NodeId other) { return fit(region, other) < fit(region, node); };
+        if (placement_[region].size() < replicas_ && contains(nodes_, node) && !has(region, node) &&
+            std::ranges::none_of(nodes_, is_better))
           seat(region, node);
       }
     }
@@ -75,7 +77,7 @@ class Placer {
     for (std::size_t region = 0; region < placement_.size(); ++region) {
       while (placement_[region].size() < replicas_) {
         const auto rank = [&](NodeId node) {
-          return std::tuple{has(region, node), times_paired(region, placement_[region].size(), node),
+          return std::tuple{fit(region, node), times_paired(region, placement_[region].size(), node),
                             load(node), lot(region, node)};
         };
         seat(region, std::ranges::min(nodes_, {}, rank));
@@ -83,13 +85,22 @@ class Placer {
     }
   }
 
-  // Moves one follower to a least loaded node from the most loaded that has one to give.
-  bool even_out_once() {
-    const NodeId taker = std::ranges::min(nodes_, {}, [&](NodeId node) { return load(node); });
+  // The nodes of a small zone stay more loaded than those of a large one.
+  void even_out() {
+    std::set<NodeId> takers(nodes_.begin(), nodes_.end());
+    while (!takers.empty()) {
+      const NodeId taker = std::ranges::min(takers, {}, [&](NodeId node) { return load(node); });
+      if (!give_a_follower_to(taker)) takers.erase(taker);
+    }
+  }
+
+  // From the most loaded node that has one to give.
+  bool give_a_follower_to(NodeId taker) {
     std::vector<std::pair<std::size_t, std::size_t>> movable;
     for (std::size_t region = 0; region < placement_.size(); ++region) {
       for (std::size_t place = 1; place < replicas_ && !has(region, taker); ++place) {
-        if (load(placement_[region][place]) > load(taker) + 1) movable.emplace_back(region, place);
+        if (load(placement_[region][place]) > load(taker) + 1 && stays_spread(region, place, taker))
+          movable.emplace_back(region, place);
       }
     }
     if (movable.empty()) return false;
@@ -103,11 +114,25 @@ class Placer {
     return true;
   }
 
+  bool stays_spread(std::size_t region, std::size_t place, NodeId taker) const {
+    const std::span<const NodeId> before = placement_[region];
+    std::vector<NodeId> after = placement_[region];
+    after[place] = taker;
+    for (; place < after.size(); ++place) {
+      if (company(after[place], std::span(after).first(place), *this) >
+          company(before[place], before.first(place), *this))
+        return false;
+    }
+    return true;
+  }
+
+  // Away from the leader if there is a choice, so that a takeover needn't wait for the last of the others.
   void add_spares() {
     for (std::size_t region = 0; region < placement_.size(); ++region) {
       while (placement_[region].size() < std::min(kActivePerRegion + kSparesPerRegion, nodes_.size())) {
         placement_[region].push_back(std::ranges::min(nodes_, {}, [&](NodeId node) {
-          return std::tuple{has(region, node), lot(region, node)};
+          return std::tuple{fit(region, node), fail_together(node, placement_[region].front()),
+                            lot(region, node)};
         }));
       }
     }
@@ -127,9 +152,15 @@ class Placer {
     return found == pairings_.end() ? 0 : found->second;
   }
   bool has(std::size_t region, NodeId node) const { return contains(placement_[region], node); }
+  // Of the node as the region's next. The least is best.
+  std::pair<bool, std::size_t> fit(std::size_t region, NodeId node) const {
+    return {has(region, node), company(node, placement_[region], *this)};
+  }
   std::size_t load(NodeId node) const { return load_[raw(node)]; }
 
+  const Layout& layout_;
   const std::vector<NodeId>& nodes_;
+  Districts districts_;
   std::size_t replicas_;
   Placement members_before_;
   Placement placement_;
@@ -140,9 +171,10 @@ class Placer {
 
 }  // namespace
 
-Placement place(const Placement& previous, std::size_t region_count, const std::vector<NodeId>& nodes) {
-  if (nodes.empty()) throw Error("a cluster needs at least one active node");
-  return Placer(previous, region_count, nodes).run();
+Placement place(const Placement& previous, std::size_t region_count, const Layout& layout,
+                std::span<const Vec2> centres) {
+  if (layout.active.empty()) throw Error("a cluster needs at least one active node");
+  return Placer(previous, region_count, layout).run(centres);
 }
 
 }  // namespace harborline::cluster

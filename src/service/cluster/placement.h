@@ -2,7 +2,8 @@
 
 #include <vector>
 
-#include "base/ids.h"
+#include "base/geometry.h"
+#include "base/spread.h"
 
 namespace harborline::cluster {
 
@@ -16,9 +17,11 @@ inline constexpr std::size_t kSparesPerRegion = 3;
 // For each region, its nodes, best first: the leader, the followers, and then the spares.
 using Placement = std::vector<std::vector<NodeId>>;
 
-// Evens out leaderships and replicas over `nodes`, keeping as much of `previous` as that allows. Regions with
-// near ids share a leader, so that their reports cross no link. One leader's regions have different
-// followers, so that its load spreads when it dies.
-Placement place(const Placement& previous, std::size_t region_count, const std::vector<NodeId>& nodes);
+// Spreads each region's nodes over the zones, and then evens out leaderships and replicas, keeping as much of
+// `previous` as that allows. Regions with near ids share a leader, so that their reports cross no link. One
+// leader's regions have different followers, so that its load spreads when it dies. If no node has a zone,
+// the regions' `centres` tell which nodes are near each other.
+Placement place(const Placement& previous, std::size_t region_count, const Layout& layout,
+                std::span<const Vec2> centres = {});
 
 }  // namespace harborline::cluster

@@ -168,10 +168,12 @@ std::optional<WallTime> Registry::enrolled_unaudited_at(VehicleId vehicle) {
 }
 
 Issuer::Issuer(const wire::SigningKey& authority, const std::shared_ptr<const Cluster>& cluster)
-    : authority_(authority) {
+    : authority_(authority), layout_(cluster->layout()) {
   for (const Node& node : cluster->nodes) {
     if (node.standing == Standing::kActive && node.is_resolved()) contacts_.push_back(node.contact());
   }
+  std::ranges::stable_sort(contacts_, {},
+                           [this](const wire::Contact& each) { return layout_.zone_of(each.node); });
 }
 
 wire::SecretKey Issuer::key_of(const Enrolment& enrolment) const {
@@ -191,6 +193,7 @@ wire::Credentials Issuer::credentials_of(const Enrolment& enrolment) const {
   std::vector<wire::Contact> seeds;
   for (std::size_t seed = 0; seed < count; ++seed)
     seeds.push_back(contacts_[(first + seed * contacts_.size() / count) % contacts_.size()]);
+  spread(seeds.front().node, std::span(seeds).subspan(1), layout_, &wire::Contact::node);
   return wire::make_credentials(authority_, identity, key_of(enrolment), std::move(seeds));
 }
 

@@ -68,7 +68,8 @@ class Issuer {
 
  private:
   wire::SigningKey authority_;
-  std::vector<wire::Contact> contacts_;
+  Layout layout_;
+  std::vector<wire::Contact> contacts_;  // Zone by zone, so that every few of them take in each zone.
 };
 
 }  // namespace harborline::cluster

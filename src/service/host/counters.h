@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <string>
+
 #include "region/counters.h"
 
 namespace harborline::host {
@@ -20,6 +23,7 @@ struct Counters {
   std::uint32_t dossiers_held = 0;
   std::uint32_t second_tier_pairs = 0;
   Duration clock_offset{};
+  std::map<std::string, std::uint32_t> regions_needing_zone;  // Of those led here.
 };
 
 }  // namespace harborline::host

@@ -26,11 +26,26 @@ std::vector<RegionId> expected_regions(const Context& context) {
 // A whole number of frame gaps, so that a round adds no wake-up of its own.
 Duration round_phase_of(NodeId node) { return region::kFrameGap * raw(node) % region::kRound; }
 
+std::map<std::string, std::uint32_t> regions_needing_zone(std::span<const replica::ReplicaStatus> replicas,
+                                                          const cluster::Cluster& cluster,
+                                                          const Layout& layout) {
+  std::map<std::string, std::uint32_t> regions;
+  for (const replica::ReplicaStatus& status : replicas) {
+    if (!status.has_majority) continue;
+    std::vector<NodeId> working = status.route.members;
+    std::erase_if(working, [&](NodeId node) { return contains(status.waiting_on, node); });
+    for (const std::uint16_t zone : zones_needed(working, status.route.members.size(), layout))
+      ++regions[cluster.zones()[zone - 1]];
+  }
+  return regions;
+}
+
 }  // namespace
 
 Host::Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const wire::SecretKey& key,
            Lane lane, std::vector<replica::StoredReplica> disk, Driver& driver, Now now)
     : context_{std::move(cluster), self, lane, driver},
+      layout_(context_.cluster->layout()),
       balancer_(self),
       registers_(self, std::move(disk), expected_regions(context_), *this, now.mono),
       router_(context_, registers_),
@@ -123,6 +138,7 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
            !contains(act.sole_members_starts, vitals_.started());
   });
   context_.cluster = std::move(cluster);
+  layout_ = context_.cluster->layout();
   door_.follow_cluster();
   follow_placement(now.mono);
   if (started_from_old_file) registers_.started_from_old_placement(now.mono);
@@ -287,6 +303,7 @@ void Host::sweep(Now now) {
     counters.second_tier_pairs += region.load().second_tier;
   }
   counters.regions_led = leaderships_.size();
+  counters.regions_needing_zone = regions_needing_zone(replicas, *context_.cluster, layout_);
   counters.clock_offset = clock_.offset();
   counters.regions_rolled_back = rollbacks(now.wall).size();
   vitals_.count(counters.regions.reports, counters.regions.null_trust_reports, now.mono);

@@ -54,6 +54,7 @@ class Host : private replica::Environment {
   void write(replica::DiskWrite write) override;
   std::uint64_t random() override;
   std::vector<NodeId> preferred_nodes(RegionId region) override;
+  const Layout& layout() override { return layout_; }
   bool is_revoked(NodeId node) override;
   bool is_ready_to_lead() override { return context_.driver.is_ready_to_lead(); }
   std::uint64_t file_version() override { return context_.cluster->version; }
@@ -101,6 +102,7 @@ class Host : private replica::Environment {
   void vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now);
 
   Context context_;
+  Layout layout_;  // Of the cluster file.
   Balancer balancer_;
   replica::Registers registers_;
   Router router_;

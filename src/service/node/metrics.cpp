@@ -151,6 +151,17 @@ void add_versions(const cluster::Cluster& cluster, Page& page) {
   }
 }
 
+void add_zones(const NodeSnapshot& node, Page& page) {
+  page.heading("regions_needing_zone", "Regions led here that the zone's loss would stop.", "gauge");
+  for (const std::string& zone : node.cluster->zones()) {
+    page.sample("regions_needing_zone", fmt::format("{{{}}}", label("zone", zone)),
+                total(node, [&](auto& lane) {
+                  const auto found = lane.host.regions_needing_zone.find(zone);
+                  return found != lane.host.regions_needing_zone.end() ? found->second : 0;
+                }));
+  }
+}
+
 }  // namespace
 
 std::string metrics_text(const NodeSnapshot& node) {
@@ -160,6 +171,7 @@ std::string metrics_text(const NodeSnapshot& node) {
   page.scalar("healthy", "1 if the health endpoint finds nothing wrong.", ailments_of(node).empty() ? 1 : 0);
   page.scalar("cluster_version", "The version of the cluster file in use.", node.cluster->version);
   add_versions(*node.cluster, page);
+  add_zones(node, page);
   page.scalar("regions", "Regions in the whole city.", node.cluster->city->region_count());
   page.scalar("links_refused_total", "Callers that did not prove a listed key.", node.links_refused);
   page.scalar("feed_drops_total", "Records dropped because an operator read too slowly.",

@@ -4,6 +4,7 @@
 #include <string_view>
 #include <vector>
 
+#include "base/spread.h"
 #include "replica/disk.h"
 #include "replica/membership.h"
 
@@ -21,6 +22,11 @@ class Environment {
   virtual std::uint64_t random() = 0;
   // The nodes that should hold the region, best first: its leader, active followers, standbys and spares.
   virtual std::vector<NodeId> preferred_nodes(RegionId region) = 0;
+  // The other nodes on which a replica may be rebuilt, and every node's zone.
+  virtual const Layout& layout() {
+    static const Layout none;
+    return none;
+  }
   // Such a node is gone for good, and so is its disk.
   virtual bool is_revoked(NodeId /*node*/) { return false; }
   // Until it is, a leader here would fall silent and be deposed. So it takes over only when it is asked to.

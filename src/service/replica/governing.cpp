@@ -84,15 +84,17 @@ void Replica::plan(Leading& leading) {
     return;
   }
   if (leading.roll_call) return;
-  const std::optional<Move> move = choose_move(context_.self, leading.peers, preferred_, context_.now);
-  if (!move || self().fitness != Fitness::kFit) {
+  const std::vector<Move> moves = choose_moves(
+      context_.self, leading.peers, {region_, preferred_, context_.environment.layout()}, context_.now);
+  if (moves.empty() || self().fitness != Fitness::kFit) {
     leading.invitations = 0;
-  } else if (move->candidates.empty()) {
+  } else if (const Move& move = move_in_turn(moves, leading.invitations); !move.joining) {
     call_roll(leading, std::nullopt);
   } else {
+    ++leading.invitations;
     pb::Message message;
     message.mutable_invite();
-    send(move->candidates[leading.invitations++ % move->candidates.size()], std::move(message));
+    send(*move.joining, std::move(message));
   }
 }
 
@@ -112,10 +114,11 @@ void Replica::call_roll(Leading& leading, std::optional<Peer> joining) {
 void Replica::try_change(Leading& leading) {
   const Leading::RollCall call = *leading.roll_call;
   const std::optional<Peer>& joining = call.joining;
-  const std::optional<Move> move = choose_move(context_.self, leading.peers, preferred_, context_.now);
-  const bool is_wanted =
-      move && (joining ? contains(move->candidates, joining->node) : move->candidates.empty());
-  if (!is_wanted || context_.now >= call.until) return leading.roll_call.reset();
+  const std::vector<Move> moves = choose_moves(
+      context_.self, leading.peers, {region_, preferred_, context_.environment.layout()}, context_.now);
+  const auto move =
+      std::ranges::find(moves, joining ? std::optional(joining->node) : std::nullopt, &Move::joining);
+  if (move == moves.end() || context_.now >= call.until) return leading.roll_call.reset();
 
   Membership changing{roster_, roster_.nodes};
   std::erase(changing.next, move->leaving);

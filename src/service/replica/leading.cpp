@@ -61,6 +61,7 @@ void Replica::rank_peers(Leading& leading) const {
   std::ranges::sort(leading.peers, {}, [this](const Peer& peer) {
     return std::pair(rank_of(peer.node, preferred_), peer.node);
   });
+  spread(context_.self, std::span(leading.peers), context_.environment.layout(), &Peer::node);
   leading.active = 0;
   for (std::size_t dependable = 0; leading.active < leading.peers.size() && dependable < kActiveFollowers;)
     dependable += leading.peers[leading.active++].is_dependable(context_.now) ? 1 : 0;

@@ -13,6 +13,8 @@ std::optional<Route> Replica::route() const {
   std::ranges::sort(route.members, {}, [this](NodeId node) {
     return std::tuple(node != leader_, rank_of(node, preferred_), node);
   });
+  if (!route.members.empty())
+    spread(route.members.front(), std::span(route.members).subspan(1), context_.environment.layout());
   return route;
 }
 
@@ -122,7 +124,7 @@ void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& statu
         names(unleased));
   } else if (lost != leading.peers.end()) {
     status.trouble = fmt::format(
-        "{} is absent or its disk is unfit, and no spare has taken its place: mend it, or add a node",
+        "{} is absent or its disk is unfit, and no other node has taken its place: mend it, or add a node",
         name(lost->node));
   }
 }
