@@ -11,6 +11,7 @@ from recordings import write
 from rig import Cluster, eventually
 from test_after_operators import dossier, is_alarmed
 from trial import copy_disk, end, paused, swap_disk
+from zones import ZonedCluster
 
 
 def members_of(cluster, region):
@@ -95,7 +96,7 @@ def test_a_home_whose_disks_all_go_back_frees_no_liar(tmp_path, city):
 
 
 def test_clearing_a_flag_that_took_a_lost_ones_number_leaves_the_lost_one(tmp_path):
-    with Cluster(tmp_path, convoy.write_city(tmp_path / "city.geojson", 12), nodes=12) as cluster:
+    with ZonedCluster(tmp_path, convoy.write_city(tmp_path / "city.geojson", 12), 12, zones=12) as cluster:
         cluster.settle()
         home, away = members_of(cluster, "r4"), members_of(cluster, "r0")
         assert not set(home) & set(away)

@@ -39,13 +39,11 @@ std::string outlook_without(const Survey& survey, NodeId node) {
   std::size_t stopped = 0;
   std::size_t short_of_it = 0;
   std::size_t with_spare = 0;
-  for (std::size_t index = 0; index < survey.regions.size(); ++index) {
-    const RegionView& region = survey.regions[index];
+  for (const RegionView& region : survey.regions) {
     if (!contains(region.replicas, node)) continue;
-    const std::vector<NodeId> preferred = survey.cluster->preferred_nodes(static_cast<RegionId>(index));
     const auto is_spare = [&](const NodeView& other) {
-      return other.status && other.status->disk_failure.empty() && contains(preferred, other.node.id) &&
-             !contains(region.replicas, other.node.id);
+      return other.status && other.status->disk_failure.empty() &&
+             other.node.standing == cluster::Standing::kActive && !contains(region.replicas, other.node.id);
     };
     ++(region.leader ? short_of_it : stopped);
     with_spare += region.leader && std::ranges::any_of(survey.nodes, is_spare) ? 1 : 0;

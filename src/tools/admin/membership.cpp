@@ -3,6 +3,7 @@
 #include "admin/addresses.h"
 #include "admin/founding.h"
 #include "admin/processes.h"
+#include "admin/zones.h"
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/replace_file.h"
@@ -95,14 +96,26 @@ void admit(Publication& next, const cluster::Node& node) {
 
 }  // namespace
 
-void add_node(Publication& next, const std::string& name, const std::string& address) {
+void add_node(Publication& next, const std::string& name, const std::string& address,
+              const std::string& zone) {
   cluster::Cluster& draft = next.draft();
   if (address.empty() && !std::ranges::all_of(draft.nodes, node::is_local))
     throw Error("this cluster is on several machines: give the new node's address");
-  admit(next, address.empty() ? next_local_node(name, draft.nodes) : node_at(name, address));
+  cluster::Node node = address.empty() ? next_local_node(name, draft.nodes) : node_at(name, address);
+  node.zone = zone_named(zone, draft.nodes);
+  admit(next, node);
   draft.place_regions();
   next.note(cluster::kNodeAdded, name, draft.nodes.back().host).sole_members_starts =
       starts_of_sole_members(next.before());
+}
+
+void set_zones(Publication& next, std::span<const cluster::Node> zoned) {
+  for (const cluster::Node& wanted : zoned) {
+    cluster::Node& node = node_named(next, wanted.name);
+    const std::string zone = zone_named(wanted.zone, next.draft().nodes);
+    if (std::exchange(node.zone, zone) != zone) next.note("zone_set", node.name, zone);
+  }
+  next.draft().place_regions();
 }
 
 void drain_node(Publication& next, const std::string& name) {
@@ -131,12 +144,14 @@ void revoke_node(Publication& next, const std::string& name, Risk risk) {
   next.once_stored([&directory = next.directory(), name = node.name] { archive_folder(directory, name); });
 }
 
-void replace_node(Publication& next, const std::string& name, const std::string& address, Risk risk) {
+void replace_node(Publication& next, const std::string& name, const std::string& address,
+                  const std::string& zone, Risk risk) {
   cluster::Cluster& draft = next.draft();
   const cluster::Node old = draft.named(name);
   if (risk == Risk::kRefuse) require_dispensable(next, old);
   cluster::Node heir = address.empty() ? old : node_at(name, address);
   heir.standing = cluster::Standing::kActive;
+  heir.zone = zone.empty() ? old.zone : zone_named(zone, draft.nodes);
   node_named(next, name).standing = cluster::Standing::kRevoked;
   admit(next, heir);
   next.note(cluster::kNodeReplaced, name, heir.host);

@@ -7,12 +7,16 @@
 namespace harborline::admin {
 
 // An empty address puts the node on this machine, beside the others.
-void add_node(Publication& next, const std::string& name, const std::string& address);
+void add_node(Publication& next, const std::string& name, const std::string& address,
+              const std::string& zone);
+// Each of `zoned` has a listed node's name, and its new zone.
+void set_zones(Publication& next, std::span<const cluster::Node> zoned);
 void drain_node(Publication& next, const std::string& name);
 void restore_node(Publication& next, const std::string& name);
 void revoke_node(Publication& next, const std::string& name, Risk risk);
-// Revokes the node, and gives its name and regions to one with a new key and no data. An empty address keeps
-// the old one.
-void replace_node(Publication& next, const std::string& name, const std::string& address, Risk risk);
+// Revokes the node, and gives its name and regions to one with a new key and no data. An empty address or
+// zone keeps the old one.
+void replace_node(Publication& next, const std::string& name, const std::string& address,
+                  const std::string& zone, Risk risk);
 
 }  // namespace harborline::admin

@@ -1,10 +1,12 @@
 #include "admin/nodes_file.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_split.h>
 
 #include <utility>
 
 #include "admin/table.h"
+#include "admin/zones.h"
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/wide_text.h"
@@ -15,6 +17,8 @@ namespace {
 constexpr std::size_t kMaxFileBytes = 4 << 20;
 constexpr std::array<std::string_view, 3> kNameHeadings{"name", "node", "nodename"};
 constexpr std::array<std::string_view, 5> kAddressHeadings{"address", "host", "hostname", "ip", "ipaddress"};
+constexpr std::array<std::string_view, 4> kZoneHeadings{"zone", "zonename", "availabilityzone",
+                                                        "failuredomain"};
 
 using Cells = std::vector<std::string>;
 
@@ -30,6 +34,7 @@ struct Columns {
   std::optional<std::size_t> address = 1;
   std::optional<std::size_t> port;
   std::optional<std::size_t> metrics_port = 2;
+  std::optional<std::size_t> zone;
 };
 
 // Below the first line, where it could be taken for a node's, a header must also head the names.
@@ -42,6 +47,7 @@ std::optional<Columns> header_in(const std::string& line, bool is_first) {
     const std::string heading = plain_heading(headings[index]);
     if (contains(kNameHeadings, heading)) columns.name = index;
     if (contains(kAddressHeadings, heading)) columns.address = index;
+    if (contains(kZoneHeadings, heading)) columns.zone = index;
     if (heading == "port") columns.port = index;
     if (heading.starts_with("metrics")) columns.metrics_port = index;
   }
@@ -55,10 +61,10 @@ Cells cells_in(const std::string& line, const Columns& columns, std::string_view
   return rows.empty() ? Cells{} : std::move(rows.front().cells);
 }
 
-cluster::Node node_in(const Cells& cells, const Columns& columns, std::size_t index) {
+cluster::Node node_in(const Cells& cells, const Columns& columns, std::span<const cluster::Node> above) {
   if (cells.size() > columns.count && !cells.back().empty())
     throw Error("expected up to {} columns, and found {}", columns.count, cells.size());
-  const std::string numbered = fmt::format("n{}", index);
+  const std::string numbered = fmt::format("n{}", above.size());
   if (cells.size() == 1 && !columns.delimiter) return node_at(numbered, cells[0]);
   const auto cell = [&](std::optional<std::size_t> column) {
     return column && *column < cells.size() ? cells[*column] : "";
@@ -66,8 +72,20 @@ cluster::Node node_in(const Cells& cells, const Columns& columns, std::size_t in
   const auto port = [&](std::optional<std::size_t> column) {
     return cell(column).empty() ? std::nullopt : std::optional(port_in(cell(column)));
   };
-  return node_at(columns.name ? cell(columns.name) : numbered, cell(columns.address),
-                 port(columns.metrics_port), port(columns.port).value_or(kDefaultPort));
+  cluster::Node node = node_at(columns.name ? cell(columns.name) : numbered, cell(columns.address),
+                               port(columns.metrics_port), port(columns.port).value_or(kDefaultPort));
+  node.zone = zone_named(cell(columns.zone), above);
+  return node;
+}
+
+// Returns the comment. None begins between quotes.
+std::string cut_comment(std::string& line) {
+  std::size_t end = 0;
+  for (bool quoted = false; end < line.size() && (quoted || line[end] != '#'); ++end)
+    quoted ^= line[end] == '"';
+  std::string comment = line.substr(end);
+  line.resize(end);
+  return comment;
 }
 
 // The columns, and the first line that may be a node's. A title above a header does no harm.
@@ -86,7 +104,8 @@ std::pair<Columns, std::size_t> layout_of(const std::vector<std::string>& lines)
 std::vector<cluster::Node> read_nodes_file(const std::filesystem::path& path) {
   InputFile file(path);
   std::vector<std::string> lines = absl::StrSplit(plain_lines(read_text(file, kMaxFileBytes)), '\n');
-  for (std::string& line : lines) line.resize(std::min(line.find('#'), line.size()));
+  std::vector<std::string> comments;
+  std::ranges::transform(lines, std::back_inserter(comments), cut_comment);
   const auto [columns, first] = layout_of(lines);
   std::vector<cluster::Node> nodes;
   for (std::size_t index = first; index < lines.size(); ++index) {
@@ -94,7 +113,12 @@ std::vector<cluster::Node> read_nodes_file(const std::filesystem::path& path) {
     if (cells.empty()) continue;
     try {
       if (nodes.size() == kMaxNodes) throw Error("over the limit of {} nodes", kMaxNodes);
-      cluster::Node node = node_in(cells, columns, nodes.size());
+      // As comments, "Hall #1" and "Hall #2" would be one zone.
+      if (columns.zone == cells.size() - 1 && comments[index].size() > 1 &&
+          absl::ascii_isdigit(comments[index][1]))
+        throw Error(
+            "# begins a comment: put a zone's name in quotes if it has one, or else a space after the #");
+      cluster::Node node = node_in(cells, columns, nodes);
       require_distinct(node, nodes);
       nodes.push_back(std::move(node));
     } catch (const Error& error) {

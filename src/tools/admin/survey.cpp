@@ -80,15 +80,24 @@ void find_cuts(const cluster::Cluster& cluster, const Statuses& statuses, Durati
   }
 }
 
-// A leader seats no node that is silent, and takes the next that is preferred instead.
-void find_destined(const std::vector<NodeId>& preferred, const Statuses& statuses, RegionView& view) {
-  for (const NodeId node : preferred) {
-    const bool is_member = contains(view.replicas, node);
-    const bool may_join = statuses.contains(node) && statuses.at(node).disk_failure.empty();
-    if (view.destined.size() == replica::kMembers || !(is_member || may_join)) continue;
-    view.destined.push_back(node);
-    if (!is_member || contains(view.working, node)) view.destined_working.push_back(node);
+// A leader seats no node that is silent, and takes the next that is preferred instead. Which other node it
+// takes can't be foreseen, but one that it has taken stays until a better one answers.
+void find_destined(std::vector<NodeId> nodes, const Layout& layout, const Statuses& statuses,
+                   RegionView& view) {
+  for (const NodeId member : view.replicas) {
+    if (!contains(nodes, member) && contains(layout.active, member)) nodes.push_back(member);
   }
+  std::erase_if(nodes, [&](NodeId node) {
+    const bool may_join = statuses.contains(node) && statuses.at(node).disk_failure.empty();
+    return !may_join && !contains(view.replicas, node);
+  });
+  if (nodes.empty()) return;
+  spread(nodes.front(), std::span(nodes).subspan(1), layout);
+  nodes.resize(std::min(nodes.size(), replica::kMembers));
+  view.destined = nodes;
+  std::ranges::copy_if(nodes, std::back_inserter(view.destined_working), [&](NodeId node) {
+    return !contains(view.replicas, node) || contains(view.working, node);
+  });
 }
 
 bool has_cuts(const Survey& survey) {
@@ -146,11 +155,12 @@ Survey survey_of(std::shared_ptr<const cluster::Cluster> cluster,
       heard[replica.route.region].push_back({node, &replica, contains(status.serving, replica.route.region)});
   }
   Survey survey{std::move(cluster)};
+  const Layout layout = survey.cluster->layout();
   for (std::size_t index = 0; index < survey.cluster->city->region_count(); ++index) {
     const auto region = static_cast<RegionId>(index);
     RegionView& view = survey.regions.emplace_back(view_of(*survey.cluster, region, heard[region]));
     find_cuts(*survey.cluster, statuses, asking_for + host::kHeardJustNow, view);
-    find_destined(survey.cluster->preferred_nodes(region), statuses, view);
+    find_destined(survey.cluster->preferred_nodes(region), layout, statuses, view);
   }
   for (const cluster::Node& node : survey.cluster->nodes) {
     if (node.is_revoked()) continue;

@@ -7,6 +7,7 @@
 #include "admin/advice.h"
 #include "admin/columns.h"
 #include "admin/founding.h"
+#include "admin/zones.h"
 #include "base/contains.h"
 #include "cluster/makes.h"
 
@@ -35,6 +36,7 @@ Json node_json(const Survey& survey, const NodeView& view) {
   Json json{{"node", view.node.name},
             {"address", address_of(view.node, view.node.endpoint.port)},
             {"metrics", address_of(view.node, view.node.metrics_port)},
+            {"zone", view.node.zone.empty() ? Json() : Json(view.node.zone)},
             {"state", view.state()},
             {"advice", advice_json(survey, view)}};
   if (!view.status) {
@@ -60,6 +62,8 @@ std::string percent_text(const Json& share) {
 std::string nodes_table(const Survey& survey) {
   std::vector<Row> rows{{"node", "address", "state", "software", "leads", "replicas", "null trust",
                          "cluster file", "clock offset"}};
+  const bool has_zones = !survey.cluster->zones().empty();
+  if (has_zones) rows.front().emplace_back("zone");
   for (const NodeView& view : survey.nodes) {
     Row row{view.node.name, address_of(view.node, view.node.endpoint.port), std::string(view.state())};
     if (const auto& status = view.status) {
@@ -69,6 +73,7 @@ std::string nodes_table(const Survey& survey) {
                   std::to_string(status->cluster_version), fmt::format("{} ms", status->clock_offset / 1ms)});
     }
     row.resize(rows.front().size(), "-");
+    if (has_zones && !view.node.zone.empty()) row.back() = view.node.zone;
     rows.push_back(std::move(row));
   }
   return columns(std::move(rows));
@@ -205,6 +210,8 @@ std::string status_text(const Survey& survey) {
   if (const Json share = null_trust_json(survey.nodes); !share.is_null())
     text += fmt::format("In the last minute, {} of reports had null trust.\n", percent_text(share));
   text += fmt::format("\n{}\n{}", nodes_table(survey), makes_table(*survey.cluster));
+  if (const std::string zones = zones_table(survey); !zones.empty())
+    text += "\n" + zones + flaws_of_zones(*survey.cluster);
   if (const std::string troubles = troubles_text(survey); !troubles.empty()) text += "\n" + troubles;
   if (const std::string_view lack = lack_of_protection(*survey.cluster); !lack.empty())
     text += fmt::format("\n{}\n", lack);
@@ -216,7 +223,7 @@ std::string status_json(const Survey& survey) {
   Json json{{"segments", Json::array()},      {"regions", Json::array()},
             {"nodes", Json::array()},         {"cluster_version", cluster.version},
             {"settled", survey.is_settled()}, {"null_trust", null_trust_json(survey.nodes)},
-            {"makes", makes_json(cluster)}};
+            {"makes", makes_json(cluster)},   {"zones", zones_json(survey)}};
   for (const Segment& segment : cluster.city->segments()) {
     if (segment.retired()) continue;
     Json entry{{"segment", segment.name}, {"region", region_name(segment.region)}};

@@ -7,6 +7,7 @@
 #include "admin/addresses.h"
 #include "admin/founding.h"
 #include "admin/local_cluster.h"
+#include "admin/zones.h"
 #include "base/error.h"
 #include "city/city_file.h"
 #include "node/node.h"
@@ -49,10 +50,17 @@ struct FoundingOptions {
     app.add_option("--city", city, "The map, as GeoJSON");
     app.add_option("--nodes", node_count, "This many nodes, n0, n1 and so on, all on this machine")
         ->check(CLI::Range(std::size_t{1}, admin::kMaxNodes));
+    app.add_option("--zones", zone_count, "Divide them into this many zones, z0, z1 and so on")
+        ->check(CLI::Range(std::size_t{1}, admin::kMaxNodes))
+        ->needs("--nodes");
     app.add_option("--base-port", base_port,
                    "They use two ports each, from here (default: any that are free)")
         ->check(CLI::Range(1, 65535));
     app.add_option("--sensor-model", sensor_model, "A model that `calibrate` fitted");
+  }
+
+  std::vector<cluster::Node> local_nodes() const {
+    return admin::in_zones(admin::local_nodes(node_count, base_port), zone_count);
   }
 
   cluster::Cluster found(const cluster::Directory& directory, const std::vector<cluster::Node>& nodes) const {
@@ -64,11 +72,13 @@ struct FoundingOptions {
   std::filesystem::path city;
   std::filesystem::path sensor_model;
   std::size_t node_count = 0;
+  std::size_t zone_count = 0;
   std::optional<std::uint16_t> base_port;
 };
 
 inline void warn_if_unprotected(const cluster::Cluster& cluster) {
   if (const auto lack = admin::lack_of_protection(cluster); !lack.empty()) fmt::print(stderr, "{}\n", lack);
+  fmt::print(stderr, "{}", admin::flaws_of_zones(cluster));
 }
 
 }  // namespace harborline::cli

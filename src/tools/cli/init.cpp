@@ -26,9 +26,9 @@ int run(const Options& options) {
   const FoundingOptions& founding = options.founding;
   if (options.nodes_file.empty() && founding.node_count == 0) throw Error("give --nodes-file or --nodes");
   const cluster::Directory directory(options.directory);
-  const cluster::Cluster cluster = founding.found(
-      directory, options.nodes_file.empty() ? admin::local_nodes(founding.node_count, founding.base_port)
-                                            : admin::read_nodes_file(options.nodes_file));
+  const cluster::Cluster cluster =
+      founding.found(directory, options.nodes_file.empty() ? founding.local_nodes()
+                                                           : admin::read_nodes_file(options.nodes_file));
   fmt::print("Founded a cluster of {} and {} in {}.\n", counted(cluster.nodes.size(), "node"),
              counted(cluster.city->region_count(), "region"), directory.root().string());
   if (!options.nodes_file.empty())
@@ -45,7 +45,8 @@ Action declare(CLI::App& app) {
   options->founding.add_to(app);
   app.get_option("--city")->required();
   app.add_option("--nodes-file", options->nodes_file,
-                 "Nodes on separate machines, one a line: NAME HOST[:PORT]")
+                 "Nodes on separate machines, one a line: NAME HOST[:PORT]. Or a CSV with the columns name, "
+                 "address, port and zone")
       ->excludes("--nodes", "--base-port");
   return [options] { return run(*options); };
 }

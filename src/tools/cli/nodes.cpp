@@ -1,4 +1,5 @@
 #include "admin/membership.h"
+#include "admin/nodes_file.h"
 #include "base/counted.h"
 #include "cli/command.h"
 #include "cli/outcome.h"
@@ -10,6 +11,8 @@ struct Options {
   std::filesystem::path directory;
   std::string name;
   std::string address;
+  std::string zone;
+  std::filesystem::path nodes_file;
   std::vector<std::string> names;
   bool force = false;
   admin::StartOptions start;
@@ -39,13 +42,31 @@ std::string how_to_start(const cluster::Directory& directory, const cluster::Nod
                      directory.node(node.name).root().string(), node.host);
 }
 
+std::vector<cluster::Node> zoned_nodes(const Options& options) {
+  if (!options.nodes_file.empty()) {
+    std::vector<cluster::Node> nodes = admin::read_nodes_file(options.nodes_file);
+    if (std::ranges::all_of(nodes, &std::string::empty, &cluster::Node::zone))
+      throw Error("{}: it gives no zone: head a column \"zone\"", options.nodes_file.string());
+    return nodes;
+  }
+  if (options.names.empty()) throw Error("give NODE=ZONE, or --nodes-file");
+  std::vector<cluster::Node> nodes;
+  for (const std::string& pair : options.names) {
+    const std::size_t sign = pair.find('=');
+    if (sign == std::string::npos) throw Error("\"{}\" is not NODE=ZONE", pair);
+    nodes.push_back({.name = pair.substr(0, sign), .zone = pair.substr(sign + 1)});
+  }
+  return nodes;
+}
+
 int change(Options& options, const std::string& verb) {
   admin::Publication next{cluster::Directory(options.directory)};
   const admin::Risk risk = options.force ? admin::Risk::kAccept : admin::Risk::kRefuse;
-  if (verb == "add") admin::add_node(next, options.name, options.address);
-  if (verb == "replace") admin::replace_node(next, options.name, options.address, risk);
+  if (verb == "add") admin::add_node(next, options.name, options.address, options.zone);
+  if (verb == "replace") admin::replace_node(next, options.name, options.address, options.zone, risk);
   if (verb == "drain") admin::drain_node(next, options.name);
   if (verb == "restore") admin::restore_node(next, options.name);
+  if (verb == "zone") admin::set_zones(next, zoned_nodes(options));
   options.outcome.published(next.publish(risk));
   if (verb == "add" || verb == "replace")
     options.outcome.say(how_to_start(next.directory(), next.draft().nodes.back()));
@@ -67,12 +88,19 @@ Action declare(CLI::App& app) {
     parser->add_option("name", options->name, "The node")->required();
     return parser;
   };
-  on_one_node("add", "List a new node, and give it a share of the regions")
-      ->add_option("address", options->address, "HOST[:PORT] (default: on this machine)");
+  CLI::App* add = on_one_node("add", "List a new node, and give it a share of the regions");
+  add->add_option("address", options->address, "HOST[:PORT] (default: on this machine)");
+  add->add_option("--zone", options->zone, "Nodes of one zone may all fail together");
+  CLI::App* zone = verb("zone", "Say which nodes may fail together, and spread each region over the zones");
+  CLI::Option* pairs =
+      zone->add_option("zones", options->names, "NODE=ZONE for each node, or NODE= for none");
+  zone->add_option("--nodes-file", options->nodes_file, "As for `init`, with a column headed zone")
+      ->excludes(pairs);
   on_one_node("drain", "Move all of a node's regions to the others");
   on_one_node("restore", "Give a drained node a share of the regions again");
   CLI::App* replace = on_one_node("replace", "Revoke a node, and give its name and regions to a new one");
   replace->add_option("address", options->address, "HOST[:PORT] (default: the old node's)");
+  replace->add_option("--zone", options->zone, "Its zone (default: the old node's)");
   replace->add_flag("--force", options->force, "Even if a region then stops until you vouch");
   CLI::App* rolling = verb("restart", "Restart this machine's nodes one at a time, with no break in service");
   rolling->add_option("names", options->names, "The nodes (default: all)");
@@ -83,7 +111,8 @@ Action declare(CLI::App& app) {
   };
 }
 
-const Command kNodes{"nodes", "Add, drain, replace and restart a running cluster's nodes", declare};
+const Command kNodes{
+    "nodes", "Add, drain, replace and restart a running cluster's nodes, and set their zones", declare};
 
 }  // namespace
 }  // namespace harborline::cli

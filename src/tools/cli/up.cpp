@@ -47,6 +47,13 @@ void require_same(const cluster::Directory& directory, const FoundingOptions& fo
                 has_act([](const cluster::Act& act) { return act.kind.starts_with("node_"); }),
             counted(node_count, "node"), "nodes add");
   }
+  if (const std::size_t zone_count = cluster.zones().size();
+      founding.zone_count > 0 && founding.zone_count != zone_count) {
+    differs(has_act([](const cluster::Act& act) {
+              return act.kind.starts_with("node_") || act.kind == "zone_set";
+            }),
+            counted(zone_count, "zone"), "nodes zone");
+  }
   if (!founding.city.empty()) {
     const City city = read_city(founding.city);
     if (city.plan() != cluster.city->plan() &&
@@ -67,7 +74,7 @@ int run(const Options& options) {
   const cluster::Directory directory(options.directory);
   const FoundingOptions& founding = options.founding;
   if (!directory.has_cluster() && !founding.city.empty() && founding.node_count > 0) {
-    founding.found(directory, admin::local_nodes(founding.node_count, founding.base_port));
+    founding.found(directory, founding.local_nodes());
   } else {
     require_same(directory, founding);
   }

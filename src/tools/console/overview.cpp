@@ -2,6 +2,7 @@
 
 #include "admin/advice.h"
 #include "admin/survey_text.h"
+#include "admin/zones.h"
 #include "base/contains.h"
 
 namespace harborline::console {
@@ -61,6 +62,7 @@ Json overview_of(const admin::Survey& survey, const std::map<RegionId, LoadRecor
   return {{"map_generation", survey.cluster->map_generation},
           {"null_trust", admin::null_trust_json(survey.nodes)},
           {"makes", admin::makes_json(*survey.cluster)},
+          {"zones", admin::zones_json(survey)},
           {"regions", std::move(regions)},
           {"nodes", std::move(nodes)}};
 }

@@ -52,20 +52,34 @@ function nodeRow(node) {
 const adviceCard = ({node, advice}) => html("div", {class: "receipt"}, html("b", {class: "bad"}, node),
   facts([["What", advice.what], ["Next", advice.next], ["To do", prose(advice.action)]]));
 
+function zoneRow({zone, nodes, answering, loss_would_stop: regions}) {
+  const stops = regions.map((region) => link(region, addressOf("region", {name: region})));
+  return [
+    zone, nodes.join(", "), `${answering} of ${nodes.length}`,
+    stops.length > 0 ? html("span", {class: "bar wrapping"}, ...stops) : "nothing"
+  ];
+}
+
 /** The worst come first. */
 export function nodesView() {
   const advice = html("div", {class: "pad"});
   const table = tableOf(["Node", "State", "Software", "Serves", "Null trust", "Clock"]);
+  const zones = tableOf(["Zone", "Nodes", "Answering", "Its loss would stop"]);
   const models = tableOf(["Make", "Sensor model", "Version", "Enrolled", "Trial"]);
   const rank = (node) => Object.keys(NODE_STATES).indexOf(node.state);
   const refresh = ({overview}) => {
     const nodes = overview.nodes.toSorted((a, b) => rank(a) - rank(b));
     update(advice, ...nodes.filter((node) => node.advice).map(adviceCard));
     table.fill(nodes.map(nodeRow));
+    zones.element.hidden = overview.zones.length === 0;
+    zones.fill(overview.zones.map(zoneRow));
     models.fill(overview.makes.map(({make, model, version, vehicles, on_trial: onTrial}) => [make, model,
                                      version, count(vehicles), onTrial ? "yes" : "no"]));
   };
-  return {element: html("div", {class: "body"}, advice, table.element, models.element), refresh};
+  return {
+    element: html("div", {class: "body"}, advice, zones.element, table.element, models.element),
+    refresh
+  };
 }
 
 const replicaPill = ({node, ready}) => (ready ? pill(node, "good") : pill(`${node} missing`, "bad"));

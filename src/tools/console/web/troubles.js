@@ -14,7 +14,7 @@ function trouble(tone, title, links) {
 }
 
 /** @returns {HTMLElement[]} */
-export function troubles({regions, nodes}) {
+export function troubles({regions, nodes, zones}) {
   const regionsThat = (holds) =>
     regions.filter(holds).map(({region}) => link(region, addressOf("region", {name: region})));
   const nodesThat = (holds) => nodes.filter(holds).map(({node}) => link(node, addressOf("nodes")));
@@ -24,6 +24,9 @@ export function troubles({regions, nodes}) {
     ...trouble("bad", "No answer from", nodesThat(({state}) => state === "silent")),
     ...trouble("bad", "Disk failed on", nodesThat(({state}) => state === "out")),
     ...trouble("caution", "Replica missing in", regionsThat(({health}) => health === "exposed")),
+    ...trouble("caution", "Regions would stop without zone",
+      zones.filter((zone) => zone.loss_would_stop.length > 0)
+        .map(({zone}) => link(zone, addressOf("nodes")))),
     ...trouble(
       "caution", "Wrong clock on", nodesThat((node) => Math.abs(node.clock_offset_ms) > WRONG_CLOCK_MS)),
   ];
