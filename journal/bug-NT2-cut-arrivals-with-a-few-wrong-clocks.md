@@ -14,5 +14,11 @@ With 18 s, as GPS time gives, one and three were, and `check` called a promise b
 
 **To repeat.** Simulate the town, round each `arrives` down, add 18 s to the `t` of every eighth vehicle, and replay it.
 
-**Open.** No fix was tried. It needs each sender's clock to be estimated from cut arrivals, which changes the order of every such recording and is no small change.
-`test_cut_arrivals_get_no_vehicle_flagged_for_its_fast_clock` in tests/live/test_open_tools.py is expected to fail. It covers the clocks that are 0.6 s fast, and not the other two kinds of rounding.
+**Fix.** The guess is gone, and such a recording is refused. Estimating each sender's clock from rounded arrivals was not tried: a rounded arrival and a wrong clock
+leave the same trace, and the order of the lines already says as much. `--ignore-arrives` reads by that order and by `t`. With it, the recordings above have no flag,
+whether rounded down, up or to the nearest, for all vehicles or a third.
+
+The test is for each sender: three different whole seconds in a row, with one of them over 250 ms from its `t`. One whole second is not enough, since a stalled link
+in a made-up recording gives up its queue on one. A sender whose `t` and `arrives` are both whole shows no rounding of the one alone, and passes.
+
+**Tests.** `test_rounded_arrivals_are_refused_unless_they_are_ignored` and the one after it, in tests/live/test_odd_inputs.py.

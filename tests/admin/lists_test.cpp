@@ -46,6 +46,11 @@ TEST(FleetList, ATitleThatLooksLikeAHeadingIsNotTakenForTheHeader) {
   EXPECT_EQ(fleet_in("Name:,Spring pilot\nname,type\nbus,vehicle\n"), "bus||0 ");
 }
 
+TEST(FleetList, AWordForNothingIsNoGroup) {
+  EXPECT_EQ(fleet_in("name,group\na,-\nb,N/A\nc,#n/a\nd,(None)\ne,?\nf,Nord-1\ng,\u5317\nh,0\n"),
+            "a||0 b||0 c||0 d||0 e||0 f|Nord-1|0 g|\u5317|0 h|0|0 ");
+}
+
 TEST(FleetList, NoVehiclesRowIsTakenForTheHeader) {
   EXPECT_EQ(fleet_in("Name:,Type:\npole,roadside\nvan,vehicle\nbus,bus\n"), "pole||0 van||0 bus||0 ");
   EXPECT_EQ(fleet_in("name,group,notes\nbus,Nord,\"spare, vehicle, group\"\n"), "bus|Nord|0 ");

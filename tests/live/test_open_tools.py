@@ -1,26 +1,12 @@
 """Open bugs in the operator's tools."""
 
 import json
-import math
 import shutil
 
 import convoy
 from open_bug import with_control
 from recordings import Desk
-from rig import Cluster, read_log
-
-
-@with_control("NT2: a fast clock's lines keep their cut arrivals, and are played in bursts")
-def test_cut_arrivals_get_no_vehicle_flagged_for_its_fast_clock(tmp_path, trigger):
-    desk = Desk(tmp_path)
-    reports = desk.town(12, 40, "--seed", 1)
-    fast = sorted({one["vehicle"] for one in reports})[::8]
-    for one in reports:
-        one["t"] += 0.6 * (one["vehicle"] in fast)
-        if trigger:
-            one["arrives"] = math.floor(one["arrives"])
-    desk.replay(reports).check_returncode()
-    assert [flag["vehicle"] for flag in read_log(desk.log)["flag"]] == []
+from rig import Cluster
 
 
 @with_control("NT3: a node without a folder does not count as stopped")

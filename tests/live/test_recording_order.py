@@ -230,17 +230,20 @@ def test_replay_takes_the_reports_of_a_quiet_start_at_their_given_arrivals(tmp_p
 
 
 @pytest.mark.parametrize("piped", [False, True])
-def test_arrivals_that_were_cut_to_whole_seconds_change_no_scene(tmp_path, piped):
+def test_arrivals_that_were_cut_to_whole_seconds_are_refused_or_ignored(tmp_path, piped):
     desk = Desk(tmp_path)
     reports = desk.sketch(Sketch(ring(4), seconds=3))
 
-    def log_of(lines):
+    def replayed(lines, *options):
         path = write(desk.reports, lines)
         source = {"stdin": path.read_text()} if piped else {}
         files = ["--city", desk.city, "--reports", "-" if piped else path, "--out", "-"]
-        return harborline("replay", *files, **source).stdout
+        return harborline("replay", *files, *options, check=False, **source)
 
-    is_same = log_of([one | {"arrives": int(one["t"])} for one in reports]) == log_of(reports)
+    cut = [one | {"arrives": int(one["t"])} for one in reports]
+    refused = replayed(cut)
+    assert refused.returncode == 2 and "rounded to whole seconds" in refused.stderr
+    is_same = replayed(cut, "--ignore-arrives").stdout == replayed(reports).stdout != ""
     assert is_same
 
 

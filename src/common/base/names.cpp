@@ -1,6 +1,7 @@
 #include "base/names.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_replace.h>
 #include <fmt/format.h>
 #include <unicase.h>
 #include <uninorm.h>
@@ -8,6 +9,8 @@
 
 #include <algorithm>
 #include <memory>
+
+#include "base/contains.h"
 
 namespace harborline {
 namespace {
@@ -50,6 +53,17 @@ std::string folded(std::string_view text) {
 
 std::string unless_blank(std::string text) {
   if (text.find_first_not_of(" \t") == std::string::npos) text.clear();
+  return text;
+}
+
+std::string unless_placeholder(std::string text) {
+  constexpr std::string_view kWords[] = {
+      "", "na", "nan", "nil", "none", "null", "nogroup", "notapplicable", "tbd", "undefined", "unknown"};
+  std::string word = absl::StrReplaceAll(absl::AsciiStrToLower(text),
+                                         {{"\u2013", ""}, {"\u2014", ""}, {"\u2212", ""}, {"\u00a0", ""}});
+  std::erase_if(
+      word, [](unsigned char letter) { return absl::ascii_ispunct(letter) || absl::ascii_isspace(letter); });
+  if (contains(kWords, word)) text.clear();
   return text;
 }
 

@@ -18,6 +18,8 @@ std::string folded(std::string_view text);
 
 // A group or make of spaces alone is none.
 std::string unless_blank(std::string text);
+// Empty if it is blank, or is what people and spreadsheets write for nothing, such as "-" or "N/A".
+std::string unless_placeholder(std::string text);
 
 // Why a vehicle can't be enrolled with these, if it can't.
 std::optional<std::string> fault_in_names(std::string_view name, std::string_view group,

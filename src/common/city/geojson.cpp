@@ -1,6 +1,8 @@
 #include "city/geojson.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 
 #include <nlohmann/json.hpp>
 
@@ -127,9 +129,30 @@ json parse_json(std::string_view text, std::string_view source) {
   }
 }
 
+// In a GeoJSON text sequence each feature follows this character, or else has a line to itself.
+constexpr char kRecordSeparator = '\x1e';
+
+std::vector<absl::string_view> records_of(absl::string_view text) {
+  absl::ConsumePrefix(&text, "\xef\xbb\xbf");
+  text = absl::StripAsciiWhitespace(text);
+  const std::size_t line_end = text.find('\n');
+  const bool is_separated = !text.empty() && text.front() == kRecordSeparator;
+  if (!is_separated && (line_end == std::string_view::npos ||
+                        type_of(json::parse(text.substr(0, line_end), nullptr, false)) != "feature"))
+    return {};
+  return absl::StrSplit(text, is_separated ? kRecordSeparator : '\n', absl::SkipWhitespace());
+}
+
 }  // namespace
 
 FeatureCollection parse_features(std::string_view text, std::string_view source) {
+  if (const auto records = records_of({text.data(), text.size()}); !records.empty()) {
+    json list = json::array();
+    for (const absl::string_view record : records)
+      list.push_back(
+          parse_json({record.data(), record.size()}, fmt::format("{}: feature {}", source, list.size())));
+    return {.features = read_features(list, source, "feature")};
+  }
   const json document = parse_json(text, source);
   const json& list = member(document, "features");
   if (!list.is_array())

@@ -52,15 +52,48 @@ bool has_sender(const Line& line, RecordedReport& out) try {
   return false;
 }
 
+// Finds a sender whose `arrives` were rounded to whole seconds. Played so, its reports would come in bursts,
+// and no guess can undo that where its clock may be wrong too.
+class Rounding {
+ public:
+  bool is_shown_by(WallTime measured, WallTime arrives) {
+    if (arrives.time_since_epoch() % 1s != 0s) {
+      *this = {};
+    } else if (arrives != last_ && abs(arrives - measured) % 1s != 0s) {
+      last_ = arrives;
+      ++seconds_;
+    }
+    is_far_ |= seconds_ > 0 && abs(arrives - measured) > kClockTolerance;
+    return is_far_ && seconds_ >= kSeconds;
+  }
+
+ private:
+  // In a row. A stalled link may well give up all that it has queued on one whole second.
+  static constexpr int kSeconds = 3;
+
+  WallTime last_;
+  int seconds_ = 0;
+  bool is_far_ = false;
+};
+
 // Gathers the dates of lines, and puts the lines in order.
 class Dates {
  public:
+  explicit Dates(Arrivals arrivals) : arrivals_(arrivals) {}
+
   // The line's number among those that have dates. A broken line takes that of the line before it.
   std::size_t add(const Line& line) {
     if (has_sender(line, recorded_)) {
       const auto sender = senders_.try_emplace(recorded_.vehicle, senders_.size()).first->second;
-      lines_.push_back({recorded_.arrives, sender, recorded_.arrives != recorded_.report.measured});
-      measured_.push_back(recorded_.report.measured);
+      const WallTime measured = recorded_.report.measured;
+      const bool is_given = arrivals_ == Arrivals::kUsed && recorded_.arrives != measured;
+      if (is_given && roundings_[sender].is_shown_by(measured, recorded_.arrives)) {
+        throw Error(
+            "{}:{}: this vehicle's \"arrives\" are rounded to whole seconds, which would get honest vehicles "
+            "flagged. Give --ignore-arrives to go by \"t\" and the order of the lines",
+            line.file, line.number);
+      }
+      lines_.push_back({is_given ? recorded_.arrives : measured, sender, is_given});
     }
     return forgotten_ + std::max<std::size_t>(lines_.size(), 1) - 1;
   }
@@ -68,13 +101,12 @@ class Dates {
   void keep_last(std::size_t count) {
     const std::size_t surplus = lines_.size() - std::min(count, lines_.size());
     lines_.erase(lines_.begin(), lines_.begin() + static_cast<std::ptrdiff_t>(surplus));
-    measured_.erase(measured_.begin(), measured_.begin() + static_cast<std::ptrdiff_t>(surplus));
     forgotten_ += surplus;
   }
 
   // Sets each entry's arrival. It sorts them, and says so, only if time would otherwise go back by much.
   bool put_in_order(auto& entries) const {
-    const std::vector<WallTime> arrivals = are_arrivals_cut() ? arrivals_of(uncut()) : arrivals_of(lines_);
+    const std::vector<WallTime> arrivals = arrivals_of(lines_);
     WallTime latest;
     bool goes_back = false;
     for (auto& entry : entries) {
@@ -87,40 +119,19 @@ class Dates {
   }
 
  private:
-  bool seems_early(std::size_t index) const {
-    return lines_[index].stated < measured_[index] && measured_[index] < lines_[index].stated + 1s;
-  }
-
-  // A logger that drops the fraction of a second has most reports arrive before they were measured.
-  bool are_arrivals_cut() const {
-    std::size_t early = 0;
-    for (std::size_t index = 0; index < lines_.size(); ++index) {
-      if (lines_[index].is_given && lines_[index].stated.time_since_epoch() % 1s != 0s) return false;
-      early += seems_early(index) ? 1 : 0;
-    }
-    return 2 * early > lines_.size();
-  }
-
-  std::vector<DatedLine> uncut() const {
-    std::vector<DatedLine> lines = lines_;
-    for (std::size_t index = 0; index < lines.size(); ++index) {
-      if (seems_early(index)) lines[index] = {measured_[index], lines[index].sender};
-    }
-    return lines;
-  }
-
+  Arrivals arrivals_;
   RecordedReport recorded_;
   absl::flat_hash_map<std::string, std::uint32_t> senders_;
   std::vector<DatedLine> lines_;
-  std::vector<WallTime> measured_;  // One for each of those.
+  absl::flat_hash_map<std::uint32_t, Rounding> roundings_;  // By sender.
   std::size_t forgotten_ = 0;
 };
 
 class IndexedFile final : public RecordingLines::Source {
  public:
-  IndexedFile(const std::filesystem::path& path, const std::string& name)
+  IndexedFile(const std::filesystem::path& path, Arrivals arrivals, const std::string& name)
       : Source(path, name), file_(path, std::ios::binary) {
-    Dates dates;
+    Dates dates(arrivals);
     while (const std::optional<Line> line = stream.next())
       index_.push_back({dates.add(*line), line->offset, line->text.size(), line->number});
     if (dates.put_in_order(index_))
@@ -170,8 +181,9 @@ class IndexedFile final : public RecordingLines::Source {
 
 class Pipe final : public RecordingLines::Source {
  public:
-  Pipe(const std::filesystem::path& path, const std::string& name, RecordingLines::Pace pace)
-      : Source(path, name), is_live_(pace == RecordingLines::kLive) {}
+  Pipe(const std::filesystem::path& path, Arrivals arrivals, const std::string& name,
+       RecordingLines::Pace pace)
+      : Source(path, name), is_live_(pace == RecordingLines::kLive), dates_(arrivals) {}
 
   void fill(ArrivingLines& block, std::size_t bytes) override {
     while (due_ == 0 && (!ended_ || !window_.empty())) refill();
@@ -239,11 +251,12 @@ class Pipe final : public RecordingLines::Source {
 
 }  // namespace
 
-RecordingLines::RecordingLines(const std::filesystem::path& path, const std::string& name, Pace pace) {
+RecordingLines::RecordingLines(const std::filesystem::path& path, Arrivals arrivals, const std::string& name,
+                               Pace pace) {
   if (path != "-" && std::filesystem::is_regular_file(path)) {
-    source_ = std::make_unique<IndexedFile>(path, name);
+    source_ = std::make_unique<IndexedFile>(path, arrivals, name);
   } else {
-    source_ = std::make_unique<Pipe>(path, name, pace);
+    source_ = std::make_unique<Pipe>(path, arrivals, name, pace);
   }
 }
 

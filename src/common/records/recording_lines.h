@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "base/time.h"
+#include "records/arrivals.h"
 #include "records/line_reader.h"
 
 namespace harborline::records {
@@ -20,13 +21,13 @@ class RecordingLines {
   class Source;
 
   // As LineReader's.
-  explicit RecordingLines(const std::filesystem::path& path, const std::string& name = "",
+  explicit RecordingLines(const std::filesystem::path& path, Arrivals arrivals, const std::string& name = "",
                           Pace pace = kAtOnce);
   RecordingLines(RecordingLines&&) noexcept;
   ~RecordingLines();
 
   // As LineReader's. Each line keeps its number in the file. Throws Error if a pipe goes back further than
-  // its window.
+  // its window. Either this or the constructor throws Error if `arrives` are used, and were rounded.
   bool next_block(ArrivingLines& block, std::size_t bytes = std::size_t{1} << 20);
 
   const std::string& name() const;

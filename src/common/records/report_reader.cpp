@@ -57,7 +57,7 @@ Field read_sender(JsonElement element, RecordedReport& out) {
   if (out.arrives < WallTime{}) (arrives ? arrives : t).refuse("0 or more, in Unix seconds");
   out.vehicle = vehicle.name();
   if (out.vehicle.empty()) vehicle.refuse("a name");
-  out.group = group ? unless_blank(group.name()) : "";
+  out.group = group ? unless_placeholder(group.name()) : "";
   out.make = make ? unless_blank(make.name()) : "";
   out.station = station_in(station);
   out.thinned = thinned.is_true();
@@ -113,7 +113,7 @@ bool ReportReader::next(RecordedReport& out) {
   parse_report(block_.lines[index], out);
   senders_.identify(out);
   line_ = block_.lines[index].number;
-  is_arrival_given_ = out.arrives != out.report.measured;
+  is_arrival_given_ = arrivals_ == Arrivals::kUsed && out.arrives != out.report.measured;
   out.arrives = block_.arrivals[index];
   return true;
 }

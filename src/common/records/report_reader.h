@@ -15,9 +15,9 @@ void parse_report(const Line& line, RecordedReport& out);
 class ReportReader {
  public:
   // "-" is standard input.
-  explicit ReportReader(const std::filesystem::path& path,
+  explicit ReportReader(const std::filesystem::path& path, Arrivals arrivals = Arrivals::kUsed,
                         RecordingLines::Pace pace = RecordingLines::kAtOnce)
-      : lines_(path, "", pace) {}
+      : lines_(path, arrivals, "", pace), arrivals_(arrivals) {}
 
   // False at the end. Throws BrokenLine, after which the caller may count it and call again, or Error.
   bool next(RecordedReport& out);
@@ -31,6 +31,7 @@ class ReportReader {
 
  private:
   RecordingLines lines_;
+  Arrivals arrivals_;
   Senders senders_;
   ArrivingLines block_;
   std::size_t next_in_block_ = 0;

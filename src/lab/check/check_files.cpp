@@ -24,7 +24,7 @@ class Companions {
  public:
   Companions(const City& city, const Files& files)
       : truth_(opened<records::TruthReader>(files.truth, city.plane())),
-        recording_(opened<records::ReportReader>(files.reports)) {}
+        recording_(opened<records::ReportReader>(files.reports, files.arrivals)) {}
 
   // Each step gives the earlier of the two. False once both are past `time`.
   bool feed_one(WallTime time, Checker& checker) {

@@ -3,6 +3,7 @@
 
 #include "check/summary.h"
 #include "city/city.h"
+#include "records/arrivals.h"
 
 namespace harborline::check {
 
@@ -11,6 +12,7 @@ struct Files {
   std::string log;
   std::string truth;
   std::string reports;
+  records::Arrivals arrivals = records::Arrivals::kUsed;
 };
 
 // The log may be in any order, and is live if it has a delivery. It shows its progress.

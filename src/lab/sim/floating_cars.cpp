@@ -1,6 +1,7 @@
 #include "sim/floating_cars.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <absl/strings/numbers.h>
 
 #include <pugixml.hpp>
@@ -16,16 +17,25 @@ constexpr std::size_t kMaxStepBytes = std::size_t{64} << 20;
 constexpr float kCarSizedM = 6;
 // It fits the room that SUMO leaves for a car and its gap in a queue.
 constexpr Size kTruckInACarsPlace{6.5F, 2.4F, 3.2F};
+constexpr std::string_view kOffRoadClasses[] = {"rail",      "rail_urban", "rail_electric", "rail_fast",
+                                                "rail_slow", "cityrail",   "subway",        "ship",
+                                                "container", "cable_car",  "aircraft",      "drone"};
 
 struct VehicleType {
   ObjectClass kind = ObjectClass::kCar;
   Size size = typical_size(ObjectClass::kCar);
+  std::string_view off_road_class{};  // Its vClass, if the simulator has no such body.
 };
 using VehicleTypes = absl::flat_hash_map<std::string, VehicleType>;
 
 // SUMO's own classes and default sizes.
 VehicleType type_of_class(std::string_view name) {
   using enum ObjectClass;
+  for (const std::string_view other : kOffRoadClasses) {
+    if (name == other) return {.off_road_class = other};
+  }
+  if (name == "pedestrian" || name == "wheelchair") return {kPedestrian, typical_size(kPedestrian)};
+  if (name == "scooter") return {kCyclist, {1.2F, 0.5F, 1.7F}};
   if (name == "bus") return {kBus, {12, 2.5F, 3.4F}};
   if (name == "coach") return {kBus, {14, 2.6F, 4}};
   if (name == "tram") return {kBus, {22, 2.4F, 3.2F}};
@@ -39,6 +49,7 @@ VehicleType type_of_class(std::string_view name) {
 
 VehicleTypes read_types(const std::vector<std::filesystem::path>& files) {
   VehicleTypes types{{"DEFAULT_VEHTYPE", type_of_class("passenger")},
+                     {"DEFAULT_RAILTYPE", type_of_class("rail")},
                      {"DEFAULT_BIKETYPE", type_of_class("bicycle")}};
   for (const std::filesystem::path& file : files) {
     pugi::xml_document document;
@@ -69,14 +80,15 @@ double number_in(pugi::xml_node node, const char* attribute) {
 
 class FloatingCars final : public Traffic {
  public:
-  FloatingCars(const TraceSpec& spec, Plane plane, std::uint64_t seed, double meridian_deg)
+  FloatingCars(const TraceSpec& spec, Plane plane, std::uint64_t seed, double meridian_deg, bool warns)
       : lines_(spec.floating_cars),
         types_(read_types(spec.vehicle_types)),
         plane_(std::move(plane)),
         connected_share_(spec.connected_share),
         truck_share_(spec.truck_share),
         seed_(seed),
-        meridian_deg_(meridian_deg) {}
+        meridian_deg_(meridian_deg),
+        warns_(warns) {}
 
   bool advance(std::vector<Body>& bodies) override {
     const std::optional<records::Line> first = read_step();
@@ -119,7 +131,16 @@ class FloatingCars final : public Traffic {
     }
     last_time_s_ = time_s;
     bodies.clear();
-    for (const pugi::xml_node node : step.children("vehicle")) bodies.push_back(vehicle_at(node));
+    for (const pugi::xml_node node : step.children("vehicle")) {
+      const VehicleType& type = type_of(node);
+      if (type.off_road_class.empty()) {
+        bodies.push_back(vehicle_at(node, type));
+      } else if (warns_ && left_out_.insert(type.off_road_class).second) {
+        fmt::print(stderr,
+                   "{}: vehicles of vClass \"{}\" are left out, since only road users are simulated\n",
+                   lines_.name(), type.off_road_class);
+      }
+    }
     for (const pugi::xml_node node : step.children("person")) {
       const bool rides = *node.attribute("vehicle").value() != '\0';
       if (!rides)
@@ -127,19 +148,23 @@ class FloatingCars final : public Traffic {
     }
   }
 
-  Body vehicle_at(pugi::xml_node node) {
+  const VehicleType& type_of(pugi::xml_node node) const {
     const auto type = types_.find(node.attribute("type").as_string("DEFAULT_VEHTYPE"));
     if (type == types_.end()) {
       throw Error("the vehicle type \"{}\" is in none of trace.vehicle_types",
                   node.attribute("type").value());
     }
-    Body body = body_at(node, type->second);
+    return type->second;
+  }
+
+  Body vehicle_at(pugi::xml_node node, const VehicleType& type) {
+    Body body = body_at(node, type);
     if (body.kind == ObjectClass::kCar && Random(seed_, Stream::kTruck, body.id).chance(truck_share_)) {
       body.kind = ObjectClass::kTruck;
       body.size = kTruckInACarsPlace;
     }
     body.position = body.position - body.facing * (body.size.length / 2);  // SUMO gives the front bumper.
-    body.connected = body.kind != ObjectClass::kCyclist &&
+    body.connected = body.kind != ObjectClass::kCyclist && body.kind != ObjectClass::kPedestrian &&
                      Random(seed_, Stream::kConnected, body.id).chance(connected_share_);
     return body;
   }
@@ -172,6 +197,8 @@ class FloatingCars final : public Traffic {
   float truck_share_;
   std::uint64_t seed_;
   double meridian_deg_;  // The middle of the network's UTM zone.
+  bool warns_;
+  absl::flat_hash_set<std::string_view> left_out_;
   std::string text_;
   std::optional<double> last_time_s_;
   absl::flat_hash_map<std::string, BodyId> ids_;
@@ -211,7 +238,7 @@ double meridian_of(const TraceSpec& spec, const Plane& plane) {
   const double step_deg = kZoneDeg * std::sin(plane.origin().lat * kRadiansPerDegree);
   if (std::abs(step_deg) < kLeastStepDeg || !std::filesystem::is_regular_file(spec.floating_cars))
     return own_deg;
-  std::vector<float> drifts = drifts_deg(FloatingCars(spec, plane, 0, own_deg));
+  std::vector<float> drifts = drifts_deg(FloatingCars(spec, plane, 0, own_deg, /*warns=*/false));
   if (drifts.empty()) return own_deg;
   std::ranges::sort(drifts);
   const double zones = std::round(drifts[drifts.size() / 2] / step_deg);
@@ -221,7 +248,7 @@ double meridian_of(const TraceSpec& spec, const Plane& plane) {
 }  // namespace
 
 std::unique_ptr<Traffic> floating_cars(const TraceSpec& spec, const Plane& plane, std::uint64_t seed) {
-  return std::make_unique<FloatingCars>(spec, plane, seed, meridian_of(spec, plane));
+  return std::make_unique<FloatingCars>(spec, plane, seed, meridian_of(spec, plane), /*warns=*/true);
 }
 
 }  // namespace harborline::sim

@@ -16,7 +16,7 @@ Station station_in(const std::string& word, std::string_view origin) {
 
 cluster::Enrolment Application::applied_to(cluster::Enrolment enrolment) const {
   enrolment.name = name;
-  enrolment.group = group ? unless_blank(*group) : enrolment.group;
+  enrolment.group = group ? unless_placeholder(*group) : enrolment.group;
   enrolment.make = make ? unless_blank(*make) : enrolment.make;
   enrolment.station = station.value_or(enrolment.station);
   enrolment.thinned = thinned.value_or(enrolment.thinned);

@@ -113,13 +113,14 @@ Calibration calibrate(const City& city, const Source& source, replay::WorkerPool
   return calibration;
 }
 
-Calibration calibrate_file(const City& city, const std::filesystem::path& reports) {
+Calibration calibrate_file(const City& city, const std::filesystem::path& reports,
+                           records::Arrivals arrivals) {
   const bool once_only = reports == "-" || std::filesystem::is_fifo(reports);
   InputFile original(reports);
   const std::filesystem::path path = once_only ? spool(original) : reports;
   records::VehicleNames names;
-  std::array inputs{replay::ReportPipeline(records::RecordingLines(path, original.name()), names),
-                    replay::ReportPipeline(records::RecordingLines(path, original.name()), names,
+  std::array inputs{replay::ReportPipeline(records::RecordingLines(path, arrivals, original.name()), names),
+                    replay::ReportPipeline(records::RecordingLines(path, arrivals, original.name()), names,
                                            replay::ReportPipeline::kQuiet)};
   std::atomic<std::size_t> pass = 0;
   replay::WorkerPool pool(replay::threads_for(city),

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "calibrate/record.h"
+#include "records/arrivals.h"
 
 namespace harborline::calibrate {
 
@@ -23,6 +24,7 @@ struct Calibration {
 Calibration calibrate(const City& city, const Source& source, replay::WorkerPool* pool = nullptr);
 
 // The same for a file, naming its broken lines and showing progress on standard error.
-Calibration calibrate_file(const City& city, const std::filesystem::path& reports);
+Calibration calibrate_file(const City& city, const std::filesystem::path& reports,
+                           records::Arrivals arrivals);
 
 }  // namespace harborline::calibrate

@@ -4,6 +4,7 @@
 #include "base/whole_output.h"
 #include "calibrate/summary.h"
 #include "city/city_file.h"
+#include "cli/arrivals_option.h"
 #include "cli/command.h"
 #include "trust/sensor_model_file.h"
 
@@ -15,6 +16,7 @@ struct Arguments {
   std::string reports;
   std::string out;
   std::string keep;
+  records::Arrivals arrivals = records::Arrivals::kUsed;
   bool force = false;
 };
 
@@ -27,13 +29,14 @@ Action declare(CLI::App& app) {
   app.add_option("--out", arguments->out, "Where to write the sensor model, as JSON")->required();
   app.add_option("--keep", arguments->keep, "A sensor model, whose other makes are kept in the new one");
   app.add_flag("--force", arguments->force, "Write the model even if it can catch nothing for some make");
+  add_arrivals_option(app, arguments->arrivals);
   return [arguments] {
     // The model that --keep names may be brought up to date in place.
     require_apart({arguments->city, arguments->reports}, {arguments->out});
     trust::SensorModel model =
         arguments->keep.empty() ? trust::SensorModel{} : trust::read_sensor_model(arguments->keep);
     const calibrate::Calibration calibration =
-        calibrate::calibrate_file(read_city(arguments->city), arguments->reports);
+        calibrate::calibrate_file(read_city(arguments->city), arguments->reports, arguments->arrivals);
     fmt::print(stderr, "{}", calibrate::summary_of(calibration));
     if (const auto makes = calibrate::toothless_makes(calibration); !makes.empty() && !arguments->force) {
       throw Error(

@@ -6,6 +6,7 @@
 #include "check/check_files.h"
 #include "check/verdict.h"
 #include "city/city_file.h"
+#include "cli/arrivals_option.h"
 #include "cli/command.h"
 
 namespace harborline::cli {
@@ -48,6 +49,7 @@ Action declare(CLI::App& app) {
   app.add_option("--cleared", arguments->cleared, "Vehicles whose flags an operator cleared during the run");
   app.add_flag("--wrong-clocks", arguments->wrong_clocks,
                "Some node's time of day was wrong: don't compare scenes' times");
+  add_arrivals_option(app, arguments->files.arrivals);
   app.add_flag("--json", arguments->json, "Print the verdict as JSON");
   return [arguments] { return run(*arguments); };
 }

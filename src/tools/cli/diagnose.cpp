@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/progress.h"
+#include "cli/arrivals_option.h"
 #include "cli/command.h"
 #include "console/plain_text.h"
 #include "diagnosis/diagnosis.h"
@@ -12,8 +13,8 @@ namespace {
 using console::Json;
 
 // Returns the number of broken lines.
-std::size_t read_into(diagnosis::Diagnosis& diagnosis, const std::string& path) {
-  records::ReportReader reader(path);
+std::size_t read_into(diagnosis::Diagnosis& diagnosis, const std::string& path, records::Arrivals arrivals) {
+  records::ReportReader reader(path, arrivals);
   Progress progress;
   records::BrokenLines broken;
   for (RecordedReport recorded; reader.next(recorded, broken);) {
@@ -23,9 +24,9 @@ std::size_t read_into(diagnosis::Diagnosis& diagnosis, const std::string& path) 
   return broken.count();
 }
 
-int diagnose(const std::string& path, bool as_json) {
+int diagnose(const std::string& path, records::Arrivals arrivals, bool as_json) {
   diagnosis::Diagnosis diagnosis;
-  const std::size_t broken = read_into(diagnosis, path);
+  const std::size_t broken = read_into(diagnosis, path, arrivals);
   const auto results = diagnosis.results();
   if (results.empty()) throw Error("{}: it has no usable report", path);
 
@@ -56,7 +57,9 @@ Action declare(CLI::App& app) {
   auto path = std::make_shared<std::string>();
   app.add_option("--reports", *path, "The recording, or - for standard input")->required();
   const CLI::Option* json = app.add_flag("--json")->description("Print JSON");
-  return [path, json] { return diagnose(*path, json->count() > 0); };
+  auto arrivals = std::make_shared<records::Arrivals>(records::Arrivals::kUsed);
+  add_arrivals_option(app, *arrivals);
+  return [path, arrivals, json] { return diagnose(*path, *arrivals, json->count() > 0); };
 }
 
 const Command kDiagnose("diagnose", "Name the usual integration faults in a recording", declare);

@@ -2,6 +2,7 @@
 
 #include "base/cores.h"
 #include "base/file.h"
+#include "cli/arrivals_option.h"
 #include "cli/client_options.h"
 #include "cli/command.h"
 #include "cluster/directory.h"
@@ -21,6 +22,7 @@ Action declare(CLI::App& app) {
   app.add_option("--out", options->log, "Where to write the log")->required();
   if (available_cores() <= kFewCores) options->fleet.threads = 1;
   if (available_cores() >= kManyCores) options->fleet.threads = 4;
+  add_arrivals_option(app, options->arrivals);
   add_client_options(app, options->fleet);
   return [options] {
     require_apart({options->reports}, {options->log});

@@ -1,5 +1,6 @@
 #include "base/file.h"
 #include "city/city_file.h"
+#include "cli/arrivals_option.h"
 #include "cli/command.h"
 #include "replay/replay_file.h"
 #include "trust/sensor_model_file.h"
@@ -10,6 +11,7 @@ namespace {
 Action declare(CLI::App& app) {
   struct Options {
     std::string city, reports, out, sensor_model;
+    records::Arrivals arrivals = records::Arrivals::kUsed;
   };
   auto options = std::make_shared<Options>();
   app.add_option("--city", options->city, "The city, as GeoJSON")->required();
@@ -17,11 +19,12 @@ Action declare(CLI::App& app) {
   app.add_option("--out", options->out, "Where to write the log")->required();
   app.add_option("--sensor-model", options->sensor_model,
                  "A model from `calibrate`, in place of the default");
+  add_arrivals_option(app, options->arrivals);
   return [options] {
     require_apart({options->city, options->reports, options->sensor_model}, {options->out});
     const auto model = options->sensor_model.empty() ? trust::SensorModel{}
                                                      : trust::read_sensor_model(options->sensor_model);
-    replay::replay_file(read_city(options->city), model, options->reports, options->out);
+    replay::replay_file(read_city(options->city), model, options->reports, options->arrivals, options->out);
     return 0;
   };
 }

@@ -60,7 +60,7 @@ class Run {
         directory_(options.directory),
         cluster_(directory_.cluster_file().cluster),
         registry_(directory_),
-        reader_(options.reports, records::RecordingLines::kLive),
+        reader_(options.reports, options.arrivals, records::RecordingLines::kLive),
         log_(options.log, directory_, *cluster_->city, registry_),
         fleet_(options.fleet, directory_.frames_path()),
         garage_(directory_, cluster_, registry_, fleet_) {}

@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "client/fleet.h"
+#include "records/arrivals.h"
 
 namespace harborline::drive {
 
@@ -11,6 +12,7 @@ struct Options {
   std::filesystem::path reports;
   std::filesystem::path log;
   client::FleetOptions fleet;
+  records::Arrivals arrivals = records::Arrivals::kUsed;
 };
 
 // Plays a recording in real time against a running cluster, in bounded memory. It names broken lines, shows

@@ -11,8 +11,8 @@ namespace {
 class Run {
  public:
   Run(const City& city, const trust::SensorModel& model, const std::filesystem::path& reports,
-      const std::filesystem::path& log)
-      : input_(records::RecordingLines(reports), names_),
+      records::Arrivals arrivals, const std::filesystem::path& log)
+      : input_(records::RecordingLines(reports, arrivals), names_),
         writer_(log, {city, names_}),
         output_(writer_),
         pool_(threads_for(city),
@@ -82,8 +82,8 @@ class Run {
 }  // namespace
 
 void replay_file(const City& city, const trust::SensorModel& model, const std::filesystem::path& reports,
-                 const std::filesystem::path& log) {
-  Run run(city, model, reports, log);
+                 records::Arrivals arrivals, const std::filesystem::path& log) {
+  Run run(city, model, reports, arrivals, log);
   run.play();
   run.sum_up();
 }

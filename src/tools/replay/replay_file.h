@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "city/city.h"
+#include "records/arrivals.h"
 #include "trust/sensor_model.h"
 
 namespace harborline::replay {
@@ -11,6 +12,6 @@ namespace harborline::replay {
 // shows progress and sums up on standard error. Throws Error if a file can't be used, or has lines and no
 // report.
 void replay_file(const City& city, const trust::SensorModel& model, const std::filesystem::path& reports,
-                 const std::filesystem::path& log);
+                 records::Arrivals arrivals, const std::filesystem::path& log);
 
 }  // namespace harborline::replay
