@@ -23,7 +23,8 @@ each facing along its arm, and the truck at (18, 1.6). The first drops it after 
 rather than a path or a tramway, unless it passes over a tramway at zero. Of two roads, one at zero is on the ground, as before.
 
 **Still so.** A level belongs to a whole edge. Where two roads cross with no clear evidence around them, the one nearer to zero is taken for the ground.
-So a road tunnel 500 m along an arm of 600 m still raises that arm as far as its junction, and a hider there goes free. `test_a_hider_is_caught_at_a_junction_far_from_a_road_tunnel` in tests/live/test_sumo_import.py is expected to fail.
+So a road tunnel 500 m along an arm of 600 m still raises that arm as far as its junction, and a hider there goes free. `test_a_hider_is_caught_at_a_junction_far_from_a_road_tunnel` in tests/live/test_sumo_import.py was expected to fail.
+It passes now that [a view runs on past the end of a level](an-object-is-on-its-listers-level.md), though the arm is still raised.
 
 **Tried for that.** Raising only the 400 m around the crossing, on a map that was written by hand. The hider at the junction is then caught, but one that looks across the new end of the raised part goes free instead.
 Any level has two such ends. Removing them needs heights in the city's format, and in the judge's views.

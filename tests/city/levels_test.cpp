@@ -60,30 +60,30 @@ float height_between(const City& city, Vec2 from, Vec2 to, Levels on = kGround) 
 
 TEST(Levels, ADirectionSettlesWhoIsOnTheBridgeAndWhoIsUnderIt) {
   const City city = Map().line(R"("bridge":"viaduct")", {{0, -100}, {0, 100}}).city();
-  EXPECT_EQ(city.levels_at({1, 2}, kNorth * -12), kAbove);
-  EXPECT_EQ(city.levels_at({1, 2}, kEast), kGround);
-  EXPECT_EQ(city.levels_at({1, 2}), kGround | kAbove);
-  EXPECT_EQ(city.levels_at({1, 2}, Vec2{}), kGround | kAbove);
-  EXPECT_EQ(city.levels_at({1, 2}, kEast + kNorth), kGround | kAbove);
-  EXPECT_EQ(city.levels_at({30, 2}, kNorth), kGround);
-  EXPECT_TRUE(city.has_levels_near({60, 0}, 80));
-  EXPECT_FALSE(city.has_levels_near({100, 0}, 80));
+  EXPECT_EQ(city.levels().at({1, 2}, kNorth * -12), kAbove);
+  EXPECT_EQ(city.levels().at({1, 2}, kEast), kGround);
+  EXPECT_EQ(city.levels().at({1, 2}), kGround | kAbove);
+  EXPECT_EQ(city.levels().at({1, 2}, Vec2{}), kGround | kAbove);
+  EXPECT_EQ(city.levels().at({1, 2}, kEast + kNorth), kGround | kAbove);
+  EXPECT_EQ(city.levels().at({30, 2}, kNorth), kGround);
+  EXPECT_TRUE(city.levels().any_near({60, 0}, 80));
+  EXPECT_FALSE(city.levels().any_near({100, 0}, 80));
 }
 
 TEST(Levels, NoDirectionSettlesATunnelAlongAStreet) {
   const City city = Map().line(R"("tunnel":"yes","layer":"-2")", {{-100, 1}, {100, 1}}).city();
-  EXPECT_EQ(city.levels_at({0, 0}, kEast), kGround | Levels::only(-2));
+  EXPECT_EQ(city.levels().at({0, 0}, kEast), kGround | Levels::only(-2));
 }
 
 TEST(Levels, AShortBridgeCountsOnlyOverARoad) {
-  EXPECT_EQ(Map().line(R"("bridge":"yes")", {{200, 0}, {220, 0}}).city().levels_at({210, 0}), kGround);
-  EXPECT_EQ(Map().line(R"("bridge":"yes")", {{0, -10}, {0, 10}}).city().levels_at({0, 0}, kNorth), kAbove);
+  EXPECT_EQ(Map().line(R"("bridge":"yes")", {{200, 0}, {220, 0}}).city().levels().at({210, 0}), kGround);
+  EXPECT_EQ(Map().line(R"("bridge":"yes")", {{0, -10}, {0, 10}}).city().levels().at({0, 0}, kNorth), kAbove);
 }
 
 TEST(Levels, WhatIsNoBridgeOrTunnelStaysOnTheGround) {
   for (const char* tags : {R"("bridge":"no")", R"("tunnel":"F","layer":0)", R"("layer":"2024_roads")",
                            R"("tunnel":"building_passage","layer":"-1")", R"("covered":"yes")"})
-    EXPECT_EQ(Map().line(tags, {{0, -100}, {0, 100}}).city().levels_at({0, 0}), kGround) << tags;
+    EXPECT_EQ(Map().line(tags, {{0, -100}, {0, 100}}).city().levels().at({0, 0}), kGround) << tags;
 }
 
 TEST(Walls, ATunnelHasItsOwnSidesAndNoneOfTheBuildingsAboveIt) {
@@ -133,7 +133,7 @@ TEST(Walls, ANewMapBringsItsBarriersAndTunnels) {
                         .city();
   const City city = remap(Map().city(), next);
   EXPECT_EQ(height_between(city, {20, 0}, {20, 20}), 2.5F);
-  EXPECT_EQ(city.levels_at({0, 50}, kNorth), kBelow);
+  EXPECT_EQ(city.levels().at({0, 50}, kNorth), kBelow);
 }
 
 }  // namespace

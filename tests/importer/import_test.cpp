@@ -99,8 +99,8 @@ TEST(OpenStreetMap, KeepsBridgesAndWallsButNoSubway) {
                             line(R"("barrier":"wall","height":"4")", "[[9.97,53.5402],[9.973,53.5402]]")};
   const City city = import_city({fmt::format(R"({{"features":[{}]}})", fmt::join(features, ",")), "export"});
   EXPECT_EQ(city.segments().size(), 1);
-  EXPECT_EQ(city.levels_at({0, 0}), kGround | Levels::only(1));
-  EXPECT_EQ(city.levels_at({50, 0}), kGround);
+  EXPECT_EQ(city.levels().at({0, 0}), kGround | Levels::only(1));
+  EXPECT_EQ(city.levels().at({50, 0}), kGround);
   ASSERT_EQ(city.plan().barriers.size(), 1);
   EXPECT_EQ(city.plan().barriers.front().height_m, 4);
 }

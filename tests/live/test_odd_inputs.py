@@ -20,7 +20,8 @@ def test_rounded_arrivals_are_refused_unless_they_are_ignored(tmp_path, rounding
             one["arrives"] = rounding(one["arrives"])
     refused = desk.replay(reports)
     assert refused.returncode == 2 and "--ignore-arrives" in refused.stderr
-    harborline("replay", "--city", desk.city, "--reports", desk.reports, "--out", desk.log, "--ignore-arrives")
+    files = ["--city", desk.city, "--reports", desk.reports, "--out", desk.log]
+    harborline("replay", *files, "--ignore-arrives")
     log = read_log(desk.log)
     assert log["scene"] and [flag["vehicle"] for flag in log["flag"]] == []
     for command in (desk.check, desk.diagnose):
@@ -59,7 +60,9 @@ def test_what_is_no_road_user_is_left_out_of_a_trace_with_a_warning(tmp_path, ki
     assert {len(step["objects"]) for step in read(tmp_path / "truth")} == {1}
 
 
-@pytest.mark.parametrize("start, before, after", [("", "\x1e", "\n"), ("", "", "\n"), ("\ufeff", "", "\r\n\r\n")])
+@pytest.mark.parametrize(
+    "start, before, after", [("", "\x1e", "\n"), ("", "", "\n"), ("\ufeff", "", "\r\n\r\n")]
+)
 def test_a_sequence_of_features_imports_as_their_collection_does(tmp_path, start, before, after):
     export = Sketch([]).city()
     for road in export["features"]:

@@ -5,7 +5,6 @@ import json
 import math
 
 import pytest
-from open_bug import with_control
 from recordings import read, write
 from rig import harborline
 from sketch import Ground, Sketch, Thing, Vehicle, lying
@@ -56,7 +55,7 @@ def test_roads_that_meet_on_a_hill_are_on_the_ground(tmp_path):
     assert "harborline_ways" not in imported(tmp_path, location() + roads)
 
 
-@with_control("GT2: a street over a lone road tunnel is raised as far as its junction")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_is_caught_at_a_junction_far_from_a_road_tunnel(tmp_path, trigger):
     ends = {"west": "-600,0", "east": "200,0", "north": "0,200", "south": "0,-200"}
     roads = "".join(edge(name, f"{end},30 0,0,30") for name, end in ends.items())

@@ -226,12 +226,6 @@ void City::walls_near(Vec2 place, float radius_m, std::vector<Wall>& out, Levels
   map_->walls.append_in(Bounds::around(place, radius_m), is_near, out);
 }
 
-Levels City::levels_at(Vec2 place, std::optional<Vec2> direction) const {
-  return map_->levels.at(place, direction);
-}
-
-bool City::has_levels_near(Vec2 place, float radius_m) const {
-  return map_->levels.any_near(place, radius_m);
-}
+const LevelIndex& City::levels() const { return map_->levels; }
 
 }  // namespace harborline

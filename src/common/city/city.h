@@ -64,11 +64,7 @@ class City {
   void regions_near(Vec2 place, float radius_m, std::vector<RegionId>& out) const;
   // Appends, once each, the walls that may come within `radius_m` of the place, on any of these levels.
   void walls_near(Vec2 place, float radius_m, std::vector<Wall>& out, Levels on = kGround) const;
-  // The levels on which a road user at this place may be: never none, and the ground alone where no bridge or
-  // tunnel is. A direction of travel, of any length and either sign, rules out the ways that it crosses.
-  Levels levels_at(Vec2 place, std::optional<Vec2> direction = std::nullopt) const;
-  // False if levels_at is the ground alone everywhere within `radius_m` of the place.
-  bool has_levels_near(Vec2 place, float radius_m) const;
+  const LevelIndex& levels() const;
 
  private:
   std::vector<RegionId> find_onlookers(RegionId region, float range_m) const;

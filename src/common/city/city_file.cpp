@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "base/whole_output.h"
+#include "city/car_parks.h"
 #include "city/tags.h"
 
 namespace harborline {
@@ -105,6 +106,7 @@ City city_of(const FeatureCollection& collection) {
     append_ways(feature, plane, plan.ways);
   }
   ground_short_bridges(plan.ways);
+  for (const Feature& feature : collection.features) append_decks(feature, plane, plan.ways);
   plan.ways = ways_that_matter(std::move(plan.ways));
   for (const Feature& feature : collection.barriers) append_barriers(feature, plane, plan.barriers);
   for (const Feature& feature : collection.ways) append_ways(feature, plane, plan.ways);

@@ -57,6 +57,9 @@ std::int8_t level_of(const Feature& feature) {
   if (is_gallery(feature) && !has_tag(feature, "bridge")) return 0;
   const float layer = number(feature, "layer").value_or(0);
   if (std::abs(layer) >= 1 && std::abs(layer) <= kMostLayers) return static_cast<std::int8_t>(layer);
+  // A car park's aisle may have only its storey. A ramp has two, as in "0;1", and is on the first.
+  const float storey = tag_is(feature, "highway", {"service"}) ? number(feature, "level").value_or(0) : 0;
+  if (std::abs(storey) >= 1) return static_cast<std::int8_t>(std::clamp(storey, -kMostLayers, kMostLayers));
   if (has_tag(feature, "tunnel") || tag_is(feature, "location", {"underground"})) return -1;
   return has_tag(feature, "bridge") && !tag_is(feature, "bridge", {"low_water_crossing"}) ? 1 : 0;
 }

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "base/codec.h"
+#include "fusion/listers.h"
 #include "fusion/view_codec.h"
 #include "tracker/saved_tracks.h"
 #include "tracker/scene.h"
@@ -29,11 +30,6 @@ Load load_of(const trust::Verdict& verdict, const trust::Dossier& dossier) {
   return {verdict.pairs_in_view, static_cast<std::uint32_t>(dossier.pairs.size()) - second_tier, second_tier};
 }
 
-void mark_stacked(const City& city, tracker::View& view) {
-  if (!city.has_levels_near(view.standpoint, kTrackingMarginM)) return;
-  for (tracker::Claim& claim : view.claims) claim.stacked = !city.levels_at(claim.position).is_one();
-}
-
 int other_groups_listing(const tracker::Tracker& tracker, const trust::Look& look) {
   const tracker::Sender& judged = tracker.voter().sender;
   const tracker::Slot slot = tracker.tracks().find(look.object);
@@ -47,30 +43,6 @@ int other_groups_listing(const tracker::Tracker& tracker, const trust::Look& loo
       groups.insert(voter.sender.group);
   }
   return static_cast<int>(groups.size());
-}
-
-std::vector<Levels> witness_levels(const City& city, const tracker::Tracker& tracker,
-                                   const trust::Look& look) {
-  const tracker::Sender& judged = tracker.voter().sender;
-  const tracker::Slot slot = tracker.tracks().find(look.object);
-  const auto sees_it = [&](const tracker::SeenVote& vote) {
-    return vote.slot == slot && tracker.tracks().holds(slot, vote.generation) &&
-           vote.standing >= tracker::Standing::kWitness;
-  };
-  std::vector<Levels> levels;
-  for (const tracker::Voter& voter : tracker.voters().all()) {
-    if (!voter.counted || voter.sender.group == judged.group || (voter.sender.on_trial && !judged.on_trial) ||
-        norm_squared(voter.standpoint - look.reference.position) > square(kTrackingMarginM) ||
-        std::ranges::none_of(voter.sightings, sees_it))
-      continue;
-    const auto body = std::ranges::find_if(voter.sightings, [](const tracker::SeenVote& vote) {
-      return vote.claim.own_body && vote.claim.has_heading;
-    });
-    levels.push_back(city.levels_at(voter.standpoint, body == voter.sightings.end()
-                                                          ? std::nullopt
-                                                          : std::optional(kDirections[body->claim.heading])));
-  }
-  return levels;
 }
 
 // A run that is under way shows that a thinned list had no sighting of its object that could still stand.
@@ -120,7 +92,7 @@ void Engine::place(const Arrival& arrival, const tracker::Alignment& alignment) 
   place_report(arrival.sender, arrival.report, arrival.position,
                city_.plane().north_heading_deg(arrival.position), arrival.measured, last_view_);
   if (alignment.is_possible()) last_view_.realign(alignment);
-  mark_stacked(city_, last_view_);
+  mark_stacked(city_.levels(), last_view_);
 }
 
 bool Engine::proves_prompt(const Arrival& arrival, Instant now) {
@@ -186,9 +158,10 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                  absent_s,
                                  std::max(in_seconds(view.interval), elapsed_s - absent_s),
                                  in_seconds(view.interval)};
-  examination.witness_levels = [this](const trust::Look& look) {
-    return witness_levels(city_, tracker_, look);
+  examination.listers = [this, &view](const trust::Look& look) {
+    return listers_of(tracker_, look, view.instant());
   };
+  examination.among_decks = trust::is_among_decks(city_.levels(), examination);
   examination.other_groups_listing = [this](const trust::Look& look) {
     return other_groups_listing(tracker_, look);
   };
@@ -249,7 +222,7 @@ bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant 
                        const std::optional<Stamp>& committed, Instant now, std::optional<RegionId> holder) {
   last_denials_.clear();
   if (!read_view(vehicle, group, measured, view, foreign_view)) return false;
-  mark_stacked(city_, foreign_view);
+  mark_stacked(city_.levels(), foreign_view);
   tracker_.locate_aligned(foreign_view, now);
   if (holder) write_denials(foreign_view, *holder, now);
   tracker_.update(foreign_view, committed, now);

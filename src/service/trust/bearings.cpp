@@ -196,8 +196,9 @@ void update_bearings(const Examination& examination, const Scales& scales, Dossi
   // A make with many ghosts has sightings astray in reports that fit.
   const float astray = static_cast<float>(fit.astray) *
                        std::max(scales.rarity(Lie::kPhantom, Family::kCar), kLeastAstrayShare);
-  const bool misfits = (astray >= kLeastAstray && astray > static_cast<float>(fit.close)) ||
-                       owns_to_a_misfit(examination) || shares_a_misfit(examination);
+  const bool misfits =
+      !examination.among_decks && ((astray >= kLeastAstray && astray > static_cast<float>(fit.close)) ||
+                                   owns_to_a_misfit(examination) || shares_a_misfit(examination));
   const bool prevails = (misfits || bearings.lost()) && is_of_the_majority(examination);
   if (misfits && !prevails) {
     count_lost(counted * (bearings.lost() ? step_s : kLossS), dossier);

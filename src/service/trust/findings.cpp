@@ -429,7 +429,7 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
                             [](const Look& other) { return other.others.seen > 0; });
     if (strength <= kDrift) return;
     strongest = std::max(strongest, strength);
-    if (survey_.may_be_stacked(examination, listed, look)) return;
+    if (survey_.decks().may_be_stacked(examination, listed, look)) return;
     Finding& finding = findings_.against.emplace_back(finding_on(look, lie, {strength}));
     finding.sudden = jumped && lie == Lie::kMoved && strength >= kWeakestJump;
     finding.dispute = {claim, reference};

@@ -129,6 +129,12 @@ struct Fit {
   int astray = 0;  // Sightings that lie on none, near one that the report then lacks.
 };
 
+struct Lister {
+  Standpoint standpoint;
+  bool is_witness = false;     // It has weight, and is independent of the judged vehicle.
+  std::vector<Vec2> vehicles;  // Where it sees the others, apart from this object.
+};
+
 class Doubt;
 struct ClutterMemory;
 struct StandingViews;
@@ -152,12 +158,13 @@ struct Examination {
   float unheard_s = 0;    // Of `elapsed_s`, in which it would have sent reports, and none was judged.
   float interval_s = 0;   // A gap between its reports that is usual of late.
   float least_interval_s = INFINITY;  // The lesser of its last two gaps.
-  // The levels on which an object's witnesses stand, one entry for each. It is slow.
-  std::function<std::vector<Levels>(const Look&)> witness_levels{};
+  // The other vehicles that list an object. It is slow.
+  std::function<std::vector<Lister>(const Look&)> listers{};
   // How many other groups list an object, with weight or without. It is slow too.
   std::function<int(const Look&)> other_groups_listing{};
   ClutterMemory* clutter = nullptr;  // From its last reports, if any are kept.
   float turn_rad = 0;                // By which alignment has turned the report, clockwise about the vehicle.
+  bool among_decks = false;          // What the report lacks or adds may all be on a level above or below it.
 };
 
 }  // namespace harborline::trust

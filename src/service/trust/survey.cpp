@@ -145,9 +145,7 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   blind_ = examination.sender.station == Station::kRoadside
                ? sight::blind_circle_of(height_m, listed_, step_s, dossier.precedent)
                : sight::BlindCircle{};
-  levels_.reset();
-  if (city_.has_levels_near(examination.position, kLookRangeM))
-    levels_ = city_.levels_at(examination.position, ahead);
+  decks_ = Decks(city_.levels(), examination);
 
   shadows_.stand(height_m);
   add_occluders(examination, shadows_, holders_);
@@ -164,8 +162,7 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   twins_.assign(examination.looks.size(), std::nullopt);
   for (std::size_t index = 0; index < examination.looks.size(); ++index) {
     const Look& look = examination.looks[index];
-    if ((levels_ && !levels_->meets(levels_of(look.likeliest()))) || is_impossible(look, body) ||
-        is_new_clutter(look)) {
+    if (decks_.is_out_of_the_way(look) || is_impossible(look, body) || is_new_clutter(look)) {
       shadows_.remove_matter(index);
     } else if (!people_hide && is_its_own_word(look)) {
       shadows_.make_lone(index);
@@ -176,32 +173,9 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   }
   StandingWalls unkept;
   StandingWalls& walls = examination.walls != nullptr ? *examination.walls : unkept;
-  for (const Wall& wall : walls.near(city_, examination.position, kJudgedRangeM, levels_.value_or(kGround)))
+  for (const Wall& wall : walls.near(city_, examination.position, kJudgedRangeM, decks_.own()))
     shadows_.add_wall(wall.from - examination.position, wall.to - examination.position, wall.height_m);
   shadows_.project();
-}
-
-Levels Survey::levels_of(const Figure& figure) const {
-  const bool follows_road =
-      figure.axis != Vec2{} && !is_small(family_of(figure).value_or(Family::kPedestrian));
-  return city_.levels_at(figure.position, follows_road ? std::optional(figure.axis) : std::nullopt);
-}
-
-bool Survey::may_be_stacked(const Examination& examination, const Look& listed, const Look& look) const {
-  const Figure& claim = listed.claim;
-  const Figure& reference = look.reference;
-  if (!levels_ || levels_of(claim).is_surely(levels_of(reference)) ||
-      (city_.levels_at(claim.position).is_one() && city_.levels_at(reference.position).is_one()))
-    return false;
-  // The sighting's class and heading are its sender's word, so the rest goes by what others say.
-  if (&listed == &look && levels_->is_surely(levels_of(reference))) return false;
-  if ((&listed != &look && listed.others.seen > 0) || !examination.witness_levels) return true;
-  // Witnesses on the vehicle's own level see what it sees. A track that is seen from two levels may be of two
-  // objects, so it must then be their sighting that the report lacks.
-  const std::vector<Levels> witnesses = examination.witness_levels(look);
-  const auto beside = std::ranges::count_if(witnesses, [&](Levels one) { return levels_->is_surely(one); });
-  const bool mixed = std::ranges::any_of(witnesses, [&](Levels one) { return !levels_->meets(one); });
-  return beside < 2 || (mixed && &listed == &look);
 }
 
 bool Survey::view_of(const Examination& examination, std::size_t index, Family family, sight::View& view) {
@@ -229,7 +203,7 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
         {inside_deg, (exposure.span_deg - blind_deg) / 2, blind_deg - reach_.gap_deg(offset, listed_)});
   }
   if (inside_deg <= kFieldMarginDeg) return false;
-  if (levels_ && !levels_->is_surely(levels_of(examination.looks[index].likeliest()))) return false;
+  if (!decks_.shares_a_level(examination, examination.looks[index])) return false;
   std::ranges::copy(exposure.shares, view.begin());
   view[kExpected] = exposure.expected;
   view[kExpectedWider] = exposure.expected_wider;

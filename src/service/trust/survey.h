@@ -5,6 +5,7 @@
 #include "sight/reach.h"
 #include "trust/blinding.h"
 #include "trust/clutter.h"
+#include "trust/decks.h"
 #include "trust/observer.h"
 #include "trust/sensor_model.h"
 #include "trust/standing_views.h"
@@ -47,8 +48,7 @@ class Survey {
   const sight::Reach& reach() const { return reach_; }
   std::uint32_t in_view() const { return in_view_; }
   const Miss& miss(std::size_t look) const { return misses_[look]; }
-  // Whether the sighting of `listed` and the reference of `look` may be of two objects, one above the other.
-  bool may_be_stacked(const Examination& examination, const Look& listed, const Look& look) const;
+  const Decks& decks() const { return decks_; }
   // The height of the sensor, and of the vehicle as two witnesses see it, if they do.
   float sensor_m() const { return sensor_m_; }
   float body_m() const { return body_m_; }
@@ -64,7 +64,6 @@ class Survey {
   };
 
   void cast_shadows(const Examination& examination, Dossier& dossier);
-  Levels levels_of(const Figure& figure) const;
   void choose_looks(const Examination& examination, bool sampling, const Dossier& dossier);
   bool is_in_the_open(const Examination& examination, std::size_t index);
   const StandingView* standing_view(const Look& look);
@@ -85,7 +84,7 @@ class Survey {
   sight::Exposure exposure_;  // Of the last view.
   // Shared by a thread's regions, so that it stays in the cache. It holds for one report.
   static inline thread_local sight::Shadows shadows_;
-  std::optional<Levels> levels_;  // The vehicle's, where a bridge or a tunnel is near.
+  Decks decks_;
   Blinding blinding_;
   LoneClutter clutter_;
   std::vector<std::uint32_t> holders_;  // The looks whose boxes hold the sensor.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "city/car_parks.h"
 #include "city/levels.h"
 #include "city/tags.h"
 
@@ -25,6 +26,12 @@ bool is_other_way(const Feature& feature) {
   return tag_is(feature, "railway", {"tram"}) ||
          (has_tag(feature, "bridge") &&
           tag_is(feature, "highway", {"footway", "cycleway", "path", "steps", "pedestrian"}));
+}
+
+// It is no segment either, but vehicles drive on it.
+bool is_lesser_way(const Feature& feature) {
+  return tag_is(feature, "highway", {"service", "track"}) && !is_road(feature) &&
+         !tag_is(feature, "area", {"yes"});
 }
 
 bool is_building(const Feature& feature) {
@@ -61,7 +68,16 @@ StreetMap read_open_street_map(std::string_view geojson, std::string_view source
     if (is_barrier(feature)) append_barriers(feature, plane, map.plan.barriers);
     if (is_building(feature)) append_buildings(feature, plane, map.plan.buildings);
   }
+  std::vector<Way> indoors;  // However short, these are no bridges over a ditch.
+  for (const Feature& feature : features) {
+    if (is_lesser_way(feature))
+      append_ways(feature, plane, has_tag(feature, "bridge") ? map.plan.ways : indoors);
+    append_decks(feature, plane, indoors);
+  }
+  const auto is_raised = [](const Way& way) { return way.level > 0; };
+  std::ranges::remove_copy_if(indoors, std::back_inserter(map.plan.ways), is_raised);
   ground_short_bridges(map.plan.ways);
+  std::ranges::copy_if(indoors, std::back_inserter(map.plan.ways), is_raised);
   return map;
 }
 

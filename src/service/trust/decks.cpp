@@ -1,0 +1,140 @@
+#include "trust/decks.h"
+
+#include "trust/kinds.h"
+#include "trust/pose.h"
+
+namespace harborline::trust {
+namespace {
+
+// Farther than this from every way off the ground, an object is on the ground whoever lists it.
+constexpr float kBesideAWayM = 5;
+// Two sightings this near are of one vehicle. More takes vehicles one above the other for one.
+constexpr float kSameVehicleM = 1.2F;
+// Of the vehicles that a companion sees within this range, the share that this one must see too.
+constexpr float kComparedWithinM = 40;
+constexpr float kSharedShare = 0.66F;
+// A vehicle with another this near in its lane is in a queue, and one queue looks like another.
+constexpr float kQueueGapM = 9;
+constexpr float kHalfLaneM = 1.5F;
+
+bool is_among(Levels some, Levels all) { return (some & all) == some; }
+
+Standpoint standpoint_of(const Examination& examination) {
+  const bool is_on_a_road = examination.sender.station == Station::kVehicle;
+  return {examination.position, is_on_a_road ? heading_of(examination) : std::nullopt};
+}
+
+std::vector<Lister> listers_of(const Examination& examination, const Look& look) {
+  return examination.listers ? examination.listers(look) : std::vector<Lister>{};
+}
+
+}  // namespace
+
+Decks::Decks(const LevelIndex& map, const Examination& examination) {
+  if (!map.any_near(examination.position, kLookRangeM)) return;
+  map_ = &map;
+  standpoint_ = standpoint_of(examination);
+  own_ = map.at(standpoint_.place, standpoint_.direction);
+}
+
+// By the map alone. Only what is as large as a car keeps to the direction of its road.
+Levels Decks::levels_of(const Figure& figure) const {
+  const bool follows_road =
+      figure.axis != Vec2{} &&
+      !is_small(family_of(figure.kind, figure.size.length).value_or(Family::kPedestrian));
+  return map_->at(figure.position, follows_road ? std::optional(figure.axis) : std::nullopt);
+}
+
+// Whether the two see each other and the same traffic, which can't be chance.
+bool Decks::keeps_company(const Examination& examination, const Lister& lister) const {
+  const Vec2 there = lister.standpoint.place;
+  if (!standpoint_.direction || !map_->at(there).meets(own_)) return false;
+  const Vec2 ahead = *standpoint_.direction;
+  // No heading settles a level in a car park, and its bays are alike on every deck.
+  if (!own_.is_one() && is_among(own_, map_->at(standpoint_.place, Vec2{-ahead.y, ahead.x}))) return false;
+  const auto is_listed = [&](Vec2 place) {
+    return std::ranges::any_of(examination.looks, [&](const Look& look) {
+      return lists(look) && norm(look.claim.position - place) < kSameVehicleM;
+    });
+  };
+  bool is_seen = false;
+  float others = 0;
+  float shared = 0;
+  for (const Vec2 place : lister.vehicles) {
+    if (norm(place - there) < kQueueGapM && std::abs(cross(place - there, ahead)) < kHalfLaneM) return false;
+    const float range_m = norm(place - standpoint_.place);
+    is_seen |= range_m < kSameVehicleM;
+    if (range_m < kSameVehicleM || range_m > kComparedWithinM) continue;
+    others += 1;
+    shared += is_listed(place) ? 1.0F : 0.0F;
+  }
+  return is_seen && is_listed(there) && shared > 0 && shared >= kSharedShare * others;
+}
+
+// Every lister counts, with weight or without, since a miss is held against each of them.
+bool Decks::is_on_its_surface(const Examination& examination, const Look& look) const {
+  const Figure figure = look.likeliest();
+  const Levels surface = surface_at(figure.position);
+  if (surface == kGround && !map_->any_near(figure.position, kBesideAWayM)) return true;
+  const Levels there = map_->at(figure.position);
+  const Levels mapped = levels_of(figure);
+  const std::vector<Lister> listers = listers_of(examination, look);
+  if (listers.empty() || (surface != kGround && surface.is_one() && !surface.meets(there)))
+    return surface.is_surely(mapped);
+  return std::ranges::all_of(listers, [&](const Lister& lister) {
+    Levels seen = map_->in_sight(lister.standpoint, figure.position);
+    if (mapped != there && seen.meets(mapped)) seen = seen & mapped;  // Its heading settles it.
+    if (surface.is_surely(seen)) return true;
+    // Of two companions, one may yet see down from a bridge, or up to one, where the other can't.
+    const Vec2 place = lister.standpoint.place;
+    const auto is_no_other = [&](Levels levels) {
+      if (surface.is_one() && map_->at(place).is_one()) return levels == surface;
+      return is_among(surface & kGroundAndAbove, there) &&
+             (levels.is_one() || is_among(levels, map_->at(place)));
+    };
+    // Its heading may be false, so this vehicle's is tried too.
+    return (is_no_other(seen) ||
+            is_no_other(map_->in_sight({place, standpoint_.direction}, figure.position))) &&
+           keeps_company(examination, lister);
+  });
+}
+
+bool Decks::is_elsewhere(const Figure& figure) const {
+  const Levels levels = levels_of(figure);
+  return !own_.meets(levels) && !surface_at(figure.position).meets(levels);
+}
+
+bool Decks::may_be_stacked(const Examination& examination, const Look& listed, const Look& look) const {
+  const Figure& claim = listed.claim;
+  const Figure& reference = look.reference;
+  if (map_ == nullptr || levels_of(claim).is_surely(levels_of(reference)) ||
+      (map_->at(claim.position).is_one() && map_->at(reference.position).is_one()))
+    return false;
+  // The sighting's class and heading are its sender's word, so the rest goes by what others say.
+  const Levels surface = surface_at(reference.position);
+  if (&listed == &look && surface.is_surely(levels_of(reference))) return false;
+  if (&listed != &look && listed.others.seen > 0) return true;
+  // Witnesses on the vehicle's own surface see what it sees. A track that is seen from two levels may be of
+  // two objects, so it must then be their sighting that the report lacks.
+  int beside = 0;
+  bool mixed = false;
+  for (const Lister& lister : listers_of(examination, look)) {
+    if (!lister.is_witness) continue;
+    const Levels theirs = map_->underfoot(lister.standpoint, reference.position);
+    beside += surface.is_surely(theirs) ? 1 : 0;
+    mixed |= !surface.meets(theirs);
+  }
+  return beside < 2 || (mixed && &listed == &look);
+}
+
+bool is_among_decks(const LevelIndex& map, const Examination& examination) {
+  const Standpoint standpoint = standpoint_of(examination);
+  if (map.at(standpoint.place, standpoint.direction).is_one()) return false;
+  const auto is_in_doubt = [&](const Look& look) {
+    return claims(look) && !map.at(look.claim.position, standpoint.direction).is_one();
+  };
+  return 2 * std::ranges::count_if(examination.looks, is_in_doubt) >
+         std::ranges::count_if(examination.looks, claims);
+}
+
+}  // namespace harborline::trust
