@@ -102,10 +102,10 @@ bool write_recording(std::span<const Sender> senders, const std::filesystem::pat
 }
 
 bool write_capture(std::span<const Sender> senders, const std::filesystem::path& recording,
-                   const std::filesystem::path& out) {
+                   records::Arrivals arrivals, const std::filesystem::path& out) {
   absl::flat_hash_map<std::string, const Sender*> by_name;
   for (const Sender& sender : senders) by_name[composed(sender.identity.vehicle)] = &sender;
-  records::ReportReader reader(recording);
+  records::ReportReader reader(recording, arrivals);
   OutputFile file(out);
   records::BrokenLines broken;
   std::size_t messages = 0;

@@ -4,6 +4,7 @@
 #include <span>
 
 #include "convert/senders_file.h"
+#include "records/arrivals.h"
 
 namespace harborline::convert {
 
@@ -11,6 +12,6 @@ namespace harborline::convert {
 bool write_recording(std::span<const Sender> senders, const std::filesystem::path& capture,
                      const std::filesystem::path& out);
 bool write_capture(std::span<const Sender> senders, const std::filesystem::path& recording,
-                   const std::filesystem::path& out);
+                   records::Arrivals arrivals, const std::filesystem::path& out);
 
 }  // namespace harborline::convert
