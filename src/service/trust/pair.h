@@ -39,6 +39,9 @@ struct Pair {
   float adrift_m = 0;   // How far from its place an absence may have left its object.
   float kept = 0;       // The pieces of the runs that have ended.
   float agreed_s = 0;   // Between those runs and since.
+  // The most guilt that it has had in the second tier, since the claim was last dropped or borne out. It sets
+  // the score, and convicts of nothing.
+  float peak = 0;
   // Of reports since witnesses contradicted it. It is not stored, since only this judge could name them.
   float uncontradicted_s = INFINITY;
   std::uint32_t serial = 0;  // Of the flag that it raised, if it has.
@@ -52,12 +55,12 @@ struct Pair {
 
   // The screen: the cumulative sum of what each look added, less a drift for each that agreed.
   float sum() const { return kept + std::max(piece, run_guilt()) - kDriftPerS * agreed_s; }
-  bool second_tier() const { return serial != 0 || sum() >= kPromotion; }
+  bool second_tier() const { return serial != 0 || peak > 0 || sum() >= kPromotion; }
 
   // The second tier's Beta. Agreement counts only against pieces, so it banks no credit for a steady lie.
   float alpha() const { return 1 + kAgreementPerS * agreed_s; }
   float beta() const { return std::max(kept + piece, run_guilt() * alpha()); }
-  float score() const { return alpha() / (alpha() + beta()); }
+  float score() const { return 1 / (1 + std::max(guilt(), peak)); }
   // At 1 the score is a half, which convicts.
   float guilt() const { return beta() / alpha(); }
 

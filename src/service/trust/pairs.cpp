@@ -58,6 +58,16 @@ bool speaks_for_vehicle(const Look* look, Lie lie) {
                              : can_show(*look, lie);
 }
 
+// Whether a look that gave no finding repeats the disputed claim, and no majority bears that out.
+bool is_unproved(const Look* look, Lie lie) {
+  if (look == nullptr) return false;
+  const Ballot& others = look->others;
+  if (lie == Lie::kHidden) return look->miss_nats > 0 && others.missed + 1 <= others.seen;
+  if (!claims(*look) && !lists(*look)) return false;
+  if (lie != Lie::kPhantom) return !can_show(*look, lie);
+  return others.seen == 0 || others.seen + 1 <= others.missed + look->yet_to_speak;
+}
+
 // Takes a run that is under way to have gone on while nobody could judge it.
 void carry(Pair& pair, float span_s) {
   if (pair.length_s < kLongRunS[0] || pair.length_s > pair.limit_s) return;
@@ -71,7 +81,7 @@ bool was_first_to_see(const Pair& pair, const Look& look) {
 }
 
 // The run then leaves nothing behind when it ends.
-void annul(Pair& pair) { pair.strength = pair.piece = pair.length_s = 0; }
+void annul(Pair& pair) { pair.strength = pair.piece = pair.length_s = pair.peak = 0; }
 
 // The object of a strong run may have braked, turned or turned back, and the vehicle's dates may have misled.
 void cast_adrift(const Examination& examination, Pair& pair) {
@@ -121,8 +131,9 @@ class Update {
     for (std::size_t index = 0; index < pairs_.size(); ++index) {
       Pair& pair = pairs_[index];
       pair.uncontradicted_s = witnessed_[index] ? 0 : pair.uncontradicted_s + elapsed_s_;
-      const bool spent =
-          pair.serial != 0 ? pair.quiet_s > kFlaggedMemoryS : pair.length_s == 0 && pair.sum() <= 0;
+      if (pair.length_s > 0 && pair.second_tier()) pair.peak = std::max(pair.peak, pair.guilt());
+      const bool spent = pair.serial != 0 ? pair.quiet_s > kFlaggedMemoryS
+                                          : pair.length_s == 0 && pair.peak == 0 && pair.sum() <= 0;
       if (spent) continue;
       // Only a report that witnesses contradict convicts, so that every flag names them.
       const bool open = pair.serial == 0 && (witnessed_[index] || stands_refuted(pair));
@@ -427,7 +438,8 @@ class Update {
       carry(pair, kLongestBlipS);
     // One seconder does not end a run in the moment for which those that refuted it lose their view.
     const int seconders = pair.uncontradicted_s <= kRefutationStandsS ? 1 : 0;
-    if (listed && phantom && nearest->others.seen <= seconders && pair.length_s > 0) {
+    const bool unproved = is_unproved(nearest, pair.lie);
+    if (listed && phantom && (unproved || nearest->others.seen <= seconders) && pair.length_s > 0) {
       // Witnesses have yet to answer a new sighting. If it was claimed before, none of them can look.
       pair.relisted = nearest->before == Before::kUnlisted;
       if (pair.relisted) return;
@@ -449,7 +461,8 @@ class Update {
       if (listed && phantom && was_first_to_see(pair, *nearest)) annul(pair);
       end_run(pair);
     }
-    if (pair.length_s > 0) return;
+    if (pair.length_s > 0 || unproved) return;
+    pair.peak = 0;
     pair.agreed_s += scales_.heard_s * (listed || phantom ? 1 : kUnseenAgreement);
     if (pair.sum() <= 0) pair.kept = pair.agreed_s = 0;
   }

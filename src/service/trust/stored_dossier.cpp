@@ -50,6 +50,7 @@ constexpr int kInDoubt = 1 << 13;
 // Release 0.4.0 has no such bit, and its runs of misses keep only the cues up to kLeastEvidence.
 constexpr int kHasHeights = 1 << 14;
 constexpr int kRelisted = 1 << 15;
+constexpr int kHasPeak = 1 << 16;
 
 // A run that has ended has none.
 std::size_t cues_of(const Pair& pair, std::size_t of_a_miss = kCueCount) {
@@ -66,7 +67,7 @@ void write(const Pair& pair, Vec2 vehicle, Column& out) {
   const bool in_doubt = pair.doubted_s > 0 || pair.adrift_m > 0;
   out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 | (pair.sudden ? 1 : 0) << 9 |
           (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11 | kHasBeta | kHasHeights |
-          (in_doubt ? kInDoubt : 0) | (pair.relisted ? kRelisted : 0));
+          (in_doubt ? kInDoubt : 0) | (pair.relisted ? kRelisted : 0) | (pair.peak > 0 ? kHasPeak : 0));
   out.Add(static_cast<std::int32_t>(pair.serial));
   put(pair.position.x - vehicle.x, kStepsPerM);
   put(pair.position.y - vehicle.y, kStepsPerM);
@@ -77,6 +78,7 @@ void write(const Pair& pair, Vec2 vehicle, Column& out) {
     put(pair.doubted_s, kStepsPerUnit);
     put(pair.adrift_m, kStepsPerM);
   }
+  if (pair.peak > 0) put(pair.peak, kStepsPerUnit, Rounding::kUp);
   for (std::size_t cue = 0; cue < cues_of(pair); ++cue)
     put(pair.cues[cue], kCueSteps, static_cast<Rounding>(kRunFeatures[cue].slope));
 }
@@ -122,6 +124,7 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
     pair.doubted_s = numbers.from_zero(get(kStepsPerUnit));
     pair.adrift_m = numbers.from_zero(get(kStepsPerM));
   }
+  if ((kinds & kHasPeak) != 0) pair.peak = numbers.from_zero(get(kStepsPerUnit));
   if ((kinds & kHasBeta) == 0) pair.agreed_s = pair.piece = 0;
   for (const auto& [number, rounding] : kPairNumbers) numbers.require(pair.*number >= 0);
   pair.limit_s = std::max(pair.limit_s, kReportS);
