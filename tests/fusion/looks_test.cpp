@@ -11,7 +11,8 @@ namespace {
 ObjectClass looked_for_as(Size size) {
   const City city{{53.54, 9.97}, {{.name = "road", .line = {{-200, 0}, {200, 0}}}}};
   const Instant now{1h};
-  tracker::Tracker tracker(RegionId{0}, 1);
+  tracker::RollCall roll;
+  tracker::Tracker tracker(RegionId{0}, 1, roll);
   tracker::View teller{
       .sender = {VehicleId{1}, GroupId{1}},
       .measured = now,

@@ -3,7 +3,7 @@
 import math
 
 import pytest
-from open_bug import open_bug, with_control
+from open_bug import open_bug
 from sketch import START, Sketch, Thing, Vehicle, lying, ring
 
 
@@ -53,7 +53,7 @@ def test_those_that_miss_a_real_truck_refute_nothing_behind_it(tmp_path):
     assert not [flag for flag in log.flags if math.dist(log.ground.place(flag), car.place) < 2]
 
 
-@with_control("NH5: while the witnesses' votes have lapsed, the three bear each other out")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_short_dropout_of_the_witnesses_frees_none_of_three_colluders(tmp_path, trigger):
     phantom = Thing("car", (4, 11))
     begins = {(0, 0): 6.9, (-6, -14): 6.1, (30, 14): 6.1}

@@ -282,15 +282,13 @@ TEST(HearingTest, AndAfterTwoOutagesWithABlipBetweenThem) {
   EXPECT_EQ(verified_through(outages, -3, 10, false), 0);
 }
 
-// Expected to fail: KC4 is open where the outage spares somebody.
 TEST(HearingTest, SoAreThoseOfOneStreetWhileAnotherIsStillHeard) {
   const auto outage = [](Crossing& street) {
     const std::vector<Cast::Car> all = std::exchange(street.cars, {{"far", kFarPlace}});
     street.play(3100ms);
     street.cars = all;
   };
-  const int verified = verified_through(outage, -3, 10, false);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(verified, 0), "verified");
+  EXPECT_EQ(verified_through(outage, -3, 10, false), 0);
 }
 
 TEST(HearingTest, ThreeHidersRefuteNothingAsSlowWitnessesReturnFromALongOutage) {

@@ -61,7 +61,8 @@ class TrackerTest : public testing::Test {
   }
 
   City city{{53.54, 9.98}, {{"quay", {{-150, 0}, {150, 0}}}}};
-  Tracker tracker{RegionId{0}, 1};
+  RollCall roll;
+  Tracker tracker{RegionId{0}, 1, roll};
   Tracks& tracks = tracker.tracks();
   Instant now{1h};
   std::uint64_t next_vehicle = 100;

@@ -60,6 +60,13 @@ void recall_omissions(std::span<const trust::Pair> pairs, float moved_s, std::sp
   }
 }
 
+// Whether witnesses that are not in the ballot would contradict the report.
+bool is_denied_unheard(const trust::Look& look) {
+  return claims(look) ? look.unheard_missed >= std::max(look.others.seen + 1, 2)
+                      : look.listing == trust::Listing::kNone && look.before == trust::Before::kListed &&
+                            look.others.seen < 2 && look.unheard_seen >= 2;
+}
+
 // A thinned list may take a while more to give an object that the witnesses are then back for.
 bool is_resuming(const tracker::Voter& voter, Instant measured, Instant returned) {
   const Duration relisting = from_seconds(voter.sender.thinned ? tracker::kThinnedVehicleS : 0);
@@ -75,9 +82,9 @@ Engine::Engine(const City& city, RegionId region, const trust::SensorModel& mode
     : city_(city),
       region_(region),
       area_(city.tracked_area(region)),
-      tracker_(region, city.region_count()),
-      judge_(city, model, std::move(observer)),
-      doubt_(city) {}
+      coverage_(tracker_, city.served_area(region)),
+      tracker_(region, city.region_count(), coverage_),
+      judge_(city, model, std::move(observer)) {}
 
 void Engine::expect(VehicleId vehicle) {
   held_.prefetch(vehicle);
@@ -129,18 +136,22 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   // A late neighbour's witness may have been flagged since it was heard. What it could say is in doubt
   // instead.
   const auto recall = [this](const tracker::Voter& voter) {
-    return voter.judged_here || !doubt_.lacks_region_at(voter.standpoint);
+    return voter.judged_here || !coverage_.lacks_region_at(voter.standpoint);
   };
   const tracker::Fit fit = tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now,
                                            from_seconds(elapsed_s), recall);
   held.denials.begin(view, now);
-  doubt_.set_instant(view.instant());
-  const bool in_doubt =
-      doubt_.any() && doubt_.bears_on(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()));
+  coverage_.take_back(tracker_.voter(), view, now);
+  // A slow sender's first votes after an outage must stand until its next report.
+  if (view.measured - tracker_.voter().measured > 2 * tracker::kLongestInterval)
+    view.interval = std::max(view.interval, coverage_.interval_of(vehicle));
   const float moved_s = clock_.travel(vehicle, view.instant());
   const std::span<trust::Look> seen = looks.fill(tracker_, view, area_, held.denials, now);
   if (view.sender.thinned && !tracker_.voter().may_have_been_dropped(view.measured))
     recall_omissions(dossier.pairs, moved_s, seen);
+  const bool in_doubt =
+      coverage_.could_see(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()), 1) ||
+      std::ranges::any_of(seen, is_denied_unheard);
   const float absent_s = unheard_s(view, elapsed_s, now);
   if (absent_s > in_seconds(tracker::kVoteGrace)) held.returned = view.measured;
   trust::Examination examination{arrival.sender,
@@ -153,7 +164,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                  &held.standing,
                                  &held.walls,
                                  moved_s,
-                                 in_doubt ? &doubt_ : nullptr,
+                                 coverage_,
+                                 in_doubt,
                                  is_resuming(tracker_.voter(), view.measured, held.returned),
                                  absent_s,
                                  std::max(in_seconds(view.interval), elapsed_s - absent_s),
@@ -180,7 +192,14 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                       std::move(verdict.events)};
   if (!weightless && !committed.down_weighted()) looks.list_misses(view.misses);
   tracker_.update(view, judgement.stamp, now);
+  coverage_.note_votes(tracker_.voter(), false, now);
   return judgement;
+}
+
+// A report that nobody judges denies nothing, so it can't stand in for the last one that was judged.
+void Engine::keep_last_word(VehicleId vehicle) {
+  const tracker::Voter* voter = tracker_.voters().find(vehicle);
+  if (voter != nullptr && voter->counted && voter->trust > 0) coverage_.lapse(*voter);
 }
 
 void Engine::fuse_unjudged(const Arrival& arrival, Instant now) {
@@ -189,6 +208,7 @@ void Engine::fuse_unjudged(const Arrival& arrival, Instant now) {
     show(arrival, now);
     return;
   }
+  keep_last_word(arrival.sender.vehicle);
   place(arrival, voter != nullptr ? voter->alignment : tracker::Alignment{});
   tracker_.locate(last_view_, voter == nullptr, now);
   tracker_.voters().find(arrival.sender.vehicle)->unjudged = arrival.measured;
@@ -219,19 +239,24 @@ bool Engine::last_lists_off_map() const {
 bool Engine::write_last_view(const Area& area, Bytes& out) const { return write_view(last_view_, area, out); }
 
 bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,
-                       const std::optional<Stamp>& committed, Instant now, std::optional<RegionId> holder) {
+                       const std::optional<Stamp>& committed, Instant now, std::optional<RegionId> holder,
+                       bool late) {
   last_denials_.clear();
   if (!read_view(vehicle, group, measured, view, foreign_view)) return false;
   mark_stacked(city_.levels(), foreign_view);
+  const bool judged = committed || late;
+  if (!judged) keep_last_word(vehicle);
   tracker_.locate_aligned(foreign_view, now);
+  if (judged) coverage_.take_back(tracker_.voter(), foreign_view, now);
   if (holder) write_denials(foreign_view, *holder, now);
   tracker_.update(foreign_view, committed, now);
+  if (judged) coverage_.note_votes(tracker_.voter(), late, now);
   return true;
 }
 
 void Engine::write_denials(const tracker::View& view, RegionId holder, Instant now) {
   const auto is_ours_alone = [&](Vec2 place) {
-    if (city_.tracked_area(holder).contains(place) || doubt_.may_be_seen(place)) return false;
+    if (city_.tracked_area(holder).contains(place) || coverage_.could_see(place, 0, 1)) return false;
     const auto segment = city_.segment_at(place);
     return segment && city_.segment(*segment).region == region_;
   };
@@ -260,6 +285,7 @@ void Engine::show_view(VehicleId vehicle, GroupId group, ByteView view, Instant 
 }
 
 void Engine::restamp(VehicleId vehicle, const Stamp& committed) {
+  if (committed.down_weighted()) coverage_.dismiss(vehicle);
   if (tracker::Voter* voter = tracker_.voters().find(vehicle)) tracker_.voters().restamp(*voter, committed);
 }
 
@@ -284,23 +310,6 @@ bool Engine::renew(VehicleId vehicle, const Stamp& committed, Instant latest, In
   return true;
 }
 
-void Engine::lack_late_votes(const std::function<bool(VehicleId)>& might_weigh, Instant now) {
-  const tracker::Tracks& tracks = tracker_.tracks();
-  std::vector<trust::LateWitness> late;
-  for (const tracker::Voter& voter : tracker_.voters().all()) {
-    if (voter.judged_here || !voter.counted || (voter.stamp && now <= voter.expires) ||
-        !might_weigh(voter.sender.vehicle))
-      continue;
-    trust::LateWitness& witness = late.emplace_back(trust::LateWitness{voter.standpoint, voter.instant});
-    for (const tracker::SeenVote& vote : voter.sightings) {
-      if (tracks.holds(vote.slot, vote.generation))
-        witness.sightings.push_back(
-            {tracks.position(vote.slot, now), tracks.velocity(vote.slot), figure_of(vote.claim)});
-    }
-  }
-  doubt_.set_late(std::move(late));
-}
-
 std::optional<Engine::Outlook> Engine::foreign_vote(VehicleId vehicle, Duration slower_than, Instant now) {
   const tracker::Voter* voter = tracker_.voters().find(vehicle);
   if (voter == nullptr || voter->judged_here || now > voter->overdue ||
@@ -314,23 +323,14 @@ std::optional<Engine::Outlook> Engine::foreign_vote(VehicleId vehicle, Duration 
 
 void Engine::close(VehicleId vehicle) {
   held_.erase(vehicle);
+  coverage_.release(vehicle);
   clock_.forget(vehicle);
 }
 
 bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<SceneObject>& objects) {
   tracker_.voters().expire(now);
   const bool whole = cut_scene(tracker_.tracks(), city_.scene_area(segment), now, degraded, objects);
-  if (doubt_.any()) {
-    for (SceneObject& object : objects) {
-      if (object.status == Status::kUnverified) continue;
-      const tracker::Track& track = tracker_.tracks()[tracker_.tracks().find(object.id)];
-      const tracker::Ballot& ballot = track.tally.ballot;
-      if (object.status == Status::kRefuted
-              ? doubt_.may_be_seen(object.position, 0, ballot.covered - ballot.seen - track.yet_to_speak)
-              : doubt_.may_be_denied(object.position, 0, ballot.seen - ballot.missed - track.yet_to_speak))
-        object.status = Status::kUnverified;
-    }
-  }
+  coverage_.qualify(objects);
   return whole && !tracker_.overflows(now);
 }
 
@@ -339,10 +339,8 @@ void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributo
 }
 
 Load Engine::end_round(Instant now) {
-  tracker_.end_round(
-      now, [this](Vec2 place, int needed) { return doubt_.any() && doubt_.may_be_denied(place, 0, needed); });
+  tracker_.end_round(now);
   if (now - std::exchange(round_ended_, now) > kStall) woke_ = now;
-  slowest_listing_ = tracker_.voters().slowest_listing(now);
   judge_.end_round();
   clock_.forget_absent(now);
   Load load;
@@ -372,6 +370,7 @@ void Engine::committed() {
 bool Engine::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   if (!tracker_.restore(saved, age, now, is_sure)) return false;
   held_.clear();
+  coverage_.forget_tracks();
   return true;
 }
 

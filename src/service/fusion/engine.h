@@ -2,9 +2,9 @@
 
 #include "city/city.h"
 #include "fusion/clips.h"
+#include "fusion/coverage.h"
 #include "fusion/judge_clock.h"
 #include "fusion/looks.h"
-#include "trust/doubt.h"
 #include "trust/standing_walls.h"
 
 namespace harborline::fusion {
@@ -52,9 +52,11 @@ class Engine {
   // Appends the part of that report that falls in `area`, as a view for a neighbour. False if none does.
   bool write_last_view(const Area& area, Bytes& out) const;
   // Fuses a neighbour's view. It replaces the vehicle's last, even one of the same instant. False if
-  // malformed. `holder` is the region that judged it, if one did.
+  // malformed. `holder` is the region that judged it, if one did, and `late` says that only time has cost it
+  // its weight.
   bool fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,
-                 const std::optional<Stamp>& committed, Instant now, std::optional<RegionId> holder = {});
+                 const std::optional<Stamp>& committed, Instant now, std::optional<RegionId> holder = {},
+                 bool late = false);
   // What witnesses here deny in that view, where its holder has no votes. Each is for the holder's
   // hear_denial.
   std::span<const Bytes> last_denials() const { return last_denials_; }
@@ -80,26 +82,11 @@ class Engine {
   // The dossier is leaving, or starting afresh. Drops what is kept beside it.
   void close(VehicleId vehicle);
 
-  // The votes of these regions' vehicles are not coming in. Where those could see, nobody is blamed or
-  // credited, and nothing is verified or refuted.
-  void lack_witnesses_of(std::span<const trust::Absence> regions) { doubt_.set_missing(regions); }
-  // The same for what neighbours' vehicles say with no weight, if `might_weigh` picks them.
-  void lack_late_votes(const std::function<bool(VehicleId)>& might_weigh, Instant now);
-  void lack_no_late_votes() { doubt_.set_late({}); }
-  // A neighbour may have lost the views that it was sent, and has them again once every vehicle has reported.
-  void note_lost_views(Instant now) { tracker_.reopen_hearings(now + slowest_listing_); }
+  Coverage& coverage() { return coverage_; }
   bool has_vote(VehicleId vehicle, Instant now) {
     const tracker::Voter* voter = tracker_.voters().find(vehicle);
     return voter != nullptr && now <= voter->expires;
   }
-  // A report that nobody could judge denies nothing, nor does a thinned list whose omissions are excused.
-  bool has_had_its_say(VehicleId vehicle, Instant now) {
-    const tracker::Voter* voter = tracker_.voters().find(vehicle);
-    return has_vote(vehicle, now) && voter->unjudged != voter->measured &&
-           !voter->may_have_listed_anything(voter->measured);
-  }
-  // How long the slowest of the vehicles lately heard takes to list all that it sees, as of the last round.
-  Duration slowest_listing() const { return slowest_listing_; }
 
   // The segment's objects at `now`, in rising order of id, with their committed existence. With `degraded`,
   // all are unverified. False if overload left any out.
@@ -143,6 +130,7 @@ class Engine {
     trust::ClutterMemory clutter;
   };
 
+  void keep_last_word(VehicleId vehicle);
   void place(const Arrival& arrival, const tracker::Alignment& alignment);
   float unheard_s(const tracker::View& view, float elapsed_s, Instant now) const;
   void write_denials(const tracker::View& view, RegionId holder, Instant now);
@@ -150,11 +138,10 @@ class Engine {
   const City& city_;
   RegionId region_;
   const Area& area_;
+  Coverage coverage_;
   tracker::Tracker tracker_;
   trust::Judge judge_;
   JudgeClock clock_;
-  trust::Doubt doubt_;
-  Duration slowest_listing_{};
   absl::flat_hash_map<VehicleId, Held> held_;
   Instant weighed_;
   Instant round_ended_ = tracker::kLongAgo;

@@ -117,7 +117,9 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   look.tracked_s = static_cast<float>(track.rounds) * kReportS;
   look.examined_s = static_cast<float>(track.rounds_examined) * kReportS;
   look.awaited = track.denied;
-  look.yet_to_speak = track.yet_to_speak;
+  look.yet_to_speak = static_cast<std::uint8_t>(std::min(track.may_yet_deny(), UINT8_MAX));
+  look.unheard_seen = static_cast<std::uint8_t>(std::min<int>(track.unheard_seen, UINT8_MAX));
+  look.unheard_missed = static_cast<std::uint8_t>(std::min<int>(track.unheard_missed, UINT8_MAX));
   look.covering = static_cast<std::uint8_t>(std::min<int>(track.tally.ballot.covered, UINT8_MAX));
   look.upheld = track.rounds_corroborated > kRoundsOfHearing;
   look.reporters = static_cast<std::uint8_t>(std::min<int>(track.tally.reporters, UINT8_MAX));

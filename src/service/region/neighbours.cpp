@@ -42,6 +42,18 @@ std::vector<Vec2> road_samples(const City& city, RegionId region) {
   return samples;
 }
 
+fusion::Ranges ranges_in(const auto& message) {
+  fusion::Ranges ranges{};
+  std::copy_n(message.ranges_m().begin(), std::min<std::size_t>(message.ranges_m_size(), ranges.size()),
+              ranges.begin());
+  return ranges;
+}
+
+void write_ranges(const fusion::Ranges& ranges, auto& message) {
+  message.clear_ranges_m();
+  for (const float range_m : ranges) message.add_ranges_m(static_cast<std::uint32_t>(std::ceil(range_m)));
+}
+
 }  // namespace
 
 std::vector<RegionId> regions_around(const City& city, RegionId region, float radius_m) {
@@ -172,13 +184,13 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   neighbour.heard = now;
   if (std::exchange(neighbour.sees_further, batch.in_reach()) != batch.in_reach()) owe_reply(neighbour);
   neighbour.heeds_until = batch.heeds_reach() ? weight_until(batch, departure) : Instant::min();
-  if (!was_awaited && awaits(neighbour)) neighbour.reports.advance_to(now);
+  if (!was_awaited && awaits(neighbour)) neighbour.advance_to(now);
   if (had_views && (!departure.earliest || now - neighbour.sent >= kReplyGap)) owe_reply(neighbour);
   std::optional<Instant> attested;
   if (departure.earliest && batch.has_complete_to_age_us())
     attested = *departure.earliest - schema::duration_of(batch.complete_to_age_us());
   if (neighbour.handover && now - neighbour.handover->began > kViewsDueWithin)
-    neighbour.reports.note_gap(std::exchange(neighbour.handover, std::nullopt)->began, slowest_listing);
+    neighbour.note_gap(std::exchange(neighbour.handover, std::nullopt)->began, slowest_listing);
   if (neighbour.leader > departure.epoch)
     return hear_last_leader(neighbour, batch, departure.epoch, dropped, now);
 
@@ -187,8 +199,8 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   // Views may have died with the last leader, and what a thinned list left standing always does.
   bool carries_on = false;
   if (!same_leader) {
-    const bool at_once = last_leader == Epoch{raw(departure.epoch) - 1} && neighbour.reports.complete(now) &&
-                         !neighbour.handover;
+    const bool at_once =
+        last_leader == Epoch{raw(departure.epoch) - 1} && neighbour.is_complete(now) && !neighbour.handover;
     neighbour.follows_on = at_once && neighbour.leader_left;
     carries_on = at_once && slowest_listing < kIncompleteFor;
     neighbour.handover.reset();
@@ -198,15 +210,17 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   neighbour.leader_left = batch.last();
   neighbour.absentees.clear();
   for (const pb::Whereabouts& disc : batch.absentees())
-    neighbour.absentees.push_back({{disc.x(), disc.y()}, disc.radius_m(), disc.range_m(), disc.vehicles()});
+    neighbour.absentees.push_back(
+        {{disc.x(), disc.y()}, disc.radius_m(), disc.range_m(), disc.vehicles(), &city_.served_area(from)});
+  neighbour.ranges = ranges_in(batch);
   const bool in_step =
       batch.batches() == std::exchange(neighbour.batches_heard, batch.batches()) + (had_views ? 1 : 0);
   // While a new map spreads, the two may disagree on what concerns this region.
   const bool same_map = batch.roads_digest() == city_.roads_digest();
   const bool lacks_views = !same_map || !in_step || (had_views && dropped);
-  if ((!same_leader && !carries_on) || lacks_views) neighbour.reports.note_gap(now, slowest_listing);
+  if ((!same_leader && !carries_on) || lacks_views) neighbour.note_gap(now, slowest_listing);
   // What its slow senders listed before this leader began may have been cropped by another map.
-  if (!last_leader && slowest_listing >= kIncompleteFor) neighbour.reports.note_gap(began_, slowest_listing);
+  if (!last_leader && slowest_listing >= kIncompleteFor) neighbour.note_gap(began_, slowest_listing);
   if (!same_leader || lacks_views) neighbour.lost_views = now;
   neighbour.all_seen_until = now - neighbour.lost_views > kAllSeenWithin
                                  ? weight_until(batch, departure) + kLateGrace
@@ -216,12 +230,10 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
     neighbour.votes_from = now + kWitnessesBackWithin;
   }
   if (same_map) neighbour.votes_until = std::max(neighbour.votes_until, weight_until(batch, departure));
-  if (had_views && weight_until(batch, departure) < now + kWitnessesBackWithin)
-    neighbour.some_lapse_until = now + kWitnessesBackWithin + kViewGap;
   if (attested && neighbour.handover) {
     neighbour.handover->attested = *attested;
   } else if (attested && (neighbour.follows_on || !batch.just_took_over())) {
-    neighbour.reports.advance_to(*attested);
+    neighbour.advance_to(*attested);
   }
   if (batch.listens()) {
     if (now >= neighbour.listens_until || !same_leader) owe_reply(neighbour);
@@ -236,13 +248,13 @@ void Neighbours::hear_last_leader(Neighbour& neighbour, const pb::ViewBatch& bat
   std::optional<Handover>& handover = neighbour.handover;
   if (!handover || neighbour.leader != Epoch{raw(epoch) + 1} || (had_views && dropped) ||
       batch.batches() != handover->batches_heard + (had_views ? 1 : 0)) {
-    if (had_views) neighbour.reports.note_gap(now, schema::duration_of(batch.slowest_listing_us()));
+    if (had_views) neighbour.note_gap(now, schema::duration_of(batch.slowest_listing_us()));
     return;
   }
   handover->batches_heard = batch.batches();
   if (!batch.last()) return;
   neighbour.follows_on = true;
-  neighbour.reports.advance_to(handover->attested);
+  neighbour.advance_to(handover->attested);
   handover.reset();
 }
 
@@ -273,33 +285,48 @@ bool Neighbours::listen(bool listening) {
 }
 
 bool Neighbours::complete(Instant now) const {
-  return std::ranges::all_of(neighbours_, [&](const auto& entry) {
-    return entry.second.reports.complete(now) || !awaits(entry.second);
-  });
+  return std::ranges::all_of(
+      neighbours_, [&](const auto& entry) { return entry.second.is_complete(now) || !awaits(entry.second); });
 }
 
-// The first votes lapse well before the last, so a late batch is enough.
-std::span<const trust::Absence> Neighbours::without_votes(std::span<const trust::Whereabouts> own,
-                                                          Instant now) {
+// The first votes lapse well before the last, so a late batch is enough. A silent region's vehicles may be
+// anywhere on its ground. They see as far as it last said, and any number may have come that see as far as
+// most here. One more may have set out with the longest range that there is.
+std::span<const fusion::Whereabouts> Neighbours::without_votes(const fusion::Ranges& own, Instant now) {
   without_votes_.clear();
-  for (const trust::Whereabouts& some : own) without_votes_.push_back({self_, some.range_m, some});
   for (const auto& [region, neighbour] : neighbours_) {
     if (!awaits(neighbour)) continue;
-    if ((neighbour.is_late(now) && now >= neighbour.all_seen_until) ||
-        now - neighbour.heard > kViewsDueWithin)
-      without_votes_.push_back({region, neighbour.sees_further ? kLongestRangeM : listened_to_m_});
-    for (const trust::Whereabouts& some : neighbour.absentees)
-      without_votes_.push_back({region, some.range_m, some});
+    without_votes_.insert(without_votes_.end(), neighbour.absentees.begin(), neighbour.absentees.end());
+    if ((!neighbour.is_late(now) || now < neighbour.all_seen_until) &&
+        now - neighbour.heard <= kViewsDueWithin)
+      continue;
+    const auto add = [&, &ground = city_.served_area(region)](float range_m, int vehicles) {
+      without_votes_.push_back({{}, fusion::Whereabouts::kAnywhere, range_m, vehicles, &ground});
+    };
+    const float usual_m = std::max({neighbour.ranges.back(), own.back(), trust::kLookRangeM});
+    add(usual_m, fusion::Whereabouts::kAnyNumber);
+    for (const float range_m : neighbour.ranges) {
+      if (range_m > usual_m) add(range_m, 1);
+    }
+    add(neighbour.sees_further ? kLongestRangeM : listened_to_m_, 1);
   }
   return without_votes_;
 }
 
-bool Neighbours::any_is_late(Instant now) const {
-  return std::ranges::any_of(neighbours_, [&](const auto& entry) {
-    const Neighbour& neighbour = entry.second;
-    return awaits(neighbour) &&
-           (now < neighbour.some_lapse_until || (neighbour.is_late(now) && now < neighbour.all_seen_until));
-  });
+void Neighbours::save(pb::SavedAbsentees& out) const {
+  for (const auto& [region, neighbour] : neighbours_) {
+    if (neighbour.ranges.front() == 0) continue;
+    pb::SavedAbsentees::Neighbour& saved = *out.add_neighbours();
+    saved.set_region(raw(region));
+    write_ranges(neighbour.ranges, saved);
+  }
+}
+
+void Neighbours::restore(const pb::SavedAbsentees& saved) {
+  for (const pb::SavedAbsentees::Neighbour& one : saved.neighbours()) {
+    if (one.region() < city_.region_count())
+      neighbours_[static_cast<RegionId>(one.region())].ranges = ranges_in(one);
+  }
 }
 
 bool Neighbours::any_listens(Instant now) const {
@@ -366,7 +393,8 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
   batch.set_slowest_listing_us(own.slowest_listing.count());
   batch.set_last(own.last);
   batch.set_roads_digest(city_.roads_digest());
-  for (const trust::Whereabouts& some : own.absentees) {
+  write_ranges(own.ranges, batch);
+  for (const fusion::Whereabouts& some : own.absentees) {
     pb::Whereabouts& disc = *batch.add_absentees();
     disc.set_x(some.centre.x);
     disc.set_y(some.centre.y);

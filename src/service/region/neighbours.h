@@ -7,10 +7,13 @@
 
 #include "fusion/engine.h"
 #include "region/admission.h"
-#include "region/completeness.h"
 #include "region/post.h"
+#include "region/rhythm.h"
 
 namespace harborline::region {
+
+using fusion::incomplete_for;
+using fusion::kIncompleteFor;
 
 // Every region listens for sensors of this range, since one may set out beyond a cut, where it can't be told
 // of. More sends more pulses, and spreads a fault's marks further.
@@ -26,7 +29,8 @@ struct Attestation {
   bool just_took_over = false;
   Duration slowest_listing{};
   bool last = false;
-  std::vector<trust::Whereabouts> absentees;
+  std::span<const fusion::Whereabouts> absentees;
+  fusion::Ranges ranges{};
 };
 
 // Until when the stamps in a neighbour's batch give weight.
@@ -72,11 +76,12 @@ class Neighbours {
   // miss it if the link were cut.
   bool would_be_lost_unseen(const fusion::Arrival& arrival, Instant now) const;
   bool complete(Instant now) const;
-  // Those whose vehicles may be looking, and whose votes don't count here now. `own` is where this region's
-  // are. Valid until the next call.
-  std::span<const trust::Absence> without_votes(std::span<const trust::Whereabouts> own, Instant now);
-  // Whether the views of some other all come, and too late to keep their weight.
-  bool any_is_late(Instant now) const;
+  // Where their vehicles may be, whose votes don't count here now. `own` is how far this region's see. Valid
+  // until the next call.
+  std::span<const fusion::Whereabouts> without_votes(const fusion::Ranges& own, Instant now);
+  // What they have told of their vehicles' ranges, since a next leader may never hear from them.
+  void save(pb::SavedAbsentees& out) const;
+  void restore(const pb::SavedAbsentees& saved);
   bool any_listens(Instant now) const;
 
   // Sends what is due, and returns when more will be.
@@ -95,6 +100,12 @@ class Neighbours {
 
   struct Neighbour {
     bool is_late(Instant now) const { return now < votes_from || now >= votes_until; }
+    bool is_complete(Instant now) const { return now >= gap_until && now - through <= kViewsDueWithin; }
+    // Its reports up to now may be missing for good. That matters until its vehicles have listed all again.
+    void note_gap(Instant now, Duration slowest_listing) {
+      gap_until = std::max(gap_until, now + incomplete_for(slowest_listing));
+    }
+    void advance_to(Instant instant) { through = std::max(through, instant); }
 
     const Area* tracked = nullptr;
     // Its vehicles may see into our scenes, until it is heard from after this. Silence ends no doubt.
@@ -117,14 +128,15 @@ class Neighbours {
     bool leader_left = false;         // It has sent its last batch.
     bool follows_on = false;          // From one that did, at once, so nothing was lost between the two.
     std::optional<Handover> handover;
-    Completeness reports;
+    Instant through{-1h};  // All that it accepted before this has come, or was lost in a gap that was noted.
+    Instant gap_until{-1h};
     Instant votes_from{-1h};  // Between these two, its witnesses count here.
     Instant votes_until{-1h};
-    Instant some_lapse_until{-1h};  // A vote's lease may end before its vehicle's next view comes.
     Instant lost_views{-1h};
     Instant all_seen_until{-1h};  // Each of its witnesses has a view here, with weight or without.
     Instant votes_resumed{-1h};
-    std::vector<trust::Whereabouts> absentees;  // By its last batch.
+    std::vector<fusion::Whereabouts> absentees;  // These two are by its last batch.
+    fusion::Ranges ranges{};
   };
 
   static void hear_last_leader(Neighbour& neighbour, const pb::ViewBatch& batch, Epoch epoch, bool dropped,
@@ -150,7 +162,7 @@ class Neighbours {
   Instant next_flush_;
   Instant next_pulse_ = Instant::max();
   std::vector<RegionId> near_;
-  std::vector<trust::Absence> without_votes_;
+  std::vector<fusion::Whereabouts> without_votes_;
   Bytes view_;
 };
 

@@ -9,6 +9,28 @@
 #include "tracker/saved_tracks.h"
 
 namespace harborline::region {
+namespace {
+
+fusion::Member member_in(const pb::SavedAbsentees::Member& saved) {
+  return {VehicleId{saved.vehicle()},
+          {saved.x(), saved.y()},
+          saved.speed_mps(),
+          saved.range_m(),
+          schema::duration_of(saved.silent_us()),
+          !saved.has_dossier()};
+}
+
+void write(const fusion::Member& member, pb::SavedAbsentees::Member& out) {
+  out.set_vehicle(raw(member.vehicle));
+  out.set_x(member.place.x);
+  out.set_y(member.place.y);
+  out.set_speed_mps(member.speed_mps);
+  out.set_range_m(member.range_m);
+  out.set_silent_us(member.silent.count());
+  out.set_has_dossier(!member.lacks_dossier);
+}
+
+}  // namespace
 
 Region::Region(const Setup& setup, const State& committed, Instant commit_sent, Outlet& outlet,
                Counters& counters, Now now)
@@ -43,8 +65,11 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
     sync_now_ = true;
   }
   // What the last leader heard after its last commit is gone, and so is what a follower answered alone.
-  if (raw(setup.epoch) > 1) inherit_gap(now.mono);
-  engine_.lack_witnesses_of(neighbours_.without_votes(absentees_.find(holdings_, engine_, now), now.mono));
+  if (raw(setup.epoch) > 1) {
+    expect_members(now);
+    coverage_.note_takeover(now.mono);
+  }
+  coverage_.lack_beyond(neighbours_.without_votes(coverage_.ranges(), now.mono));
 }
 
 // Working state can be made again, so whatever of it can't be read is left out.
@@ -67,11 +92,12 @@ void Region::restore(const State& committed, Now now) {
   const auto tracks = schema::parse<pb::SavedTracks>(saved);
   if (saved.empty() || !tracks) {
     // A power cut has taken the knowledge of how slow its vehicles are.
-    if (!holdings_.all().empty()) inherited_listing_ = from_seconds(tracker::kThinnedVehicleS);
+    if (!holdings_.all().empty()) coverage_.inherit_listing(from_seconds(tracker::kThinnedVehicleS));
     return;
   }
-  inherited_listing_ = schema::duration_of(tracks->slowest_listing_us());
-  absentees_.restore(tracks->absentees(), now.mono);
+  coverage_.inherit_listing(schema::duration_of(tracks->slowest_listing_us()));
+  for (const auto& member : tracks->absentees().members()) coverage_.expect(member_in(member), now.mono);
+  neighbours_.restore(tracks->absentees());
   if (tracks->has_surely_past_us()) inherited_past_ = schema::time_of(tracks->surely_past_us());
   if (!tracks->tracks().empty()) restore_tracks(*tracks, now);
 }
@@ -110,29 +136,33 @@ void Region::check_clock_that_restored(WallTime date, Instant now) {
 }
 
 void Region::note_rival(Instant now) {
-  // The vehicles that it answers are not heard here, so how slow they were must last as long as the gap.
-  rivals_listing_ = slowest_listing(now);
-  rivals_relisted_by_ = now + incomplete_for(rivals_listing_);
-  own_reports_.note_gap(now, rivals_listing_);
-  if (!setup_.durable) return;
-  engine_.note_outage(now);
-  absentees_.note_rival(holdings_, now);
+  coverage_.note_rival(now);
+  if (setup_.durable) engine_.note_outage(now);
 }
 
 void Region::note_unheard_member(Instant now) {
-  inherit_gap(now);
+  coverage_.note_takeover(now);
   engine_.note_outage(now);
 }
 
-void Region::inherit_gap(Instant now) {
-  absentees_.note_fault(holdings_, now);
-  inherited_gap_until_ = now + kIncompleteFor;
-  relisted_by_ = now + incomplete_for(inherited_listing_);
+// Those that were judged long before the rest had stopped by themselves.
+void Region::expect_members(Now now) {
+  WallTime newest;
+  for (const auto& [vehicle, held] : holdings_.all()) {
+    if (held.dossier.bearings.position) newest = std::max(newest, held.dossier.judged_at());
+  }
+  for (const auto& [vehicle, held] : holdings_.all()) {
+    if (held.dossier.judged_at() >= newest - fusion::kReportedWithin) expect_member(vehicle, held, now);
+  }
 }
 
-Duration Region::slowest_listing(Instant now) const {
-  return std::max({engine_.slowest_listing(), now < relisted_by_ ? inherited_listing_ : Duration{},
-                   now < rivals_relisted_by_ ? rivals_listing_ : Duration{}});
+void Region::expect_member(VehicleId vehicle, const Held& held, Now now) {
+  const trust::Bearings& bearings = held.dossier.bearings;
+  if (!bearings.position || held.dossier.stamp().down_weighted()) return;
+  coverage_.expect(
+      {vehicle, *bearings.position, bearings.speed_mps, bearings.range_m.value_or(kExpectedRangeM),
+       std::max(now.wall - held.dossier.judged_at(), Duration{})},
+      now.mono);
 }
 
 void Region::stop_leading(bool members_in_touch, Now now) {
@@ -143,15 +173,19 @@ void Region::stop_leading(bool members_in_touch, Now now) {
 
 void Region::heed_shedding(Instant now) {
   if (!std::exchange(has_shed_, false)) return;
-  own_reports_.note_gap(now, slowest_listing(now));
   engine_.note_drop(now);
-  absentees_.note_fault(holdings_, now);
+  coverage_.note_loss(now);
 }
 
 Attestation Region::attest(Instant now) {
   heed_shedding(now);
-  own_reports_.advance_to(std::min(now, led_at_ + kAttestFor));
-  return {own_reports_.through(now), lease_from_, now < inherited_gap_until_, slowest_listing(now)};
+  attested_ = std::max(attested_, std::min(now, led_at_ + kAttestFor));
+  return {.through = coverage_.has_no_gap(now) ? std::optional(attested_) : std::nullopt,
+          .lease_from = lease_from_,
+          .just_took_over = coverage_.just_took_over(now),
+          .slowest_listing = coverage_.slowest_listing(now),
+          .absentees = coverage_.missing(),
+          .ranges = coverage_.ranges()};
 }
 
 // A flag's old weight must end in time however slow its commit is, so no lease runs from after it was raised.
@@ -196,7 +230,7 @@ Departure Region::receive(RegionId from, ByteView message, Now now) {
   wake(now.mono);
   const Departure departure = post_.read(from, envelope->postmark(), now);
   if (envelope->has_views()) fuse_views(from, envelope->views(), departure, now);
-  if (envelope->has_stray_receipt()) absentees_.forget_stranger(VehicleId{envelope->stray_receipt()});
+  if (envelope->has_stray_receipt()) coverage_.settle(VehicleId{envelope->stray_receipt()});
   if (envelope->has_custody()) take_letter(from, envelope->custody(), now);
   take_cross_check_mail(from, *envelope, now);
   if (envelope->for_holder().has_stray()) {
@@ -212,15 +246,12 @@ Departure Region::receive(RegionId from, ByteView message, Now now) {
 Instant Region::work(Now now) {
   Instant next = Instant::max();
   if (neighbours_.listen(!is_idle(now.mono) && setup_.durable)) neighbours_due_ = now.mono + kWakeWithin;
-  const auto absentees = absentees_.find(holdings_, engine_, now);
-  engine_.lack_witnesses_of(neighbours_.without_votes(absentees, now.mono));
-  note_late_votes(now.mono);
+  coverage_.lack_beyond(neighbours_.without_votes(coverage_.ranges(), now.mono));
   // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
   if (!has_majority(now.mono) && now.mono - led_at_ >= kTrustLease) note_rival(now.mono);
   if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
-  Attestation own = attest(now.mono);
-  own.absentees = gathered(absentees, kMostDiscsTold);
-  const bool own_complete = now.mono >= relisted_by_ && own_reports_.complete(now.mono);
+  const Attestation own = attest(now.mono);
+  const bool own_complete = coverage_.is_whole(now.mono) && now.mono - attested_ <= kViewsDueWithin;
   if (now.mono < frames_held_until_) {
     next = frames_held_until_;
   } else if (now.mono < neighbours_due_ && own_complete && !neighbours_.complete(now.mono)) {
@@ -242,16 +273,10 @@ Instant Region::work(Now now) {
   return std::min(next, round_due());
 }
 
-void Region::note_late_votes(Instant now) {
-  if (!neighbours_.any_is_late(now)) return engine_.lack_no_late_votes();
-  engine_.lack_late_votes([this](VehicleId vehicle) { return !is_down_weighted(vehicle); }, now);
-}
-
 void Region::end_round(Now now) {
   next_round_ = next_beat(now.mono, kRound, setup_.round_phase);
   load_ = engine_.end_round(now.mono);
   admission_.forget_absent(now.mono);
-  absentees_.end_round(now.mono);
   custody_.tick(now.mono);
   continue_cross_check(now);
   send_letters(now);
@@ -344,8 +369,10 @@ void Region::save_round(Changes& changes, Now now) {
   tracks.set_time_confirmed(outlet_.time_confirmed(now.mono) && time_line_.agrees_with(now));
   if (const auto past = outlet_.surely_past(now)) tracks.set_surely_past_us(schema::microseconds_of(*past));
   tracks.set_misplaced_for_us(std::max(time_line_.in_error_until(now) - now.mono, Duration{}).count());
-  tracks.set_slowest_listing_us(slowest_listing(now.mono).count());
-  absentees_.save(now.mono, *tracks.mutable_absentees());
+  tracks.set_slowest_listing_us(coverage_.slowest_listing(now.mono).count());
+  for (const auto& member : coverage_.to_hand_on(now.mono))
+    write(member, *tracks.mutable_absentees()->add_members());
+  neighbours_.save(*tracks.mutable_absentees());
   tracks.set_tracks(packed.data(), packed.size());
   changes.push_back({kTracksKey, schema::serialize(tracks)});
 }

@@ -1,6 +1,5 @@
 #pragma once
 
-#include "region/absentees.h"
 #include "region/admission.h"
 #include "region/archive.h"
 #include "region/cross_check.h"
@@ -167,13 +166,12 @@ class Region {
   void check_restored_age(WallTime date, Instant now);
   void check_clock_that_restored(WallTime date, Instant now);
   bool is_idle(Instant now) const { return now - last_input_ >= kIdleAfter; }
-  void inherit_gap(Instant now);
-  Duration slowest_listing(Instant now) const;
+  void expect_members(Now now);
+  void expect_member(VehicleId vehicle, const Held& held, Now now);
   void heed_shedding(Instant now);
   Attestation attest(Instant now);
   bool may_sleep(Instant now) const;
   void wake(Instant now);
-  void note_late_votes(Instant now);
   void end_round(Now now);
   bool should_sync(Instant last_round, Instant now);
   bool checkpoint_due(Instant now) const {
@@ -187,6 +185,7 @@ class Region {
   Outlet& outlet_;
   Counters& counters_;
   fusion::Engine engine_;
+  fusion::Coverage& coverage_ = engine_.coverage();
   custody::Custody custody_;
   Holdings holdings_;
   StampBook stamps_;
@@ -224,13 +223,7 @@ class Region {
   Instant last_input_;
   TimeLine time_line_;
   Instant newest_measured_;
-  Completeness own_reports_;
-  Duration rivals_listing_{};  // The slowest since another node may have begun to answer.
-  Instant rivals_relisted_by_ = Instant::min();
-  Absentees absentees_;
-  Instant inherited_gap_until_ = Instant::min();
-  Duration inherited_listing_{};          // The last leader's slowest.
-  Instant relisted_by_ = Instant::min();  // Its vehicles have then told this one all that they see.
+  Instant attested_{-1h};  // It had no rival for the reports that it accepted before this.
   bool has_shed_ = false;  // A report has been dropped for overload since that was last heeded.
   Instant next_round_;
   Instant next_load_record_;

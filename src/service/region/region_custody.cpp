@@ -166,7 +166,11 @@ std::string Region::carry_out(const pb::Inquiry& inquiry, Held& held) {
 }
 
 void Region::take_letter(RegionId from, const custody::pb::Letter& letter, Now now) {
-  if (const auto received = custody_.receive(from, letter, now.mono)) take_in(*received, true, now.mono);
+  if (const auto received = custody_.receive(from, letter, now.mono)) {
+    const Held* held = take_in(*received, true, now.mono);
+    if (held != nullptr && now.wall - held->dossier.judged_at() <= fusion::kReportedWithin)
+      expect_member(received->vehicle, *held, now);
+  }
   send_letters(now);
 }
 
@@ -174,7 +178,7 @@ Held* Region::take_in(const custody::Received& received, bool synced, Instant no
   const VehicleId vehicle = received.vehicle;
   Held* held = holdings_.take_in(received, custody_.hop_of(vehicle).value_or(0), synced, now);
   if (held == nullptr) return nullptr;
-  absentees_.forget_stranger(vehicle);
+  coverage_.settle(vehicle);
   if (const auto known = stamps_.highest(vehicle); known && held->lacks(*known))
     fall_behind(*held, known->version);
   // Its vehicle has no weight until the next commit. The sync lets its sender go on with any backlog.

@@ -75,10 +75,13 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
       held->range_m = std::max(held->range_m.value_or(0), std::ceil(range_m));
       held->dossier.bearings.range_m = held->range_m;
     }
-    if (!sender.on_trial && lacks_dossier(sender.vehicle, held)) {
-      absentees_.note_stranger(arrival, range_m, now.mono);
+    const bool lacking = lacks_dossier(sender.vehicle, held);
+    if (!sender.on_trial && (lacking || (held != nullptr && !held->dossier.stamp().down_weighted()))) {
+      const float speed_mps =
+          held != nullptr ? held->dossier.bearings.speed_mps : std::abs(report.speed().value_or(0));
+      coverage_.hear({sender.vehicle, position, speed_mps, range_m, {}, lacking}, now.mono);
     } else {
-      absentees_.forget_stranger(sender.vehicle);
+      coverage_.dismiss(sender.vehicle);
     }
     if (engine_.last_lists_off_map())
       framer_.note_lack(is_here ? *serving : *left, now.mono + incomplete_for(engine_.last_interval()));
@@ -198,7 +201,7 @@ std::optional<Stamp> Region::judge(const fusion::Arrival& arrival, const Stamp& 
 void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departure& departure, Now now) {
   const bool too_old = now.mono - departure.likeliest > kOldestReport;
   neighbours_.account_for(from, batch, departure, too_old, now.mono);
-  if (neighbours_.just_lost_views(from, now.mono)) engine_.note_lost_views(now.mono);
+  if (neighbours_.just_lost_views(from, now.mono)) coverage_.note_lost_views(now.mono);
   if (too_old) return;
   const Instant until = weight_until(batch, departure);
   for (const pb::View& view : batch.views()) {
@@ -234,10 +237,10 @@ void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, In
     return engine_.show_view(vehicle, GroupId{view.group()}, sightings, measured, now.mono);
   const bool may_weigh = view.has_stamp() && trusted(now.mono) && now.mono < weight_until;
   if (!may_weigh) weight.reset();
-  if (may_weigh) absentees_.note_vote(vehicle, measured);
+  const bool late = view.has_stamp() && !weight && !is_down_weighted(vehicle);
   const bool fused =
       engine_.fuse_view(vehicle, GroupId{view.group()}, sightings, measured, weight, now.mono,
-                        view.has_stamp() && trusted(now.mono) ? std::optional(from) : std::nullopt);
+                        view.has_stamp() && trusted(now.mono) ? std::optional(from) : std::nullopt, late);
   neighbours_.answer(engine_, from, vehicle);
   if (weight) engine_.expire_by(vehicle, weight_until);
   if (fused && may_weigh && !weight) engine_.await_stamp(vehicle, stamps_.highest(vehicle));

@@ -54,13 +54,6 @@ inline constexpr Duration kOldestReport = 500ms;
 inline constexpr Duration kClockTolerance = 250ms;
 // A frame is stale if keeping its segment's times in order puts it further ahead of the clock than this.
 inline constexpr Duration kMostMisdating = 30ms;
-// Scenes are marked truncated for this long after input was lost or held up. By then each vehicle in touch
-// has been heard again, unless it is slow.
-inline constexpr Duration kIncompleteFor = kRound + kDeadline;
-// The same where the slowest vehicle takes so long to list all that it sees.
-constexpr Duration incomplete_for(Duration slowest_listing) {
-  return slowest_listing < kIncompleteFor ? kIncompleteFor : slowest_listing + kDeadline;
-}
 // After its votes were lost, a neighbour's witnesses have all reported again and been passed on within this.
 inline constexpr Duration kWitnessesBackWithin = kRound + 2 * kViewGap;
 // A vehicle that reports less often than this has its votes' lease renewed between its reports.

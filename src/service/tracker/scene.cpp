@@ -11,7 +11,7 @@ namespace {
 // in batches, and nothing here may branch.
 struct Evidence {
   int seen, missed, covered, nats;  // Of the ballot.
-  int seen_otherwise, reporters, seconders, yet_to_speak;
+  int seen_otherwise, reporters, seconders, may_yet_second, may_yet_deny;
   int rounds, rounds_corroborated, rounds_to_show, rounds_unrefutable;
   int since_seen_us, since_three_us;
   int is_committed, is_adrift;
@@ -40,7 +40,8 @@ Evidence evidence_of(const Track& track, Vec2 velocity, Instant now) {
           track.seen_otherwise(),
           tally.reporters,
           tally.seconders,
-          track.yet_to_speak,
+          track.may_yet_second(),
+          track.may_yet_deny(),
           track.rounds,
           track.rounds_corroborated,
           track.rounds_to_show,
@@ -78,14 +79,14 @@ Mask is_borne_out(const Evidence& track, int witnesses) {
   const Mask outlasts_doubt =
       mask_if(track.missed == 0) | mask_if(track.rounds_corroborated >= kRoundsToBeHeard);
   return mask_if(witnesses - track.seen_otherwise >= 2) & mask_if(seen >= needed) &
-         mask_if(seen > track.missed + track.yet_to_speak) & outlasts_doubt &
+         mask_if(seen > track.missed + track.may_yet_deny) & outlasts_doubt &
          mask_if(track.rounds >= kRoundsToBeHeard) & mask_if(track.committed > kVerifiedAbove) &
          mask_if(track.is_adrift == 0);
 }
 
 // A driver may ignore what is refuted, so what three vehicles have lately seen never is.
 Mask is_disproved(const Evidence& track) {
-  return mask_if(track.covered >= 2) & mask_if(track.covered > track.seen + track.yet_to_speak) &
+  return mask_if(track.covered >= 2) & mask_if(track.covered > track.seen + track.may_yet_second) &
          mask_if(static_cast<float>(track.nats) >= kRefutingNats * kStepsPerNat) &
          mask_if(track.committed < kRefutedBelow) & mask_if(track.rounds_unrefutable == 0) &
          mask_if(track.since_three_us >= microseconds(kCorroboration));

@@ -87,6 +87,9 @@ struct alignas(kCacheLineBytes) Track {
   std::uint8_t rounds_to_show = 0;  // Counts down from a sighting's arrival, however late.
   std::uint8_t rounds_apart = 0;    // Counts down from a report that listed it and another on its spot.
   std::uint8_t yet_to_speak = 0;  // Witnesses near it that could not have denied it yet. All, until counted.
+  // The last words on it of witnesses whose votes have lapsed, or came too late.
+  std::uint16_t unheard_seen = 0;
+  std::uint16_t unheard_missed = 0;
 
   Tally tally;
   std::uint8_t rounds_unrefutable = 0;  // Counts down from when three saw it, or a miss of it was in doubt.
@@ -102,6 +105,8 @@ struct alignas(kCacheLineBytes) Track {
   void hint_sums() const { hint(this, offsetof(Track, tally.on_trial)); }
   const FamilyParameters& parameters() const { return kByFamily[raw(family)]; }
   Vec2 axis() const { return kDirections[heading]; }
+  int may_yet_second() const { return yet_to_speak + unheard_seen; }
+  int may_yet_deny() const { return yet_to_speak + unheard_missed; }
   bool needs_dating() const { return restored && misdated; }
   // When two witnesses last saw it besides one that lists it, unless it has gone since.
   Instant seen_by_two_more() const { return std::min(seen_by_two, seen_by_three); }

@@ -32,8 +32,8 @@ float stands_for_s(const Claim& thinned) {
 
 }  // namespace
 
-Tracker::Tracker(RegionId region, std::size_t regions)
-    : region_(region), regions_(regions), tracks_(region, regions) {}
+Tracker::Tracker(RegionId region, std::size_t regions, RollCall& roll)
+    : region_(region), regions_(regions), tracks_(region, regions), roll_(roll) {}
 
 void Tracker::begin(const View& view, const Recall& recall, Instant now) {
   voters_.prepare_for(view.sender.vehicle, recall, now);
@@ -71,9 +71,6 @@ Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last
   // A slow sender's first votes at a new leader must stand until its next report.
   if (gap > 2 * kLongestInterval && since_last <= 2 * kLongestInterval)
     view.interval = std::clamp(since_last, kShortestInterval, kLongestInterval);
-  // So must those after a long outage.
-  if (gap > 2 * kLongestInterval)
-    view.interval = std::max(view.interval, hearings_.interval_before_silence(view.sender.vehicle));
 
   associator_.begin(voter, now);
   const Fit fit = aligner_.align(view, searching, now);
@@ -173,7 +170,7 @@ Slot Tracker::spawn(const Claim& claim, Heading ahead, Instant time, Voter* send
     overflow_until_ = now + kOverflowNotice;
   } else {
     tracks_[slot].surplus = surplus;
-    hearings_.open(slot, tracks_[slot], now);
+    roll_.open(slot, sender, now);
   }
   return slot;
 }
@@ -194,7 +191,7 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
       const bool is_new_to_it = track.tally.reporters == 0 && associator_.last_vote(claim.slot) == nullptr;
       if (had_lapsed ? now - track.seen > kShortestInterval + kVoteGrace
                      : is_new_to_it && now - track.seen >= kGoneAfter)
-        hearings_.open(claim.slot, track, now);
+        roll_.open(claim.slot, voter_, now);
       track.shared |= track.tally.reporters > 0;
       // Keeping tracks alive by turns takes as much of a share as starting them.
       const bool takes_up = !track.shared && associator_.last_vote(claim.slot) == nullptr;
@@ -385,7 +382,7 @@ void Tracker::show_as_reported(Claim claim, Vec2 place, Instant measured, Voter*
   if (tracks_[slot].tally.reporters == 0) tracks_[slot].seen = std::max(tracks_[slot].seen, measured);
 }
 
-void Tracker::end_round(Instant now, const MayBeDenied& may_be_denied) {
+void Tracker::end_round(Instant now) {
   voters_.end_round(now);
   for (const auto& [slots, ids] : duplicates_) {
     const Track& one = tracks_[slots.taken];
@@ -403,8 +400,8 @@ void Tracker::end_round(Instant now, const MayBeDenied& may_be_denied) {
     show_as_reported(sighting.claim, sighting.place, sighting.measured, voters_.find(sighting.vehicle), now);
     return true;
   });
-  hearings_.end_round(voters_, tracks_, now);
-  tracks_.end_round(now, may_be_denied);
+  roll_.call(now);
+  tracks_.end_round(now, roll_);
 }
 
 void Tracker::retime(Duration later) {
@@ -426,7 +423,6 @@ bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   voters_.clear();
   duplicates_.clear();
   watched_.clear();
-  hearings_.clear();
   tracks_ = std::move(tracks);
   views_to_date_ = tracks_.in_id_order().empty() ? 0 : kViewsToDate;
   dating_until_ = now + kOutageLifetime;

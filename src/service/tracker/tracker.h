@@ -4,7 +4,6 @@
 
 #include "base/bytes.h"
 #include "tracker/align.h"
-#include "tracker/hearings.h"
 
 namespace harborline::tracker {
 
@@ -12,7 +11,8 @@ namespace harborline::tracker {
 // Meanwhile the tracks are as the other vehicles see them, which is what a judge needs.
 class Tracker {
  public:
-  Tracker(RegionId region, std::size_t regions);
+  // The roll call must outlive it.
+  Tracker(RegionId region, std::size_t regions, RollCall& roll);
 
   // Aligns a vehicle's own report, starting from the view's alignment, and gives each claim a track.
   // `since_last` is the time since its last report anywhere, if that is known.
@@ -26,8 +26,7 @@ class Tracker {
   bool show(View& view, Instant now);
 
   // Merges, prunes and ages the tracks, about every 100 ms.
-  void end_round(Instant now, const MayBeDenied& may_be_denied = {});
-  void reopen_hearings(Instant known_from) { hearings_.reopen(voters_, tracks_, known_from); }
+  void end_round(Instant now);
   // Adopts an earlier leader's tracks in place of all that it has. False, with no change, if malformed.
   bool restore(ByteView saved, Duration age, Instant now, bool is_sure = false);
   void doubt_restored_age();
@@ -80,10 +79,10 @@ class Tracker {
   RegionId region_;
   std::size_t regions_;
   Tracks tracks_;
-  Voters voters_{tracks_};
+  RollCall& roll_;
+  Voters voters_{tracks_, roll_};
   Associator associator_{tracks_};
   Aligner aligner_{tracks_, associator_};
-  Hearings hearings_;
   Instant dropped_ = kLongAgo;
   Voter* voter_ = nullptr;
   std::vector<Duplicates> duplicates_;

@@ -313,7 +313,7 @@ bool Tracks::has_ended(const Track& track, Instant now) const {
   return track.surplus || (now - track.seen > lifetime && !(track.restored && now < spared_until_));
 }
 
-HARBORLINE_VECTORISED void Tracks::end_round(Instant now, const MayBeDenied& may_be_denied) {
+HARBORLINE_VECTORISED void Tracks::end_round(Instant now, const RollCall& roll) {
   const float step_s = in_seconds(now - epoch_);
   epoch_ = now;
   for (Columns& columns : columns_) {
@@ -328,8 +328,8 @@ HARBORLINE_VECTORISED void Tracks::end_round(Instant now, const MayBeDenied& may
     hint(tracks_[order_[std::min(next++, order_.size() - 1)]]);
     Track& track = tracks_[slot];
     age(track, now, [&](int lead) {
-      const int needed = lead - track.yet_to_speak;
-      return needed <= 0 || (may_be_denied && may_be_denied(position(slot, now), needed));
+      const int needed = lead - track.may_yet_deny();
+      return needed <= 0 || roll.may_be_denied(position(slot, now), needed);
     });
     if (!has_ended(track, now)) {
       update_shape(slot, now);

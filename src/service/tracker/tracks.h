@@ -4,11 +4,11 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
-#include <functional>
 #include <span>
 
 #include "city/area.h"
 #include "tracker/marks.h"
+#include "tracker/roll_call.h"
 #include "tracker/track.h"
 
 namespace harborline::tracker {
@@ -46,9 +46,6 @@ struct alignas(kCacheLineBytes) Columns {
     return {x[lane] + vx[lane] * time_s, y[lane] + vy[lane] * time_s};
   }
 };
-
-// Whether so many witnesses that a fault keeps away may have a view of the place. If it is empty, none may.
-using MayBeDenied = std::function<bool(Vec2 place, int needed)>;
 
 class Tracks {
  public:
@@ -119,7 +116,7 @@ class Tracks {
   // Ends the lesser of two tracks of one object.
   void merge(Slot one, Slot other);
   // Moves the epoch to `now`, ages every track, and prunes those that nobody has seen for long.
-  void end_round(Instant now, const MayBeDenied& may_be_denied);
+  void end_round(Instant now, const RollCall& roll);
   void retime(Duration later);
   // Reports may be going unheard, so for a while tracks live longer.
   void note_outage(Instant now) { outage_until_ = now + kTimeToReturn; }

@@ -108,6 +108,7 @@ HARBORLINE_VECTORISED void Voters::cast(Voter& voter) {
   for (Vote& vote : voter.misses) count(vote);
   voter.counted = true;
   earliest_expiry_ = std::min(earliest_expiry_, voter.expires);
+  if (standing == Standing::kWitness) roll_.count(voter);
 }
 
 HARBORLINE_VECTORISED void Voters::withdraw(Voter& voter) {
@@ -214,6 +215,7 @@ void Voters::await_next_report(const Voter& voter, Instant now) {
 
 void Voters::expire(Voter& voter, Instant now) {
   if (!voter.counted) return;
+  if (now > voter.expires && voter.trust > 0) roll_.lapse(voter);
   if (now > std::max(voter.expires, voter.stands_until)) {
     lapse(voter);
     await_next_report(voter, now);

@@ -67,7 +67,7 @@ using Recall = std::function<bool(const Voter&)>;
 
 class Voters {
  public:
-  explicit Voters(Tracks& tracks) : tracks_(tracks) {}
+  Voters(Tracks& tracks, RollCall& roll) : tracks_(tracks), roll_(roll) {}
 
   std::span<const Voter> all() const { return voters_; }
   Voter* find(VehicleId vehicle);
@@ -127,6 +127,7 @@ class Voters {
   void leave(const Voter& voter);
 
   Tracks& tracks_;
+  RollCall& roll_;
   std::vector<Voter> voters_;
   absl::flat_hash_map<VehicleId, std::uint32_t> index_;
   absl::flat_hash_map<GroupId, std::uint32_t> members_;

@@ -192,7 +192,7 @@ void update_bearings(const Examination& examination, const Scales& scales, Dossi
   bearings.position = examination.position;
   const Fit& fit = examination.fit;
   // In doubt, it may be the witnesses that are out. The report loses its weight, and the record stands.
-  const float counted = examination.doubt == nullptr ? 1 : 0;
+  const float counted = examination.in_doubt ? 0 : 1;
   // A make with many ghosts has sightings astray in reports that fit.
   const float astray = static_cast<float>(fit.astray) *
                        std::max(scales.rarity(Lie::kPhantom, Family::kCar), kLeastAstrayShare);

@@ -101,6 +101,8 @@ struct Dossier {
   Rates make_rates{};     // Its make's errors, as last learnt. Zero where they never were.
   float unsampled_s = 0;  // Since its views were last tallied.
 
+  // By the node's time of day, which no vehicle can choose.
+  WallTime judged_at() const { return judged + counted_beyond; }
   Stamp stamp() const;
   // Makes a change, and raises the version if the stamp shows it.
   void amend(const auto& change) {

@@ -336,7 +336,8 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   finding.sudden = vanished(look);
   const bool outvoted = look.others.seen > look.others.missed + 1;  // Counting the vehicle itself.
   // Each stall opens every object's hearing again, but one that is upheld has outlasted its deniers' say.
-  finding.margin = look.others.seen - look.others.missed - 1 - (look.upheld ? 0 : look.yet_to_speak);
+  finding.margin =
+      look.others.seen - look.others.missed - 1 - (look.upheld ? look.unheard_missed : look.yet_to_speak);
   finding.pace = is_witnessed(look.others) && outvoted && nats >= kLeastVoteNats ? 1 : 0;
 }
 

@@ -1,10 +1,15 @@
 // What one report's looks show for and against its vehicle.
 #pragma once
 
-#include "trust/doubt.h"
 #include "trust/survey.h"
 
 namespace harborline::trust {
+
+// Two accounts of one object: the judged vehicle's, and that of the witnesses whose votes count.
+struct Dispute {
+  Figure claim;
+  Figure reference;
+};
 
 // One disagreement with the reference.
 struct Finding {

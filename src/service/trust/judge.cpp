@@ -1,7 +1,6 @@
 #include "trust/judge.h"
 
 #include "trust/bearings.h"
-#include "trust/doubt.h"
 #include "trust/flags.h"
 #include "trust/pairs.h"
 
@@ -18,12 +17,12 @@ bool hides_in_bulk(std::span<const Pair> pairs) {
 }
 
 // Returns the seconds of witnessed agreement that the report is worth. In doubt, it can only lose.
-float update_broad(const Findings& findings, const Doubt* missing, const Scales& scales, Dossier& dossier) {
+float update_broad(const Examination& examination, const Findings& findings, const Scales& scales,
+                   Dossier& dossier) {
   BroadBeta& broad = dossier.broad;
   float disagreeing = 0;
   for (const Finding& finding : findings.against) {
-    if (finding.margin <= 0 || (missing != nullptr && missing->covers(finding.lie, finding.position)))
-      continue;
+    if (finding.margin <= 0 || (examination.in_doubt && may_be_seconded(examination, finding))) continue;
     if (findings.smothered && finding.lie == Lie::kHidden) continue;
     // Many misses at once in views that could have one thing in the way are a blocked view.
     const float doubt =
@@ -36,11 +35,11 @@ float update_broad(const Findings& findings, const Doubt* missing, const Scales&
   const float share = disagreeing / looks;
   const bool gross = disagreeing >= kGrossLooks && share >= kGrossShare;
   const float wrong = gross ? 1 : share;
-  if (missing == nullptr || 1 - wrong < broad.mean()) broad.add(witnessed_s / kReportS, wrong);
+  if (!examination.in_doubt || 1 - wrong < broad.mean()) broad.add(witnessed_s / kReportS, wrong);
   // Other misses excuse each of them in the second tier, so together they outweigh a good record here.
-  if (gross && missing == nullptr && broad.mean() >= kDownWeightedBelow && hides_in_bulk(dossier.pairs))
+  if (gross && !examination.in_doubt && broad.mean() >= kDownWeightedBelow && hides_in_bulk(dossier.pairs))
     broad.add(kBroadMemory, 1);
-  return share < kGrossShare && missing == nullptr ? witnessed_s : 0;
+  return share < kGrossShare && !examination.in_doubt ? witnessed_s : 0;
 }
 
 // A miss in the open teaches only once its run has ended with no flag, or hiders would excuse each other
@@ -108,9 +107,8 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
 
     dossier.unsampled_s += scales.step_s;
     const bool newcomer = dossier.broad.agreed + dossier.broad.disagreed < kNewcomerReports;
-    const bool doubted = examination.doubt != nullptr;
     const bool sampled =
-        !doubted && dossier.unsampled_s >= (newcomer ? kNewcomerSampleS : kSampleEveryS) - 0.01F;
+        !examination.in_doubt && dossier.unsampled_s >= (newcomer ? kNewcomerSampleS : kSampleEveryS) - 0.01F;
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
     // A vehicle that answers for no miss has no say and earns nothing, though its claims are judged.
@@ -124,7 +122,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     } else if (sampled) {
       census_.note(sender, dossier.tallies, awaits_verdict(dossier));
     }
-    const float witnessed_s = update_broad(findings, examination.doubt, scales, dossier);
+    const float witnessed_s = update_broad(examination, findings, scales, dossier);
     if (observer_ != nullptr) return observer_->judged(examination, scales, dossier);
     const float agreed_s = verdict.lost ? 0 : witnessed_s;
     const bool lying = std::ranges::any_of(

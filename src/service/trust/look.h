@@ -78,8 +78,10 @@ struct Look {
   float examined_s = 0;  // Since two witnesses first saw it, or missed it in a good view, likewise.
   bool awaited =
       false;  // Its sender has fallen silent, and its next report will be judged by the votes on it.
-  std::uint8_t yet_to_speak = 0;  // At most so many witnesses near it have had no chance to deny it.
-  std::uint8_t covering = 0;      // Of the others that miss it, those with a good view.
+  std::uint8_t yet_to_speak = 0;  // At most so many witnesses near it, that are not in `others`, may deny it.
+  std::uint8_t unheard_seen = 0;  // Such witnesses' last words on it. The misses are among `yet_to_speak`.
+  std::uint8_t unheard_missed = 0;
+  std::uint8_t covering = 0;  // Of the others that miss it, those with a good view.
   bool upheld = false;  // Three witnesses and most of the votes were for it lately, and not only at first.
   std::uint8_t reporters = 0;  // Other vehicles whose current reports list it, with weight or without.
   // Since two independent witnesses, other than this vehicle's group if that is known, last saw it at once.
@@ -135,7 +137,25 @@ struct Lister {
   std::vector<Vec2> vehicles;  // Where it sees the others, apart from this object.
 };
 
-class Doubt;
+// The witnesses that are not in the ballots. What they could say counts neither against a vehicle nor for it.
+class Unheard {
+ public:
+  virtual ~Unheard() = default;
+
+  // Whether `needed` that a fault keeps away could say so of an object within `within_m` of the place.
+  virtual bool could_see(Vec2 /*place*/, float /*within_m*/, int needed) const { return needed <= 0; }
+  virtual bool could_deny(Vec2 /*place*/, float /*within_m*/, int needed) const { return needed <= 0; }
+  // What each of those whose votes have lapsed, or came too late, last listed near the place. It is slow.
+  virtual std::vector<Figure> accounts_of(Vec2 /*place*/) const { return {}; }
+
+  // Whether so many could side with a vehicle that is taken to have missed an object, or to have listed one.
+  bool could_side(bool with_a_miss, Vec2 place, float within_m, int needed) const {
+    return with_a_miss ? could_deny(place, within_m, needed) : could_see(place, within_m, needed);
+  }
+};
+
+inline const Unheard kNobody;
+
 struct ClutterMemory;
 struct StandingViews;
 class StandingWalls;
@@ -153,7 +173,8 @@ struct Examination {
   StandingWalls* walls = nullptr;     // The same.
   // From the instant that its last judged report described to this one's. It may be negative.
   float moved_s = elapsed_s;
-  const Doubt* doubt = nullptr;  // Only if some of what the vehicle could see is in doubt.
+  const Unheard& unheard = kNobody;
+  bool in_doubt = false;  // Those could contradict something that it says, so it earns and teaches nothing.
   bool resuming = false;  // The judging here has begun so lately that slow witnesses may have no votes yet.
   float unheard_s = 0;    // Of `elapsed_s`, in which it would have sent reports, and none was judged.
   float interval_s = 0;   // A gap between its reports that is usual of late.

@@ -1,7 +1,7 @@
 #include "trust/pairs.h"
 
 #include "base/ramp.h"
-#include "trust/doubt.h"
+#include "trust/likeness.h"
 
 namespace harborline::trust {
 namespace {
@@ -29,6 +29,9 @@ constexpr float kRelistedVehicleS = 1;
 constexpr float kPersonFlashS = 0.7F;
 constexpr float kPersonFolding = 1.08F;
 constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
+
+// So that a takeover changes nothing.
+float as_stored(float evidence) { return std::round(evidence * kStepsPerUnit) / kStepsPerUnit; }
 
 bool is_alteration(Lie lie) { return lie != Lie::kHidden && lie != Lie::kPhantom; }
 
@@ -64,8 +67,38 @@ bool is_unproved(const Look* look, Lie lie) {
   const Ballot& others = look->others;
   if (lie == Lie::kHidden) return look->miss_nats > 0 && others.missed + 1 <= others.seen;
   if (!claims(*look) && !lists(*look)) return false;
-  if (lie != Lie::kPhantom) return !can_show(*look, lie);
+  if (lie != Lie::kPhantom) return !is_witnessed(others) || (look->unheard_seen > 0 && !can_show(*look, lie));
   return others.seen == 0 || others.seen + 1 <= others.missed + look->yet_to_speak;
+}
+
+// How far two accounts differ in what the lie alters. It is zero if either leaves that out.
+float difference(Lie lie, const Figure& one, const Figure& other) {
+  switch (lie) {
+    case Lie::kResized:
+      return one.size.length > 0 && other.size.length > 0 ? std::abs(size_error(one, other)) : 0;
+    case Lie::kReclassified:
+      return confusable(one, other) ? 0 : 1;
+    case Lie::kVelocity:
+      return one.has_velocity && other.has_velocity ? norm(one.velocity - other.velocity) : 0;
+    case Lie::kTurned:
+      return std::abs(cross(one.axis, other.axis));
+    default:
+      return norm(one.position - other.position);
+  }
+}
+
+// How many witnesses that are not in the ballot sided with the vehicle in their last words.
+int unheard_seconders(const Examination& examination, const Finding& finding) {
+  if (const auto& dispute = finding.dispute) {
+    return static_cast<int>(std::ranges::count_if(examination.unheard.accounts_of(dispute->claim.position),
+                                                  [&](const Figure& own) {
+                                                    return difference(finding.lie, own, dispute->claim) <
+                                                           difference(finding.lie, own, dispute->reference);
+                                                  }));
+  }
+  const auto look = std::ranges::find(examination.looks, finding.track, &Look::object);
+  if (look == examination.looks.end()) return 0;
+  return finding.lie == Lie::kPhantom ? look->unheard_seen : look->unheard_missed;
 }
 
 // Takes a run that is under way to have gone on while nobody could judge it.
@@ -97,14 +130,16 @@ void cast_adrift(const Examination& examination, Pair& pair) {
 class Update {
  public:
   Update(const Examination& examination, const Scales& scales, Dossier& dossier)
-      : looks_(examination.looks),
+      : examination_(examination),
+        looks_(examination.looks),
         scales_(scales),
         dossier_(dossier),
         pairs_(dossier.pairs),
         elapsed_s_(examination.elapsed_s),
         moved_s_(examination.moved_s),
         least_interval_s_(examination.least_interval_s),
-        doubt_(examination.doubt),
+        unheard_(examination.unheard),
+        in_doubt_(examination.in_doubt),
         resuming_(examination.resuming),
         returned_(examination.unheard_s > 0),
         thinned_(examination.sender.thinned) {}
@@ -120,18 +155,18 @@ class Update {
       if (!tracks_[index]) follow(pairs_[index]);
       if (!witnessed_[index]) hear_deniers(pairs_[index]);
     }
-    const float agreeing = doubt_ == nullptr ? findings.agreeing : 0;
+    const float agreeing = in_doubt_ ? 0 : findings.agreeing;
     dossier_.slow_sum = std::max(dossier_.slow_sum - kSlowDrain * agreeing * scales_.heard_s, 0.0F);
     for (const Rate rate : {kLongLapses, kLongGhosts, kLongErrors})
       dossier_.tallies[rate].add(long_s_[rate], agreeing > 0 ? scales_.step_s : 0, kRateTraits[rate].memory);
-    if (doubt_ == nullptr)
+    if (!in_doubt_)
       dossier_.tallies[kSlips].add(slips_, agreeing * scales_.step_s, kRateTraits[kSlips].memory);
 
     std::size_t kept = 0;
     for (std::size_t index = 0; index < pairs_.size(); ++index) {
       Pair& pair = pairs_[index];
       pair.uncontradicted_s = witnessed_[index] ? 0 : pair.uncontradicted_s + elapsed_s_;
-      if (pair.length_s > 0 && pair.second_tier()) pair.peak = std::max(pair.peak, pair.guilt());
+      if (pair.length_s > 0 && pair.second_tier()) pair.peak = std::max(pair.peak, as_stored(pair.guilt()));
       const bool spent = pair.serial != 0 ? pair.quiet_s > kFlaggedMemoryS
                                           : pair.length_s == 0 && pair.peak == 0 && pair.sum() <= 0;
       if (spent) continue;
@@ -162,7 +197,7 @@ class Update {
   // A phantom that witnesses have refuted does not wait for them to get another view of its place.
   bool stands_refuted(const Pair& pair) const {
     if (pair.lie != Lie::kPhantom || pair.uncontradicted_s > kRefutationStandsS || pair.run_guilt() < 1 ||
-        doubt_ != nullptr)
+        in_doubt_)
       return false;
     const Look* look = nearest_look(pair, 0);
     return look != nullptr && is_lone(*look) && look->since_witnessed_s >= kCorroboratedS;
@@ -265,22 +300,29 @@ class Update {
   // heard.
   bool must_wait(const Pair& pair, const Finding& finding) const {
     const bool upheld = pair.length_s >= kUpheldS && pair.strength >= 1;
-    if (doubt_ == nullptr) return !upheld && majority_on(finding) <= 0;
-    const int late = finding.dispute ? doubt_->late_seconders(finding.lie, *finding.dispute)
-                                     : doubt_->late_seconders(finding.lie, finding.position);
-    return (late > 0 || !upheld) &&
-           doubt_->unheard_cover(finding.lie, finding.position, 0, majority_on(finding) - late);
+    const int late = unheard_seconders(examination_, finding);
+    if (upheld && late == 0) return false;
+    // A miss's margin allows for them already.
+    const bool hidden = finding.lie == Lie::kHidden;
+    const int needed = majority_on(finding) - (hidden && finding.pace > 0 ? 0 : late);
+    return unheard_.could_side(hidden, finding.position, 0, needed);
   }
 
-  // Its finding may have lain a little way off. Late witnesses don't stop a run of false accounts, so they
-  // must not keep one from ending either.
+  // Its finding may have lain a little way off.
   bool is_in_doubt(const Pair& pair, const Look* nearest) const {
-    if (doubt_ == nullptr) return false;
-    const int needed = nearest != nullptr ? majority_of(*nearest) : 1;
-    const bool gives_account = pair.lie != Lie::kHidden && pair.lie != Lie::kPhantom && nearest != nullptr &&
-                               claims(*nearest) && is_witnessed(nearest->others);
-    return gives_account ? doubt_->unheard_cover(pair.lie, pair.position, kFarthestMoveM, needed)
-                         : doubt_->covers(pair.lie, pair.position, kFarthestMoveM, needed);
+    return in_doubt_ && unheard_.could_side(pair.lie == Lie::kHidden, pair.position, kFarthestMoveM,
+                                            nearest != nullptr ? majority_of(*nearest) : 1);
+  }
+
+  // Whether the report may repeat the claim, and goes uncontradicted only for want of votes that have lapsed.
+  bool lacks_its_accusers(const Pair& pair, const Look* look) const {
+    if (look == nullptr)
+      return pair.lie != Lie::kPhantom && pair.peak > 0 && unheard_.accounts_of(pair.position).size() >= 2;
+    if (pair.lie == Lie::kPhantom)
+      return claims(*look) && look->unheard_missed > 0 && is_unproved(look, pair.lie) &&
+             look->others.missed + look->unheard_missed >= 2;
+    const bool repeats = pair.lie == Lie::kHidden ? look->listing == Listing::kNone : claims(*look);
+    return repeats && look->unheard_seen > 0 && !can_show(*look, pair.lie);
   }
 
   // A run's first look counts in full, so a flood can't shorten it. But a slow sender's error may have begun
@@ -354,8 +396,7 @@ class Update {
     pair.limit_s = scales_.limit_s(pair.lie, pair.family);
     pair.lengthen(look, span_s);
     pair.strength = scales_.strength_of(pair);
-    // As it will be stored, so that a takeover changes nothing.
-    pair.piece = std::round(scales_.piece_of(pair) * kStepsPerUnit) / kStepsPerUnit;
+    pair.piece = as_stored(scales_.piece_of(pair));
   }
 
   // The pair's place is as of `ago_s` before this report.
@@ -384,11 +425,52 @@ class Update {
            pair.quiet_s + elapsed_s_ > period_s;
   }
 
+  // Whether something that is not heard may be why the report has nothing against the pair. If so, the pair
+  // is kept as far as that allows.
+  bool waits(Pair& pair, const Look* nearest) const {
+    const bool phantom = pair.lie == Lie::kPhantom;
+    // In doubt, a pair keeps to its object and waits.
+    if (is_in_doubt(pair, nearest)) {
+      pair.interrupted |= pair.length_s > 0;
+      // Just after a gap, a report may go uncontradicted only because the witnesses have yet to be heard.
+      const bool after_gap = resuming_ || elapsed_s_ > 2 * kReportS;
+      if (!after_gap || speaks_for_vehicle(nearest, pair.lie))
+        pair.doubted_s = std::max(pair.doubted_s - scales_.heard_s, 0.0F);
+      else if (pair.lie == Lie::kHidden && dossier_.forgotten_s > 0 && pair.quiet_s < kLongestBlipS)
+        pair.quiet_s += scales_.heard_s;
+      return true;
+    }
+    // So it does while those that contradicted it are not heard. The time counts if they then still do.
+    if (!awaits_witnesses(pair) && lacks_its_accusers(pair, nearest)) {
+      if (nearest == nullptr || pair.length_s == 0) return true;
+      pair.doubted_s += scales_.heard_s + (phantom ? std::exchange(pair.quiet_s, 0) : 0);
+      return true;
+    }
+    if (nearest != nullptr && awaits_witnesses(pair) &&
+        (phantom ? is_lone(*nearest)
+                 : pair.lie != Lie::kHidden && (nearest->may_stand || !can_show(*nearest, pair.lie)))) {
+      carry(pair, scales_.step_s);
+      pair.quiet_s = 0;
+      return true;
+    }
+    // The object may have been listed in a report that the node dropped, so the run neither grows nor ends.
+    if (nearest != nullptr && nearest->may_stand && pair.lie == Lie::kHidden && pair.length_s > 0)
+      return true;
+    if (nearest == nullptr && awaits_witnesses(pair) && is_alteration(pair.lie)) return true;
+    // A false account stands until a thinned list gives the object again, and that time counts if it is false
+    // again.
+    if (thinned_ && is_alteration(pair.lie) && pair.length_s > 0 && pair.quiet_s == 0 && nearest != nullptr &&
+        nearest->listing == Listing::kExcused) {
+      pair.doubted_s += scales_.heard_s;
+      return true;
+    }
+    return false;
+  }
+
   // For a pair against which this report has nothing.
   void follow(Pair& pair) {
     const Look* nearest = nearest_look(pair, moved_s_);
     const bool phantom = pair.lie == Lie::kPhantom;
-    const float step_s = scales_.step_s;
     pair.position += pair.velocity * moved_s_;
     if (nearest != nullptr) {
       // A track that only this vehicle lists has coasted since its last report.
@@ -400,34 +482,7 @@ class Update {
     // An outage may take the witnesses' answer to a sighting, which has still ended the pause.
     const bool unanswered = std::exchange(pair.relisted, false) && returned_;
     if (phantom && (unanswered || fell_due_unheard(pair))) pair.doubted_s += std::exchange(pair.quiet_s, 0);
-    // In doubt, a pair keeps to its object and waits.
-    if (is_in_doubt(pair, nearest)) {
-      pair.interrupted |= pair.length_s > 0;
-      // Just after a gap, a report may go uncontradicted only because the witnesses have yet to be heard.
-      const bool after_gap = resuming_ || elapsed_s_ > 2 * kReportS;
-      if (!after_gap || speaks_for_vehicle(nearest, pair.lie))
-        pair.doubted_s = std::max(pair.doubted_s - scales_.heard_s, 0.0F);
-      else if (pair.lie == Lie::kHidden && dossier_.forgotten_s > 0 && pair.quiet_s < kLongestBlipS)
-        pair.quiet_s += scales_.heard_s;
-      return;
-    }
-    if (nearest != nullptr && awaits_witnesses(pair) &&
-        (phantom ? is_lone(*nearest)
-                 : pair.lie != Lie::kHidden && (nearest->may_stand || !can_show(*nearest, pair.lie)))) {
-      carry(pair, step_s);
-      pair.quiet_s = 0;
-      return;
-    }
-    // The object may have been listed in a report that the node dropped, so the run neither grows nor ends.
-    if (nearest != nullptr && nearest->may_stand && pair.lie == Lie::kHidden && pair.length_s > 0) return;
-    if (nearest == nullptr && awaits_witnesses(pair) && is_alteration(pair.lie)) return;
-    // A false account stands until a thinned list gives the object again, and that time counts if it is false
-    // again.
-    if (thinned_ && is_alteration(pair.lie) && pair.length_s > 0 && pair.quiet_s == 0 && nearest != nullptr &&
-        nearest->listing == Listing::kExcused) {
-      pair.doubted_s += scales_.heard_s;
-      return;
-    }
+    if (waits(pair, nearest)) return;
     // A thinned list's earlier sighting still stands, and says nothing new of a phantom.
     const bool listed = nearest != nullptr && nearest->listing != Listing::kNone &&
                         (pair.lie != Lie::kPhantom || nearest->listing != Listing::kExcused);
@@ -449,7 +504,7 @@ class Update {
       return;
     }
     // An object that is gone may be one that only the missing witnesses see.
-    if (nearest == nullptr && doubt_ != nullptr && doubt_->may_be_seen(pair.position)) return;
+    if (nearest == nullptr && in_doubt_ && unheard_.could_see(pair.position, 0, 1)) return;
     const float patience_s = pair.lie == Lie::kPhantom  ? (listed ? 0 : kLongestPauseS)
                              : !listed                  ? kPairMemoryS
                              : pair.flooded             ? kLongestPauseS
@@ -511,6 +566,7 @@ class Update {
     pair.strength = pair.piece = pair.length_s = pair.doubted_s = pair.adrift_m = 0;
   }
 
+  const Examination& examination_;
   std::span<const Look> looks_;
   const Scales& scales_;
   Dossier& dossier_;
@@ -518,7 +574,8 @@ class Update {
   float elapsed_s_;
   float moved_s_;
   float least_interval_s_;
-  const Doubt* doubt_;
+  const Unheard& unheard_;
+  bool in_doubt_;
   bool resuming_;
   bool returned_;  // This is its first judged report after an outage or a silence.
   bool thinned_;
@@ -532,6 +589,11 @@ class Update {
 };
 
 }  // namespace
+
+bool may_be_seconded(const Examination& examination, const Finding& finding) {
+  return examination.unheard.could_side(finding.lie == Lie::kHidden, finding.position, 0, 1) ||
+         unheard_seconders(examination, finding) > 0;
+}
 
 void carry_pairs(const Examination& examination, const Scales& scales, Dossier& dossier) {
   for (Pair& pair : dossier.pairs) {

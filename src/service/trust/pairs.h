@@ -20,6 +20,9 @@ struct Charge {
 std::vector<Charge> update_pairs(const Examination& examination, const Findings& findings,
                                  const Scales& scales, Dossier& dossier);
 
+// Whether any witness that is not heard could side with the vehicle.
+bool may_be_seconded(const Examination& examination, const Finding& finding);
+
 // For a report whose position is lost. A run that is under way goes on, though only a later report that fits
 // can convict.
 void carry_pairs(const Examination& examination, const Scales& scales, Dossier& dossier);

@@ -1,0 +1,416 @@
+#include "fusion/coverage.h"
+
+#include "base/contains.h"
+#include "city/city.h"
+#include "fusion/looks.h"
+#include "trust/bearings.h"
+
+namespace harborline::fusion {
+namespace {
+
+using tracker::kLongAgo;
+using tracker::kLongestInterval;
+using tracker::Voter;
+
+// A silent witness stays on the roll for this long. Longer rides out longer outages, and waits for more that
+// have parked.
+constexpr Duration kRememberedFor = 10s;
+// Once a vehicle near it has been heard for this long, it is taken to have left, and no new track waits for
+// it.
+constexpr Duration kPatience = kLongestInterval + tracker::kVoteGrace;
+// It takes two reports to show how long a slow sender's vote stands.
+constexpr Duration kAwaitFor = 2 * kLongestInterval + kDeadline;
+// With no fault, a dossier or its holder's word comes within this. Shorter puts calm handoffs in doubt.
+constexpr Duration kDossierDueWithin = 400ms;
+// More bounds the doubt more closely in a large cut, and slows each scene and each judgement in it.
+constexpr std::size_t kMostApart = 256;
+// The same for a neighbour's doubt, and the length of each batch.
+constexpr std::size_t kMostTold = 32;
+// No more are counted than could level twice a track's votes and so many, and no more accounts are compared.
+constexpr int kVotesToCome = 8;
+constexpr std::size_t kMostAccounts = 64;
+
+// A track takes about as long to reach a neighbour as that neighbour's view took to come here.
+Instant knew_until(const Voter& voter) {
+  if (voter.may_have_listed_anything(voter.measured)) return kLongAgo;
+  if (voter.judged_here) return voter.heard;
+  // Its holder may have excused all that it omits after a silence.
+  return std::min(voter.measured - (voter.heard - voter.measured) - tracker::kViewWait,
+                  voter.lost_listings.denies_until(voter.measured));
+}
+
+}  // namespace
+
+// ---- Who is heard
+
+void Coverage::hear(const Member& member, Instant now) {
+  Witness& witness = roll_[member.vehicle];
+  const Member last = std::exchange(witness.member, member);
+  witness.member.range_m = std::max(last.range_m, member.range_m);
+  const float step_m = norm(member.place - last.place);
+  const float step_s = std::max(tracker::in_seconds(now - witness.heard), kReportS);
+  if (last.lacks_dossier && !trust::is_leap(step_m, step_s))
+    witness.member.speed_mps = std::max(member.speed_mps, step_m / step_s);
+  witness.heard = now;
+  witness.is_ours = true;
+  witness.dossier_due =
+      member.lacks_dossier ? std::min(witness.dossier_due, now + kDossierDueWithin) : Instant::max();
+}
+
+void Coverage::expect(const Member& member, Instant now) {
+  if (roll_[member.vehicle].is_ours && !member.lacks_dossier) return;
+  hear(member, now);
+  if (member.lacks_dossier) roll_[member.vehicle].dossier_due = now;
+}
+
+void Coverage::settle(VehicleId vehicle) {
+  const auto found = roll_.find(vehicle);
+  if (found == roll_.end() || !found->second.member.lacks_dossier) return;
+  Witness& witness = found->second;
+  witness.is_ours = witness.member.lacks_dossier = false;
+  witness.dossier_due = Instant::max();
+}
+
+void Coverage::release(VehicleId vehicle) {
+  if (const auto found = roll_.find(vehicle); found != roll_.end()) found->second.is_ours = false;
+}
+
+void Coverage::dismiss(VehicleId vehicle) {
+  if (auto entry = roll_.extract(vehicle)) drop_word(entry.mapped());
+}
+
+// If that report can deny nothing, what its sender denied before must wait for one that can.
+void Coverage::take_back(const Voter& voter, const tracker::View& view, Instant now) {
+  const auto found = roll_.find(voter.sender.vehicle);
+  if (found == roll_.end()) return;
+  for (const tracker::Vote& vote : found->second.word) {
+    if (vote.seen || !voter.may_have_listed_anything(view.measured) ||
+        !tracker_.tracks().holds(vote.slot, vote.generation))
+      continue;
+    std::uint8_t& yet_to_speak = tracker_.tracks()[vote.slot].yet_to_speak;
+    yet_to_speak += yet_to_speak < UINT8_MAX;
+    hearings_.try_emplace(vote.slot, Hearing{vote.generation, now, now});
+  }
+  drop_word(found->second);
+}
+
+void Coverage::note_votes(const Voter& voter, bool late, Instant now) {
+  now_ = now;
+  const VehicleId vehicle = voter.sender.vehicle;
+  if (voter.sender.on_trial || (voter.stamp && voter.stamp->down_weighted())) return dismiss(vehicle);
+  Witness& witness = roll_[vehicle];
+  // Another region has judged its latest report, so it has driven on.
+  if (!voter.judged_here && !late && voter.measured > witness.heard) settle(vehicle);
+  witness.member.vehicle = vehicle;
+  witness.member.place = voter.standpoint;
+  witness.has_voice = !voter.displaced && (late || voter.stamp);
+  witness.voted = now;
+  if (now > witness.overdue) witness.voting_since = now;
+  witness.knew_until = knew_until(voter);
+  witness.overdue = voter.overdue;
+  witness.say_until = witness.knew_until == kLongAgo ? kLongAgo : voter.overdue;
+  witness.interval = voter.overdue - now - tracker::kVoteGrace;
+  if (late) keep_word(voter, true);
+}
+
+Duration Coverage::interval_of(VehicleId vehicle) const {
+  const auto found = roll_.find(vehicle);
+  return found == roll_.end() ? Duration{} : found->second.interval;
+}
+
+// ---- Last words
+
+void Coverage::tally(const tracker::Vote& vote, int sign) {
+  if (!tracker_.tracks().holds(vote.slot, vote.generation)) return;
+  tracker::Track& track = tracker_.tracks()[vote.slot];
+  (vote.seen ? track.unheard_seen : track.unheard_missed) += sign;
+}
+
+void Coverage::keep_word(const Voter& voter, bool late) {
+  const VehicleId vehicle = voter.sender.vehicle;
+  const auto found = roll_.find(vehicle);
+  if (found == roll_.end() || !found->second.has_voice || !found->second.word.empty()) return;
+  Witness& witness = found->second;
+  witness.described = voter.instant;
+  witness.group = voter.grouped ? std::optional(voter.sender.group) : std::nullopt;
+  const auto keep = [&](const tracker::Vote& vote) {
+    if (!late && vote.standing != tracker::Standing::kWitness) return false;
+    if (witness.group &&
+        !seats_.try_emplace({*witness.group, vote.slot, vote.generation}, vehicle, vote).second)
+      return false;
+    tally(witness.word.emplace_back(vote), 1);
+    return true;
+  };
+  for (const tracker::SeenVote& vote : voter.sightings) {
+    if (keep(vote)) witness.sightings.push_back(figure_of(vote.claim));
+  }
+  for (const tracker::Vote& vote : voter.misses) keep(vote);
+  with_words_.emplace_back(voter.standpoint, vehicle);
+}
+
+void Coverage::drop_word(Witness& witness) {
+  for (const tracker::Vote& vote : witness.word) {
+    if (witness.group) {
+      const auto seat = seats_.find(Seat{*witness.group, vote.slot, vote.generation});
+      if (seat == seats_.end() || seat->second.first != witness.member.vehicle) continue;
+      seats_.erase(seat);
+    }
+    tally(vote, -1);
+  }
+  witness.word.clear();
+  witness.sightings.clear();
+}
+
+// A member that is heard speaks for its group.
+void Coverage::count(const Voter& voter) {
+  if (const auto found = roll_.find(voter.sender.vehicle); found != roll_.end()) drop_word(found->second);
+  if (!voter.grouped || seats_.empty()) return;
+  for (const tracker::Subject& subject : voter.subjects) {
+    if (const auto seat = seats_.extract(Seat{voter.sender.group, subject.slot, subject.generation}))
+      tally(seat.mapped().second, -1);
+  }
+}
+
+std::vector<trust::Figure> Coverage::accounts_of(Vec2 place) const {
+  std::vector<trust::Figure> accounts;
+  std::vector<VehicleId> asked;
+  for (const auto& [standpoint, vehicle] : with_words_) {
+    if (norm_squared(standpoint - place) > square(kTrackingMarginM) || contains(asked, vehicle)) continue;
+    const auto found = roll_.find(vehicle);
+    if (found == roll_.end() || found->second.sightings.empty()) continue;
+    const float since_s = tracker::in_seconds(now_ - found->second.described);
+    const auto place_of = [&](const trust::Figure& one) { return one.position + one.velocity * since_s; };
+    trust::Figure nearest = std::ranges::min(found->second.sightings, {}, [&](const trust::Figure& one) {
+      return norm_squared(place_of(one) - place);
+    });
+    nearest.position = place_of(nearest);
+    if (norm(nearest.position - place) <= trust::kFarthestMoveM) accounts.push_back(nearest);
+    asked.push_back(vehicle);
+    if (asked.size() == kMostAccounts) break;
+  }
+  return accounts;
+}
+
+void Coverage::forget_tracks() {
+  for (auto& [vehicle, witness] : roll_) {
+    witness.word.clear();
+    witness.sightings.clear();
+  }
+  seats_.clear();
+  hearings_.clear();
+}
+
+// ---- New tracks
+
+// A vehicle can deny an object only in a report that is judged after its region knows of the track. Until
+// then, three quick witnesses could pass for a majority.
+void Coverage::open(tracker::Slot slot, const Voter* lister, Instant now) {
+  tracker::Track& track = tracker_.tracks()[slot];
+  track.yet_to_speak = UINT8_MAX;
+  const auto found = lister != nullptr ? roll_.find(lister->sender.vehicle) : roll_.end();
+  const bool unbroken = found != roll_.end() && now <= found->second.overdue;
+  hearings_[slot] = {track.generation, now, unbroken ? found->second.voting_since : now};
+}
+
+void Coverage::note_lost_views(Instant now) {
+  const Instant known_from = now + listing_;
+  for (auto& [slot, hearing] : hearings_) hearing.opened = known_from;
+  for (const Voter& voter : tracker_.voters().all()) {
+    if (voter.judged_here) continue;
+    for (const tracker::Vote& miss : voter.misses) {
+      if (tracker_.tracks().holds(miss.slot, miss.generation))
+        hearings_[miss.slot] = {miss.generation, known_from, now};
+    }
+  }
+}
+
+bool Coverage::awaits(const Hearing& hearing, Vec2 place, const Witness& witness, Instant now) const {
+  return witness.knew_until <= hearing.opened &&
+         norm_squared(witness.member.place - place) <= square(trust::kLookRangeM) &&
+         now <= std::max(witness.overdue + kLongestInterval, hearing.heard_since + kPatience);
+}
+
+void Coverage::count_hearings(Instant now) {
+  tracker::Tracks& tracks = tracker_.tracks();
+  absl::erase_if(hearings_,
+                 [&](const auto& entry) { return !tracks.holds(entry.first, entry.second.generation); });
+  Instant latest = Instant::min();
+  for (const auto& [slot, hearing] : hearings_) latest = std::max(latest, hearing.opened);
+
+  std::vector<const Witness*> listeners;
+  for (const auto& [vehicle, witness] : roll_) {
+    if (!witness.has_voice || witness.knew_until > latest) continue;
+    listeners.push_back(&witness);
+    const auto note_answer = [&, &witness = witness](const tracker::Vote& vote) {
+      const auto found = hearings_.find(vote.slot);
+      if (found == hearings_.end() || found->second.generation != vote.generation) return;
+      // A miss that is older than the hearing may be gone before the next count.
+      Hearing& hearing = found->second;
+      hearing.answered += (vote.seen || witness.voted >= hearing.opened) &&
+                          awaits(hearing, tracks.position(vote.slot, now), witness, now);
+    };
+    const Voter* voter = tracker_.voters().find(vehicle);
+    if (!witness.word.empty()) {
+      std::ranges::for_each(witness.word, note_answer);
+    } else if (voter != nullptr && voter->counted) {
+      std::ranges::for_each(voter->sightings, note_answer);
+      std::ranges::for_each(voter->misses, note_answer);
+    }
+  }
+  std::ranges::sort(listeners, {}, &Witness::knew_until);
+
+  absl::erase_if(hearings_, [&](auto& entry) {
+    auto& [slot, hearing] = entry;
+    tracker::Track& track = tracks[slot];
+    const Vec2 place = tracks.position(slot, now);
+    const int answered = std::exchange(hearing.answered, 0);
+    const int many =
+        std::min(2 * (track.tally.ballot.seen + track.tally.ballot.missed) + kVotesToCome, UINT8_MAX);
+    int awaited = 0;
+    for (const Witness* witness : listeners) {
+      if (witness->knew_until > hearing.opened || awaited == answered + many) break;
+      awaited += awaits(hearing, place, *witness, now) ? 1 : 0;
+    }
+    track.yet_to_speak =
+        static_cast<std::uint8_t>(awaited - answered == many ? UINT8_MAX : awaited - answered);
+    return awaited == 0;
+  });
+}
+
+// ---- Faults
+
+void Coverage::await_members(Instant now) {
+  if (now < std::exchange(awaited_until_, now + kAwaitFor)) return;
+  Instant newest = kLongAgo;
+  for (const auto& [vehicle, witness] : roll_) {
+    if (witness.is_ours) newest = std::max(newest, witness.heard);
+  }
+  awaited_since_ = newest - kReportedWithin;
+  find_missing(now);
+}
+
+void Coverage::note_takeover(Instant now) {
+  took_over_ = now;
+  relisted_by_ = std::max(relisted_by_, now + incomplete_for(recalled_listing_));
+  await_members(now);
+}
+
+void Coverage::note_rival(Instant now) {
+  // The vehicles that it answers are not heard here, so how slow they were must last as long as the gap.
+  recalled_listing_ = slowest_listing(now);
+  relisted_by_ = now + incomplete_for(recalled_listing_);
+  rival_until_ = now + kAwaitFor;
+  note_loss(now);
+}
+
+void Coverage::note_loss(Instant now) {
+  gap_until_ = std::max(gap_until_, now + incomplete_for(slowest_listing(now)));
+  await_members(now);
+}
+
+Duration Coverage::slowest_listing(Instant now) const {
+  return std::max(listing_, now < relisted_by_ ? recalled_listing_ : Duration{});
+}
+
+bool Coverage::is_missing(const Witness& witness, Instant now) const {
+  if (!witness.is_ours) return false;
+  if (!witness.member.lacks_dossier)
+    return now < awaited_until_ && witness.heard >= awaited_since_ && now > witness.say_until;
+  const Duration kept_for = now < rival_until_     ? kRememberedFor
+                            : now < awaited_until_ ? kReportedWithin + kAwaitFor
+                                                   : kReportedWithin;
+  return now >= witness.dossier_due && now - witness.heard <= kept_for;
+}
+
+void Coverage::find_missing(Instant now) {
+  missing_.clear();
+  for (const auto& [vehicle, witness] : roll_) {
+    if (!is_missing(witness, now)) continue;
+    const Member& member = witness.member;
+    // As of the next round.
+    const Duration silent = member.silent + now - witness.heard + tracker::kShortestInterval;
+    missing_.push_back(
+        Whereabouts::after(std::min(silent, kRememberedFor), member.place, member.speed_mps, member.range_m));
+    missing_.back().ground = &ground_;
+  }
+  missing_ = gathered(std::move(missing_), kMostApart);
+  told_ = gathered(missing_, kMostTold);
+}
+
+std::vector<Member> Coverage::to_hand_on(Instant now) const {
+  std::vector<Member> members;
+  if (missing_.empty()) return members;
+  for (const auto& [vehicle, witness] : roll_) {
+    Member member = witness.member;
+    member.silent += now - witness.heard;
+    if (is_missing(witness, now) && member.silent <= kRememberedFor &&
+        (member.lacks_dossier || now < rival_until_))
+      members.push_back(member);
+  }
+  return members;
+}
+
+void Coverage::call(Instant now) {
+  now_ = now;
+  ranges_ = {};
+  with_words_.clear();
+  for (auto entry = roll_.begin(); entry != roll_.end();) {
+    Witness& witness = entry->second;
+    if (now - witness.voted > kRememberedFor) {
+      drop_word(witness);
+      witness.has_voice = false;
+    }
+    if (!witness.word.empty()) with_words_.emplace_back(witness.member.place, entry->first);
+    if (witness.is_ours && witness.member.range_m > ranges_.back()) {
+      ranges_.back() = witness.member.range_m;
+      std::ranges::sort(ranges_, std::greater{});
+    }
+    entry =
+        now - std::max(witness.heard, witness.voted) > kRememberedFor ? roll_.erase(entry) : std::next(entry);
+  }
+  listing_ = tracker_.voters().slowest_listing(now);
+  count_hearings(now);
+  find_missing(now);
+}
+
+// ---- Answers
+
+bool Coverage::are_in_reach(int needed, Vec2 place, float within_m, float most_range_m) const {
+  for (const std::vector<Whereabouts>* some : {&missing_, &beyond_}) {
+    for (const Whereabouts& those : *some) {
+      if (needed <= 0) return true;
+      if (those.come_within(std::min(those.range_m, most_range_m) + within_m, place))
+        needed -= those.vehicles;
+    }
+  }
+  return needed <= 0;
+}
+
+bool Coverage::could_see(Vec2 place, float within_m, int needed) const {
+  return are_in_reach(needed, place, within_m, Whereabouts::kAnywhere);
+}
+
+bool Coverage::could_deny(Vec2 place, float within_m, int needed) const {
+  return are_in_reach(needed, place, within_m, trust::kLookRangeM);
+}
+
+bool Coverage::lacks_region_at(Vec2 place) const {
+  return std::ranges::any_of(beyond_, [&](const Whereabouts& those) {
+    return those.vehicles == Whereabouts::kAnyNumber && those.ground->contains(place);
+  });
+}
+
+void Coverage::qualify(std::span<SceneObject> objects) const {
+  if (missing_.empty() && beyond_.empty()) return;
+  for (SceneObject& object : objects) {
+    if (object.status == Status::kUnverified) continue;
+    const tracker::Track& track = tracker_.tracks()[tracker_.tracks().find(object.id)];
+    const tracker::Ballot& ballot = track.tally.ballot;
+    if (object.status == Status::kRefuted
+            ? could_see(object.position, 0, ballot.covered - ballot.seen - track.may_yet_second())
+            : could_deny(object.position, 0, ballot.seen - ballot.missed - track.may_yet_deny()))
+      object.status = Status::kUnverified;
+  }
+}
+
+}  // namespace harborline::fusion

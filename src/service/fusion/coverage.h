@@ -1,0 +1,179 @@
+// Who could still speak of a place. Scenes' marks, objects' status and the judge all ask here.
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include "fusion/whereabouts.h"
+#include "tracker/tracker.h"
+#include "trust/look.h"
+
+namespace harborline::fusion {
+
+// Scenes are marked truncated for this long after input was lost or held up. By then each vehicle in touch
+// has been heard again, unless it is slow.
+inline constexpr Duration kIncompleteFor = tracker::kShortestInterval + kDeadline;
+// The same where the slowest vehicle takes so long to list all that it sees.
+constexpr Duration incomplete_for(Duration slowest_listing) {
+  return slowest_listing < kIncompleteFor ? kIncompleteFor : slowest_listing + kDeadline;
+}
+
+// The slowest sender had reported within this, when a fault is noticed.
+inline constexpr Duration kReportedWithin = tracker::kLongestInterval + 400ms;
+
+// How far the vehicles of a region that see farthest do so, in falling order. The last stands for all the
+// rest. More bounds the doubt round a silent region more closely, and lengthens each batch.
+using Ranges = std::array<float, 4>;
+
+// A vehicle of a region's own, as last heard.
+struct Member {
+  VehicleId vehicle{};
+  Vec2 place;
+  float speed_mps = 0;
+  float range_m = 0;
+  Duration silent{};
+  bool lacks_dossier = false;  // So its reports have no weight, through no doing of its own.
+};
+
+// The witnesses that are counted may be a minority. So a region keeps a roll of all that it has lately heard
+// or expects, and counts for each side of a question those who are not in the tallies and could be:
+//
+// - One whose votes have lapsed, or came too late, stands by its last word. That is in its tracks' `unheard`.
+// - One that has not reported since a track began could still deny it. That is in `yet_to_speak`.
+// - One that a known fault keeps away, here or in a neighbour, could say anything within its range.
+//
+// None of them has weight. They can only keep a question open.
+class Coverage final : public tracker::RollCall, public trust::Unheard {
+ public:
+  // Both must outlive it.
+  Coverage(tracker::Tracker& tracker, const Area& ground) : tracker_(tracker), ground_(ground) {}
+
+  // ---- Who is heard
+
+  // Its report has been accepted here, judged or not.
+  void hear(const Member& member, Instant now);
+  // It was heard by the last leader, or by its last holder.
+  void expect(const Member& member, Instant now);
+  // Its dossier is here, or its holder has answered. If it still has no weight, that is its own doing.
+  void settle(VehicleId vehicle);
+  // Its dossier is leaving.
+  void release(VehicleId vehicle);
+  // It is down-weighted, and has nothing to say.
+  void dismiss(VehicleId vehicle);
+  // A report that somebody judges is about to replace its last word.
+  void take_back(const tracker::Voter& voter, const tracker::View& view, Instant now);
+  // Such a report has become the voter's votes. With `late`, they would have weight had they come sooner.
+  void note_votes(const tracker::Voter& voter, bool late, Instant now);
+  void lapse(const tracker::Voter& voter) override { keep_word(voter, false); }
+  // Between its last reports. Zero if it is not on the roll.
+  Duration interval_of(VehicleId vehicle) const;
+
+  // ---- Faults
+
+  // What the last leader heard after its last commit is gone, and the vehicles have yet to find this one.
+  void note_takeover(Instant now);
+  // Another node may be answering some of them. Only such a fault is handed on to the next leader.
+  void note_rival(Instant now);
+  // Reports have been dropped in overload.
+  void note_loss(Instant now);
+  // A neighbour may have lost the views that it was sent, and its vehicles deny nothing until it has them
+  // again.
+  void note_lost_views(Instant now);
+  // Where the neighbours' vehicles may be, whose votes are not coming in.
+  void lack_beyond(std::span<const Whereabouts> missing) { beyond_.assign(missing.begin(), missing.end()); }
+  // For the next leader, which can't tell them from the dossiers.
+  std::vector<Member> to_hand_on(Instant now) const;
+  // How long the last leader's slowest vehicle took to list all that it saw.
+  void inherit_listing(Duration slowest) { recalled_listing_ = slowest; }
+  // The tracks have been replaced.
+  void forget_tracks();
+
+  // ---- Answers
+
+  // Whether no report of the region's own vehicles is known to have been lost, that still matters.
+  bool has_no_gap(Instant now) const { return now >= gap_until_; }
+  // The same, and they have told this leader all that they see.
+  bool is_whole(Instant now) const { return now >= std::max(gap_until_, relisted_by_); }
+  bool just_took_over(Instant now) const { return now < took_over_ + kIncompleteFor; }
+  Duration slowest_listing(Instant now) const;
+  // The region's own witnesses that a fault keeps away, in few enough discs to tell a neighbour.
+  std::span<const Whereabouts> missing() const { return told_; }
+  const Ranges& ranges() const { return ranges_; }
+  // Whether a region that serves this place is missing as a whole.
+  bool lacks_region_at(Vec2 place) const;
+  // Leaves unverified what those that a fault keeps away could overturn.
+  void qualify(std::span<SceneObject> objects) const;
+
+  bool could_see(Vec2 place, float within_m, int needed) const override;
+  bool could_deny(Vec2 place, float within_m, int needed) const override;
+  std::vector<trust::Figure> accounts_of(Vec2 place) const override;
+
+ private:
+  struct Witness {
+    Member member;  // Its `silent` is as of `heard`.
+    Instant heard = tracker::kLongAgo;
+    bool is_ours = false;
+    Instant dossier_due = Instant::max();  // If it lacks that.
+
+    // Of its last judged report.
+    bool has_voice = false;
+    Instant voted = tracker::kLongAgo;
+    Instant voting_since;
+    Instant knew_until = tracker::kLongAgo;  // Its votes answer the tracks that were here by then.
+    Instant say_until = tracker::kLongAgo;   // It is no absentee until then.
+    Instant overdue = tracker::kLongAgo;
+    Duration interval{};
+
+    // Its last word, while that is in no tally.
+    std::vector<tracker::Vote> word;
+    std::vector<trust::Figure> sightings;
+    Instant described;
+    std::optional<GroupId> group;  // If it has mates here.
+  };
+  struct Hearing {
+    std::uint16_t generation = 0;
+    Instant opened;
+    Instant heard_since;  // Its first lister has been, without a break. So the radio works there.
+    int answered =
+        0;  // In this round's count: those that it awaits, and that have a vote on it all the same.
+  };
+  using Seat = std::tuple<GroupId, tracker::Slot, std::uint16_t>;
+
+  void open(tracker::Slot slot, const tracker::Voter* lister, Instant now) override;
+  void count(const tracker::Voter& voter) override;
+  void call(Instant now) override;
+  bool may_be_denied(Vec2 place, int needed) const override { return could_deny(place, 0, needed); }
+
+  void keep_word(const tracker::Voter& voter, bool late);
+  void drop_word(Witness& witness);
+  void tally(const tracker::Vote& vote, int sign);
+  bool awaits(const Hearing& hearing, Vec2 place, const Witness& witness, Instant now) const;
+  void count_hearings(Instant now);
+  void await_members(Instant now);
+  bool is_missing(const Witness& witness, Instant now) const;
+  void find_missing(Instant now);
+  bool are_in_reach(int needed, Vec2 place, float within_m, float most_range_m) const;
+
+  tracker::Tracker& tracker_;
+  const Area& ground_;
+  absl::btree_map<VehicleId, Witness> roll_;
+  std::vector<std::pair<Vec2, VehicleId>> with_words_;  // And some that have since taken theirs back.
+  // A group has one voice on a track. This is the member's word that stands for it.
+  absl::flat_hash_map<Seat, std::pair<VehicleId, tracker::Vote>> seats_;
+  absl::flat_hash_map<tracker::Slot, Hearing> hearings_;
+  std::vector<Whereabouts> missing_;
+  std::vector<Whereabouts> told_;
+  std::vector<Whereabouts> beyond_;
+  Ranges ranges_{};
+  Instant now_;  // Of the latest report or round.
+
+  Instant awaited_since_;  // Members last heard before this had stopped by themselves.
+  Instant awaited_until_ = Instant::min();
+  Instant rival_until_ = Instant::min();
+  Instant took_over_ = tracker::kLongAgo;
+  Instant gap_until_ = tracker::kLongAgo;
+  Instant relisted_by_ = tracker::kLongAgo;
+  Duration listing_{};           // The slowest of those that are heard.
+  Duration recalled_listing_{};  // The same before a fault. It holds until `relisted_by_`.
+};
+
+}  // namespace harborline::fusion

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <limits>
+#include <vector>
+
+#include "base/time.h"
+#include "city/area.h"
+
+namespace harborline::fusion {
+
+// Where some unheard vehicles may be, and how far they see: within a disc, on a region's ground.
+struct Whereabouts {
+  static constexpr float kAnywhere = 1e9F;
+  static constexpr int kAnyNumber = std::numeric_limits<int>::max();
+
+  // Of a vehicle that has been silent for so long.
+  static Whereabouts after(Duration silent, Vec2 last_place, float speed_mps, float range_m);
+  // Whether one of them could be within `reach_m` of the place.
+  bool come_within(float reach_m, Vec2 place) const {
+    const float apart_m = radius_m + reach_m;
+    return norm_squared(place - centre) <= apart_m * apart_m && ground->comes_within(reach_m, place);
+  }
+
+  Vec2 centre;
+  float radius_m = 0;
+  float range_m = 0;
+  int vehicles = 1;
+  const Area* ground = nullptr;
+};
+
+// At most `most` discs, which must be over three, that cover these. Only those in one cell of a grid are
+// joined. All must be on one ground.
+std::vector<Whereabouts> gathered(std::vector<Whereabouts> discs, std::size_t most);
+
+}  // namespace harborline::fusion
