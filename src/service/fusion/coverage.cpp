@@ -224,52 +224,55 @@ void Coverage::note_lost_views(Instant now) {
   }
 }
 
-bool Coverage::awaits(const Hearing& hearing, Vec2 place, const Witness& witness, Instant now) const {
-  return witness.knew_until <= hearing.opened &&
-         norm_squared(witness.member.place - place) <= square(trust::kLookRangeM) &&
-         now <= std::max(witness.overdue + kLongestInterval, hearing.heard_since + kPatience);
+bool Coverage::awaits(const Hearing& hearing, const Listener& listener, Instant now) {
+  return (listener.knew_until <= hearing.opened) &
+         (norm_squared(listener.place - hearing.place) <= square(trust::kLookRangeM)) &
+         (now <= std::max(listener.overdue + kLongestInterval, hearing.heard_since + kPatience));
 }
 
+// Among slow senders nearly every witness is awaited for some track, so this reads as little of each as it can.
 void Coverage::count_hearings(Instant now) {
   tracker::Tracks& tracks = tracker_.tracks();
   absl::erase_if(hearings_,
                  [&](const auto& entry) { return !tracks.holds(entry.first, entry.second.generation); });
+  if (hearings_.empty()) return;
   Instant latest = Instant::min();
-  for (const auto& [slot, hearing] : hearings_) latest = std::max(latest, hearing.opened);
+  std::vector<Hearing*> by_slot(tracks.slots());
+  for (auto& [slot, hearing] : hearings_) {
+    latest = std::max(latest, hearing.opened);
+    hearing.place = tracks.position(slot, now);
+    by_slot[slot] = &hearing;
+  }
 
-  std::vector<const Witness*> listeners;
+  std::vector<Listener> listeners;
   for (const auto& [vehicle, witness] : roll_) {
     if (!witness.has_voice || witness.knew_until > latest) continue;
-    listeners.push_back(&witness);
-    const auto note_answer = [&, &witness = witness](const tracker::Vote& vote) {
-      const auto found = hearings_.find(vote.slot);
-      if (found == hearings_.end() || found->second.generation != vote.generation) return;
+    const Listener listener{witness.knew_until, witness.overdue, witness.member.place};
+    listeners.push_back(listener);
+    const auto note_answer = [&, voted = witness.voted](const tracker::Subject& vote, bool seen) {
+      Hearing* hearing = by_slot[vote.slot];
+      if (hearing == nullptr || hearing->generation != vote.generation) return;
       // A miss that is older than the hearing may be gone before the next count.
-      Hearing& hearing = found->second;
-      hearing.answered += (vote.seen || witness.voted >= hearing.opened) &&
-                          awaits(hearing, tracks.position(vote.slot, now), witness, now);
+      hearing->answered += (seen || voted >= hearing->opened) && awaits(*hearing, listener, now);
     };
-    const Voter* voter = tracker_.voters().find(vehicle);
-    if (!witness.word.empty()) {
-      std::ranges::for_each(witness.word, note_answer);
-    } else if (voter != nullptr && voter->counted) {
-      std::ranges::for_each(voter->sightings, note_answer);
-      std::ranges::for_each(voter->misses, note_answer);
-    }
+    for (const tracker::Vote& vote : witness.word) note_answer(vote, vote.seen);
+    const Voter* voter = witness.word.empty() ? tracker_.voters().find(vehicle) : nullptr;
+    if (voter == nullptr || !voter->counted) continue;
+    for (std::size_t index = 0; index < voter->subjects.size(); ++index)
+      note_answer(voter->subjects[index], index < voter->sightings.size());
   }
-  std::ranges::sort(listeners, {}, &Witness::knew_until);
+  std::ranges::sort(listeners, {}, &Listener::knew_until);
 
   absl::erase_if(hearings_, [&](auto& entry) {
     auto& [slot, hearing] = entry;
     tracker::Track& track = tracks[slot];
-    const Vec2 place = tracks.position(slot, now);
     const int answered = std::exchange(hearing.answered, 0);
     const int many =
         std::min(2 * (track.tally.ballot.seen + track.tally.ballot.missed) + kVotesToCome, UINT8_MAX);
     int awaited = 0;
-    for (const Witness* witness : listeners) {
-      if (witness->knew_until > hearing.opened || awaited == answered + many) break;
-      awaited += awaits(hearing, place, *witness, now) ? 1 : 0;
+    for (const Listener& listener : listeners) {
+      if (listener.knew_until > hearing.opened || awaited == answered + many) break;
+      awaited += awaits(hearing, listener, now) ? 1 : 0;
     }
     track.yet_to_speak =
         static_cast<std::uint8_t>(awaited - answered == many ? UINT8_MAX : awaited - answered);

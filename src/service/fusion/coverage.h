@@ -135,6 +135,13 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
     Instant heard_since;  // Its first lister has been, without a break. So the radio works there.
     int answered =
         0;  // In this round's count: those that it awaits, and that have a vote on it all the same.
+    Vec2 place;  // Of its track, for that count.
+  };
+  // What a count needs of a witness.
+  struct Listener {
+    Instant knew_until;
+    Instant overdue;
+    Vec2 place;
   };
   using Seat = std::tuple<GroupId, tracker::Slot, std::uint16_t>;
 
@@ -146,7 +153,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   void keep_word(const tracker::Voter& voter, bool late);
   void drop_word(Witness& witness);
   void tally(const tracker::Vote& vote, int sign);
-  bool awaits(const Hearing& hearing, Vec2 place, const Witness& witness, Instant now) const;
+  static bool awaits(const Hearing& hearing, const Listener& listener, Instant now);
   void count_hearings(Instant now);
   void await_members(Instant now);
   bool is_missing(const Witness& witness, Instant now) const;
