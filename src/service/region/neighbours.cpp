@@ -19,6 +19,8 @@ constexpr Duration kAllSeenWithin = 2 * tracker::kLongestInterval;
 // A slow link uses up a lease on the way. For this much longer, a neighbour's views are taken to show all its
 // witnesses. More allows for slower links, and is later to doubt one that can't commit.
 constexpr Duration kLateGrace = 300ms;
+// So many renewals are repeated in every batch, in case one is lost. More, as in overload, go once for each lease.
+constexpr std::size_t kFewRenewals = 32;
 constexpr float kRoadSampleM = 20;
 constexpr float kLongestRangeM = kMaxOffsetM * std::numbers::sqrt2_v<float>;
 // A claim beyond kExpectedRangeM is rounded up to the first, and is told to the regions within its reach for
@@ -368,7 +370,9 @@ void Neighbours::flush_all(const Attestation& own, Now now) {
   }
 }
 
-void Neighbours::renew_votes(Neighbour& neighbour, Instant now) {
+void Neighbours::renew_votes(Neighbour& neighbour, Instant lease_from, Instant now) {
+  if (std::exchange(neighbour.renewed_from, lease_from) == lease_from && neighbour.slow.size() > kFewRenewals)
+    return;
   absl::erase_if(neighbour.slow, [&](VehicleId vehicle) {
     const std::optional<Stamp> stamp = standing_stamp_(vehicle, now);
     if (!stamp) return true;
@@ -402,7 +406,7 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
     disc.set_range_m(some.range_m);
     disc.set_vehicles(some.vehicles);
   }
-  renew_votes(neighbour, now.mono);
+  renew_votes(neighbour, own.lease_from, now.mono);
   post_.send(to, MessageKind::kViews, neighbour.outgoing, now);
   batch.clear_views();
   batch.clear_absentees();

@@ -116,6 +116,7 @@ class Neighbours {
 
     pb::Envelope outgoing;            // Until it leaves, each view's age is counted from the clock's zero.
     absl::btree_set<VehicleId> slow;  // Those whose last view for it had a stamp, and outlasts its lease.
+    Instant renewed_from;             // The lease in its last batch.
     Instant sent{-1h};
     Instant attested{-1h};  // By the last batch. As `sent`, if that attested nothing.
     bool owed_reply = false;
@@ -144,7 +145,7 @@ class Neighbours {
   bool awaits(const Neighbour& neighbour) const;
   void expect_views(Neighbour& neighbour, Instant until);
   void owe_reply(Neighbour& neighbour);
-  void renew_votes(Neighbour& neighbour, Instant now);
+  void renew_votes(Neighbour& neighbour, Instant lease_from, Instant now);
   void send(RegionId to, Neighbour& neighbour, const Attestation& own, Now now);
 
   const City& city_;
