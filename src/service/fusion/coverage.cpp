@@ -29,6 +29,8 @@ constexpr std::size_t kMostTold = 32;
 // No more are counted than could level twice a track's votes and so many, and no more accounts are compared.
 constexpr int kVotesToCome = 8;
 constexpr std::size_t kMostAccounts = 64;
+// The hearings of so many witnesses are counted in every round, however slow they are.
+constexpr std::size_t kFewOnTheRoll = 128;
 
 // A track takes about as long to reach a neighbour as that neighbour's view took to come here.
 Instant knew_until(const Voter& voter) {
@@ -105,6 +107,7 @@ void Coverage::note_votes(const Voter& voter, bool late, Instant now) {
   witness.member.place = voter.standpoint;
   witness.has_voice = !voter.displaced && (late || voter.stamp);
   witness.voted = now;
+  ++votes_since_count_;
   if (now > witness.overdue) witness.voting_since = now;
   witness.knew_until = knew_until(voter);
   witness.overdue = voter.overdue;
@@ -214,6 +217,7 @@ void Coverage::open(tracker::Slot slot, const Voter* lister, Instant now) {
 
 void Coverage::note_lost_views(Instant now) {
   const Instant known_from = now + listing_;
+  count_due_ = now;
   for (auto& [slot, hearing] : hearings_) hearing.opened = known_from;
   for (const Voter& voter : tracker_.voters().all()) {
     if (voter.judged_here) continue;
@@ -230,7 +234,8 @@ bool Coverage::awaits(const Hearing& hearing, const Listener& listener, Instant 
          (now <= std::max(listener.overdue + kLongestInterval, hearing.heard_since + kPatience));
 }
 
-// Among slow senders nearly every witness is awaited for some track, so this reads as little of each as it can.
+// Among slow senders nearly every witness is awaited for some track, so this reads as little of each as it
+// can.
 void Coverage::count_hearings(Instant now) {
   tracker::Tracks& tracks = tracker_.tracks();
   absl::erase_if(hearings_,
@@ -372,7 +377,12 @@ void Coverage::call(Instant now) {
         now - std::max(witness.heard, witness.voted) > kRememberedFor ? roll_.erase(entry) : std::next(entry);
   }
   listing_ = tracker_.voters().slowest_listing(now);
-  count_hearings(now);
+  // A count reads every vote, so in a crowd that is heard seldom it waits until most are new. It only falls.
+  if (roll_.size() <= kFewOnTheRoll + 2 * votes_since_count_ || now >= count_due_) {
+    votes_since_count_ = 0;
+    count_due_ = now + kLongestInterval;
+    count_hearings(now);
+  }
   find_missing(now);
 }
 

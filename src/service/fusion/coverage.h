@@ -134,7 +134,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
     Instant opened;
     Instant heard_since;  // Its first lister has been, without a break. So the radio works there.
     int answered =
-        0;  // In this round's count: those that it awaits, and that have a vote on it all the same.
+        0;       // In this round's count: those that it awaits, and that have a vote on it all the same.
     Vec2 place;  // Of its track, for that count.
   };
   // What a count needs of a witness.
@@ -167,6 +167,8 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   // A group has one voice on a track. This is the member's word that stands for it.
   absl::flat_hash_map<Seat, std::pair<VehicleId, tracker::Vote>> seats_;
   absl::flat_hash_map<tracker::Slot, Hearing> hearings_;
+  std::size_t votes_since_count_ = 0;
+  Instant count_due_;
   std::vector<Whereabouts> missing_;
   std::vector<Whereabouts> told_;
   std::vector<Whereabouts> beyond_;

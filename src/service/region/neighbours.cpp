@@ -19,7 +19,8 @@ constexpr Duration kAllSeenWithin = 2 * tracker::kLongestInterval;
 // A slow link uses up a lease on the way. For this much longer, a neighbour's views are taken to show all its
 // witnesses. More allows for slower links, and is later to doubt one that can't commit.
 constexpr Duration kLateGrace = 300ms;
-// So many renewals are repeated in every batch, in case one is lost. More, as in overload, go once for each lease.
+// So many renewals are repeated in every batch, in case one is lost. More, as in overload, go once for each
+// lease.
 constexpr std::size_t kFewRenewals = 32;
 constexpr float kRoadSampleM = 20;
 constexpr float kLongestRangeM = kMaxOffsetM * std::numbers::sqrt2_v<float>;
