@@ -219,7 +219,9 @@ void Holdings::prepare_round(Instant now, Changes& out) {
   rows.clear();
   Writer writer(rows);
   for (auto& [vehicle, held] : held_) {
-    if (held.unsynced) writer(vehicle, Varint{held.hop}, trust::stored(held.dossier));
+    if (!held.unsynced) continue;
+    if (held.working_copy.empty()) held.working_copy = trust::stored(held.dossier);
+    writer(vehicle, Varint{held.hop}, held.working_copy);
   }
   for (const auto& [vehicle, copy] : awaited_) {
     custody::Hop hop = copy.hop();

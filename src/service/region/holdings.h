@@ -19,6 +19,7 @@ struct Held {
   // The dossier, for a change that the next round must save.
   trust::Dossier& amend() {
     unsynced = true;
+    working_copy.clear();
     return dossier;
   }
   // Someone knows of this version, which the dossier has lost. It has no weight until an operator clears it.
@@ -28,6 +29,7 @@ struct Held {
   bool lacks(const Stamp& known) const;
 
   trust::Dossier dossier;
+  Bytes working_copy;  // As the last round saved it, until it changes. Most slow senders' have not.
   // The newest stamp that a quorum has synced, here or at the last holder. No other may be shown.
   std::optional<Stamp> synced;
   std::optional<Stamp> proposed;  // In the pending sync.
