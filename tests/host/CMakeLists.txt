@@ -1,1 +1,1 @@
-harborline_test(host hl_host)
+harborline_test(host hl_host hl_client)

@@ -1,6 +1,6 @@
 #include "host/report_queue.h"
 
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 namespace harborline::host {
 namespace {
@@ -42,7 +42,8 @@ TEST(ReportQueue, WhatAFrontHoldsBackIsNoOverload) {
 
 TEST(ReportQueue, AStallAfterAQuietSpellIsNoOverload) {
   ReportQueue queue;
-  queue.note_wait(50ms, kStart);
+  queue.add(report_of(2, -50ms));
+  queue.take(kStart);
   queue.add(report_of(1, 1s));
   EXPECT_FALSE(queue.take(kStart + 1100ms).dropped);
 }
@@ -78,17 +79,63 @@ TEST(ReportQueue, DropsWhatCanNoLongerBeFresh) {
   EXPECT_FALSE(queue.take(now).dropped);
 }
 
-TEST(ReportQueue, AStandingQueueIsCutShortAndVehiclesTakeTurns) {
-  ReportQueue queue;
-  queue.add(report_of(3, 300ms));
-  for (const auto& [vehicle, served] : {std::pair{1, 300ms}, {2, 50ms}}) {
-    queue.note_served(report_of(vehicle, 0ms).request, kStart + served);
-    queue.add(report_of(vehicle, 350ms));
+// Every wait has been 20 ms for 400 ms. Vehicle 1 was last served at 300 ms, and vehicle 2 at 40 ms.
+class StandingQueue : public testing::Test {
+ protected:
+  StandingQueue() {
+    for (Duration time{}; time < 400ms; time += 20ms) {
+      add(time == 300ms ? 1 : time == 40ms ? 2 : 100 + time / 1ms, time);
+      if (time > 0ms) queue.take(kStart + time);
+    }
+    queue.refuses(std::nullopt, {}, 200ms, kStart + 380ms);
+    served_at(380ms);
   }
-  for (Duration time = 0ms; time < 400ms; time += 20ms) queue.note_wait(20ms, kStart + time);
-  EXPECT_EQ(queue.take(kStart + 400ms).dropped, Refusal::kOverloaded) << "too old even for a newcomer";
-  EXPECT_EQ(queue.take(kStart + 400ms).dropped, Refusal::kOverloaded) << "served a report ago";
-  EXPECT_FALSE(queue.take(kStart + 400ms).dropped) << "served three reports ago";
+
+  std::optional<Refusal> add(std::uint64_t vehicle, Duration arrived, bool resent = false) {
+    PendingReport report = report_of(vehicle, arrived, resent);
+    report.queued = report.caller.arrived;
+    return queue.add(report);
+  }
+  // Empties the queue.
+  std::vector<std::uint64_t> served_at(Duration time) {
+    std::vector<std::uint64_t> served;
+    while (!queue.empty()) {
+      const auto [report, dropped] = queue.take(kStart + time);
+      const std::uint64_t vehicle = raw(report.request.sender.vehicle);
+      if (!dropped && vehicle < 100) served.push_back(vehicle);
+    }
+    return served;
+  }
+
+  ReportQueue queue;
+};
+
+TEST_F(StandingQueue, IsCutShortAndVehiclesTakeTurns) {
+  ASSERT_TRUE(queue.is_overloaded());
+  add(1, 390ms);
+  add(2, 390ms);
+  add(3, 290ms);
+  EXPECT_THAT(served_at(400ms), testing::ElementsAre(2, 1)) << "3 is too old even for a newcomer";
+}
+
+TEST_F(StandingQueue, RefusesUnopenedWhatTheBacklogOutranks) {
+  add(2, 380ms);
+  EXPECT_TRUE(queue.refuses(VehicleId{1}, {}, 0ms, kStart + 400ms));
+  EXPECT_FALSE(queue.refuses(VehicleId{1}, RegionId{1}, 0ms, kStart + 400ms)) << "another region has room";
+  EXPECT_FALSE(queue.refuses(VehicleId{3}, {}, 0ms, kStart + 400ms)) << "a stranger must be heard";
+}
+
+TEST_F(StandingQueue, AForgedNameCostsItsOwnerNoTurn) {
+  for (int forgery = 0; forgery < 100; ++forgery) queue.refuses(VehicleId{2}, {}, 0ms, kStart + 385ms);
+  add(2, 390ms);
+  add(1, 391ms);
+  EXPECT_THAT(served_at(400ms), testing::ElementsAre(2, 1));
+}
+
+TEST_F(StandingQueue, AReportAndItsCopyGetOneTurn) {
+  add(2, 385ms);
+  EXPECT_EQ(add(2, 395ms, true), Refusal::kRepeated);
+  EXPECT_THAT(served_at(400ms), testing::ElementsAre(2));
 }
 
 }  // namespace

@@ -67,6 +67,16 @@ Gateway::Opened Gateway::open(ByteView datagram, const Endpoint& from, Instant n
   return Refusal::kMalformed;
 }
 
+std::optional<VehicleId> Gateway::claimed_sender(ByteView datagram) const {
+  const std::optional<Sealed> sealed = parse_datagram(datagram);
+  if (!sealed) return std::nullopt;
+  if (const auto* header = std::get_if<CertifiedHeader>(&sealed->header))
+    return header->certificate.identity.vehicle;
+  const auto* header = std::get_if<TicketedHeader>(&sealed->header);
+  const auto known = header != nullptr ? tickets_.find(header->ticket) : tickets_.end();
+  return known == tickets_.end() ? std::nullopt : std::optional(known->second->identity.vehicle);
+}
+
 Gateway::Opened Gateway::open_ticketed(const TicketedHeader& header, const Sealed& sealed, Instant now) {
   const auto known = tickets_.find(header.ticket);
   if (known == tickets_.end()) return Refusal::kUnauthenticated;

@@ -32,6 +32,8 @@ class Gateway {
 
   // The request is valid until the next call. A refusal here is to be counted, and never answered.
   Opened open(ByteView datagram, const Endpoint& from, Instant now);
+  // Whose the datagram says that it is, which anyone can forge. It costs no cipher.
+  std::optional<VehicleId> claimed_sender(ByteView datagram) const;
   // Of the sender of the request that was opened last.
   const PublicKey& sender_key() const { return sender_key_; }
   RunId sender_run() const { return sender_run_; }  // Or of the introduction.

@@ -18,8 +18,9 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
   const Testimony testimony = testimony_of(request.sent, request.report.measured, arrival);
   const Observation observed = observe_time(region, request, testimony, caller.arrived, now);
   const region::Ticket ticket{++tickets_issued_};
+  const region::Waiter waiter{ticket, caller.arrived, caller.hurried};
   const region::Reception reception = region.accept(
-      request.sender, request.report, region::Waiter{ticket, caller.arrived, caller.hurried}, observed.now);
+      request.sender, request.report, caller.unanswered ? std::nullopt : std::optional(waiter), observed.now);
   if (const auto* elsewhere = std::get_if<region::Elsewhere>(&reception)) return elsewhere->region;
   const auto* accepted = std::get_if<region::Accepted>(&reception);
   // A recording keeps the late ones too, since they show what is wrong with a vehicle's clock. An unserved
@@ -27,6 +28,7 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
   if (accepted != nullptr ||
       contains(std::array{Refusal::kLate, Refusal::kUnserved}, std::get<Refusal>(reception)))
     services_.feed.tap(id_, request.sender, request.report, arrival);
+  if (caller.unanswered) return std::nullopt;
   const Pending pending{request.sender.vehicle,
                         caller,
                         request.sequence,

@@ -14,6 +14,8 @@ constexpr std::uint64_t kSweepsPerGreeting = 10;
 // A relayed report waits for three lanes in turn, so they wake more often than frames are cut. Longer saves
 // CPU, and adds twice as much to its latency.
 constexpr Duration kRelayBeat = region::kFrameGap / 4;
+// An overloaded lane may run dry for a moment, having refused too many.
+constexpr Duration kOverloadedBeat = 1ms;
 // What one thread of a server can lead with a fifth of its time to spare. Fewer move more regions about.
 constexpr std::size_t kVehiclesPerLane = 800;
 
@@ -156,6 +158,7 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
 void Host::follow_placement(Instant now) { registers_.placement_changed(expected_regions(context_), now); }
 
 Duration Host::beat(Instant now) const {
+  if (queue_.is_overloaded()) return kOverloadedBeat;
   return now - relay_.last_used() < region::kRound && !heeds_links(now) ? kRelayBeat : region::kFrameGap;
 }
 
@@ -172,7 +175,7 @@ Instant Host::work(Now now) {
   if (now.mono >= registers_.next_deadline()) registers_.tick(now.mono);
   follow_registers(now);
   if (now.mono >= next_sweep_) sweep(now);
-  const Pace pace = leads_a_crowd() ? kCrowdedPace : kUsualPace;
+  const Pace pace = leads_a_crowd() ? kCrowdedPace : queue_.is_overloaded() ? kOverloadedPace : kUsualPace;
   serve_queue(pace, now);
   // Frames wait a little for the rest of a beat's reports, which would otherwise miss them.
   if (!queue_.empty() && now.mono < frames_wait_until_.value_or(Instant::max())) {

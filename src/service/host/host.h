@@ -72,7 +72,6 @@ class Host : private replica::Environment {
   Leadership* leadership_of(RegionId region);
 
   // host_traffic.cpp
-  bool is_too_late_to_open(ByteView datagram, Duration waited, Instant now);
   bool has_replica(RegionId region) const;
   // For a report that names none of this lane's regions. Only a member or a spare of the region that its
   // vehicle is in relays it. Any other node tells the vehicle where to send.

@@ -34,15 +34,22 @@ bool may_inquire(const Context& context, const peer::Mail& mail) {
          !context.driver.awaits_cluster_file();
 }
 
+// One that has been caught has no weight left to lose.
+bool is_suspect(const region::Region& region, VehicleId vehicle) {
+  const auto& all = region.holdings().all();
+  const auto held = all.find(vehicle);
+  return held != all.end() && std::ranges::any_of(held->second.dossier.pairs, &trust::Pair::second_tier) &&
+         !region.is_down_weighted(vehicle);
+}
+
 }  // namespace
 
 void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited, Now now) {
   now = clock_.correct(now);
   ++context_.counters.datagrams;
-  if (is_too_late_to_open(datagram, waited, now.mono)) {
-    queue_.note_wait(waited, now.mono);
+  const auto claimed = queue_.is_overloaded() ? door_.gateway().claimed_sender(datagram) : std::nullopt;
+  if (queue_.refuses(claimed, region_hint(datagram), waited, now.mono))
     return refuse_unopened(datagram, Refusal::kOverloaded);
-  }
   const auto opened = door_.gateway().open(datagram, from, now.mono);
   if (const auto* refusal = std::get_if<Refusal>(&opened)) {
     if (*refusal == Refusal::kUnauthenticated) door_.give_notice(from, datagram);
@@ -72,17 +79,6 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
   } else {
     direct(std::move(report), now.mono);
   }
-}
-
-// A client that was not answered sends its certificate, which says whose turn it claims. Anyone can name a
-// stranger, so only half of theirs are believed.
-bool Host::is_too_late_to_open(ByteView datagram, Duration waited, Instant now) {
-  if (waited <= queue_.longest_wait(std::nullopt, now)) return false;
-  const auto sealed = wire::parse_datagram(datagram);
-  const auto* header = sealed ? std::get_if<wire::CertifiedHeader>(&sealed->header) : nullptr;
-  if (header == nullptr) return true;
-  const VehicleId vehicle = header->certificate.identity.vehicle;
-  return waited > queue_.longest_wait(vehicle, now) || (!queue_.has_served(vehicle) && random() % 2 == 0);
 }
 
 bool Host::has_replica(RegionId region) const {
@@ -120,10 +116,11 @@ void Host::direct(PendingReport report, Instant now) {
 void Host::enqueue(PendingReport report, Instant now) {
   report.queued = now;
   const RegionId region = report.region;
-  if (!queue_.add(std::move(report))) refuse(region, Refusal::kOverloaded);
+  if (const auto refusal = queue_.add(std::move(report))) refuse(region, *refusal);
 }
 
 void Host::serve_queue(const Pace& pace, Now now) {
+  queue_.expire(now.mono, [this](RegionId region) { refuse(region, Refusal::kOverloaded); });
   for (int served = 0; served < pace.slice && !queue_.empty();) {
     auto [report, dropped] = queue_.take(now.mono);
     if (dropped) {
@@ -143,6 +140,8 @@ void Host::serve_or_relay(PendingReport report, Now now) {
     std::optional<RegionId> elsewhere;
     if (leadership != nullptr && leadership->may_answer(now.mono)) {
       elsewhere = leadership->serve(request, caller, now);
+      if (queue_.is_overloaded())
+        queue_.set_suspect(request.sender.vehicle, is_suspect(leadership->region(), request.sender.vehicle));
     } else if (stand_ins_.stands_in(region, now.mono)) {
       elsewhere = stand_ins_.serve(region, request, caller, now);
     } else {
@@ -151,6 +150,7 @@ void Host::serve_or_relay(PendingReport report, Now now) {
         elsewhere = region_at(*context_.cluster->city, request.report, region);
       if (elsewhere.value_or(region) == region) return relay_.pass_on(std::move(report), now.mono);
     }
+    if (caller.unanswered) return;
     if (!elsewhere) return queue_.note_served(request, now.mono);
     region = *elsewhere;
     caller = {caller.path, caller.arrived, static_cast<std::uint8_t>(caller.hops + 1)};

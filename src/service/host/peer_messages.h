@@ -26,6 +26,7 @@ struct Caller {
   bool from_front = false;                 // Straight from one.
   std::optional<wire::Acknowledged> held;  // That front's latest frame of the vehicle's segment.
   bool hurried = false;                    // This lane is behind.
+  bool unanswered = false;                 // The report is only to be judged.
 };
 
 // A request that has yet to be answered, and the region that it seems to be for.

@@ -12,30 +12,34 @@ constexpr Duration kLongestWait = kDeadline - 20ms;
 // A lane is overloaded once no report has waited less than kShortWait for this long.
 constexpr Duration kOverloadAfter = 300ms;
 constexpr Duration kShortWait = 10ms;
-constexpr Duration kLongestWaitInOverload = 30ms;
-// A vehicle that has gone unserved for this long has as much priority as it can have.
-constexpr Duration kLongestTurn = 600ms;
-constexpr int kUnservedPerWait = 15;  // Less keeps turns more evenly, and makes answers later.
+// It ends when the queue is empty, and no report has been shed for this long.
+constexpr Duration kCalmAfter = 30ms;
 // A deadline's worth of reports for a lane that is at its limit, at about 3 KB each.
 constexpr std::size_t kMostWaiting = 4096;
-// Longer than any vehicle waits for its turn in overload.
-constexpr Duration kServiceMemory = 2s;
+// Longer than any copy follows its original.
+constexpr Duration kServiceMemory = 1s;
 // A report has lost at least this much of its deadline when it is resent.
 constexpr Duration kLostByResend = 35ms;
 
 }  // namespace
 
-bool ReportQueue::add(PendingReport report) {
-  if (waiting_.size() == kMostWaiting) return false;
+std::optional<Refusal> ReportQueue::add(PendingReport report) {
+  if (waiting_.size() + turns_.size() == kMostWaiting) return Refusal::kOverloaded;
+  if (overloaded_) {
+    const Instant now = report.queued;
+    const auto refusal = turns_.add(std::move(report), now);
+    if (refusal == Refusal::kOverloaded) last_shed_ = now;
+    return refusal;
+  }
   const auto arrival = [](const PendingReport& one) { return one.caller.arrived; };
   const auto place = std::ranges::upper_bound(waiting_, arrival(report), {}, arrival);
   waiting_.insert(place, std::move(report));
-  return true;
+  return std::nullopt;
 }
 
 ReportQueue::Turn ReportQueue::take(Instant now) {
-  Turn turn{std::move(waiting_.front())};
-  waiting_.pop_front();
+  Turn turn{waiting_.empty() ? turns_.take() : std::move(waiting_.front())};
+  if (!waiting_.empty()) waiting_.pop_front();
   const wire::Request& request = turn.report.request;
   const Duration waited = now - turn.report.caller.arrived;
   // A front holds reports back on purpose, so that wait is no sign of a standing queue.
@@ -44,11 +48,35 @@ ReportQueue::Turn ReportQueue::take(Instant now) {
   // A lane that keeps up answers every copy, since the way back of the original may be broken.
   if (waited > kBehindAfter && crossed_its_answer(turn.report)) {
     turn.dropped = Refusal::kRepeated;
-  } else if (waited > kLongestWait || queued > longest_wait(request.sender.vehicle, now) ||
-             (request.resent && waited + kLostByResend > kDeadline)) {
+  } else if (waited > kLongestWait || (overloaded_ && queued > Turns::kLongestWait) ||
+             (request.resent && waited + kLostByResend > kDeadline) ||
+             (!turns_.spend(turn.report) && overloaded_)) {
     turn.dropped = Refusal::kOverloaded;
+    last_shed_ = now;
   }
+  end_overload_if_calm(now);
   return turn;
+}
+
+void ReportQueue::end_overload_if_calm(Instant now) {
+  overloaded_ &= !empty() || now - last_shed_ < kCalmAfter;
+}
+
+void ReportQueue::expire(Instant now, const std::function<void(RegionId)>& on_drop) {
+  const std::size_t before = turns_.size();
+  turns_.expire(now, on_drop);
+  if (turns_.size() < before) last_shed_ = now;
+  end_overload_if_calm(now);
+}
+
+bool ReportQueue::refuses(std::optional<VehicleId> claimed, RegionId region, Duration waited, Instant now) {
+  if (waited > (overloaded_ ? Turns::kLongestWait : kLongestWait)) {
+    note_wait(waited, now);
+  } else if (!claimed || turns_.has_chance(*claimed, region, now - waited, now)) {
+    return false;
+  }
+  last_shed_ = now;
+  return true;
 }
 
 // A copy that came after the answer left may mean that the answer was lost, and is answered again.
@@ -62,17 +90,10 @@ bool ReportQueue::crossed_its_answer(const PendingReport& report) const {
          report.caller.arrived < served->second.at + region::kFrameGap;
 }
 
-Duration ReportQueue::longest_wait(std::optional<VehicleId> vehicle, Instant now) const {
-  if (now - standing_since_ <= kOverloadAfter || now - last_wait_noted_ > region::kRound) return kLongestWait;
-  if (!vehicle) return kLongestWaitInOverload;
-  const auto served = served_.find(*vehicle);
-  const Duration unserved = served == served_.end() ? kLongestTurn : now - served->second.at;
-  return kLongestWaitInOverload + std::min(unserved, kLongestTurn) / kUnservedPerWait;
-}
-
 void ReportQueue::note_wait(Duration waited, Instant now) {
   if (waited < kShortWait || now - last_wait_noted_ > region::kRound) standing_since_ = now;
   last_wait_noted_ = now;
+  overloaded_ |= now - standing_since_ > kOverloadAfter;
 }
 
 void ReportQueue::note_served(const wire::Request& request, Instant now) {
@@ -80,6 +101,7 @@ void ReportQueue::note_served(const wire::Request& request, Instant now) {
 }
 
 void ReportQueue::sweep(Instant now) {
+  turns_.sweep(now);
   absl::erase_if(served_, [now](const auto& each) { return now - each.second.at > kServiceMemory; });
 }
 

@@ -4,7 +4,7 @@
 
 #include <deque>
 
-#include "host/peer_messages.h"
+#include "host/turns.h"
 
 namespace harborline::host {
 
@@ -17,10 +17,11 @@ struct Pace {
 inline constexpr Pace kUsualPace{32, 20ms, 5ms};
 // A small machine that stays busy is held up by its host, so the leader of a crowd there hurries sooner.
 inline constexpr Pace kCrowdedPace{8, 3ms, 15ms};
+inline constexpr Pace kOverloadedPace{16, 0ms, 15ms};
 
 // Every report of a lane waits here, however it came. They leave in the order that they reached their first
 // node. A lane that is behind, as after a takeover, serves each once however many copies its vehicle sent,
-// and drops what is late.
+// and drops what is late. If it stays behind it is overloaded, and vehicles take turns.
 class ReportQueue {
  public:
   struct Turn {
@@ -28,21 +29,20 @@ class ReportQueue {
     std::optional<Refusal> dropped;  // Why it is not worth an answer.
   };
 
-  // False if there is no room.
-  bool add(PendingReport report);
-  bool empty() const { return waiting_.empty(); }
+  // Returns why not, if there is no room or it is not the vehicle's turn.
+  std::optional<Refusal> add(PendingReport report);
+  bool empty() const { return waiting_.empty() && turns_.size() == 0; }
   // Removes the first. There must be one.
   Turn take(Instant now);
+  // Removes the reports that have waited too long for a turn.
+  void expire(Instant now, const std::function<void(RegionId)>& on_drop);
 
-  // After a stall, a report may wait for as long as it can still be answered in time. In lasting overload a
-  // standing queue would make every answer that late, so the limit drops. It then rises with the time for
-  // which the vehicle has gone unserved, so that vehicles take turns.
-  Duration longest_wait(std::optional<VehicleId> vehicle, Instant now) const;
-  bool has_served(VehicleId vehicle) const { return served_.contains(vehicle); }
-  // How long a report, or a datagram that was dropped unopened, had waited.
-  void note_wait(Duration waited, Instant now);
+  bool is_overloaded() const { return overloaded_; }
+  // Whether to drop a datagram unopened, for its age or because of the vehicle that it claims to be from.
+  bool refuses(std::optional<VehicleId> claimed, RegionId region, Duration waited, Instant now);
   // The report will be answered by the next frame.
   void note_served(const wire::Request& request, Instant now);
+  void set_suspect(VehicleId vehicle, bool is_suspect) { turns_.set_suspect(vehicle, is_suspect); }
   void sweep(Instant now);
 
  private:
@@ -53,8 +53,13 @@ class ReportQueue {
   };
 
   bool crossed_its_answer(const PendingReport& report) const;
+  void note_wait(Duration waited, Instant now);
+  void end_overload_if_calm(Instant now);
 
-  std::deque<PendingReport> waiting_;
+  std::deque<PendingReport> waiting_;  // Those that came before any overload.
+  Turns turns_;
+  bool overloaded_ = false;
+  Instant last_shed_;
   absl::flat_hash_map<VehicleId, Served> served_;
   Instant standing_since_;  // Every wait has been long since then.
   Instant last_wait_noted_;

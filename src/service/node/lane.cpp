@@ -11,7 +11,8 @@ namespace {
 
 // One turn takes at most this much of each kind of input, so a flood of one can't starve the others or a
 // frame.
-constexpr std::size_t kMaxBatchesOfDatagrams = 2;
+// Datagrams that are left unread grow old whoever's they are, so a turn takes all that an overload can bring.
+constexpr std::size_t kMaxBatchesOfDatagrams = 16;
 constexpr std::size_t kMaxHandlers = 64;
 constexpr int kMaxRoundsOfOwnMail = 4;
 // A takeover is a chain of steps that each wait for the last, so after a sign of one the lane takes no naps.

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <deque>
+#include <random>
+
+#include "client/core.h"
+#include "host/host.h"
+
+namespace harborline::host {
+
+// A cluster's only node, and real clients parked along its roads. Time is simulated, and passes as the node
+// works, so its capacity is the same on any machine.
+class BusyNode : Driver {
+ public:
+  static constexpr std::size_t kRegions = 4;
+  // It has time for the reports of so many vehicles, if it refuses none.
+  static constexpr std::size_t kCapacity = 250;
+  // They stand round a truck, out of other parties' sight.
+  static constexpr std::size_t kParty = 5;
+
+  enum class Lie : std::uint8_t { kNone, kHides, kInvents };
+
+  struct Car final : client::Driver {
+    Car(BusyNode& its_node, std::uint16_t number, RegionId its_region, Vec2 its_truck);
+
+    void send(const Endpoint& to, ByteView datagram) override;
+    std::uint64_t random() override { return node.random(); }
+    void deliver(const client::Delivered& scene) override;
+    void settle(const DeliveryRecord& record) override;
+
+    BusyNode& node;
+    std::uint16_t index;
+    RegionId region;
+    Vec2 truck;
+    client::Core core;
+    Duration interval = 100ms;
+    Instant next_report;
+    bool silent = false;
+    Lie lie = Lie::kNone;
+    std::optional<Instant> flagged;
+
+    // Since the last `measure`.
+    int fresh = 0;
+    int truncated = 0;
+    int whole = 0;
+    Instant last_fresh;
+    Duration longest_gap{};
+  };
+
+  BusyNode();
+
+  void add_parties(RegionId region, std::size_t count);
+  void run(Duration span);
+  // Runs with each car's counts begun afresh.
+  void measure(Duration span);
+  Instant now() const { return now_.mono; }
+
+  std::deque<Car> cars;
+
+ private:
+  struct Datagram {
+    std::uint16_t car = 0;
+    Bytes bytes;
+    Instant sent;
+  };
+
+  void send_datagrams(const Endpoint& to, ByteView datagrams) override;
+  void send_message(NodeId to, RegionId region, ByteView message, Delivery delivery) override;
+  void send_reply(SessionId session, ByteView reply, Delivery delivery) override;
+  void write(replica::DiskWrite write) override { unsynced_ = write.id; }
+  std::uint64_t random() override { return random_(); }
+  void log(std::string_view /*event*/) override {}
+
+  Report report_of(const Car& car) const;
+  void take_input();
+  void pass(Duration span);
+
+  Now now_{Instant{1h}, from_unix_seconds(1799150000)};
+  std::mt19937_64 random_{1};
+  std::shared_ptr<const cluster::Cluster> cluster_;
+  std::array<std::size_t, kRegions> parties_{};
+  std::deque<Datagram> socket_;
+  std::vector<Datagram> answers_;
+  std::vector<std::pair<RegionId, Bytes>> own_mail_;
+  std::optional<replica::WriteId> unsynced_;
+  Host host_;
+};
+
+}  // namespace harborline::host

@@ -1,0 +1,97 @@
+// Past its capacity a node serves as many reports as at it, and every promise holds.
+#include <gtest/gtest.h>
+
+#include "tests/host/busy_node.h"
+
+namespace harborline::host {
+namespace {
+
+constexpr std::size_t kPartiesAtCapacity = BusyNode::kCapacity / BusyNode::kParty;
+constexpr int kPeakPerSecond = 10 * BusyNode::kCapacity;
+
+class Overload : public testing::Test, protected BusyNode {
+ protected:
+  void spread(std::size_t times_capacity) {
+    for (std::size_t region = 0; region < kRegions; ++region)
+      add_parties(static_cast<RegionId>(region), times_capacity * kPartiesAtCapacity / kRegions);
+    run(4s);
+  }
+  int fresh_scenes() const {
+    int all = 0;
+    for (const Car& car : cars) all += car.fresh;
+    return all;
+  }
+  Duration longest_gap() const { return std::ranges::max_element(cars, {}, &Car::longest_gap)->longest_gap; }
+  // The time that the slowest catch took.
+  Duration lie(Duration span) {
+    for (std::size_t index = 0; index < cars.size(); index += 8 * kParty)
+      cars[index].lie = index % (16 * kParty) == 0 ? Lie::kHides : Lie::kInvents;
+    const Instant began = now();
+    measure(span);
+    Duration slowest{};
+    for (const Car& car : cars) {
+      if (car.lie != Lie::kNone) slowest = std::max(slowest, car.flagged.value_or(began + 1h) - began);
+      EXPECT_TRUE(car.lie != Lie::kNone || !car.flagged) << car.index;
+    }
+    return slowest;
+  }
+};
+
+TEST_F(Overload, AtFourTimesItsCapacityANodeServesAsManyInEvenTurnsAndCatchesLiars) {
+  spread(4);
+  EXPECT_LT(lie(8s), 4s);
+  EXPECT_GT(fresh_scenes(), 8 * kPeakPerSecond * 9 / 10);
+  EXPECT_LT(longest_gap(), 800ms);
+  for (const Car& car : cars) EXPECT_EQ(car.whole, 0) << "a scene did not say that reports were dropped";
+}
+
+TEST_F(Overload, AtTenTimesItsCapacityNoVehicleWaitsTwoSeconds) {
+  spread(10);
+  EXPECT_LT(lie(10s), 10s);
+  EXPECT_GT(fresh_scenes(), 10 * kPeakPerSecond * 8 / 10);
+  EXPECT_LT(longest_gap(), 2s);
+}
+
+TEST_F(Overload, ServiceReturnsWhenTheLoadEnds) {
+  spread(4);
+  for (Car& car : cars) car.silent = car.index / kParty % 5 != 0;
+  run(2s);
+  measure(2s);
+  for (const Car& car : cars) {
+    if (car.silent) continue;
+    EXPECT_GE(car.fresh, 19) << car.index;
+    EXPECT_EQ(car.truncated, 0) << car.index;
+  }
+}
+
+TEST_F(Overload, AFullRegionLeavesASmallOneItsWholeService) {
+  add_parties(RegionId{0}, 2);
+  add_parties(RegionId{2}, 2);
+  add_parties(RegionId{3}, 3 * kPartiesAtCapacity);
+  run(4s);
+  measure(5s);
+  for (const Car& car : cars) {
+    EXPECT_TRUE(car.region == RegionId{3} || car.fresh >= 49) << car.index;
+    // The one next to it can't know what the dropped reports had seen.
+    EXPECT_TRUE(car.region != RegionId{0} || car.truncated == 0) << car.index;
+  }
+  EXPECT_LT(longest_gap(), 800ms);
+}
+
+TEST_F(Overload, SendingFasterBuysNoMoreTurns) {
+  spread(4);
+  for (std::size_t index = 0; index < cars.size(); index += 40) cars[index].interval = 25ms;
+  measure(5s);
+  const int share = fresh_scenes() / static_cast<int>(cars.size());
+  for (const Car& car : cars) EXPECT_NEAR(car.fresh, share, 4) << car.index;
+}
+
+TEST_F(Overload, ASuspectIsJudgedOutOfTurnAndIsAnsweredNoMoreOftenForIt) {
+  spread(8);
+  EXPECT_LT(lie(5s), 3300ms);
+  const int share = fresh_scenes() / static_cast<int>(cars.size());
+  for (const Car& car : cars) EXPECT_LE(car.fresh, share + 2) << car.index;
+}
+
+}  // namespace
+}  // namespace harborline::host
