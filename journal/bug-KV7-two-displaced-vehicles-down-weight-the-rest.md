@@ -20,6 +20,6 @@ That alone left errors of 2.8 to 4 m, where alignment had drawn some of the majo
 
 Of 42 layouts with errors of 2.5 to 6 m, honest vehicles lost their weight in 32 before, and in 4 now.
 
-**Open.** In those four, four honest vehicles return after a silence. The first is aligned with the two, which makes three against three, and a tie goes to those with weight.
+**Left open then,** and since ended by [one search for a shift](one-search-for-a-shift.md). In those four, four honest vehicles return after a silence. The first is aligned with the two, which makes three against three, and a tie goes to those with weight.
 
 **Tests.** `SharedError` in tests/fusion/shared_errors_test.cpp, which failed without the fix. `test_two_that_share_an_error_take_no_weight_from_four_that_were_silent_for_a_while` in tests/live/test_drifts_and_old_phantoms.py is expected to fail.

@@ -21,6 +21,6 @@ Before the fix of GJ5, most such layouts ended with every object verified twice,
 **Fix, in part.** A sighting counts as backed for as long as its witnesses are no more than the other side's vehicles, and not only while they are under two. Of the tester's 43 layouts, correct vehicles were then flagged in 2, and flagged or down-weighted in 5.
 A shift of over 10 m is now also tried for a report that seems to fit, if two witnesses deny the sender's body.
 
-**Open.** The tester's first layout still ends in flags. There, two of the four keep their weight for 1.5 s. Why the majority's runs outlast that is not traced.
+**Left open then,** and since ended by [one search for a shift](one-search-for-a-shift.md). The tester's first layout still ends in flags. There, two of the four keep their weight for 1.5 s. Why the majority's runs outlast that is not traced.
 
 **Test.** `WidelySharedError` in tests/fusion/shared_errors_test.cpp, which failed without the fix. At 9 and 15 m it expects flags still.

@@ -16,6 +16,6 @@ Found by a tester of the judge's last fixes. It is new with the fix of [NJ5](bug
 
 **Fix.** A sighting that two witnesses see is backed only if some that list it have no weight, and a witness misses it. The tester's cases pass.
 
-**Open.** The older case. No fix was tried.
+**Left open then,** and since ended by [one search for a shift](one-search-for-a-shift.md). The older case. No fix was tried.
 
 **Tests.** `test_one_vehicle_whose_position_jumps_is_no_majority` in tests/live/test_drifts_and_old_phantoms.py, which failed without the fix. `test_nor_is_it_flagged_if_it_jumps_by_a_lane` is expected to fail.

@@ -13,7 +13,7 @@ With two of nine that are 9 m out, both are flagged and held, on three nodes and
 
 **To repeat.** Stand about twenty cars in two or three lanes, 6.5 to 9 m apart. Let six of them list all the rest at 10 Hz, and add one offset to the positions of two from the start. Try many layouts.
 
-**Open.** KV7's fix is kept, since without it two vehicles take the weight of all the rest in 32 of 42 layouts. These narrower rules were built and measured.
+**Left open then,** and since ended by [one search for a shift](one-search-for-a-shift.md). KV7's fix is kept, since without it two vehicles take the weight of all the rest in 32 of 42 layouts. These narrower rules were built and measured.
 
 | a sighting is backed only if | the tester's five layouts that still fail | the cost |
 | --- | --- | --- |

@@ -1,5 +1,4 @@
 // Where two accounts of a whole street differ by a shift, those that give the rarer one are lost.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/contains.h"
@@ -61,12 +60,7 @@ TEST_P(SharedError, NorDoesASilenceOfTheFiveHandThemTheStreet) {
 TEST_P(WidelySharedError, FourThatCameFirstLoseTheirWeightToSix) {
   hear_only_the_displaced(3s);
   expect_that_the_rest_prevail();
-  if (GetParam() <= 5) {
-    EXPECT_TRUE(flags.empty());
-  } else {
-    // NJ5 is open for errors of a few cars' lengths.
-    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(flags.empty()), "flags");
-  }
+  EXPECT_TRUE(flags.empty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Metres, WidelySharedError, testing::Values(5.0F, 9.0F, 15.0F));

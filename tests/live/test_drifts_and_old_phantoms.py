@@ -43,7 +43,6 @@ def test_four_that_drift_into_the_middle_of_the_rest_are_not_flagged(tmp_path):
     assert not flags_after_a_drift(tmp_path, 4, 12, 25, over_s=3, noise_m=0.1)
 
 
-@open_bug("KV7: one of the four is aligned with the two, which makes a tie")
 def test_two_that_share_an_error_take_no_weight_from_four_that_were_silent_for_a_while(tmp_path):
     displaced = {"v3", "v4"}
     sketch = Sketch(ring(6, radius=20), [Thing("truck", (0, 0))], seconds=30, noise_m=0.1)
@@ -92,15 +91,11 @@ def test_one_vehicle_whose_position_jumps_is_no_majority(tmp_path, seed):
     assert not flags_after_a_jump_in_a_queue(tmp_path, (2.9, 2), seed)
 
 
-@open_bug("PJ1: most of its sightings then lie on the cars of the next lane, so it is not taken for lost")
 def test_nor_is_it_flagged_if_it_jumps_by_a_lane(tmp_path):
     assert not flags_after_a_jump_in_a_queue(tmp_path, (0, 3.5), seed=1)
 
 
-@pytest.mark.parametrize(
-    ("seed", "out_m"),
-    [(0, 3.5), (1, 3.5), pytest.param(2, 9, marks=open_bug("PJ2: their sightings lie on other cars"))],
-)
+@pytest.mark.parametrize(("seed", "out_m"), [(0, 3.5), (1, 3.5), (2, 9)])
 def test_two_in_a_queue_that_share_an_error_get_nobody_flagged(tmp_path, seed, out_m):
     sketch = queue(seed, lanes=2, connected=6)
     reports = sketch.reports()

@@ -15,15 +15,25 @@ std::vector<Look> misplaced(std::span<const Vec2> errors, std::uint8_t seconders
     Look& sighting = looks.emplace_back(agreed(ObjectClass::kCar, place + errors[car], car + 100));
     if (car == 0) sighting.listing = Listing::kOwnBody;
     sighting.others = {.seen = seconders};
+    // What another seconds is known to be out of place only if a witness misses it.
+    if (seconders > 0) {
+      sighting.others = {.seen = seconders, .missed = 2, .missed_weight = 1.8F, .miss_nats = 10};
+      sighting.covering = 2;
+    }
   }
   return looks;
 }
 
+// Within a second.
 bool is_lost(std::vector<Look> looks, float sigma_m = 0.5F, float enrolled_sigma_m = 1) {
   Bench bench;
   bench.sender.profile.max_sigma_m = enrolled_sigma_m;
   const Report report{.sigma_m = sigma_m};
-  return bench.judge.judge({bench.sender, report, {}, {1, 0}, kReportS, {}, looks}, bench.dossier).lost;
+  for (int count = 0; count < 10; ++count) {
+    if (bench.judge.judge({bench.sender, report, {}, {1, 0}, kReportS, {}, looks}, bench.dossier).lost)
+      return true;
+  }
+  return false;
 }
 
 TEST(Bearings, AVehicleThatOwnsToAPoorPositionIsLostWhateverItIsEnrolledFor) {

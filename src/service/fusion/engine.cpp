@@ -1,8 +1,7 @@
 #include "fusion/engine.h"
 
-#include <absl/container/flat_hash_set.h>
-
 #include "base/codec.h"
+#include "fusion/layouts.h"
 #include "fusion/listers.h"
 #include "fusion/view_codec.h"
 #include "tracker/saved_tracks.h"
@@ -28,21 +27,6 @@ Load load_of(const trust::Verdict& verdict, const trust::Dossier& dossier) {
   const auto second_tier =
       static_cast<std::uint32_t>(std::ranges::count_if(dossier.pairs, &trust::Pair::second_tier));
   return {verdict.pairs_in_view, static_cast<std::uint32_t>(dossier.pairs.size()) - second_tier, second_tier};
-}
-
-int other_groups_listing(const tracker::Tracker& tracker, const trust::Look& look) {
-  const tracker::Sender& judged = tracker.voter().sender;
-  const tracker::Slot slot = tracker.tracks().find(look.object);
-  const auto is_on_it = [&](const tracker::SeenVote& vote) {
-    return vote.slot == slot && tracker.tracks().holds(slot, vote.generation);
-  };
-  absl::flat_hash_set<GroupId> groups;
-  for (const tracker::Voter& voter : tracker.voters().all()) {
-    if (voter.counted && voter.sender.group != judged.group && (!voter.sender.on_trial || judged.on_trial) &&
-        std::ranges::any_of(voter.sightings, is_on_it))
-      groups.insert(voter.sender.group);
-  }
-  return static_cast<int>(groups.size());
 }
 
 // A run that is under way shows that a thinned list had no sighting of its object that could still stand.
@@ -174,11 +158,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
     return listers_of(tracker_, look, view.instant());
   };
   examination.among_decks = trust::is_among_decks(city_.levels(), examination);
-  examination.other_groups_listing = [this](const trust::Look& look) {
-    return other_groups_listing(tracker_, look);
-  };
+  examination.layouts = [this] { return layouts_near(tracker_, last_view_); };
   examination.clutter = &held.clutter;
-  examination.turn_rad = view.alignment.turn_rad;
   held.clips.lapse_unnamed_refutations(dossier.pairs);
   trust::Verdict verdict = judge_.judge(examination, dossier);
   dossier.bearings.alignment =

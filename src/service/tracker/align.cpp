@@ -168,7 +168,8 @@ Aligner::Support Aligner::support_with(const Alignment& alignment, View& view) {
     const Track& track = tracks_[claim.slot];
     const bool inherited = track.restored && !track.misdated && track.rounds_corroborated > 0;
     const int seen = inherited ? 1 : witnesses_for(view, track);
-    support = {support.total + seen, std::max(support.greatest, seen)};
+    support = {support.total + seen, std::max(support.greatest, seen),
+               support.reporters + track.tally.reporters};
   }
   return support;
 }
@@ -181,10 +182,12 @@ void Aligner::choose_clock(View& view, Instant now) {
   // A lag that would date the report in the future belongs to a clock that is no longer slow.
   if (age_s + best.lead_s < -kMaybeSlowClockS / 2) best.lead_s = 0;
   // Vehicles that share a wrong lead or shift bear each other out, so a tie goes to the report as it was
-  // sent.
-  if (std::abs(best.lead_s) >= kDoubtfulLeadS || norm(best.shift) >= kDoubtfulShiftM) {
-    const int as_sent = support_with({}, view).total;
-    if (as_sent > 0 && as_sent >= support_with(best, view).total) best = {};
+  // sent. Those that a shift would side against may have lost their weight for lack of this one.
+  const bool shifted = norm(best.shift) >= kDoubtfulShiftM;
+  if (shifted || std::abs(best.lead_s) >= kDoubtfulLeadS) {
+    const auto count = shifted ? &Support::reporters : &Support::total;
+    const int as_sent = support_with({}, view).*count;
+    if (as_sent > 0 && as_sent >= support_with(best, view).*count) best = {};
   }
   if (age_s + best.lead_s >= kMaybeSlowClockS) {
     const Alignment slow{best.shift, best.turn_rad, -std::min(age_s, kMostLagS)};

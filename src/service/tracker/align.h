@@ -24,7 +24,8 @@ class Aligner {
   // The witnesses that see a track close to each of a view's claims.
   struct Support {
     int total = 0;
-    int greatest = 0;  // For any one claim.
+    int greatest = 0;   // For any one claim.
+    int reporters = 0;  // The same total of all that list those tracks, with weight or without.
   };
 
   Support support_with(const Alignment& alignment, View& view);

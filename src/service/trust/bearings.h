@@ -2,13 +2,10 @@
 #pragma once
 
 #include "trust/dossier.h"
-#include "trust/look.h"
+#include "trust/findings.h"
 #include "trust/scales.h"
 
 namespace harborline::trust {
-
-// Whether one shift puts this sighting, and two more, on witnessed objects that the report lacks.
-bool may_be_shifted(std::span<const Look> looks, const Look& sighting);
 
 // Whether no vehicle could have gone so far.
 bool is_leap(float travelled_m, float elapsed_s);
@@ -17,7 +14,10 @@ float speed_of(const Report& report, float travelled_m, float elapsed_s);
 // A leap counts as a loss of position. It may lower the trust, and leaves the version to the caller.
 void note_travel(float travelled_m, float elapsed_s, Dossier& dossier);
 
-// A vehicle whose whole report misfits is lost. Being so again and again, or for long, lowers its broad Beta.
-void update_bearings(const Examination& examination, const Scales& scales, Dossier& dossier);
+// A vehicle is lost if little of its report fits, or if one shift and turn make it fit clearly better and
+// explain a finding, unless more groups share its account. Being so again and again, or for long, lowers its
+// broad Beta.
+void update_bearings(const Examination& examination, std::span<const Finding> findings, const Scales& scales,
+                     Dossier& dossier);
 
 }  // namespace harborline::trust

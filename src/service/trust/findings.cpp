@@ -1,7 +1,6 @@
 #include "trust/findings.h"
 
 #include "base/ramp.h"
-#include "trust/bearings.h"
 #include "trust/blinding.h"
 #include "trust/likeness.h"
 #include "trust/occluders.h"
@@ -372,8 +371,6 @@ void Finder::find_overlap(const Examination& examination, const Look& lone, cons
 void Finder::find_phantom(const Examination& examination, const Look& look) {
   const float refusal = refusal_of(look);
   if (refusal == 0) return;
-  // Several that share an error of position second each other, as colluders do.
-  if (look.others.seen >= 2 && may_be_shifted(examination.looks, look)) return;
   const bool late = !claims(look);
   const Figure& claim = late ? look.reference : look.claim;
   const auto family = look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim);

@@ -98,19 +98,15 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
   dossier.amend([&] {
     hold_flags_by_rule(sender.vehicle, examination.elapsed_s, model_.hold_all_flags, dossier, verdict.events);
     limit_creep(examination.moved_s, dossier.pairs);
-    update_bearings(examination, scales, dossier);
-    verdict.lost = dossier.bearings.lost();
-    if (verdict.lost) {
-      carry_pairs(examination, scales, dossier);
-      return;
-    }
-
     dossier.unsampled_s += scales.step_s;
     const bool newcomer = dossier.broad.agreed + dossier.broad.disagreed < kNewcomerReports;
-    const bool sampled =
-        !examination.in_doubt && dossier.unsampled_s >= (newcomer ? kNewcomerSampleS : kSampleEveryS) - 0.01F;
+    const bool sampled = !examination.in_doubt && !dossier.bearings.lost() &&
+                         dossier.unsampled_s >= (newcomer ? kNewcomerSampleS : kSampleEveryS) - 0.01F;
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
+    update_bearings(examination, findings.against, scales, dossier);
+    verdict.lost = dossier.bearings.lost();
+    if (verdict.lost) return carry_pairs(examination, scales, dossier);
     // A vehicle that answers for no miss has no say and earns nothing, though its claims are judged.
     verdict.lost = finder_.survey().blinded() || findings.smothered;
     verdict.reach = finder_.survey().reach();

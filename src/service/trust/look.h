@@ -156,6 +156,9 @@ class Unheard {
 
 inline const Unheard kNobody;
 
+// The places of all that one vehicle lists.
+using Layout = std::vector<Vec2>;
+
 struct ClutterMemory;
 struct StandingViews;
 class StandingWalls;
@@ -181,10 +184,9 @@ struct Examination {
   float least_interval_s = INFINITY;  // The lesser of its last two gaps.
   // The other vehicles that list an object. It is slow.
   std::function<std::vector<Lister>(const Look&)> listers{};
-  // How many other groups list an object, with weight or without. It is slow too.
-  std::function<int(const Look&)> other_groups_listing{};
+  // What each other group nearby lists, with weight or without. It is slow too.
+  std::function<std::vector<Layout>()> layouts{};
   ClutterMemory* clutter = nullptr;  // From its last reports, if any are kept.
-  float turn_rad = 0;                // By which alignment has turned the report, clockwise about the vehicle.
   bool among_decks = false;          // What the report lacks or adds may all be on a level above or below it.
 };
 

@@ -1,0 +1,292 @@
+#include "trust/misfit.h"
+
+#include "base/contains.h"
+#include "trust/likeness.h"
+
+namespace harborline::trust {
+namespace {
+
+// A sighting lies on an object less and less up to this far off. More allows for poorer sensors, and tells
+// the cars of a queue apart less well.
+constexpr float kReachM = 1.6F;
+// The largest shift that is searched for, and the turns that are tried. More costs more.
+constexpr float kFarthestShiftM = 32;
+constexpr std::array<float, 11> kTurnsDeg{0, 4, -4, 8, -8, 12, -12, 16, -16, 20, -20};
+// A move that takes the sightings less far than this is alignment's business.
+constexpr float kLeastMoveM = 1;
+// The nearest sightings are searched with. Each of the first few is laid on every object in turn, and a move
+// is worth fitting if it puts most of the probes on objects too.
+constexpr std::size_t kMostSightings = 48;
+constexpr std::size_t kAnchors = 3;
+constexpr std::size_t kProbes = 8;
+constexpr std::size_t kMostFitted =
+    100;  // It bounds the cost in a crowd, where any move puts probes on somebody.
+// The share of the sightings that a move must lay on objects. More overlooks an error where few are
+// witnessed.
+constexpr float kLaidShare = 0.7F;
+// The sum of the sightings' gains over its standard deviation. If n gain alike and none loses, that is the
+// root of n: so it takes three. Two will do to be lenient, as with a report whose sigma covers the move.
+constexpr float kClearly = 1.65F;
+constexpr float kLeniently = 1.3F;
+// A shift of this length adds 1 to that variance, since there are more long ones to fit by chance.
+constexpr float kChanceShiftM = 12;
+constexpr float kPoorSigmaM = 1;
+constexpr float kOwnedSigmas = 3;
+// Of the gains but the greatest, since one object alone may be a lie. Less takes noise for a misfit in a yard
+// with marked bays.
+constexpr float kLeastSum = 0.8F;
+constexpr float kUndeniedShare = 0.15F;
+constexpr float kLeastShared = 1;   // A vehicle that shares no more with either side takes none.
+constexpr float kLeastGain = 0.1F;  // Of a sighting that is mended.
+
+// A turn about the vehicle, and then a shift. Places are relative to the vehicle.
+struct Move {
+  Vec2 shift;
+  Vec2 turn{0, 1};
+
+  Vec2 operator()(Vec2 place) const { return turned(place, turn) + shift; }
+};
+
+// The share of the word on an object that would be for it, if the vehicle listed it.
+float belief_in(const Ballot& others) {
+  const float missed = std::min<float>(others.missed, others.miss_nats / kCoveredNats);
+  return (others.seen + 1.0F) / (others.seen + 1.0F + missed);
+}
+
+// The objects that witnesses see, in square cells. Each is in every cell from which it could be reached.
+class Targets {
+ public:
+  struct Hit {
+    const Look* look = nullptr;
+    float closeness = 0;  // From 0 at kReachM to 1.
+  };
+
+  explicit Targets(const Examination& examination) : origin_(examination.position) {
+    for (const Look& look : examination.looks) {
+      const Vec2 place = place_of(look);
+      if (look.others.seen == 0 || norm_squared(place) > square(kLookRangeM + kReachM)) continue;
+      all_.push_back(&look);
+      for (const Vec2 corner : {Vec2{-1, -1}, Vec2{-1, 1}, Vec2{1, -1}, Vec2{1, 1}}) {
+        int& first = first_[cell_of(place + corner * kReachM)];
+        links_.push_back({place, &look, std::exchange(first, static_cast<int>(links_.size()))});
+      }
+    }
+  }
+
+  std::span<const Look* const> all() const { return all_; }
+  Vec2 place_of(const Look& look) const { return look.reference.position - origin_; }
+
+  // The nearest that the sighting could be of, if it were at this place.
+  Hit under(const Look& sighting, Vec2 place) const {
+    Hit hit;
+    if (norm_squared(place) > square(kLookRangeM)) return hit;
+    for (int link = first_[cell_of(place)]; link != 0; link = links_[link].next) {
+      const float closeness = 1 - norm_squared(links_[link].place - place) / square(kReachM);
+      if (closeness > hit.closeness && may_be_of(sighting, *links_[link].look))
+        hit = {links_[link].look, closeness};
+    }
+    return hit;
+  }
+
+  static bool may_be_of(const Look& sighting, const Look& object) {
+    return (sighting.listing == Listing::kOwnBody || confusable(sighting.claim, object.reference)) &&
+           in_step(sighting.claim, object.reference);
+  }
+
+ private:
+  struct Link {
+    Vec2 place;
+    const Look* look = nullptr;
+    int next = 0;
+  };
+  static constexpr int kCells = static_cast<int>(kLookRangeM / kReachM) + 4;  // Along each side.
+
+  static int cell_of(Vec2 place) {
+    const Vec2 cell = place * (1 / (2 * kReachM)) + Vec2{kCells, kCells} * 0.5F;
+    return static_cast<int>(cell.x) * kCells + static_cast<int>(cell.y);
+  }
+
+  Vec2 origin_;
+  std::vector<const Look*> all_;
+  std::vector<Link> links_{1};
+  std::array<int, std::size_t{kCells} * kCells> first_{};
+};
+
+struct Sighting {
+  const Look* look;
+  Vec2 place;
+  Targets::Hit as_it_is;
+};
+
+float worth_of(const Targets::Hit& hit) {
+  return hit.look == nullptr ? 0 : hit.closeness * belief_in(hit.look->others);
+}
+
+class Search {
+ public:
+  Search(const Examination& examination, Effort effort)
+      : targets_(examination), origin_(examination.position), effort_(effort) {
+    if (owns_to_a_poor_position(examination)) owned_m_ = kOwnedSigmas * examination.report.sigma_m;
+    for (const Look& look : examination.looks) {
+      const Vec2 place = look.claim.position - examination.position;
+      if ((claims(look) || lists(look)) && norm_squared(place) < square(kLookRangeM))
+        sightings_.push_back({&look, place, targets_.under(look, place)});
+    }
+    std::ranges::sort(sightings_, {}, [](const Sighting& one) { return norm_squared(one.place); });
+    sightings_.resize(std::min(sightings_.size(), kMostSightings));
+  }
+
+  std::optional<Misfit> run() {
+    for (const float turn_deg :
+         std::span(kTurnsDeg).first(effort_ == Effort::kShifts ? 1 : kTurnsDeg.size())) {
+      const Vec2 turn = direction_of(turn_deg);
+      for (const Sighting& anchor : first(kAnchors)) {
+        for (const Look* object : targets_.all())
+          consider({targets_.place_of(*object) - turned(anchor.place, turn), turn});
+      }
+    }
+    return best_gain_ > 0 ? std::optional(describe(best_)) : std::nullopt;
+  }
+
+ private:
+  std::span<const Sighting> first(std::size_t most) const {
+    return std::span(sightings_).first(std::min(most, sightings_.size()));
+  }
+
+  void consider(Move move) {
+    if (norm_squared(move.shift) > square(kFarthestShiftM) || fitted_.size() == kMostFitted) return;
+    auto spare = std::ssize(first(kProbes)) * 2 / 5;
+    for (const Sighting& probe : first(kProbes)) {
+      if (targets_.under(*probe.look, move(probe.place)).look == nullptr && --spare < 0) return;
+    }
+    const auto is_the_same = [&](const Move& other) {
+      return norm_squared(other.shift - move.shift) < square(kReachM / 2) &&
+             std::abs(cross(other.turn, move.turn)) < kTurnsDeg[1] / 2 * kRadiansPerDegree;
+    };
+    if (std::ranges::any_of(fitted_, is_the_same)) return;
+    fitted_.push_back(move);
+    move = refit(refit(move));
+    if (const float gain = gain_of(move); gain > best_gain_)
+      std::tie(best_, best_gain_) = std::pair(move, gain);
+  }
+
+  // Least squares over the sightings that the move lays on objects.
+  Move refit(const Move& move) const {
+    float weight = 0;
+    Vec2 from, to, turn;
+    for (const Sighting& sighting : sightings_) {
+      const auto [object, closeness] = targets_.under(*sighting.look, move(sighting.place));
+      if (object == nullptr) continue;
+      const Vec2 place = targets_.place_of(*object);
+      weight += closeness;
+      from += sighting.place * closeness;
+      to += place * closeness;
+      turn += Vec2{cross(place, sighting.place), dot(place, sighting.place)} * closeness;
+    }
+    if (weight == 0) return move;
+    // The last term keeps the turn as it was where the sightings are too close together to give one.
+    turn += Vec2{cross(to, from), dot(to, from)} * (-1 / weight) + move.turn * square(kReachM);
+    turn = turn * (1 / norm(turn));
+    return {(to - turned(from, turn)) * (1 / weight), turn};
+  }
+
+  // Calls `visit` with each sighting, what the move lays it on, and how much better that fits. An object
+  // takes one sighting. Where a move takes a sighting out of the looks' range, nothing is known of it.
+  void lay(const Move& move, auto visit) const {
+    std::array<const Look*, kMostSightings> taken{};
+    std::size_t count = 0;
+    for (const Sighting& sighting : sightings_) {
+      const Vec2 place = move(sighting.place);
+      if (norm_squared(place) > square(kLookRangeM)) continue;
+      Targets::Hit hit = targets_.under(*sighting.look, place);
+      if (contains(std::span(taken).first(count), hit.look)) hit = {};
+      taken[count++] = hit.look;
+      // What nobody else sees or denies may well be there, so it says less that a move finds it an object.
+      const Ballot& others = sighting.look->others;
+      const float share = owned_m_ == 0 && others.seen == 0 && sighting.as_it_is.look == nullptr
+                              ? std::lerp(1.0F, kUndeniedShare, belief_in(others))
+                              : 1;
+      const float missed = hit.look != nullptr ? std::min(hit.look->miss_nats / kCoveredNats, 1.0F) : 0;
+      visit(sighting, hit.look, (worth_of(hit) * (1 + missed) - worth_of(sighting.as_it_is)) * share);
+    }
+  }
+
+  // Zero unless the report fits clearly better.
+  float gain_of(const Move& move) const {
+    float sum = 0;
+    float squares = 0;
+    float greatest = 0;
+    float laid = 0;
+    float count = 0;
+    float moved_m = 0;
+    lay(move, [&](const Sighting& sighting, const Look* object, float gain) {
+      sum += gain;
+      greatest = std::max(greatest, gain);
+      squares += square(gain);
+      laid += object != nullptr ? 1 : 0;
+      count += 1;
+      moved_m += norm(move(sighting.place) - sighting.place);
+    });
+    const bool owned = moved_m < owned_m_ * count;
+    const float chance = owned ? 0 : norm_squared(move.shift) / square(kChanceShiftM);
+    const bool better =
+        sum > (owned || effort_ == Effort::kLenient ? kLeniently : kClearly) * std::sqrt(squares + chance) &&
+        sum - greatest > kLeastSum;
+    return better && laid >= kLaidShare * count && moved_m >= kLeastMoveM * count ? sum : 0;
+  }
+
+  Misfit describe(const Move& move) const {
+    Misfit misfit;
+    lay(move, [&](const Sighting& sighting, const Look* object, float gain) {
+      misfit.own.push_back(origin_ + sighting.place);
+      misfit.mended.push_back(origin_ + move(sighting.place));
+      if (gain >= kLeastGain)
+        misfit.explained.insert(misfit.explained.end(), {sighting.look->object, object->object});
+    });
+    return misfit;
+  }
+
+  Targets targets_;
+  Vec2 origin_;
+  Effort effort_;
+  std::vector<Sighting> sightings_;  // Nearest first.
+  float owned_m_ = 0;                // The error of position that the report owns to.
+  std::vector<Move> fitted_;
+  Move best_;
+  float best_gain_ = 0;
+};
+
+// How many of the places the layout has too. It favours exact matches, so as to tell a queue's cars apart.
+float shared_by(const Layout& places, const Layout& layout) {
+  float shared = 0;
+  for (const Vec2 place : places) {
+    float nearest_m2 = square(kReachM);
+    for (const Vec2 other : layout) nearest_m2 = std::min(nearest_m2, norm_squared(other - place));
+    shared += square(1 - nearest_m2 / square(kReachM));
+  }
+  return shared;
+}
+
+}  // namespace
+
+bool owns_to_a_poor_position(const Examination& examination) {
+  return examination.report.sigma_m > std::min(examination.sender.profile.max_sigma_m, kPoorSigmaM);
+}
+
+std::optional<Misfit> find_misfit(const Examination& examination, Effort effort) {
+  return Search(examination, effort).run();
+}
+
+int outnumbered_by(const Misfit& misfit, std::span<const Layout> others) {
+  int ours = 1;
+  int theirs = 0;
+  for (const Layout& layout : others) {
+    const float own = shared_by(misfit.own, layout);
+    const float mended = shared_by(misfit.mended, layout);
+    ours += own > std::max(mended, kLeastShared) ? 1 : 0;
+    theirs += mended > std::max(own, kLeastShared) ? 1 : 0;
+  }
+  return theirs < 2 ? -1 : theirs - ours;
+}
+
+}  // namespace harborline::trust

@@ -1,0 +1,29 @@
+// The search for one shift and turn that lays a whole report on what the witnesses see.
+#pragma once
+
+#include "trust/look.h"
+
+namespace harborline::trust {
+
+// A report's places as they are, and as the witnesses would have them.
+struct Misfit {
+  Layout own;
+  Layout mended;
+  std::vector<ObjectId>
+      explained;  // The sightings that fit better, and the objects that they come to lie on.
+};
+
+// By its sigma, whatever its profile allows.
+bool owns_to_a_poor_position(const Examination& examination);
+
+// Each tries more than the one before. The last takes a move that is less clearly better.
+enum class Effort : std::uint8_t { kShifts, kTurns, kLenient };
+
+// The move with which the report fits best, if that is clearly better than none.
+std::optional<Misfit> find_misfit(const Examination& examination, Effort effort);
+
+// By how many groups those that side with the witnesses outnumber those that side with the report, its own
+// among them. Negative unless two do.
+int outnumbered_by(const Misfit& misfit, std::span<const Layout> others);
+
+}  // namespace harborline::trust
