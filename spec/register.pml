@@ -13,8 +13,15 @@
  * A candidate's second round of Prepares shows that all its promises stood at one moment. Here it wins at that
  * moment, and a restart strikes out a promise until then.
  *
- * Left out: patches (an Append has the whole state), vouching, the alarm for lost commits, and rosters of one
- * member, which asks other nodes before it stands.
+ * With VOUCH, an operator vouches for the pair THIRD while the rest are down, as they are until it has committed.
+ * That may lose the mark only if neither of the pair has it, and the rest then never take the region back.
+ *
+ * ACTIVES is a design that is not built. The state names three members that must take each commit, and those
+ * three may restart the region alone. It is unsafe if any majority may name others (NO_FOURTH_DISK). It is safe
+ * if every quorum must have two of them (KEEP_TWO), but then the death of two stops the region.
+ *
+ * Left out: patches (an Append has the whole state), the alarm for lost commits, undoing a vouch, and rosters of
+ * one member, which asks other nodes before it stands. leases.pml has what a member may do without a quorum.
  */
 
 /* verify: -DEPOCHS=2 */
@@ -35,8 +42,20 @@
 /* deep: -DFIRST=7 -DSECOND=15 -DTHIRD=31 -DRESTARTS=1 -DCANDIDATES=2 */
 /* deep: -DSECOND=15 -DRESTARTS=1 -DCANDIDATES=18 */
 
-/* reaches: -DBLACKOUTS=1 -DABSENT=0 */
-/* reaches: -DBLACKOUTS=1 -DABSENT=0 -DFIRST=15 */
+/* reaches: -DBLACKOUTS=1 -DABSENT=1 */
+/* reaches: -DBLACKOUTS=1 -DABSENT=1 -DFIRST=15 */
+/* reaches: -DDEAD=3 */
+/* reaches: -DVOUCH=1 -DTHIRD=24 -DWANTS_LOSS=1 */
+
+/* With ABSENT or DEAD, a run holds if the region is never served. Five can't spare two, and six can. */
+/* verify: -DBLACKOUTS=1 -DABSENT=24 -DCANDIDATES=3 */
+/* reaches: -DBLACKOUTS=1 -DABSENT=6 -DFIRST=63 */
+/* verify: -DFIRST=63 -DRESTARTS=1 -DBLACKOUTS=1 -DCANDIDATES=2 */
+
+/* safeguard: NO_FOURTH_DISK -DACTIVES=1 -DRESTARTS=1 -DBLACKOUTS=1 -DCANDIDATES=2 */
+/* verify: -DKEEP_TWO=1 -DRESTARTS=1 -DBLACKOUTS=1 -DCANDIDATES=3 */
+/* reaches: -DKEEP_TWO=1 -DBLACKOUTS=1 -DABSENT=24 */
+/* verify: -DKEEP_TWO=1 -DDEAD=3 */
 
 /* safeguard: NO_FENCE -DFIRST=7 */
 /* safeguard: NO_ORDER -DFIRST=7 -DDELAYED=1 */
@@ -58,6 +77,8 @@
 /* safeguard: NO_TWO_STEPS -DFIRST=7 -DSECOND=11 */
 /* safeguard: NO_JOINT_QUORUM -DFIRST=7 -DSECOND=11 */
 /* safeguard: NO_TOMBSTONE -DFIRST=7 -DSECOND=11 -DTHIRD=9 -DRESTARTS=1 */
+/* safeguard: NO_NEWEST_COPY -DVOUCH=1 -DTHIRD=24 -DCANDIDATES=3 */
+/* safeguard: NO_LEAP -DVOUCH=1 -DTHIRD=24 -DCANDIDATES=3 */
 /* safeguard: NO_HOLDING -DFIRST=7 -DWORKING=1 -DRESTARTS=2 */
 /* safeguard: NO_WORKING_MERGE -DFIRST=7 -DWORKING=1 -DRESTARTS=1 */
 
@@ -91,6 +112,21 @@
 #ifndef WORKING
 #define WORKING 0
 #endif
+#ifndef VOUCH
+#define VOUCH 0
+#endif
+#ifndef WANTS_LOSS
+#define WANTS_LOSS 0
+#endif
+#ifndef ACTIVES
+#define ACTIVES 0
+#endif
+#ifndef KEEP_TWO
+#define KEEP_TWO 0
+#endif
+#ifndef DEAD
+#define DEAD 0 /* The nodes that die at the start. ABSENT are those that stay off after a blackout. */
+#endif
 #ifndef CANDIDATES
 #define CANDIDATES 7 /* The nodes that may stand. Fewer make the search smaller. */
 #endif
@@ -120,6 +156,7 @@ typedef Stored {
   unsigned sequence : 4;
   unsigned round : 2; /* 0 has no working state. */
   unsigned generation : 2;
+  bit stepped_in; /* With ACTIVES: the standbys have taken the two followers' places. */
   bit joint; /* It also needs a quorum of the next roster. */
   bit present; /* It has a copy of the state. */
   bit marked;
@@ -143,14 +180,15 @@ byte offered[NODES]; /* A candidate's newest working state: twice its version's 
 /* The adversary's budget, and the history that the claims are about. */
 byte restarts, blackouts, failures, power_cuts, bad_disks, backup_of, delayed_from, delayed_admits;
 byte epochs_won = 1, first_epoch_with_mark = 255, last_epoch_without_mark;
-bit mark_written;
+bit mark_written, vouched;
+byte down = DEAD;
 
 hidden byte n, p, i, size[64], met, members;
 
 inline copy_state(target, source) {
   target.epoch = source.epoch; target.sequence = source.sequence; target.round = source.round;
   target.generation = source.generation; target.joint = source.joint; target.present = source.present;
-  target.marked = source.marked
+  target.marked = source.marked; target.stepped_in = source.stepped_in
 }
 
 inline copy_all(target, source) {
@@ -196,7 +234,15 @@ inline become(node, next) {
 #else
 #define PLEDGES(roster) (size[heard[n] & ~unpledged[n] & roster] >= MAJORITY(roster))
 #endif
-#define QUORUM(roster) (size[sure[n] & roster] >= MAJORITY(roster) || PLEDGES(roster) && TESTIMONY(roster) >= WIDE(roster))
+#define NAMED (memory[n].stepped_in -> 25 : 7)
+#if KEEP_TWO || defined(NO_FOURTH_DISK)
+#define RESTARTS_ALONE (role[n] == Standing && (heard[n] & ~sure[n] & NAMED) == NAMED && size[blanks[n]] < 2)
+#else
+#define RESTARTS_ALONE false
+#endif
+#define QUORUM(roster) \
+  (size[sure[n] & roster] >= MAJORITY(roster) && (!KEEP_TWO || size[sure[n] & NAMED] >= 2) || \
+   PLEDGES(roster) && TESTIMONY(roster) >= WIDE(roster) || RESTARTS_ALONE)
 
 inline test_quorum() {
   members = ROSTER(known[n]); met = QUORUM(members);
@@ -219,8 +265,10 @@ inline serve() {
   WHEN(!memory[n].marked, RAISE(last_epoch_without_mark, memory[n].epoch));
   assert(last_epoch_without_mark <= first_epoch_with_mark);
 #ifdef ABSENT
-  assert(blackouts == 0) /* The region is served again. */
+  assert(blackouts == 0); /* The region is served again. */
 #endif
+  assert(DEAD == 0);
+  WHEN(known[n] == 2, down = 0)
 }
 
 inline begin_commit() {
@@ -238,6 +286,7 @@ inline try_commit() {
 #ifndef NO_LEADER_SYNC
   met = met && !HAS(unsynced, n);
 #endif
+  met = met && (!ACTIVES || (heard[n] & NAMED) == NAMED);
   if
   :: met && HAS(pending, n) ->
     printf("%d commits %d.%d.%d\n", n, memory[n].epoch, memory[n].sequence, memory[n].round);
@@ -423,6 +472,28 @@ inline restart(node) {
 #endif
 }
 
+/* Replica::decide_vouch, at the one of the pair that acts. Epoch 3 and generation 2 stand for its leaps. */
+inline vouch() {
+  printf("an operator vouches for %d and %d\n", n, p);
+  vouched = 1; down = FIRST & ~THIRD;
+  for (members : 0 .. NODES - 1) { WHEN(HAS(down, members), restart(members)) };
+  become(p, Following); become(n, Following);
+  WHEN(!memory[n].marked && !memory[p].marked,
+       assert(!WANTS_LOSS || first_epoch_with_mark == 255); first_epoch_with_mark = 255; mark_written = 0);
+#ifdef NO_LEAP
+  RAISE(memory[n].promise, memory[p].promise); memory[n].promise++;
+#else
+  memory[n].promise = 3;
+#endif
+  known[n] = 2; heard[n] = THIRD; win()
+}
+
+#ifdef NO_NEWEST_COPY
+#define MAY_VOUCH(peer) (VOUCH && !vouched && peer != me && THIRD == (BIT(me) | BIT(peer)))
+#else
+#define MAY_VOUCH(peer) \
+  (VOUCH && !vouched && peer != me && THIRD == (BIT(me) | BIT(peer)) && VERSION(memory[me]) >= VERSION(memory[peer % NODES]))
+#endif
 #define BAD_BUT_NOT_BLANK(node) (node < NODES && node != me && HAS(bad_disks, node) && !disk[node % NODES].blank)
 #define MAY_AGE (restarts < RESTARTS && !WORKING && (bad_disks & ~BIT(me)) == 0)
 #define MAY_BLANK \
@@ -433,16 +504,18 @@ inline restart(node) {
   (epoch <= EPOCHS && epoch > memory[me].promise && memory[me].present && \
    HAS(CANDIDATES & ROSTER(known[me]) & ~failed, me))
 #ifdef ABSENT
-#define REACHES(peer) (peer != me && HAS(VOTERS(me), peer) && (blackouts == 0 || peer != ABSENT && me != ABSENT))
+#define OFF (blackouts > 0 -> ABSENT : 0)
 #else
-#define REACHES(peer) (peer != me && HAS(VOTERS(me), peer))
+#define OFF down
 #endif
+#define REACHES(peer) (peer != me && HAS(VOTERS(me), peer) && (OFF & (BIT(me) | BIT(peer))) == 0)
 
 /* Each step names its node, and sets `n` and `p` for the inlines above. */
 #define STEP(guard) :: d_step { guard -> n = me;
 #define STEPS_TOWARDS(peer) \
   STEP(REACHES(peer) && role[me] == Leading) p = peer; append() } \
   STEP(REACHES(peer) && role[me] == Standing && !HAS(heard[me], peer)) p = peer; prepare() } \
+  STEP(MAY_VOUCH(peer)) p = peer; vouch() } \
   STEP(IDLE_LEADER && HAS(EVERYONE & ~VOTERS(me), peer) && memory[peer % NODES].present) learn(peer % NODES, known[n]) }
 
 proctype node(byte me) {
@@ -476,6 +549,9 @@ proctype node(byte me) {
   STEP(IDLE_LEADER && memory[me].joint && HAS(ROSTER(known[me] + 1), me))
     printf("%d finishes the change\n", n);
     memory[n].joint = 0; known[n]++; memory[n].generation++; write_record() }
+  STEP(ACTIVES && IDLE_LEADER && me == 0 && !memory[me].stepped_in)
+    printf("%d names the standbys as active\n", n);
+    memory[n].stepped_in = 1; write_record() }
   STEP(DELAYED && role[me] == Leading && !delayed.present)
     printf("an Append of %d is delayed\n", n);
     copy_state(delayed, memory[n]); delayed_from = n; delayed_admits = admitted[n] }
