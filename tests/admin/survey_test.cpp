@@ -45,7 +45,7 @@ class SurveyTest : public testing::Test {
 TEST_F(SurveyTest, IsSettledOnlyWhileEveryReplicaCounts) {
   EXPECT_TRUE(survey().is_settled());
   says(2, Role::kRecovering, 1);
-  EXPECT_TRUE(survey().all_served());
+  EXPECT_TRUE(survey().all_led());
   EXPECT_FALSE(survey().is_settled());
 }
 

@@ -115,6 +115,8 @@ void Host::report_status(const Asker& asker, Now now) {
   for (replica::ReplicaStatus& replica : status.replicas) {
     if (const auto cause = unservable_.find(replica.route.region); cause != unservable_.end())
       replica.trouble = cause->second;
+    if (const Leadership* led = leadership_of(replica.route.region))
+      replica.serves_nobody = led->serves_nobody(now.mono);
     if (stand_ins_.stands_in(replica.route.region, now.mono))
       replica.trouble += ". Meanwhile it serves degraded scenes";
   }

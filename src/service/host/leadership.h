@@ -2,6 +2,7 @@
 
 #include "host/answerer.h"
 #include "host/lender.h"
+#include "host/uptake.h"
 
 namespace harborline::host {
 
@@ -16,7 +17,9 @@ class Leadership : private region::Outlet {
   bool may_answer(Instant now) const;
   // Returns the region that the request is for, if it is not this one.
   std::optional<RegionId> serve(const wire::Request& request, const Caller& caller, Now now) {
-    return answerer_.serve(region_, request, caller, now);
+    const std::optional<RegionId> elsewhere = answerer_.serve(region_, request, caller, now);
+    if (!elsewhere) uptake_.heard(request.acknowledged, now.mono);
+    return elsewhere;
   }
   // Acts on a commit that has completed.
   void follow_register(Now now);
@@ -33,11 +36,13 @@ class Leadership : private region::Outlet {
   void on_borrow(NodeId from, const peer::Borrow& borrow, Instant now);
   void on_check_in(NodeId from, const peer::CheckIn& check_in, Now now);
 
+  bool serves_nobody(Instant now) const { return uptake_.serves_nobody(now); }
   Epoch epoch() const { return block_.epoch; }
   region::Region& region() { return region_; }
 
  private:
   void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override {
+    if (!std::ranges::all_of(waiters, &region::Waiter::stale)) uptake_.sent_fresh(scene.segment, scene.frame);
     answerer_.answer(region_, scene, waiters, now);
   }
   void send(RegionId to, region::MessageKind kind, Bytes message, Now now) override;
@@ -63,6 +68,7 @@ class Leadership : private region::Outlet {
   trust::SensorModel model_;
   region::Region region_;
   Answerer answerer_;
+  Uptake uptake_;
   Lender lender_;
   // The nonces of the followers that wait for a loan. They ask only once a second.
   std::map<NodeId, std::uint64_t> borrowers_;

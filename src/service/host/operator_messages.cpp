@@ -82,6 +82,7 @@ void put(const replica::ReplicaStatus& replica, operators::Replica* out) {
   out->set_trouble(replica.trouble);
   out->set_disk_failed(replica.disk_failed);
   out->set_lacks_commits(replica.lacks_commits);
+  out->set_serves_nobody(replica.serves_nobody);
   out->set_copy_epoch(raw(replica.copy_epoch));
 }
 
@@ -97,6 +98,7 @@ replica::ReplicaStatus replica_in(const operators::Replica& message) {
           .trouble = message.trouble(),
           .disk_failed = message.disk_failed(),
           .lacks_commits = message.lacks_commits(),
+          .serves_nobody = message.serves_nobody(),
           .copy_epoch = Epoch{message.copy_epoch()}};
 }
 

@@ -19,7 +19,9 @@ struct ReplicaStatus {
   std::string trouble;             // Empty, or what is stuck, in an operator's words.
   bool disk_failed = false;
   bool lacks_commits = false;  // A leader's: a member knew of commits that its state lacks.
-  Epoch copy_epoch{};          // With the sequence, the version of its record.
+  bool serves_nobody =
+      false;           // A leader's, which its host sets: vehicles report, and take none of its scenes.
+  Epoch copy_epoch{};  // With the sequence, the version of its record.
 };
 
 }  // namespace harborline::replica

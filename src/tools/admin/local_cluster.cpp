@@ -114,10 +114,10 @@ Survey bring_up(const cluster::Directory& directory, const StartOptions& options
     if (std::exchange(progress, reached) != reached || any_coming) last_change = now;
     if (any_coming) return false;
     if (!starter.failures().empty()) return true;
-    if (!latest.all_served()) return now - last_change > kStuckAfter;
+    if (!latest.all_led()) return now - last_change > kStuckAfter;
     return reached.second == 0 || now - last_change > kCatchUpTimeout;
   });
-  if (const std::string failures = starter.failures(); !failures.empty() || !survey.all_served()) {
+  if (const std::string failures = starter.failures(); !failures.empty() || !survey.all_led()) {
     throw Error("{} of {} regions are served.\n{}{}", survey.regions_served(), survey.regions.size(),
                 failures, troubles_text(survey));
   }

@@ -203,7 +203,7 @@ void Publication::require_all_served() {
     return !view.status && is_stopped_here(directory_, view);
   };
   const auto is_safe = [&](const Survey& survey) {
-    return survey.all_served() || std::ranges::all_of(survey.nodes, is_stopped);
+    return survey.all_led() || std::ranges::all_of(survey.nodes, is_stopped);
   };
   if (is_safe(before_)) return;
   require_newest();

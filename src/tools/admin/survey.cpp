@@ -42,6 +42,7 @@ RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::
     view.epoch = best.status->route.epoch;
     view.replicas = best.status->route.members;
     if (best.serving) view.leader = best.node;
+    view.serves_nobody = best.serving && best.status->serves_nobody;
     if (best.status->role == replica::Role::kLeader) out_of_touch = best.status->waiting_on;
   }
   if (view.replicas.empty()) view.replicas = cluster.members_of(region);
@@ -58,6 +59,14 @@ RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::
   }
   std::ranges::copy_if(out_of_touch, std::back_inserter(view.joining),
                        [&](NodeId node) { return !contains(view.replicas, node); });
+  if (view.serves_nobody) {
+    view.troubles.emplace_back(
+        "vehicles report, but none takes a fresh scene. If its disks were restored, its frames have gone "
+        "back: "
+        "delete the vehicles' .frames files and restart their programs. Otherwise check its leader's load, "
+        "its "
+        "clock and the network to the vehicles");
+  }
   if (!view.leader && view.troubles.empty()) {
     view.troubles.emplace_back(heard.empty() ? "none of its replicas answers: start them"
                                              : "its replicas are choosing a leader");
@@ -133,8 +142,10 @@ std::string_view NodeView::state() const {
   return any_is(replica::Role::kRecovering) ? "recovering" : "up";
 }
 
-std::size_t Survey::regions_served() const {
-  return std::ranges::count_if(regions, [](const RegionView& region) { return region.leader.has_value(); });
+std::size_t Survey::regions_served() const { return std::ranges::count_if(regions, &RegionView::is_served); }
+
+bool Survey::all_led() const {
+  return std::ranges::all_of(regions, [](const RegionView& region) { return region.leader.has_value(); });
 }
 
 bool Survey::is_settled() const {

@@ -15,6 +15,7 @@ struct NodeView {
 
 struct RegionView {
   std::optional<NodeId> leader;  // Only one that serves with trust.
+  bool serves_nobody = false;    // Its vehicles report, and take none of that leader's scenes.
   Epoch epoch{};
   std::vector<NodeId> replicas;  // The leader first.
   std::vector<NodeId> working;   // Those of the replicas that answered, and are in touch with the leader.
@@ -25,6 +26,7 @@ struct RegionView {
   std::vector<NodeId> destined_working;
   std::vector<std::string> troubles;
 
+  bool is_served() const { return leader && !serves_nobody; }
   bool is_whole() const { return leader && working.size() == replicas.size() && cuts.empty(); }
   // Among the present members, and among the destined ones. It is true of a node that is neither.
   bool has_quorum_without(NodeId node) const;
@@ -38,7 +40,8 @@ struct Survey {
   bool shut_out = false;  // The nodes refuse this operator's key, so their silence says nothing of them.
 
   std::size_t regions_served() const;
-  bool all_served() const { return regions_served() == regions.size(); }
+  // Whatever vehicles make of their scenes, so that no vehicle can hold up an operator's command.
+  bool all_led() const;
   // Every region is whole, and on just the nodes that the cluster file gives it, so any one node may stop.
   bool is_settled() const;
 };

@@ -190,7 +190,7 @@ std::string troubles_text(const Survey& survey) {
   for (std::size_t region = 0; region < survey.regions.size(); ++region) {
     const RegionView& view = survey.regions[region];
     if (!view.is_whole() || !view.troubles.empty())
-      alike[{view.leader.has_value(), view.troubles}].push_back(region_name(static_cast<RegionId>(region)));
+      alike[{view.is_served(), view.troubles}].push_back(region_name(static_cast<RegionId>(region)));
   }
   for (const auto& [condition, regions] : alike) {
     text += fmt::format("{}: {}\n", condition.first ? "Served, but short of a sound replica" : "Not served",
@@ -234,7 +234,8 @@ std::string status_json(const Survey& survey) {
     const RegionView& view = survey.regions[region];
     Json entry{{"region", region_name(static_cast<RegionId>(region))}};
     entry.update(leadership_json(cluster, view));
-    entry.update({{"epoch", raw(view.epoch)},
+    entry.update({{"served", view.is_served()},
+                  {"epoch", raw(view.epoch)},
                   {"working", view.working.size()},
                   {"troubles", view.troubles},
                   {"alarms", alarms_of(survey, static_cast<RegionId>(region))}});

@@ -82,7 +82,7 @@ std::optional<std::string> sign_of_a_cut(const Survey& survey, const NodeView& v
 
 std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions,
                            const std::string& reason, const PutBackFlags& put_back_flags) {
-  Survey survey = survey_until(client, kFailoverTimeout, &Survey::all_served);
+  Survey survey = survey_until(client, kFailoverTimeout, &Survey::all_led);
   if (regions.empty()) {
     for (std::size_t index = 0; index < survey.regions.size(); ++index) {
       const auto region = static_cast<RegionId>(index);

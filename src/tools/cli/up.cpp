@@ -79,7 +79,9 @@ int run(const Options& options) {
     require_same(directory, founding);
   }
   const admin::Survey survey = admin::bring_up(directory, options.start);
-  fmt::print("All {} regions are served.\n", survey.regions.size());
+  const std::size_t served = survey.regions_served();
+  fmt::print("{} {} regions are served.\n",
+             served == survey.regions.size() ? "All" : fmt::format("{} of", served), survey.regions.size());
   fmt::print(stderr, "{}", admin::troubles_text(survey));
   warn_if_unprotected(*survey.cluster);
   return 0;

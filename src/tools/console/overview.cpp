@@ -19,9 +19,9 @@ Json region_of(const admin::Survey& survey, RegionId region, const LoadRecord* l
         {{"node", survey.cluster->name_of(member)}, {"ready", contains(view.working, member)}});
   }
   return {{"region", region_name(region)},
-          {"health", view.is_whole() ? "healthy"
-                     : view.leader   ? "exposed"
-                                     : "down"},
+          {"health", !view.is_served() ? "down"
+                     : view.is_whole() ? "healthy"
+                                       : "exposed"},
           {"leader", view.leader ? Json(survey.cluster->name_of(*view.leader)) : Json()},
           {"replicas", std::move(replicas)},
           {"troubles", view.troubles},

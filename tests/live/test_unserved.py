@@ -1,0 +1,32 @@
+"""`status` doesn't call a region served while its vehicles get nothing from it."""
+
+import convoy
+from promises import is_fresh
+from rig import Cluster
+from trial import copy_disk, swap_disk
+
+
+def drive(cluster, name):
+    """What status says in the midst of a drive, and how many of its reports got a fresh scene."""
+    folder = cluster.dir.parent
+    run = cluster.drive(convoy.write_reports(folder / f"{name}.jsonl", (0, 4)), folder / f"{name}.log")
+    run.wait_until(3)
+    text, regions = cluster.run("status").stdout, cluster.status()["regions"]
+    return text, [region["served"] for region in regions], sum(map(is_fresh, run.finish()["delivery"]))
+
+
+def test_a_region_whose_frames_went_back_with_every_disk_is_not_called_served(tmp_path, city):
+    with Cluster(tmp_path, city, nodes=3) as cluster:
+        copies = {node: copy_disk(cluster, node) for node in cluster.names}
+        for command in ("down", "up") * 3:
+            cluster.run(command)
+        text, served, fresh = drive(cluster, "before")
+        assert fresh > 0 and all(served) and "Not served" not in text
+        cluster.run("down")
+        for node, copy in copies.items():
+            swap_disk(cluster, node, copy)
+        cluster.run("up")
+        text, served, fresh = drive(cluster, "after")
+        assert fresh == 0
+        assert text.startswith(f"{sum(served)} of {len(served)} regions are served") and not all(served)
+        assert "Not served" in text and ".frames" in text
