@@ -18,6 +18,10 @@ add_test(NAME Faults.PromisesHoldWhenSparesFrontForTheVehicles
 add_test(NAME Faults.PromisesHoldWithDriftOverloadNewMapsAndVouches
          COMMAND fault-simulator --strain --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,20,300>)
 add_test(NAME Faults.StateAndMemoryStayFlatAsVehiclesComeAndGo COMMAND fault-simulator --soak 16)
+add_test(NAME Faults.OneZoneOfThreeIsLost
+         COMMAND fault-simulator --zones 3 --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,8,120>)
+add_test(NAME Faults.OneZoneOfTenIsLost
+         COMMAND fault-simulator --zones 10 --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,4,60>)
 add_test(NAME Faults.ASeedReplaysExactly
          COMMAND ${CMAKE_COMMAND} -DSIMULATOR=$<TARGET_FILE:fault-simulator>
                  -P ${CMAKE_CURRENT_SOURCE_DIR}/repeatable.cmake)

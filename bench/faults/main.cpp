@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "bench/faults/stories.h"
+#include "bench/faults/zones.h"
 
 namespace harborline::faults {
 namespace {
@@ -21,6 +22,7 @@ struct Options {
   unsigned jobs = 1;
   std::uint64_t most_failures = 20;
   unsigned soak_minutes = 0;
+  int zones = 0;
   std::size_t crowd = SIZE_MAX;
   bool strain = false;
   bool trace = false;
@@ -36,7 +38,8 @@ bool run_seed(std::uint64_t seed, const Options& options, const Town& town, Tall
   world.crowd_limit = options.crowd;
   world.strained = options.strain;
   try {
-    options.soak_minutes > 0 ? soak(world, town, options.soak_minutes * 1min) : play(world, town);
+    const auto story = options.zones > 0 ? lose_a_zone : play;
+    options.soak_minutes > 0 ? soak(world, town, options.soak_minutes * 1min) : story(world, town);
   } catch (const std::exception& breach) {
     fmt::print("seed {} fails at {:.3f} s: {}\n", seed, seconds(world.now()), breach.what());
     return false;
@@ -127,6 +130,8 @@ int run(int argc, char** argv) {
       ->capture_default_str();
   app.add_option("--soak", options.soak_minutes,
                  "Instead of faults, this many minutes of vehicles coming and going");
+  app.add_option("--zones", options.zones, "Have this many zones of three nodes, and lose one")
+      ->check(CLI::Range(3, 20));
   app.add_option("--crowd", options.crowd, "Spares front for a region that has this many vehicles")
       ->check(CLI::PositiveNumber);
   app.add_flag("--strain", options.strain, "Add drifting clocks, overload, new maps and vouches");
@@ -134,7 +139,7 @@ int run(int argc, char** argv) {
   CLI11_PARSE(app, argc, argv);
 
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  const Town town;
+  const Town town(options.zones);
   Workers workers(options.jobs);
   for (std::uint64_t index = 0; index < options.seeds && workers.failed < options.most_failures; ++index)
     workers.start(options.first + index, options, town);

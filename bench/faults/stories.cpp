@@ -50,7 +50,8 @@ void await(World& world, Duration deadline, const std::function<std::optional<st
   }
 }
 
-// Returns how long it took.
+}  // namespace
+
 Duration demand_recovery(Testbed& testbed, const Nemesis& nemesis, Duration within) {
   World& world = testbed.world;
   while (world.now() < nemesis.calm_at()) world.run_for(nemesis.calm_at() - world.now());
@@ -75,6 +76,8 @@ Duration demand_recovery(Testbed& testbed, const Nemesis& nemesis, Duration with
         });
   return recovered - calm;
 }
+
+namespace {
 
 void hunt(Testbed& testbed, Nemesis& nemesis, bool kills) {
   World& world = testbed.world;

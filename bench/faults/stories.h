@@ -1,6 +1,7 @@
 // Whole runs. Each throws Breach at the first broken rule.
 #pragma once
 
+#include "bench/faults/nemesis.h"
 #include "bench/faults/referee.h"
 #include "bench/faults/town.h"
 #include "bench/faults/world.h"
@@ -13,6 +14,10 @@ void play(World& world, const Town& town);
 // Vehicles come and go for `span`, with no faults. Prints the size of the state and the heap, and demands
 // that neither grows in the second half.
 void soak(World& world, const Town& town, Duration span);
+
+// Waits for the last fault to end, and then for service and for the liar's catch. Returns how long service
+// took.
+Duration demand_recovery(Testbed& testbed, const Nemesis& nemesis, Duration within);
 
 // With the vehicles' clocks right, and whatever the nodes' have said.
 void check_times_and_places(Referee& referee, bool had_slow_radio);

@@ -5,12 +5,12 @@ namespace harborline::faults {
 Testbed::Testbed(World& its_world, const Town& town, Map map, double speed_mps)
     : world(its_world),
       cluster(town.cluster(map)),
-      network(world, kMachines),
+      network(world, static_cast<int>(cluster->nodes.size())),
       ledger(world, cluster->city->region_count()),
       liar(town.credentials(Convoy::kLiar).certificate.identity.vehicle),
       convoy(world, cluster->city->plane(), speed_mps),
       referee(world, *cluster->city, ledger, convoy, liar) {
-  for (int index = 0; index < kMachines; ++index)
+  for (std::size_t index = 0; index < cluster->nodes.size(); ++index)
     machines.emplace_back(Machine::Ties{world, network, ledger, referee}, cluster);
   for (int car = 0; car < Convoy::kCars; ++car)
     vehicles.emplace_back(Vehicle::Ties{world, network, convoy, referee}, car, town.credentials(car));
@@ -34,7 +34,8 @@ std::optional<std::string> Testbed::flaw() {
     if (!led) return fmt::format("r{} has no leader with a majority", index);
     const std::set<NodeId> members(led->route.members.begin(), led->route.members.end());
     const auto runs = [this](NodeId node) { return machines.at(raw(node)).running(); };
-    if (std::ssize(members) != std::ranges::count_if(cluster->members_of(region), runs))
+    const std::size_t running = std::ranges::count_if(cluster->active_nodes(), runs);
+    if (members.size() != std::min(running, replica::kMembers))
       return fmt::format("r{} has {} members", index, members.size());
     for (const NodeId member : members) {
       const auto status = machines.at(raw(member)).status(region);

@@ -35,12 +35,14 @@ std::shared_ptr<const City> ring_road(int segments, std::uint16_t regions) {
 
 wire::SecretKey Town::machine_key(int machine) { return {seed_of('n', machine)}; }
 
-Town::Town() {
+Town::Town(int zones) {
+  const int machines = zones > 0 ? 3 * zones : kMachines;
   const wire::SigningKey authority(seed_of('a', 0));
   cluster::Cluster cluster{.authority = authority.public_key(), .operators = {{"operator", {1}}}};
-  for (int machine = 0; machine < kMachines; ++machine) {
+  for (int machine = 0; machine < machines; ++machine) {
     cluster.nodes.push_back({static_cast<NodeId>(machine), fmt::format("n{}", machine), endpoint_of(machine),
                              machine_key(machine).public_key()});
+    if (zones > 0) cluster.nodes.back().zone = fmt::format("z{}", machine % zones);
   }
   for (const auto& city : {ring_road(4, 4), ring_road(kRingPoints, 3), ring_road(4, 1)}) {
     auto placed = std::make_shared<cluster::Cluster>(cluster);
@@ -52,7 +54,7 @@ Town::Town() {
   for (int vehicle = 0; vehicle < kEnrolled; ++vehicle) {
     std::vector<wire::Contact> seeds;
     for (std::size_t seed = 0; seed < cluster::kActivePerRegion; ++seed)
-      seeds.push_back(cluster.nodes[(vehicle + seed) % kMachines].contact());
+      seeds.push_back(cluster.nodes[(vehicle + seed) % machines].contact());
     // Small ids read well in a trace, and spread the homes evenly.
     const Identity identity{static_cast<VehicleId>(vehicle), static_cast<GroupId>(vehicle)};
     credentials_.push_back(

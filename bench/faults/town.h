@@ -22,7 +22,8 @@ class Town {
  public:
   static constexpr int kEnrolled = 40;
 
-  Town();
+  // With zones, it has three machines in each, in place of kMachines.
+  explicit Town(int zones = 0);
 
   const std::shared_ptr<const cluster::Cluster>& cluster(Map map) const { return clusters_.at(raw(map)); }
   const wire::Credentials& credentials(int vehicle) const { return credentials_.at(vehicle); }
