@@ -81,6 +81,35 @@ class Bench:
         self.start_nodes()
         print(f"every region served {time.monotonic() - began:.1f} s after the restart", file=sys.stderr)
 
+    def lose_a_zone_and_get_it_back(self) -> None:
+        options = self.options
+        status = json.loads(self.harborline("status", *self.cluster, "--json"))
+        hot_spot = status["regions"][0]
+        lost = next(zone["nodes"] for zone in status["zones"] if hot_spot["leader"] in zone["nodes"])
+        began = time.monotonic()
+        if options.zone_pauses:
+            self.signal(lost, signal.SIGSTOP)
+        else:
+            self.kill(lost)
+        try:
+            while time.monotonic() - began < options.zone_for:
+                regions = json.loads(self.harborline("status", *self.cluster, "--json"))["regions"]
+                if all(region["working"] == len(hot_spot["replicas"]) for region in regions):
+                    print(f"all whole {time.monotonic() - began:.0f} s after the loss", file=sys.stderr)
+                    break
+                time.sleep(1)
+            time.sleep(max(0, began + options.zone_for - time.monotonic()))
+        finally:
+            self.signal(lost if options.zone_pauses else [], signal.SIGCONT)
+        began = time.monotonic()
+        self.start_nodes()
+        if json.loads(self.harborline("status", *self.cluster, "--json", "--wait", 120))["settled"]:
+            print(f"all in place {time.monotonic() - began:.0f} s after the return", file=sys.stderr)
+
+    def signal(self, nodes: list[str], number: int) -> None:
+        for node in nodes:
+            os.kill(self.pid_of(node), number)
+
     def start_nodes(self, *founding: object) -> None:
         threads = ["--threads", self.options.node_threads] if self.options.node_threads else []
         os.sched_setaffinity(0, self.node_cores)
@@ -92,6 +121,7 @@ class Bench:
         self.harborline("simulate", *self.scenario, "--city", self.folder / "city.geojson")
         start = ["--city", self.folder / "city.geojson", "--nodes", options.nodes]
         start += ["--base-port", options.base_port] if options.base_port else []
+        start += ["--zones", options.zones] if options.zones else []
         try:
             self.start_nodes(*start)
             nodes = self.drive()
@@ -140,7 +170,11 @@ class Bench:
         options = self.options
         time.sleep(options.warm_up)
         began, before = time.monotonic(), self.usages()
-        faults = (options.kill_at, self.kill_first_leader), (options.tenth_at, self.kill_a_tenth_and_restart)
+        faults = (
+            (options.kill_at, self.kill_first_leader),
+            (options.tenth_at, self.kill_a_tenth_and_restart),
+            (options.zone_at, self.lose_a_zone_and_get_it_back),
+        )
         for at_s, fault in faults:
             if at_s is not None:
                 time.sleep(max(0, began + at_s - time.monotonic()))
@@ -204,6 +238,10 @@ def parse_options() -> argparse.Namespace:
     add("--warm-up", type=float, default=3, help="seconds before those, left out (default: 3)")
     add("--kill-at", type=float, metavar="S", help="kill the hot spot's leader after S measured seconds")
     add("--tenth-at", type=float, metavar="S", help=f"then kill a tenth of the nodes, for {OUTAGE_S} s")
+    add("--zones", type=int, help="divide the nodes into this many zones")
+    add("--zone-at", type=float, metavar="S", help="then kill the zone of the hot spot's leader")
+    add("--zone-for", type=float, default=OUTAGE_S, metavar="S", help=f"for this long (default: {OUTAGE_S})")
+    add("--zone-pauses", action="store_true", help="pause it instead, which looks like a power cut")
     add("--base-port", type=int, help="default: any that are free")
     add("--node-threads", type=int, help="default: the cores, shared among the nodes")
     add("--fleet-cores", type=int, help="kept from the nodes (default: three eighths, and at most 8)")
@@ -217,6 +255,9 @@ def parse_options() -> argparse.Namespace:
     last_s = options.duration - OUTAGE_S
     if options.tenth_at is not None and not (options.kill_at or 0) <= options.tenth_at < last_s:
         parser.error(f"--tenth-at must follow --kill-at, and leave over {OUTAGE_S} s of the duration")
+    last_s = options.duration - options.zone_for
+    if options.zone_at is not None and not (options.zones and 0 <= options.zone_at < last_s):
+        parser.error("--zone-at needs --zones, and the zone must return within the duration")
     return options
 
 
