@@ -6,7 +6,7 @@ import promises
 import pytest
 from network import WiredCluster
 from platoons import Platoons
-from trial import Trial, end, paused
+from trial import Trial, end, pause
 from zones import ZonedCluster, most_in_a_zone
 
 LONGEST_GAP_S = 0.5
@@ -34,20 +34,13 @@ def assert_no_worse_than_one_fault(trial):
         assert caught and caught[0] - lie.begins < CAUGHT_WITHIN_S, lie.vehicle
 
 
-@pytest.mark.parametrize("fault, nodes, zones", [("killed", 30, 10), ("paused", 9, 3)])
-def test_a_zone_is_killed_or_paused(tmp_path, traffic, fault, nodes, zones):
-    with ZonedCluster(tmp_path, traffic.city, nodes, zones) as cluster:
+def test_a_zone_of_ten_is_paused(tmp_path, traffic):
+    with ZonedCluster(tmp_path, traffic.city, nodes=30, zones=10) as cluster:
         with Trial(cluster, traffic) as trial:
             trial.at(2)
             zone = zone_that_leads(trial, "hider1")
             trial.at(3)
-            if fault == "killed":
-                end(cluster, *zone)
-                time.sleep(FAULT_S)
-                cluster.run("up")
-            else:
-                with paused(cluster, *zone):
-                    time.sleep(FAULT_S)
+            pause(cluster, *zone, seconds=FAULT_S)
         assert_no_worse_than_one_fault(trial)
 
 
@@ -64,7 +57,7 @@ def test_a_zone_is_cut_off_from_the_others(tmp_path, traffic):
         assert_no_worse_than_one_fault(trial)
 
 
-def test_a_lost_zones_replicas_are_rebuilt_and_move_back_when_it_returns(tmp_path):
+def test_a_killed_zones_replicas_are_rebuilt_and_move_back_when_it_returns(tmp_path):
     traffic = Platoons(tmp_path, seconds=42, count=2, speed=4)
     with ZonedCluster(tmp_path, traffic.city, nodes=9, zones=3) as cluster:
         with Trial(cluster, traffic) as trial:

@@ -25,7 +25,7 @@ def init(folder, road, text, **options):
 
 
 def test_a_nodes_file_gives_zones_however_it_was_saved(tmp_path, road):
-    cells = ['"Hall #1"', "Süd", " süd ", '"hall  #1"', "Quay # the new one", ""]
+    cells = ['"Hall #1"', "Süd", " süd ", '"hall  #1"', "Quay # the new one", "N/A"]
     rows = (f"127.0.0.1;{BASE_PORT + index};n{index};{zone}\r\n" for index, zone in enumerate(cells))
     said = init(tmp_path, road, "\ufeffAddress;Port;Name;Zone\r\n" + "".join(rows)).stderr
     assert "no zone" in said and "n5" in said and "would stop" not in said

@@ -46,7 +46,7 @@ std::vector<ZoneView> zones_in(const Survey& survey) {
 }  // namespace
 
 std::string zone_named(const std::string& text, std::span<const cluster::Node> others) {
-  const std::string name = unless_blank(composed(std::string(absl::StripAsciiWhitespace(text))));
+  const std::string name = unless_placeholder(composed(std::string(absl::StripAsciiWhitespace(text))));
   if (name.size() > kLongestZoneBytes || std::ranges::any_of(name, absl::ascii_iscntrl))
     throw Error("a zone's name has up to {} bytes, and no control character", kLongestZoneBytes);
   std::set<std::string_view> known;
