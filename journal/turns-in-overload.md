@@ -35,3 +35,43 @@ Its capacity is 250 vehicles.
 - **Suspects.** Serving them first was once rejected because a liar could tell. So their extra turns are judged and not answered. They cost 1 to 3% of the answers, and gain only where turns are over half a second apart.
 - **A copy** of a report that was opened counts as repeated. Counted as shed, it would mark the scenes of a region that lost nothing.
 
+## On a real node
+
+The hot district on a grid of 5 by 5, seed 60221, for 22 s: one node on one core, and `fleet` on three others. The 32-core virtual machine had a load average of 40 to 100 from other work. That slowed the node's
+instructions by a third or more from minute to minute, and made `fleet` send a tenth of its reports late. So each row is one or a few runs, and only large differences mean anything. Shares of the core are steadier.
+
+| with 2,800 vehicles, each row on top of the last | fresh a second | longest gap | of 10 liars, caught | what the profile showed |
+| --- | --- | --- | --- | --- |
+| 0.5.0 | 1,150 | 18 s | 0 | hearings 26%, the missing 11% |
+| turns | 900 | 15 s | 0 | hearings 32% |
+| one roll of witnesses (`Coverage`) | 1,260 to 1,510 | 6 s | 0 to 2 | hearings 28% |
+| hearings counted with no search for each vote; renewals once for each lease; only changed dossiers serialised | 1,740 | 7 s | 4 | hearings 20%; sending views from 6 to 4%, and commits from 9 to 7% |
+| hearings counted only once most votes are new; a wait of 100 ms, not 70 | 2,500 to 3,800 | 2.0 to 3.9 s | 10 | hearings 2% |
+| for comparison, hearings not counted at all, on the third row | 3,590 | 2.4 s | 8 of 8, in a shorter run | |
+
+In one more run `fleet` sent half of its reports late, and the longest gap was 7 s. With fewer vehicles, the last design gave 6,850 to 7,000 fresh scenes a second to 700, 9,400 to 1,000, 9,200 to 1,400, and 4,400 to 2,000.
+
+Overload accused 2 to 5 of the 2,785 honest vehicles in a run, all of hiding. A replay of the same traffic, with every report judged, flagged 11 vehicles where 10 had lied.
+
+**Wrong guesses.**
+
+- That steady turns would end the collapse by themselves. A cold start begins with turns over 1.1 s apart, where every vote lapses, and the work on hearings then kept it there. Making that work quicker was not enough either. It had to become a cost for each report, and not for each round.
+- That one truncated region in the test was a fault of the queue. It was the full region's neighbour, which can't know what the dropped reports had seen.
+
+**No gain could be seen** from letting votes stand for twice their longest gap, from frames that wait 30 ms with runs of 48 reports, or from showing a report unjudged if its vehicle was judged within 350 or 480 ms. None was kept.
+
+## Where the core goes, and what is left
+
+| at 2,800 vehicles | share |
+| --- | --- |
+| judging, at 70 to 100 µs a report where 700 vehicles take 55 to 65 | 37% |
+| neighbours' views and renewals, received and sent | 20% |
+| frames, half of them for the feed, which `fleet` reads | 12% |
+| rounds and commits | 13% |
+| reading and refusing datagrams | 6% |
+
+**The aim of 90% of the peak at four times the load is missed:** a real node gives 35 to 55% of its 7,000, and less of its true peak. That peak owes a third to reports that are shown and not judged, which
+no vehicle has once its turns are 200 ms apart. And about 40% of the core goes to work that grows with the vehicles that are known, and not with the reports that are served: renewals, stamps, the feed's lists of contributors, checkpoints.
+No order of service can win that back. Either those lists are kept as changes, or a dense crowd keeps only some of its vehicles as witnesses at a time. The second needs a proof that it can't hand a place to colluders.
+
+A full region still marks its neighbours' scenes truncated, even where none of its vehicles is near them. Attesting to each neighbour apart, by where the unserved vehicles may be, would end that.
