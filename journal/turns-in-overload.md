@@ -71,7 +71,7 @@ Overload accused 2 to 5 of the 2,785 honest vehicles in a run, all of hiding. A 
 | reading and refusing datagrams | 6% |
 
 **The aim of 90% of the peak at four times the load is missed:** a real node gives 35 to 55% of its 7,000, and less of its true peak. That peak owes a third to reports that are shown and not judged, which
-no vehicle has once its turns are 200 ms apart. And about 40% of the core goes to work that grows with the vehicles that are known, and not with the reports that are served: renewals, stamps, the feed's lists of contributors, checkpoints.
+no vehicle has once its turns are 200 ms apart. And by an estimate from these shares, 40% of the core goes to work that does not fall with the reports that are served: refusals, frames, renewals, stamps, the feed's lists of contributors, checkpoints.
 No order of service can win that back. Either those lists are kept as changes, or a dense crowd keeps only some of its vehicles as witnesses at a time. The second needs a proof that it can't hand a place to colluders.
 
 A full region still marks its neighbours' scenes truncated, even where none of its vehicles is near them. Attesting to each neighbour apart, by where the unserved vehicles may be, would end that.
