@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/file.h"
-#include "calibrate/calibrate.h"
+#include "calibrate/self_check.h"
 #include "evaluate/parallel.h"
 #include "sim/random.h"
 #include "trust/sensor_model_file.h"
@@ -12,7 +12,7 @@ namespace harborline::evaluate {
 namespace {
 
 trust::SensorModel fit(const Traffic& traffic) {
-  return calibrate::calibrate(traffic.city, traffic.for_each_report).model;
+  return calibrate::calibrate_and_check(traffic.city, traffic.for_each_report).calibration.model;
 }
 
 // The other generators draw a town for each seed. This does the same for the simulator.

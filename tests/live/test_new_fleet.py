@@ -39,7 +39,9 @@ def test_a_fleet_on_trial_is_judged_and_has_weight_only_once_admitted(trio, city
                               for lap in range(6) for report in recorded))
     harborline("calibrate", "--city", city, "--reports", longer, "--out", model)
     trio.run("publish", "--sensor-model", model)
-    assert json.loads(trio.run("admit", "--make", "ACME", "--json").stdout)["makes"] == []
+    refused = trio.run("admit", "--make", "ACME", check=False)
+    assert refused.returncode == 2 and "no published model that passed" in refused.stderr
+    assert json.loads(trio.run("admit", "--force", "--make", "ACME", "--json").stdout)["makes"] == []
     trio.settle()
     [acme] = [make for make in trio.status()["makes"] if make["make"] == "acme"]
     assert (acme["model"], acme["vehicles"]) == ("acme", 6)
@@ -51,8 +53,19 @@ def test_a_fleet_on_trial_is_judged_and_has_weight_only_once_admitted(trio, city
     signed = [act for act in acts if act not in ("flag", "hold")]
     assert signed == ["trial", *["enrol"] * 7, "publish", "admit"]
     events = json.loads(trio.run("audit", "--json").stdout)["events"]
+    assert "forced" in json.dumps([one for one in events if one["type"] == "admit"])
     # `drive` enrolled the last of them.
     assert {one["subject"] for one in events if one["type"] == "enrol"} == {*convoy.CONNECTED, "loner"}
+
+
+def test_only_the_make_whose_own_model_has_passed_is_admitted_unforced(trio, tmp_path):
+    model = {"format": 2, "makes": [{"make": "Acme", "passed": True}, {"passed": True}]}
+    (tmp_path / "model.json").write_text(json.dumps(model))
+    trio.run("trial", "--make", "acme", "other")
+    trio.run("publish", "--sensor-model", tmp_path / "model.json")
+    assert trio.run("admit", "--make", "other", check=False).returncode == 2
+    assert json.loads(trio.run("admit", "--make", "acme", "--json").stdout)["makes"] == ["other"]
+    assert "forced" not in trio.run("audit").stdout
 
 
 def test_status_has_one_row_for_a_make_however_it_is_spelt(trio, tmp_path):

@@ -22,6 +22,7 @@ struct MakeModel {
   std::array<ByFamily<float>, kLieCount> limits_s{};
   Rates usual{};  // Assumed until a region has counted them.
   Rates least{};  // What a region counts can only raise these, and so only makes the judge more cautious.
+  bool has_passed = false;  // `calibrate` has shown promise 5 for it. Only `admit` asks.
 
   bool operator==(const MakeModel&) const = default;
 };

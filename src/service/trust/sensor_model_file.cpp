@@ -127,17 +127,21 @@ std::string text_of(const MakeModel& model) {
   for (std::size_t lie = 0; lie < kLieCount; ++lie)
     limits.push_back(fmt::format(R"("{}": {})", kLieNames[lie], text_of(kFamilyNames, model.limits_s[lie])));
   return fmt::format(
-      "{{\n\"make\": {},\n\"limits_s\": {{\n  {}}},\n\"bar_nats\": {},\n\"usual\": {},\n\"least\": "
+      "{{\n\"make\": {},{}\n\"limits_s\": {{\n  {}}},\n\"bar_nats\": {},\n\"usual\": {},\n\"least\": "
       "{},\n\"trees\": {}}}",
-      Json(model.name).dump(), fmt::join(limits, ",\n  "), text_of(kFamilyNames, model.bar_nats),
-      text_of(kRateNames, model.usual), text_of(kRateNames, model.least),
-      to_json(model.forest, sight::kFeatures));
+      Json(model.name).dump(), model.has_passed ? "\n\"passed\": true," : "", fmt::join(limits, ",\n  "),
+      text_of(kFamilyNames, model.bar_nats), text_of(kRateNames, model.usual),
+      text_of(kRateNames, model.least), to_json(model.forest, sight::kFeatures));
 }
 
 MakeModel read_make(Fields fields, MakeModel model) {
   if (const Json* name = fields.find("make")) {
     if (!name->is_string()) throw Error("{} must be text", fields.path("make"));
     model.name = name->get<std::string>();
+  }
+  if (const Json* passed = fields.find("passed")) {
+    if (!passed->is_boolean()) throw Error("{} must be true or false", fields.path("passed"));
+    model.has_passed = passed->get<bool>();
   }
   fields.object("limits_s", [&](Fields& limits) {
     for (std::size_t lie = 0; lie < kLieCount; ++lie)

@@ -32,12 +32,22 @@ std::size_t put_on_trial(Publication& next, Cohort cohort, const std::string& na
   return vehicles_in(next, cohort, enrolled);
 }
 
-std::size_t admit_from_trial(Publication& next, Cohort cohort, const std::string& name) {
+std::size_t admit_from_trial(Publication& next, Cohort cohort, const std::string& name, bool is_forced) {
   const std::string enrolled = as_enrolled(next, cohort, name);
   const std::size_t ended = cohort == Cohort::kMake ? next.draft().trial_makes.erase(make_id(enrolled))
                                                     : next.draft().trial_groups.erase(group_id(enrolled, {}));
   if (ended == 0) throw Error("no {} named \"{}\" is on trial", word_for(cohort), name);
-  next.note("admit", enrolled, std::string(word_for(cohort)));
+  const trust::MakeModel& model = next.draft().sensor_model.of(make_id(enrolled));
+  const bool is_unproved =
+      cohort == Cohort::kMake && !(model.has_passed && make_id(model.name) == make_id(enrolled));
+  if (is_unproved && !is_forced) {
+    throw Error(
+        "the make \"{}\" has no published model that passed the check of `calibrate`. Publish one, or give "
+        "--force, which the audit will show",
+        name);
+  }
+  next.note("admit", enrolled,
+            is_unproved ? "make, forced without a passed check" : std::string(word_for(cohort)));
   return vehicles_in(next, cohort, enrolled);
 }
 

@@ -1,14 +1,9 @@
 #include "calibrate/calibrate.h"
 
-#include <unistd.h>
-
 #include "base/error.h"
-#include "base/file.h"
-#include "base/progress.h"
 #include "calibrate/boosting.h"
 #include "calibrate/limits.h"
 #include "replay/replay.h"
-#include "replay/report_pipeline.h"
 
 namespace harborline::calibrate {
 namespace {
@@ -57,37 +52,26 @@ void bound_influence(std::vector<Sample>& samples, Family family, const sight::F
   }
 }
 
-MakeModel fit_views(MakeRecord& record, int threads) {
-  MakeModel model = trust::built_in_model();
-  model.name = record.name;
+trust::Rates mean_rates(const MakeRecord& record) {
   trust::Rates rates{};
   for (std::size_t rate = 0; rate < trust::kRateCount; ++rate)
     rates[rate] = static_cast<float>(std::round(record.rate_seconds[rate] / record.judged_s * 1e4) / 1e4);
-  suit_to_rates(rates, model);
+  return rates;
+}
+
+void fit_views(MakeRecord& record, int threads, MakeModel& model) {
   for (std::size_t family = 0; family < kFamilyCount; ++family)
     bound_influence(record.samples, static_cast<Family>(family), model.forest);
   thin_out(record.samples, kMostSamples);
   Boosting boosting = kBoosting;
   boosting.threads = threads;
   model.forest = boost_views(std::move(model.forest), record.samples, boosting, sight::kMissedLikeThis);
-  return model;
-}
-
-// A copy of what can be read only once. It has no name in any folder, and ends with the process.
-std::filesystem::path spool(InputFile& in) {
-  std::FILE* copy = std::tmpfile();
-  if (copy == nullptr) throw Error("can't make a temporary copy of {}", in.name());
-  std::filesystem::path name = fmt::format("/proc/self/fd/{}", fileno(copy));
-  OutputFile out(name);
-  std::vector<char> buffer(1 << 20);
-  for (std::size_t size = 0; (size = in.read_some(buffer)) > 0;) out.write({buffer.data(), size});
-  out.flush();
-  return name;
 }
 
 }  // namespace
 
-Calibration calibrate(const City& city, const Source& source, replay::WorkerPool* pool) {
+Calibration calibrate(const City& city, const Source& source, replay::WorkerPool* pool,
+                      const std::set<MakeId>& spared) {
   Calibration calibration;
   double longest_s = 0;
   auto& open_nats = calibration.open_nats;
@@ -95,7 +79,10 @@ Calibration calibrate(const City& city, const Source& source, replay::WorkerPool
     calibration.driven_s[record.name] = record.witnessed_s;
     longest_s = std::max(longest_s, record.witnessed_s);
     if (record.witnessed_s < kLeastDrivenS) continue;
-    MakeModel model = fit_views(record, pool != nullptr ? static_cast<int>(replay::threads_for(city)) : 1);
+    MakeModel model = trust::built_in_model();
+    model.name = record.name;
+    if (suit_to_rates(mean_rates(record), model, spared.contains(make))) calibration.dim.insert(make);
+    fit_views(record, pool != nullptr ? static_cast<int>(replay::threads_for(city)) : 1, model);
     calibration.paces[make] = slow_pace_of(record);
     open_nats[make] = open_view_nats(record.samples, model.forest);
     calibration.model.put(std::move(model));
@@ -111,33 +98,6 @@ Calibration calibrate(const City& city, const Source& source, replay::WorkerPool
     fit_thresholds(sweep.reached_by(make), model);
   }
   return calibration;
-}
-
-Calibration calibrate_file(const City& city, const std::filesystem::path& reports,
-                           records::Arrivals arrivals) {
-  const bool once_only = reports == "-" || std::filesystem::is_fifo(reports);
-  InputFile original(reports);
-  const std::filesystem::path path = once_only ? spool(original) : reports;
-  records::VehicleNames names;
-  std::array inputs{replay::ReportPipeline(records::RecordingLines(path, arrivals, original.name()), names),
-                    replay::ReportPipeline(records::RecordingLines(path, arrivals, original.name()), names,
-                                           replay::ReportPipeline::kQuiet)};
-  std::atomic<std::size_t> pass = 0;
-  replay::WorkerPool pool(replay::threads_for(city),
-                          [&] { return inputs[std::min<std::size_t>(pass, 1)].parse_some(); });
-  Progress progress;
-  const Source source = [&](const std::function<void(RecordedReport)>& take) {
-    replay::ReportPipeline& input = inputs[pass];
-    const auto feed = [&](RecordedReport& report) {
-      take(std::move(report));
-      progress.show("pass {} of 2: read {} reports", pass + 1, input.reports());
-    };
-    input.drain(pool, feed, [] {});
-    if (pass++ == 0)
-      fmt::print(stderr, "read {} reports, and skipped {} broken lines\n", input.reports(),
-                 input.broken_lines());
-  };
-  return calibrate(city, source, &pool);
 }
 
 }  // namespace harborline::calibrate

@@ -125,15 +125,16 @@ trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sig
   return reached;
 }
 
-void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
+bool suit_to_rates(const trust::Rates& rates, trust::MakeModel& model, bool spares_trucks) {
   const trust::Scales before{0, trust::built_in_model(), rates};
   const float promised_stretch = before.dim_stretch() >= trust::kMostDimStretch ? kVeryDimStretch : 1;
   for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
     for (std::size_t family = 0; family < kFamilyCount; ++family) {
       float& limit_s = model.limits_s[lie][family];
-      limit_s = to_hundredths(is_promised(static_cast<Lie>(lie), static_cast<Family>(family))
-                                  ? limit_s * promised_stretch
-                                  : before.limit_s(static_cast<Lie>(lie), static_cast<Family>(family)));
+      limit_s =
+          to_hundredths(is_promised(static_cast<Lie>(lie), static_cast<Family>(family))
+                            ? limit_s * (spares_trucks && lie == raw(Lie::kHidden) ? 1 : promised_stretch)
+                            : before.limit_s(static_cast<Lie>(lie), static_cast<Family>(family)));
     }
   }
   // A make whose ghosts often last has longer ones on other streets than its recording shows.
@@ -151,6 +152,7 @@ void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model) {
     const bool tells_fog = rate < trust::kMissOverLower;
     model.usual[rate] = std::max(model.least[rate], tells_fog ? model.usual[rate] : 0);
   }
+  return promised_stretch > 1;
 }
 
 void fit_thresholds(std::span<const Reached> fleet, trust::MakeModel& model) {

@@ -86,13 +86,15 @@ float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float
   return kNever;
 }
 
-std::string summary_of(const Calibration& calibration) {
+std::string summary_of(const Calibration& calibration, const std::map<MakeId, Findings>& findings) {
   std::string text;
   for (const auto& [name, driven_s] : calibration.driven_s) {
     text += fmt::format("{}: {:.0f} minutes of driving among witnesses. ", label_of(name), driven_s / 60);
     text += driven_s < kLeastDrivenS
                 ? fmt::format("A fit needs {:.0f}, so it has no model of its own.\n", kLeastDrivenS / 60)
                 : table_of(calibration, name) + warning_of(calibration, name);
+    if (const auto found = findings.find(make_id(name)); found != findings.end())
+      text += text_of(found->second);
     text += '\n';
   }
   return text;

@@ -1,7 +1,7 @@
 // What a fitted model can catch.
 #pragma once
 
-#include "calibrate/calibrate.h"
+#include "calibrate/self_check.h"
 
 namespace harborline::calibrate {
 
@@ -10,8 +10,9 @@ namespace harborline::calibrate {
 float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float>& open_nats, trust::Lie lie,
                       Family family, Pace pace = {});
 
-// A table of those times for each make, with a warning where a promised lie takes too long.
-std::string summary_of(const Calibration& calibration);
+// A table of those times for each make, with a warning where a promised lie takes too long, and what its
+// check found.
+std::string summary_of(const Calibration& calibration, const std::map<MakeId, Findings>& findings = {});
 
 // The makes whose models catch none of the promised lies in the time that an encounter lasts.
 std::vector<std::string> toothless_makes(const Calibration& calibration);

@@ -2,6 +2,7 @@
 #include "base/file.h"
 #include "base/names.h"
 #include "base/whole_output.h"
+#include "calibrate/calibrate_file.h"
 #include "calibrate/summary.h"
 #include "city/city_file.h"
 #include "cli/arrivals_option.h"
@@ -35,9 +36,9 @@ Action declare(CLI::App& app) {
     require_apart({arguments->city, arguments->reports}, {arguments->out});
     trust::SensorModel model =
         arguments->keep.empty() ? trust::SensorModel{} : trust::read_sensor_model(arguments->keep);
-    const calibrate::Calibration calibration =
+    const auto [calibration, findings] =
         calibrate::calibrate_file(read_city(arguments->city), arguments->reports, arguments->arrivals);
-    fmt::print(stderr, "{}", calibrate::summary_of(calibration));
+    fmt::print(stderr, "{}", calibrate::summary_of(calibration, findings));
     if (const auto makes = calibrate::toothless_makes(calibration); !makes.empty() && !arguments->force) {
       throw Error(
           "no model was written: it would catch no hidden truck, phantom pedestrian or moved car for {}. Run "

@@ -11,6 +11,7 @@ struct Options {
   std::filesystem::path directory;
   std::vector<std::string> makes;
   std::vector<std::string> groups;
+  bool is_forced = false;
   Outcome outcome;
 };
 
@@ -60,9 +61,13 @@ Action declare_trial(CLI::App& app) {
 }
 
 Action declare_admit(CLI::App& app) {
-  return [options = add_options(app)] {
+  const auto options = add_options(app);
+  app.add_flag("--force", options->is_forced, "Admit a make that has not passed the check of `calibrate`");
+  return [options] {
     if (options->makes.empty() && options->groups.empty()) throw Error("give --make or --group");
-    return change(*options, admin::admit_from_trial);
+    return change(*options, [&](admin::Publication& next, admin::Cohort cohort, const std::string& name) {
+      return admin::admit_from_trial(next, cohort, name, options->is_forced);
+    });
   };
 }
 

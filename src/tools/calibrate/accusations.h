@@ -1,0 +1,15 @@
+#pragma once
+
+#include "calibrate/findings.h"
+
+namespace harborline::calibrate {
+
+// Which make's figures a report counts towards, if any.
+using Tallied = std::function<std::optional<MakeId>(const RecordedReport&)>;
+
+// Replays the source with the model, and counts the vehicles that are flagged or down-weighted.
+std::map<MakeId, Accusations> count_accusations(const City& city, const trust::SensorModel& model,
+                                                const Source& source, const Tallied& tallied,
+                                                replay::WorkerPool* pool);
+
+}  // namespace harborline::calibrate

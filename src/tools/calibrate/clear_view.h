@@ -1,0 +1,24 @@
+// Whether a place is in plain view, by a scene's boxes and the map's walls. It shares nothing with the
+// judge's own account of sight, which it is used to check.
+#pragma once
+
+#include "city/city.h"
+#include "model/scene.h"
+
+namespace harborline::calibrate {
+
+struct Eye {
+  Vec2 place;
+  Vec2 ahead;
+  float range_m = 0;
+  float fov_deg = 0;
+};
+
+// As catches are counted: at least four fifths visible, and within 50 m, or 40 m for a person.
+bool sees_clearly(const City& city, const Eye& eye, const SceneObject& target,
+                  std::span<const SceneObject> scene);
+
+// From the edge of its box. Zero inside it.
+float distance_from(const SceneObject& object, Vec2 place);
+
+}  // namespace harborline::calibrate

@@ -1,0 +1,117 @@
+#include "calibrate/findings.h"
+
+#include <fmt/format.h>
+
+#include "base/counted.h"
+
+namespace harborline::calibrate {
+namespace {
+
+constexpr double kDriveS = 600;
+constexpr double kHourS = 3600;
+constexpr double kPromised = 0.02;
+// How many standard deviations make a figure sure, on one side: four times in five.
+constexpr double kSureSigmas = 0.84;
+constexpr int kLeastLies = 20;
+constexpr int kBarWidth = 40;
+constexpr double kWidestAccused = 0.06;
+
+// Bounds on the mean of a Poisson count, by Wilson and Hilferty's approximation.
+double most_for(double count) {
+  return (count + 1) * std::pow(1 - 1 / (9 * (count + 1)) + kSureSigmas / (3 * std::sqrt(count + 1)), 3);
+}
+double least_for(double count) {
+  return count == 0 ? 0 : count * std::pow(1 - 1 / (9 * count) - kSureSigmas / (3 * std::sqrt(count)), 3);
+}
+
+double share_of(double count, double driven_s) { return 1 - std::exp(-count * kDriveS / driven_s); }
+
+bool is_surely_over_budget(const Accusations& accused) {
+  return accused.count > 0 && share_of(least_for(accused.count), accused.driven_s) > kBudget;
+}
+
+bool is_too_slow(const Catches& catches) {
+  return catches.told >= kLeastLies && catches.in_time < kLeastCaught * catches.told;
+}
+
+std::string bar(double share, double mark) {
+  std::string text(static_cast<std::size_t>(std::lround(std::min(share, 1.0) * kBarWidth)), '#');
+  text.resize(kBarWidth, '.');
+  return text.insert(static_cast<std::size_t>(std::lround(mark * kBarWidth)), "|");
+}
+
+std::string plot_of(const Findings& findings) {
+  const Accusations& accused = findings.accusations;
+  std::string text =
+      fmt::format("  {:<22}{} {:.1f}% in ten minutes ({} in {:.1f} h); at most {:.1f}%\n", "accused",
+                  bar(accused.in_ten_minutes() / kWidestAccused, kBudget / kWidestAccused),
+                  100 * accused.in_ten_minutes(), accused.count, accused.driven_s / kHourS, 100 * kBudget);
+  for (std::size_t lie = 0; lie < findings.catches.size(); ++lie) {
+    const auto [told, in_time] = findings.catches[lie];
+    const double share = static_cast<double>(in_time) / std::max(told, 1);
+    text += fmt::format("  {:<22}{} {:.0f}% caught in time ({} of {}); at least {:.0f}%\n",
+                        kPromisedLies[lie].name, bar(share, kLeastCaught), 100 * share, in_time, told,
+                        100 * kLeastCaught);
+  }
+  return text;
+}
+
+std::vector<std::string> reasons_of(const Findings& findings) {
+  const Accusations& accused = findings.accusations;
+  const bool fails = findings.verdict() == Findings::kFails;
+  std::vector<std::string> reasons;
+  if (is_surely_over_budget(accused)) {
+    reasons.emplace_back("too many of its vehicles are accused");
+  } else if (!fails && accused.in_ten_minutes() > kBudget) {
+    reasons.push_back(
+        fmt::format("it is over the budget, perhaps by chance, so record about {:.0f} more hours",
+                    std::ceil(std::max(accused.driven_s, most_for(0) * kDriveS / kPromised) / kHourS)));
+  } else if (!fails && findings.hours_wanted() > 0) {
+    reasons.push_back(fmt::format("it needs about {:.0f} more hours of driving", findings.hours_wanted()));
+  }
+  for (std::size_t lie = 0; lie < findings.catches.size(); ++lie) {
+    if (is_too_slow(findings.catches[lie]))
+      reasons.push_back(fmt::format("{} is too seldom caught in time", kPromisedLies[lie].name));
+    if (!fails && findings.catches[lie].told < kLeastLies)
+      reasons.push_back(fmt::format("the traffic gave too few chances to plant {}", kPromisedLies[lie].name));
+  }
+  return reasons;
+}
+
+}  // namespace
+
+double Accusations::in_ten_minutes() const { return count == 0 ? 0 : share_of(count, driven_s); }
+
+bool Accusations::is_within_budget() const { return share_of(std::max(count, 1), driven_s) <= kBudget; }
+
+double Findings::hours_wanted() const {
+  if (accusations.in_ten_minutes() > kBudget) return INFINITY;
+  const double each_s = accusations.count / std::max(accusations.driven_s, 1.0);
+  for (int hours = 0;; ++hours) {
+    const double driven_s = accusations.driven_s + hours * kHourS;
+    if (share_of(most_for(each_s * driven_s), driven_s) < kPromised) return hours;
+  }
+}
+
+Findings::Verdict Findings::verdict() const {
+  if (is_surely_over_budget(accusations) || std::ranges::any_of(catches, is_too_slow)) return kFails;
+  const bool has_enough_lies = std::ranges::min(catches, {}, &Catches::told).told >= kLeastLies;
+  return has_enough_lies && hours_wanted() == 0 ? kHolds : kNotShown;
+}
+
+std::string text_of(const Findings& findings) {
+  std::string text;
+  if (findings.accusations.driven_s > 0)
+    text = "On vehicles that were held out of the fit, and on planted lies:\n" + plot_of(findings);
+  if (const auto& aside = findings.accusations.set_aside; !aside.empty()) {
+    text += fmt::format("{} with held flags may be real liars, and {} not counted: {}.\n",
+                        counted(aside.size(), "vehicle"), aside.size() == 1 ? "is" : "are",
+                        fmt::join(aside, ", "));
+  }
+  if (findings.verdict() == Findings::kHolds) return text + "Promise 5 holds for this make.\n";
+  return text + fmt::format("Promise 5 {} for this make: {}.\n",
+                            findings.verdict() == Findings::kFails ? "FAILS" : "is not yet shown",
+                            fmt::join(reasons_of(findings), "; "));
+}
+
+}  // namespace harborline::calibrate

@@ -1,0 +1,99 @@
+#include "calibrate/self_check.h"
+
+#include "calibrate/accusations.h"
+#include "calibrate/planted_lies.h"
+
+namespace harborline::calibrate {
+namespace {
+
+// With less than this, a half of the make could be too small to fit.
+constexpr double kLeastCheckedS = 3 * kLeastDrivenS;
+
+// Each make's groups are dealt into two halves, which pass for two makes. Each half is then judged by the
+// model of the other, so one replay tries all the traffic on models that never saw it.
+class Halves {
+ public:
+  Halves(const City& city, const Source& source, replay::WorkerPool* pool)
+      : city_(city), source_(source), pool_(pool) {}
+
+  void fit(const Calibration& whole, const std::set<MakeId>& spared) {
+    std::set<MakeId> spared_halves;
+    for (const MakeId make : spared) {
+      for (const bool half : {false, true})
+        spared_halves.insert(make_id(name_of(whole.model.of(make).name, half)));
+    }
+    const trust::SensorModel fitted = calibrate(city_, dealt(), pool_, spared_halves).model;
+    crossed_ = {};
+    wholes_.clear();
+    for (const auto& [make, model] : whole.model.makes) {
+      for (const bool half : {false, true}) {
+        trust::MakeModel others = fitted.of(make_id(name_of(model.name, !half)));
+        if (others.name.empty()) continue;
+        others.name = name_of(model.name, half);
+        wholes_[make_id(others.name)] = make;
+        crossed_.put(std::move(others));
+      }
+    }
+  }
+
+  auto accusations() { return count_accusations(city_, crossed_, dealt(), tallied(), pool_); }
+
+ private:
+  static std::string name_of(const std::string& make, bool half) { return make + (half ? "#1" : "#0"); }
+
+  Source dealt() {
+    return [this](const std::function<void(RecordedReport)>& take) {
+      source_([&](RecordedReport report) {
+        const Identity sender = identity_of(report);
+        std::map<GroupId, bool>& groups = halves_[sender.make];
+        report.make =
+            name_of(report.make, groups.try_emplace(sender.group, groups.size() % 2 == 1).first->second);
+        take(std::move(report));
+      });
+    };
+  }
+
+  Tallied tallied() const {
+    return [this](const RecordedReport& report) {
+      const auto found = wholes_.find(make_id(report.make));
+      return found == wholes_.end() ? std::nullopt : std::optional(found->second);
+    };
+  }
+
+  const City& city_;
+  const Source& source_;
+  replay::WorkerPool* pool_;
+  std::map<MakeId, std::map<GroupId, bool>> halves_;
+  trust::SensorModel crossed_;
+  std::map<MakeId, MakeId> wholes_;  // Of the halves that have a model to be judged by.
+};
+
+}  // namespace
+
+Checked calibrate_and_check(const City& city, const Source& source, replay::WorkerPool* pool) {
+  Checked checked{calibrate(city, source, pool)};
+  Calibration& whole = checked.calibration;
+  std::map<MakeId, Accusations> accusations;
+  std::map<MakeId, PromisedCatches> catches;
+  if (std::ranges::any_of(whole.driven_s, [](const auto& make) { return make.second >= kLeastCheckedS; })) {
+    Halves halves(city, source, pool);
+    std::set<MakeId> spared = whole.dim;
+    const auto try_sparing = [&] {
+      halves.fit(whole, spared);
+      accusations = halves.accusations();
+    };
+    try_sparing();
+    if (std::erase_if(spared, [&](MakeId make) { return !accusations[make].is_within_budget(); }) > 0)
+      try_sparing();
+    if (!spared.empty()) whole = calibrate(city, source, pool, spared);
+    // No fit has seen these lies, so they try the very model that is written.
+    catches = plant_lies(city, whole.model, source, pool);
+  }
+  for (auto& [make, model] : whole.model.makes) {
+    const Findings& findings = checked.findings[make] = {accusations[make], catches[make]};
+    model.has_passed = findings.verdict() == Findings::kHolds;
+  }
+  return checked;
+}
+
+}  // namespace harborline::calibrate

@@ -1,0 +1,17 @@
+// Fits each make's model, and checks the fit on traffic that it has not seen.
+#pragma once
+
+#include "calibrate/calibrate.h"
+#include "calibrate/findings.h"
+
+namespace harborline::calibrate {
+
+struct Checked {
+  Calibration calibration;              // Fitted on all of the traffic.
+  std::map<MakeId, Findings> findings;  // For each make that has a model.
+};
+
+// It reads the source up to eleven times, and throws as calibrate() does.
+Checked calibrate_and_check(const City& city, const Source& source, replay::WorkerPool* pool = nullptr);
+
+}  // namespace harborline::calibrate
