@@ -1,5 +1,5 @@
 // Past its capacity a node serves as many reports as at it, and every promise holds.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/host/busy_node.h"
 
@@ -76,6 +76,16 @@ TEST_F(Overload, AFullRegionLeavesASmallOneItsWholeService) {
     EXPECT_TRUE(car.region != RegionId{0} || car.truncated == 0) << car.index;
   }
   EXPECT_LT(longest_gap(), 800ms);
+}
+
+// Z11, of the known issues. It passes only for as long as its inner check fails.
+TEST_F(Overload, OpenBugAFullRegionLeavesItsNeighboursScenesWhole) {
+  add_parties(RegionId{2}, 2);
+  add_parties(RegionId{3}, 3 * kPartiesAtCapacity);
+  run(4s);
+  measure(2s);
+  ASSERT_GE(cars.front().fresh, 19);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cars.front().truncated, 0), "truncated");
 }
 
 TEST_F(Overload, SendingFasterBuysNoMoreTurns) {
