@@ -1,6 +1,6 @@
 # EH4: three colluders with many phantoms get honest witnesses flagged
 
-Found as a lead while fixing [EH2](bug-EH2-five-liars-get-no-vote-against-them.md), and then repeated with `replay`. **Fixed for cars, and open for some layouts of trucks.**
+Found as a lead while fixing [EH2](bug-EH2-five-liars-get-no-vote-against-them.md), and then repeated with `replay`. **Fixed for cars here, and [later](a-lost-count-carries-over.md) for trucks.**
 
 **The promise.** Colluders deceive only where they outnumber the honest witnesses.
 

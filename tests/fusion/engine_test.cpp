@@ -428,6 +428,14 @@ TEST(ViewCodec, KeepsBoxesOfEverySizeThatAReportMayGive) {
   }
 }
 
+TEST(ViewCodec, KeepsATrainsLengthToATenthAndNeverShortensIt) {
+  for (const float length_m : {102.1F, 120.0F, 750.0F, kMaxDimensionM}) {
+    const float kept_m = tracker::PackedSize::of({length_m, 3, 4}).value().length;
+    EXPECT_GE(kept_m, length_m);
+    EXPECT_LE(kept_m, 1.1F * length_m);
+  }
+}
+
 TEST(EngineWithBuildings, ATruckBehindAWallMayBeMissed) {
   Junction junction({{{{{-13, -9}, {-11, -9}, {-11, -1}, {-13, -1}}}}});
   junction.liar().tamper = [&](Report& report, int) { junction.hide(report, kTruck); };

@@ -1,7 +1,6 @@
 """A few vehicles give a truck a false shape before any other vehicle has listed it."""
 
 import pytest
-from open_bug import open_bug
 from sketch import Sketch, Thing, ring
 
 TRUCK = Thing("truck", (0, 0), fields={"length": 10, "width": 2.5, "height": 3.5, "heading": 90})
@@ -32,6 +31,5 @@ def test_a_majority_that_comes_later_sets_the_shape_and_is_not_flagged(tmp_path,
     assert {field: shown[field] for field in TRUCK.fields} == pytest.approx(TRUCK.fields, rel=0.05)
 
 
-@open_bug("KV5: on an even split, the shape is that of those who came first")
 def test_two_that_come_first_get_no_two_others_flagged(tmp_path):
     assert replay(tmp_path, "feet", 2, 2).caught().keys() <= {"v0", "v1"}

@@ -63,18 +63,23 @@ def in_lane(log, since):
 
 
 @pytest.mark.parametrize("front_m", [-70, 70])
-@pytest.mark.parametrize("every, apart_m", [
-    (5, 11), (5, 33), (10, 20), (10, 33),
-    pytest.param(10, 11, marks=open_bug("J53: each car comes to 3 m past the last place of the one ahead")),
-])
+@pytest.mark.parametrize("every, apart_m", [(5, 11), (5, 33), (10, 20), (10, 33)])
 def test_a_car_of_a_platoon_is_verified_only_at_its_own_speed(tmp_path, every, apart_m, front_m):
     lane = in_lane(watched(tmp_path, platoon(front_m, apart_m), every), 0)
     assert lane and all(abs(one["v_east"] - 14) < 4 for one in lane if one["status"] == "verified")
 
 
-@pytest.mark.parametrize("every", [2, pytest.param(10, marks=open_bug("J53: its places fit several speeds"))])
-def test_a_platoon_with_no_ids_is_shown_moving(tmp_path, every):
-    speeds = [one["v_east"] for one in in_lane(watched(tmp_path, platoon(-70, 20), every), 8)]
+@pytest.mark.parametrize("front_m", [-70, 70])
+@pytest.mark.parametrize("every, apart_m", [(2, 20), (5, 11), (10, 11), (10, 14), (10, 20)])
+def test_no_false_speed_is_borne_out_where_places_fit_several(tmp_path, every, apart_m, front_m):
+    """At 1 Hz, cars 11 m apart send the reports of a queue at 3 m/s, and 14 m apart those of a parked row."""
+    lane = in_lane(watched(tmp_path, platoon(front_m, apart_m), every), 0)
+    speeds = [one["v_east"] for one in lane if "velocity" in one.get("borne_out", ())]
+    assert lane and all(abs(speed - 14) < 4 for speed in speeds) and (speeds or every > 2)
+
+
+def test_a_platoon_with_no_ids_is_shown_moving(tmp_path):
+    speeds = [one["v_east"] for one in in_lane(watched(tmp_path, platoon(-70, 20), 2), 8)]
     assert abs(statistics.median(speeds) - 14) < 2
 
 

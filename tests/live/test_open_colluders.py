@@ -29,7 +29,6 @@ def test_three_that_invent_a_tight_ring_of_trucks_get_no_honest_vehicle_flagged(
     assert caught_among(tmp_path, 8, 3, "truck", 8, 15, 32) <= {"v0", "v1", "v2"}
 
 
-@open_bug("EH4: too few of the honest vehicles vote on each truck")
 def test_three_that_invent_a_wide_ring_of_trucks_get_no_honest_vehicle_flagged(tmp_path):
     assert caught_among(tmp_path, 7, 3, "truck", 10, 18.8, 36) <= {"v0", "v1", "v2"}
 

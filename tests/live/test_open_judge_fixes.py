@@ -5,7 +5,6 @@ import random
 from dataclasses import replace
 
 import pytest
-from open_bug import with_control
 from sketch import START, Sketch, Thing, Vehicle
 from street import SIZE, VELOCITY, Box, Car, Street, accused, cars, retelling
 from test_doubt import LIAR, PARKED, SQUARE, shown_as
@@ -68,13 +67,14 @@ def test_a_liar_that_speaks_first_cannot_turn_a_verified_bus(tmp_path, trigger):
     assert headings_of(log, bus) == {("verified", 90)}
 
 
-@with_control("RJ3: a guessed heading outlasts the only measured one")
-def test_a_bus_across_the_road_is_shown_so_if_one_honest_vehicle_says_so(tmp_path, trigger):
+@pytest.mark.parametrize("trigger", [False, True])
+def test_a_heading_that_one_vehicle_gives_is_marked_as_a_guess_whoever_came_first(tmp_path, trigger):
     bus = Box("bus", (0, 0), heading=0)
     giver = Car("giver", SQUARE[3], sends=lambda second: second > 1 or not trigger)
     others = cars(*SQUARE[:3], omits=("heading",), sends=lambda second: second > 1 or trigger)
     log = Street([giver, *others], [bus, *PARKED]).replay(tmp_path)
-    assert headings_of(log, bus) == {("verified", 0)}
+    assert headings_of(log, bus) == {("verified", 90 if trigger else 0)}
+    assert {tuple(one["borne_out"]) for one in shown_as(log, bus, 6)} == {("class", "size", "velocity")}
 
 
 @pytest.mark.parametrize("trigger", [False, True])

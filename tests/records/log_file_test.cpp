@@ -49,6 +49,11 @@ TEST_F(Log, ASceneHasThePublishedFields) {
       {"vehicle":"v4","trust":null,"flags":null,"version":null,"lat":53.54,"lon":9.97}]})"));
 }
 
+TEST_F(Log, NamesTheFieldsThatAreBorneOut) {
+  scene_.scene.objects.front().borne_out = {.kind = true, .velocity = true};
+  EXPECT_EQ(json::parse(line_of(scene_))["objects"][0]["borne_out"], json::parse(R"(["class","velocity"])"));
+}
+
 TEST_F(Log, MotionIsWrittenFromTrueNorth) {
   SceneObject& object = scene_.scene.objects.front();
   object.position = {50'000, 0};

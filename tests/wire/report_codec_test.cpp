@@ -76,6 +76,7 @@ TEST(ReportCodec, AcceptsValuesAtTheLimits) {
   EXPECT_GT(read.range_m, 6000);
   EXPECT_EQ(read.objects.at(0).offset, sent.objects[0].offset);
   EXPECT_EQ(read.objects.at(0).heading_deg, 270);
+  EXPECT_EQ(read.objects.at(0).size, sent.objects[0].size);
 }
 
 TEST(ReportCodec, RefusesEveryTruncationAndAnyExcess) {

@@ -38,6 +38,31 @@ TEST_F(SceneCodec, SigmasReachOnlyThoseWhoAskThroughAFrontToo) {
   EXPECT_EQ(asked.frame.head.digest, plain.frame.head.digest);
 }
 
+TEST_F(SceneCodec, WhatIsBorneOutReachesOnlyThoseWhoAskThroughAFrontToo) {
+  const auto bits_in = [](ByteView bytes) {
+    std::vector<int> bits;
+    for (const SceneObject& object :
+         scene_of(decode_scene(bytes, nullptr).value_or(HeldFrame{}).frame).objects)
+      bits.push_back(object.borne_out.bits());
+    return bits;
+  };
+  for (const std::size_t count : {1, 2, 31}) {
+    Scene scene = samples::Street(count, 1).scene();
+    std::vector<int> given;
+    for (SceneObject& object : scene.objects)
+      object.borne_out = BorneOut::of(given.emplace_back(15 - given.size() % 16));
+    encoder_.push(scene);
+    for (const bool with_sigmas : {false, true}) {
+      SceneEncoder front;
+      ASSERT_TRUE(front.push_encoded(encoder_.encode(std::nullopt, with_sigmas, true)));
+      EXPECT_EQ(bits_in(front.encode(std::nullopt, with_sigmas, true)), given);
+      EXPECT_EQ(bits_in(front.encode(std::nullopt, with_sigmas)), std::vector<int>(count));
+      const ByteView whole = front.encode(std::nullopt, with_sigmas, true);
+      EXPECT_FALSE(decode_scene(whole.first(whole.size() - 1), nullptr));
+    }
+  }
+}
+
 TEST_F(SceneCodec, AnEncoderThatIsPassedFramesEncodesThemAsTheFirstDoes) {
   samples::Street street(300, 1);
   SceneEncoder front;

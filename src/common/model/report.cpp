@@ -25,7 +25,7 @@ std::optional<std::string_view> fault_in(const Detection& object) {
     return "an object's velocity is over 150 m/s";
   }
   if (!std::isfinite(object.heading_deg.value_or(0))) return "an object's heading is not a number";
-  if (!is_box(object.size)) return "an object's size is outside 0 to 100 m";
+  if (!is_box(object.size)) return "an object's size is outside 0 to 1,500 m";
   if (!is_sigma(object.sigma_m)) return "an object's sigma is negative or not a number";
   if (!between(object.confidence, 0, 1)) return "an object's confidence is outside 0 to 1";
   return std::nullopt;
@@ -40,7 +40,7 @@ std::optional<std::string_view> fault_in(const Report& report) {
   if (!std::isfinite(report.heading_deg)) return "heading is not a number";
   if (!within(report.speed().value_or(0), kMaxSpeedMps)) return "speed is over 150 m/s";
   if (!is_sigma(report.sigma_m)) return "sigma is negative or not a number";
-  if (!is_box(report.size)) return "the vehicle's size is outside 0 to 100 m";
+  if (!is_box(report.size)) return "the vehicle's size is outside 0 to 1,500 m";
   if (!std::isfinite(report.range_m) || report.range_m < 0) return "range is negative or not a number";
   if (!between(report.fov_deg, 0, 360)) return "fov is outside 0 to 360";
   for (const Detection& object : report.objects) {

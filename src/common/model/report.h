@@ -60,7 +60,7 @@ struct Report {
 inline constexpr std::size_t kMaxDetections = 255;
 inline constexpr float kMaxOffsetM = 600;
 inline constexpr float kMaxSpeedMps = 150;
-inline constexpr float kMaxDimensionM = 100;
+inline constexpr float kMaxDimensionM = 1500;  // A train, or a ship, as far as any sensor sees it.
 
 // Why no report may say this, or nothing if it is well formed and within the limits.
 std::optional<std::string_view> fault_in(const Report& report);

@@ -45,11 +45,20 @@ class RecordParser {
     return *segment;
   }
 
+  static BorneOut borne_out_in(const Field& names) {
+    unsigned bits = 0;
+    if (!names) return {};
+    for (const JsonElement name : names.list())
+      bits |= 1U << (std::ranges::find(BorneOut::kNames, Field(names.key(), name).text()) -
+                     BorneOut::kNames.begin());
+    return BorneOut::of(bits);
+  }
+
   SceneObject object(JsonElement element) const {
     const auto [id, kind, lat, lon, status, existence, witnesses, v_east, v_north, heading, length, width,
-                height, age, sigma] =
+                height, age, sigma, borne_out] =
         pick(element, {"id", "class", "lat", "lon", "status", "existence", "witnesses", "v_east", "v_north",
-                       "heading", "length", "width", "height", "age", "sigma"});
+                       "heading", "length", "width", "height", "age", "sigma", "borne_out"});
     const std::string name = id.name();
     const Vec2 position = place(lat, lon);
     const float north_deg = city_.plane().north_heading_deg(position);
@@ -64,7 +73,8 @@ class RecordParser {
             .size = {length.real_or(0), width.real_or(0), height.real_or(0)},
             .existence = existence.real(),
             .age_s = age.real_or(0),
-            .sigma_m = sigma.real_or(0)};
+            .sigma_m = sigma.real_or(0),
+            .borne_out = borne_out_in(borne_out)};
   }
 
   Contributor contributor(JsonElement element) const {

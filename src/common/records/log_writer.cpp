@@ -8,7 +8,15 @@
 namespace harborline::records {
 namespace {
 
-constexpr std::size_t kUsualItemBytes = 240;
+constexpr std::size_t kUsualItemBytes = 290;
+
+void put(BorneOut borne_out, JsonText& json) {
+  json.raw(R"(,"borne_out":[)");
+  for (std::size_t bit = 0; bit < BorneOut::kNames.size(); ++bit) {
+    if (borne_out.bits() >> bit & 1) json.item().raw("\"").raw(BorneOut::kNames[bit]).raw("\"");
+  }
+  json.raw("]");
+}
 
 void put(const SceneObject& object, const Plane& plane, const LocalChart& chart, JsonText& json) {
   json.item()
@@ -22,6 +30,7 @@ void put(const SceneObject& object, const Plane& plane, const LocalChart& chart,
   put_motion(object, plane, json);
   json.fixed<3>(R"(,"age":)", object.age_s);
   if (object.sigma_m > 0) json.fixed<2>(R"(,"sigma":)", object.sigma_m);
+  if (object.borne_out != BorneOut{}) put(object.borne_out, json);
   json.raw("}");
 }
 

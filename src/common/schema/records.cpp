@@ -72,12 +72,18 @@ void put(const SceneRecord& record, pb::Scene* out) {
   out->set_vehicles(field_of(encode(record.vehicles)));
   out->set_stale(record.stale);
   out->set_serial(record.serial);
+  std::string& borne_out = *out->mutable_borne_out();
+  for (const SceneObject& object : record.scene.objects)
+    borne_out.push_back(static_cast<char>(object.borne_out.bits()));
 }
 
 std::optional<Record> scene_in(const pb::Scene& message) {
   auto scene = decode<Scene>(bytes_in(message.scene()));
   auto vehicles = decode<std::vector<Contributor>>(bytes_in(message.vehicles()));
   if (!scene || !vehicles) return std::nullopt;
+  const ByteView borne_out = bytes_in(message.borne_out());
+  for (std::size_t row = 0; row < std::min(borne_out.size(), scene->objects.size()); ++row)
+    scene->objects[row].borne_out = BorneOut::of(borne_out[row]);
   return SceneRecord{std::move(*scene), message.stale(), std::move(*vehicles), message.serial()};
 }
 

@@ -95,7 +95,8 @@ SceneObject object_of(const Frame& frame, std::size_t row) {
                    value(kHeight) / kSizeStepsPerM},
           .existence = value(kExistence) / kExistenceSteps,
           .age_s = value(kAge) / kAgeStepsPerS,
-          .sigma_m = frame.sigmas.empty() ? 0 : frame.sigmas[row] / kSigmaStepsPerM};
+          .sigma_m = frame.sigmas.empty() ? 0 : frame.sigmas[row] / kSigmaStepsPerM,
+          .borne_out = frame.borne_out.empty() ? BorneOut{} : frame.borne_out[row]};
 }
 
 }  // namespace
@@ -107,11 +108,13 @@ void quantise_scene(const Scene& scene, Frame& frame) {
   frame.ids.resize(rows);
   frame.columns.reset(rows);
   frame.sigmas.resize(rows);
+  frame.borne_out.resize(rows);
   for (std::size_t row = 0; row < rows; ++row) {
     frame.ids[row] = raw(scene.objects[row].id);
     quantise_object(scene.objects[row], frame.columns, row);
     const float sigma = std::max(1.0F, std::min(255.0F, scene.objects[row].sigma_m * kSigmaStepsPerM + 0.5F));
     frame.sigmas[row] = static_cast<std::uint8_t>(sigma);
+    frame.borne_out[row] = scene.objects[row].borne_out;
   }
   frame.head.digest = digest_of(frame);
 }

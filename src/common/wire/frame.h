@@ -92,7 +92,9 @@ struct Frame {
   FrameHead head;
   std::vector<std::uint32_t> ids;  // Rising.
   Columns columns;
-  std::vector<std::uint8_t> sigmas;  // One for each row, or none. No delta or digest covers them.
+  // Each has one for each row, or none. No delta or digest covers them.
+  std::vector<std::uint8_t> sigmas;  // Never zero.
+  std::vector<BorneOut> borne_out;
 };
 
 // Reuses the frame's memory.

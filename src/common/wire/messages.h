@@ -65,6 +65,7 @@ struct Request {
   bool wants_held = false;
   bool wants_uncertainty = false;
   bool wants_city = false;
+  bool wants_borne_out = false;
   Duration echo_delay{};  // The client had had the acknowledged scene for at least this long by then.
   NodeId newest_node{};   // The highest that the client has heard of.
 
@@ -100,7 +101,11 @@ struct Request {
     }
     auto flags = static_cast<std::uint8_t>(resent | wants_held << 1 | wants_uncertainty << 2 |
                                            wants_city << 3 | (echoed ? steps : newest) << 4);
-    io(sequence, sent, route_digest, flags, echoed);
+    io(sequence, sent, route_digest, flags);
+    bool echoes = echoed.has_value();
+    flag_byte(io, echoes, wants_borne_out);
+    echoed = echoes ? std::optional(echoed.value_or(Acknowledged{})) : std::nullopt;
+    if (echoed) io(*echoed);
     if constexpr (std::is_same_v<decltype(io), Reader&>) {
       std::tie(resent, wants_held, wants_uncertainty, wants_city) =
           std::tuple(flags & 1, flags & 2, flags & 4, flags & 8);

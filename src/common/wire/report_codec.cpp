@@ -25,10 +25,12 @@ constexpr std::uint8_t kHasSize = 0x80;
 static_assert(kObjectClassCount <= kClassMask + 1);
 static_assert(kMaxDetections == UINT8_MAX);
 
-// A box is 32 bits: 12 of length, and 10 each of width and height. Those saturate at 25 m, and
-// are then given in full after the objects.
+// A box is 32 bits: 12 of length, and 10 each of width and height. They saturate at 102 m and
+// 25 m, and are then given in full after the objects.
 constexpr int kSideBits = 10;
 constexpr std::uint32_t kLongestSide = (1 << kSideBits) - 1;
+constexpr std::uint32_t kLongestLength = UINT32_MAX >> 2 * kSideBits;
+static_assert(kMaxDimensionM * kSizeStepsPerM <= UINT16_MAX);
 
 using Pair = std::array<std::int16_t, 2>;
 
@@ -50,16 +52,18 @@ std::uint16_t hundredths(float value) { return quantise<std::uint16_t>(value, kH
 std::uint16_t size_steps(float metres) { return quantise<std::uint16_t>(metres, kSizeStepsPerM); }
 std::uint32_t box_of(Size size) {
   const auto steps = [](float metres) -> std::uint32_t { return size_steps(metres); };
-  return steps(size.length) << 2 * kSideBits | std::min(steps(size.width), kLongestSide) << kSideBits |
-         std::min(steps(size.height), kLongestSide);
+  return std::min(steps(size.length), kLongestLength) << 2 * kSideBits |
+         std::min(steps(size.width), kLongestSide) << kSideBits | std::min(steps(size.height), kLongestSide);
 }
-// The widths and heights that fill their ten bits, in the order of the wire.
+// The sides that fill their bits, in the order of the wire.
 void for_each_long_side(auto& report, const auto& visit) {
   const auto visit_box = [&](auto& size) {
-    for (auto* side : {&size.width, &size.height}) {
-      // What rounds to kLongestSide.
-      if (*side * kSizeStepsPerM > kLongestSide - 0.5F) visit(*side);
-    }
+    const auto visit_side = [&](auto& side, float most_steps) {
+      if (side * kSizeStepsPerM > most_steps - 0.5F) visit(side);
+    };
+    visit_side(size.length, kLongestLength);
+    visit_side(size.width, kLongestSide);
+    visit_side(size.height, kLongestSide);
   };
   visit_box(report.size);
   for (auto& object : report.objects) visit_box(object.size);

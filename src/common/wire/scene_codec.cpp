@@ -17,6 +17,25 @@ using Basis = std::variant<Setting, FrameNumber>;
 
 const Frame kEmptyFrame;
 
+// No sigma is zero, so a zero ends the sigmas. Four bits for each row follow it.
+void write_borne_out(std::span<const BorneOut> rows, Bytes& out) {
+  out.push_back(0);
+  for (std::size_t row = 0; row < rows.size(); row += 2)
+    out.push_back(rows[row].bits() | (row + 1 < rows.size() ? rows[row + 1].bits() << 4 : 0));
+}
+
+bool read_extras(ByteView bytes, Frame& frame) {
+  const std::size_t rows = frame.ids.size();
+  frame.sigmas.assign(bytes.begin(), std::ranges::find(bytes, 0));
+  frame.borne_out.clear();
+  if (const ByteView rest = bytes.subspan(frame.sigmas.size()); !rest.empty()) {
+    if (rest.size() != 1 + (rows + 1) / 2) return false;
+    for (std::size_t row = 0; row < rows; ++row)
+      frame.borne_out.push_back(BorneOut::of(rest[1 + row / 2] >> row % 2 * 4));
+  }
+  return frame.sigmas.empty() || frame.sigmas.size() == rows;
+}
+
 // A delta leaves `setting` as it is, and asks `find_base` for the frame that it builds on.
 bool read_frame(ByteView bytes, Setting& setting, Frame& frame, const auto& find_base) {
   Reader reader(bytes);
@@ -31,9 +50,7 @@ bool read_frame(ByteView bytes, Setting& setting, Frame& frame, const auto& find
     if (base == nullptr) return false;
   }
   read_delta(*base, reader, frame);
-  frame.sigmas.assign(reader.rest().begin(), reader.rest().end());
-  return reader.ok() && (frame.sigmas.empty() || frame.sigmas.size() == frame.ids.size()) &&
-         digest_of(frame) == frame.head.digest;
+  return reader.ok() && read_extras(reader.rest(), frame) && digest_of(frame) == frame.head.digest;
 }
 
 }  // namespace
@@ -89,18 +106,15 @@ Frame SceneEncoder::make_room(WallTime time) {
   return frame;
 }
 
-ByteView SceneEncoder::encode(const std::optional<Acknowledged>& acknowledged, bool with_sigmas) {
+const SceneEncoder::Encoding& SceneEncoder::encoding_for(const std::optional<Acknowledged>& acknowledged) {
   invariant(!frames_.empty(), "a scene is pushed before it is encoded");
   const Frame& latest = frames_.back();
   const Frame* held =
       acknowledged && acknowledged->segment == latest.head.segment ? find(acknowledged->frame) : nullptr;
   const Frame* base = held != nullptr ? held : &kEmptyFrame;
   const bool reads_runs = acknowledged && acknowledged->reads_runs;
-  const auto as_asked = [&](const Encoding& encoding) {
-    return ByteView(encoding.bytes).first(with_sigmas ? encoding.bytes.size() : encoding.plain_size);
-  };
   for (const Encoding& encoding : std::span(encodings_).first(encodings_used_)) {
-    if (encoding.base == base && encoding.may_have_runs == reads_runs) return as_asked(encoding);
+    if (encoding.base == base && encoding.may_have_runs == reads_runs) return encoding;
   }
 
   if (encodings_used_ == encodings_.size()) encodings_.emplace_back();
@@ -112,7 +126,18 @@ ByteView SceneEncoder::encode(const std::optional<Acknowledged>& acknowledged, b
   write_delta(*base, latest, encoding.bytes, reads_runs ? kRunsAboveBytes : SIZE_MAX);
   encoding.plain_size = encoding.bytes.size();
   encoding.bytes.insert(encoding.bytes.end(), latest.sigmas.begin(), latest.sigmas.end());
-  return as_asked(encoding);
+  return encoding;
+}
+
+ByteView SceneEncoder::encode(const std::optional<Acknowledged>& acknowledged, bool with_sigmas,
+                              bool with_borne_out) {
+  const Encoding& encoding = encoding_for(acknowledged);
+  const ByteView shared =
+      ByteView(encoding.bytes).first(with_sigmas ? encoding.bytes.size() : encoding.plain_size);
+  if (!with_borne_out || frames_.back().borne_out.empty()) return shared;
+  extended_.assign(shared.begin(), shared.end());
+  write_borne_out(frames_.back().borne_out, extended_);
+  return extended_;
 }
 
 std::optional<HeldFrame> decode_scene(ByteView bytes, const HeldFrame* base) {

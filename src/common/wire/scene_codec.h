@@ -22,8 +22,9 @@ class SceneEncoder {
   // What another node may build the next on.
   std::optional<Acknowledged> latest() const;
   // The latest frame, against `acknowledged` if that is a recent one of this segment, and else whole. Valid
-  // until the next push.
-  ByteView encode(const std::optional<Acknowledged>& acknowledged, bool with_sigmas = false);
+  // until the next push, or with `with_borne_out`, until the next call.
+  ByteView encode(const std::optional<Acknowledged>& acknowledged, bool with_sigmas = false,
+                  bool with_borne_out = false);
 
  private:
   struct Encoding {
@@ -33,6 +34,7 @@ class SceneEncoder {
     Bytes bytes;
   };
 
+  const Encoding& encoding_for(const std::optional<Acknowledged>& acknowledged);
   const Frame* find(FrameNumber number) const;
   // Drops the frames that are too old for one of this time to build on, and returns one for its memory.
   Frame make_room(WallTime time);
@@ -41,6 +43,7 @@ class SceneEncoder {
   std::deque<Frame> frames_;  // Those that were sent, and then the latest.
   std::vector<Encoding> encodings_;
   std::size_t encodings_used_ = 0;  // The rest are kept for their memory.
+  Bytes extended_;
 };
 
 // A frame as a client holds it.

@@ -13,6 +13,7 @@ constexpr std::uint32_t kOccluderId = 1'000'000;
 
 // Stretches the nearer object that is closest to the line of sight until it lies across that line.
 void enlarge_occluder(Vec2 offset, Perception& perception) {
+  constexpr float kLongestM = 100;
   const float distance_m = norm(offset);
   const Vec2 ray = offset * (1 / distance_m);
   const auto aside_m = [&](const Detection& object) {
@@ -22,7 +23,7 @@ void enlarge_occluder(Vec2 offset, Perception& perception) {
   const auto occluder = std::ranges::min_element(perception.report.objects, {}, aside_m);
   if (occluder == perception.report.objects.end() || std::isinf(aside_m(*occluder))) return;
   occluder->heading_deg = heading_of(right_of(ray));
-  occluder->size = {std::min(2 * aside_m(*occluder) + 10, kMaxDimensionM), 2.5F, 4};
+  occluder->size = {std::min(2 * aside_m(*occluder) + 10, kLongestM), 2.5F, 4};
 }
 
 }  // namespace

@@ -422,7 +422,7 @@ void Coverage::qualify(std::span<SceneObject> objects) const {
     if (object.status == Status::kRefuted
             ? could_see(object.position, 0, ballot.covered - ballot.seen - track.may_yet_second())
             : could_deny(object.position, 0, ballot.seen - ballot.missed - track.may_yet_deny()))
-      object.status = Status::kUnverified;
+      std::tie(object.status, object.borne_out) = std::pair(Status::kUnverified, BorneOut{});
   }
 }
 

@@ -80,8 +80,6 @@ bool is_of_a_car(Size size) {
 void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& look) {
   trust::Figure& reference = look.reference;
   look.hearsay = {};
-  look.size_is_disputed = ballot.with_length >= 2 * ballot.agreeing[tracker::kSize];
-  look.axis_is_disputed = ballot.headed >= 2 * std::max<int>(ballot.agreeing[tracker::kHeading], 2);
   reference.has_height = ballot.with_height >= std::min<int>(ballot.seen, 2);
   if (!track.axis_borne_out) look.hearsay.axis = std::exchange(reference.axis, {});
   if (ballot.seen < 2) {
@@ -104,6 +102,7 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   const Floats motion = onlooker.forecast.motion(slot);
   const float since_s = in_seconds(onlooker.instant - track.seen);
   look.object = track.id;
+  look.accounts = onlooker.tracker.accounts().of(slot, track);
   look.before = listed_before ? trust::Before::kListed : onlooker.unlisted;
   look.reference.position = low_of(motion);
   look.reference.velocity = high_of(motion);
@@ -117,6 +116,7 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   look.tracked_s = static_cast<float>(track.rounds) * kReportS;
   look.examined_s = static_cast<float>(track.rounds_examined) * kReportS;
   look.awaited = track.denied;
+  look.rests_on_outvoted = track.rests_on_outvoted;
   look.yet_to_speak = static_cast<std::uint8_t>(std::min(track.may_yet_deny(), UINT8_MAX));
   look.unheard_seen = static_cast<std::uint8_t>(std::min<int>(track.unheard_seen, UINT8_MAX));
   look.unheard_missed = static_cast<std::uint8_t>(std::min<int>(track.unheard_missed, UINT8_MAX));

@@ -37,6 +37,7 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                         request.acknowledged,
                         accepted != nullptr ? accepted->held : std::nullopt,
                         request.wants_uncertainty,
+                        request.wants_borne_out,
                         observed.disputes_time};
   if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
@@ -98,9 +99,10 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
       peer::Answers& answers = *bundle_of(caller, scene.segment).message.mutable_answers();
       auto& recipient = add_recipient(answers, pending.vehicle, caller.path.endpoint, answer);
       recipient.set_wants_uncertainty(pending.wants_uncertainty);
+      recipient.set_wants_borne_out(pending.wants_borne_out);
       if (pending.acknowledged) recipient.set_acknowledged(schema::field_of(encode(*pending.acknowledged)));
     } else {
-      answer.scene = encoder.encode(pending.acknowledged, pending.wants_uncertainty);
+      answer.scene = encoder.encode(pending.acknowledged, pending.wants_uncertainty, pending.wants_borne_out);
       services_.door.answer(pending.vehicle, caller.path, answer);
     }
   }
@@ -110,7 +112,10 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
     answers.mutable_shared()->set_segment(raw(scene.segment));
     const bool with_sigmas =
         std::ranges::any_of(answers.recipients(), &peer::Answers::Recipient::wants_uncertainty);
-    answers.set_scene(schema::field_of(encoder.encode(base_for(bundle, scene, now.mono), with_sigmas)));
+    const bool with_borne_out =
+        std::ranges::any_of(answers.recipients(), &peer::Answers::Recipient::wants_borne_out);
+    answers.set_scene(
+        schema::field_of(encoder.encode(base_for(bundle, scene, now.mono), with_sigmas, with_borne_out)));
     services_.context.send(bundle.path.node, bundle.path.lane, bundle.message, Delivery::kFleeting);
   }
 }

@@ -50,6 +50,7 @@ class Answerer {
     std::optional<wire::Acknowledged> acknowledged;
     std::optional<bool> flag_held;
     bool wants_uncertainty = false;
+    bool wants_borne_out = false;
     bool disputes_time = false;
   };
 

@@ -118,7 +118,7 @@ bool Door::pass_on(const peer::Answers& answers, Instant now) {
     wire::Answer answer = answer_in(to);
     answer.scene = frames != nullptr
                        ? frames->encode(decode<wire::Acknowledged>(schema::bytes_in(to.acknowledged())),
-                                        to.wants_uncertainty())
+                                        to.wants_uncertainty(), to.wants_borne_out())
                        : scene;
     if (const auto endpoint = decode<Endpoint>(schema::bytes_in(to.endpoint())))
       seal_and_send(VehicleId{to.vehicle()}, *endpoint, answer);

@@ -14,7 +14,7 @@ struct Evidence {
   int seen_otherwise, reporters, seconders, may_yet_second, may_yet_deny;
   int rounds, rounds_corroborated, rounds_to_show, rounds_unrefutable;
   int since_seen_us, since_three_us;
-  int is_committed, is_adrift;
+  int is_committed, is_adrift, is_seconded;
   float committed, affirmed;
   float position_variance, velocity_variance;
   float acceleration_mps2;
@@ -51,6 +51,7 @@ Evidence evidence_of(const Track& track, Vec2 velocity, Instant now) {
           track.belief.is_committed,
           !tally.ballot.bears_out(kVelocity) && (norm_squared(velocity) > square(kUnprovedMps) ||
                                                  track.covariance.velocity > square(kUnknownVelocityMps)),
+          track.shown_by_several && !track.rests_on_outvoted,
           track.belief.committed,
           track.belief.working.affirmed,
           std::max(track.covariance.position, square(track.stated_sigma / kStatedSigmaStepsPerM)),
@@ -81,7 +82,7 @@ Mask is_borne_out(const Evidence& track, int witnesses) {
   return mask_if(witnesses - track.seen_otherwise >= 2) & mask_if(seen >= needed) &
          mask_if(seen > track.missed + track.may_yet_deny) & outlasts_doubt &
          mask_if(track.rounds >= kRoundsToBeHeard) & mask_if(track.committed > kVerifiedAbove) &
-         mask_if(track.is_adrift == 0);
+         mask_if(track.is_adrift == 0) & mask_if(track.is_seconded != 0);
 }
 
 // A driver may ignore what is refuted, so what three vehicles have lately seen never is.
@@ -128,6 +129,7 @@ HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant n
     for (std::size_t lane = 0; lane < batch.size(); ++lane)
       evidence.set(lane,
                    evidence_of(forecast.tracks[batch[lane]], high_of(forecast.at_epoch(batch[lane])), now));
+    for (const Slot slot : batch) hint(forecast.tracks[slot].shown_size);
     showings.map(evidence, [trusted = mask_if(!degraded)](const Evidence& track) {
       return showing_of(track, trusted);
     });
@@ -136,6 +138,7 @@ HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant n
       forecast.tracks[lane + kBatchLanes < rest.size() ? rest[lane + kBatchLanes] : 0].hint_standing();
       const Showing showing = showings[lane];
       const Floats motion = forecast.motion(batch[lane]);
+      const bool verified = showing.status == raw(Status::kVerified);
       *end = {.id = track.id,
               .kind = track.kind,
               .status = static_cast<Status>(showing.status),
@@ -143,10 +146,11 @@ HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant n
               .position = low_of(motion),
               .velocity = high_of(motion),
               .heading_deg = degrees_of(track.heading),
-              .size = track.size,
+              .size = track.shown_size,
               .existence = track.belief.committed,
               .age_s = showing.age_s,
-              .sigma_m = showing.sigma_m};
+              .sigma_m = showing.sigma_m,
+              .borne_out = verified ? track.borne_out : BorneOut{}};
       end += showing.shown & 1;
     }
   }

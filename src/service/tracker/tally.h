@@ -48,17 +48,27 @@ struct Vote : Subject {
 // What a sighting says of its object. Each has a lane in a vector of weights.
 enum Aspect : std::uint8_t { kPlace, kVelocity, kSize, kHeading };
 
+// How the velocities that one sender gives an object compare with the places that it gives it.
+struct Course {
+  std::optional<Vec2> told;    // The velocity as given, believed or not.
+  Vec2 way_claimed, way_made;  // Lately, by those velocities and by those places.
+  float watched_s = 0;         // For which its places have been in keeping with one velocity, and no other.
+  bool gainsaid = false;       // Its places disagree with its given velocity, which once may be noise.
+
+  // Less lets a false velocity pass for longer, and more is later to bear out a true one.
+  bool is_shown() const { return watched_s > 0.25F; }
+};
+
 struct SeenVote : Vote {
   Claim claim;     // Its velocity is derived if none was given.
   Ints weights{};  // By aspect. Zero where the claim doesn't give it.
   Vec2 correction;
-  Vec2 way_claimed, way_made;  // Lately, by its sender's velocities and by its places.
+  Course course;
   float velocity_variance = 0;
   float unsure_s = 0;          // For which its sender has listed it with a low score.
   std::int32_t precision = 0;  // Of the position, whether or not it agrees, in 256ths.
   std::uint8_t agrees = 0;     // A bit for each aspect that it gives, and no other vote gainsays.
   bool borrowed = false;       // Its sender has yet to show a velocity, so it has the track's, or none.
-  bool gainsaid = false;       // Its places disagree with its given velocity, which once may be noise.
 };
 
 // What independent witnesses say of whether an object is there.

@@ -3,6 +3,7 @@
 
 #include "base/masks.h"
 #include "base/prefetch.h"
+#include "model/scene.h"
 #include "tracker/packing.h"
 #include "tracker/tally.h"
 
@@ -77,7 +78,10 @@ struct alignas(kCacheLineBytes) Track {
   // These two came from vehicles without weight or that have left, and go once a witness sees the object.
   bool rumoured_box : 1 = false;
   bool rumoured_axis : 1 = false;
-  Sort other_sort = kSortCount;  // That no detector would take its class for, if there is one.
+  bool shown_by_several : 1 = false;   // Two witnesses saw it when `shown_size` was settled.
+  bool size_is_outvoted : 1 = false;   // Most of them bear out that box, and not `size`.
+  bool rests_on_outvoted : 1 = false;  // It is missed, and no two see it but those who lost other counts.
+  Sort other_sort = kSortCount;        // That no detector would take its class for, if there is one.
 
   std::uint8_t stated_sigma = 0;  // What its last reporters stated together, in kStatedSigmaStepsPerM.
 
@@ -90,14 +94,18 @@ struct alignas(kCacheLineBytes) Track {
   // The last words on it of witnesses whose votes have lapsed, or came too late.
   std::uint16_t unheard_seen = 0;
   std::uint16_t unheard_missed = 0;
+  BorneOut borne_out;  // As of the last round.
 
   Tally tally;
   std::uint8_t rounds_unrefutable = 0;  // Counts down from when three saw it, or a miss of it was in doubt.
   std::uint8_t rounds_unwitnessed = 0;
   std::uint8_t rounds_unheaded = 0;  // In which three witnesses saw it, and none gave a heading.
   std::uint8_t rounds_examined = 0;  // Since two first saw it, or two missed it in a good view.
+  std::uint8_t rounds_outvoted = 0;  // Counts down from when it last rested on the outvoted.
   VehicleId occupant{};              // The connected vehicle that this object is, until the time below.
   Instant occupied_until = kLongAgo;
+  Size shown_size;   // For scenes, as of the last round.
+  Size agreed_size;  // The last box that witnesses bore out, if any.
 
   // A look or a scene reads the first three cache lines, and a vote five.
   static constexpr std::size_t kStandingBytes = 3 * kCacheLineBytes;

@@ -1,6 +1,8 @@
 #include "tracker/tracker.h"
 
 #include "base/contains.h"
+#include "tracker/disputes.h"
+#include "tracker/fields.h"
 #include "tracker/follow.h"
 #include "tracker/repeats.h"
 #include "tracker/saved_tracks.h"
@@ -402,6 +404,9 @@ void Tracker::end_round(Instant now) {
   });
   roll_.call(now);
   tracks_.end_round(now, roll_);
+  accounts_.gather(voters_, tracks_, now);
+  settle_fields(accounts_, tracks_);
+  carry_disputes_over(accounts_, tracks_);
 }
 
 void Tracker::retime(Duration later) {

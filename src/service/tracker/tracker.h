@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/bytes.h"
+#include "tracker/accounts.h"
 #include "tracker/align.h"
 
 namespace harborline::tracker {
@@ -44,6 +45,7 @@ class Tracker {
   void note_drop(Instant now) { dropped_ = now; }
   Voters& voters() { return voters_; }
   const Voters& voters() const { return voters_; }
+  const Accounts& accounts() const { return accounts_; }
   // These two are of the view that was located last.
   const Voter& voter() const { return *voter_; }
   const Associator& matches() const { return associator_; }
@@ -81,6 +83,7 @@ class Tracker {
   Tracks tracks_;
   RollCall& roll_;
   Voters voters_{tracks_, roll_};
+  Accounts accounts_;
   Associator associator_{tracks_};
   Aligner aligner_{tracks_, associator_};
   Instant dropped_ = kLongAgo;

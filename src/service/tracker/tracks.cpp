@@ -265,6 +265,7 @@ Slot Tracks::spawn(const Claim& claim, Heading ahead, Instant time) {
                       square(claim.has_velocity ? kVelocitySigmaMps : track.parameters().speed_mps)};
   place(slot, claim.position, claim.velocity, time);
   update_shape(slot, time);
+  track.shown_size = track.size;
   return slot;
 }
 

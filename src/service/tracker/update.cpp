@@ -12,6 +12,11 @@ constexpr float kShortestStepS = 0.02F;
 constexpr float kMostOthersVariance = 1;
 // Within this share of its scale, a median is smooth. More leaves it off the majority, and less is slower.
 constexpr float kMedianScales = 0.3F;
+// Places belie a velocity if they go this far from it within about a second, whichever way. Less takes the
+// centre of a long vehicle that comes into view for its motion.
+constexpr float kOutrunAfterM = 3;
+// No step counts as faster than this beside the given velocity, so that one jump of a place is no motion.
+constexpr float kMostSurpriseMps = 16;
 
 // A first sighting with no velocity takes the track's, unless that is one vehicle's word. It is then unknown.
 void borrow_velocity(const Track& track, Vec2 fused, SeenVote& vote) {
@@ -22,15 +27,58 @@ void borrow_velocity(const Track& track, Vec2 fused, SeenVote& vote) {
       known ? track.covariance.velocity + square(kVelocitySigmaMps) : square(track.parameters().speed_mps);
 }
 
+// A box longer than any road vehicle, such as a train's, may end where its sender's view does. Its centre
+// then says nothing of how it moves along its length.
+bool is_cut_by_the_view(const Claim& claim, const Track& track) {
+  return std::min(claim.size.length, track.size.length) > kLongestVehicleM && !claim.own_body;
+}
+
+// The step that a sighting has made, as near to the claimed one as its box allows. A box that grows or
+// shrinks at one end moves its centre by half as much.
+Vec2 step_made(const Claim& claim, const Claim& last, const Track& track, Vec2 step, float step_s) {
+  const Vec2 claimed = claim.velocity * step_s;
+  const Vec2 axis = claim.has_heading ? kDirections[claim.heading] : track.axis();
+  const float slack_m =
+      is_cut_by_the_view(claim, track) ? INFINITY : std::abs(claim.size.length - last.size.length) / 2;
+  const Vec2 surprise = step - claimed - axis * std::clamp(dot(step - claimed, axis), -slack_m, slack_m);
+  return claimed + surprise * std::min(kMostSurpriseMps * step_s / (norm(surprise) + 1e-6F), 1.0F);
+}
+
+// Whether the places belie the given velocity: the ways that the two make differ by half of the longer.
+bool follow_course(const Course& last, const Claim& claim, Vec2 step, float step_s, Course& course) {
+  const float kept = std::max(1 - step_s / kBeliedMemoryS, 0.0F);
+  course.way_claimed = last.way_claimed * kept + claim.velocity * step_s;
+  course.way_made = last.way_made * kept + step;
+  const float claimed_m2 = norm_squared(course.way_claimed);
+  const float made_m2 = norm_squared(course.way_made);
+  const float apart_m2 = norm_squared(course.way_claimed - course.way_made);
+  const float variances = apart_m2 / claim.variance;
+  const bool strays = variances >= kBeliedVariances[0];
+  if (strays) course.watched_s = 0;
+  const bool stays_behind = claimed_m2 >= std::max(square(kBeliedAfterM), 4 * made_m2);
+  course.gainsaid =
+      strays && (stays_behind || apart_m2 >= std::max({square(kOutrunAfterM), claimed_m2 / 4, made_m2 / 4}));
+  return course.gainsaid && (last.gainsaid || variances >= kBeliedVariances[1]);
+}
+
+// Over a long step another object may have come to about where this one was, unless an id says otherwise.
+bool places_give_velocity(const Claim& claim, const Claim& last, const Track& track, float step_s) {
+  return !is_cut_by_the_view(claim, track) && (step_s < kLongestLinedUpS || claim.own_body ||
+                                               (claim.senders_id && claim.senders_id == last.senders_id));
+}
+
 // The given velocity, unless the vehicle's own sightings belie it. Otherwise a Kalman filter on the steps
 // between those sightings, in which the vehicle's lasting errors cancel.
 void find_velocity(const SeenVote* last, const Casting& casting, const Track& track, Vec2 fused,
                    SeenVote& vote) {
   Claim& claim = vote.claim;
+  Course& course = vote.course;
   vote.velocity_variance = square(kVelocitySigmaMps);
-  vote.borrowed = vote.gainsaid = false;
-  vote.way_claimed = vote.way_made = {};
-  if (last == nullptr || casting.step_s < kShortestStepS || claim.age_s > 0) {
+  vote.borrowed = false;
+  const bool steps = last != nullptr && casting.step_s >= kShortestStepS && claim.age_s == 0;
+  course = last == nullptr || steps ? Course{} : last->course;
+  if (claim.has_velocity) course.told = claim.velocity;
+  if (!steps) {
     if (claim.has_velocity) return;
     if (last == nullptr) return borrow_velocity(track, fused, vote);
     claim.velocity = last->claim.velocity;
@@ -41,15 +89,12 @@ void find_velocity(const SeenVote* last, const Casting& casting, const Track& tr
   const float step_s = casting.step_s + last->claim.age_s;
   const Vec2 step = claim.position - last->claim.position + last->claim.velocity * last->claim.age_s;
   const bool given = claim.has_velocity;
+  if (given || places_give_velocity(claim, last->claim, track, step_s))
+    course.watched_s = last->course.watched_s + step_s;
   if (given) {
-    const float kept = std::max(1 - step_s / kBeliedMemoryS, 0.0F);
-    vote.way_claimed = last->way_claimed * kept + claim.velocity * step_s;
-    vote.way_made = last->way_made * kept + step;
-    const float variances = norm_squared(vote.way_claimed - vote.way_made) / claim.variance;
-    vote.gainsaid =
-        variances >= kBeliedVariances[0] &&
-        norm_squared(vote.way_claimed) >= std::max(square(kBeliedAfterM), 4 * norm_squared(vote.way_made));
-    if (!vote.gainsaid || (!last->gainsaid && variances < kBeliedVariances[1])) return;
+    if (!follow_course(last->course, claim, step_made(claim, last->claim, track, step, step_s), step_s,
+                       course))
+      return;
     claim.has_velocity = false;
   }
   const float noise = kJitterShare * claim.variance / square(step_s);
@@ -83,7 +128,7 @@ struct Comparison {
   float lengths, widths, heights, axes_x, axes_y;  // These are sums, with the next two weights.
   int size_weight, heading_weight;
   int seen, sized, headed, precision, reporters;
-  int with_length, agreeing_on_size, agreeing_on_heading;
+  int agreeing_on_heading;
 };
 
 struct Weights {
@@ -94,7 +139,11 @@ struct Weights {
 Comparison comparison_of(const SeenVote& vote, const Track& track, Floats at_epoch) {
   const Claim& claim = vote.claim;
   const Tally& others = track.tally;
-  const Floats sizes = __builtin_convertvector(others.sizes, Floats);
+  // A box that most witnesses bear out comes before a mean that is only that of whoever came first.
+  const Floats sizes =
+      track.size_is_outvoted
+          ? lanes_of(track.shown_size) * (Tally::kValueSteps * static_cast<float>(others.weights[kSize]))
+          : __builtin_convertvector(others.sizes, Floats);
   const Floats axes = __builtin_convertvector(others.headings, Floats);
   const Size size = size_or_typical(claim.size, claim.kind);
   const Vec2 axis = kHeadingTerms[claim.heading][0];
@@ -132,8 +181,6 @@ Comparison comparison_of(const SeenVote& vote, const Track& track, Floats at_epo
           others.ballot.headed,
           others.ballot.precision,
           others.reporters,
-          others.ballot.with_length,
-          others.ballot.agreeing[kSize],
           others.ballot.agreeing[kHeading]};
 }
 
@@ -196,19 +243,12 @@ Weights weights_of(const Comparison& one, const Casting& casting, float time_s) 
   const auto bit = [](Aspect aspect, Mask given, float share) {
     return 1 << aspect & given & mask_if(share >= kLeastAgreement);
   };
-  const auto off_mean = [share = per(one.size_weight)](float side, float sum) {
-    return square((side - sum * share) / (kSizeScale * (sum * share + 0.1F)));
-  };
-  const float size_weight =
-      weight_among(one.with_length & ~outsider & mask_if(one.has_length != 0), one.agreeing_on_size, size,
-                   off_mean(one.length, one.lengths) + off_mean(one.width, one.widths) +
-                       off_mean(one.height, one.heights));
   const float heading_weight = weight_among(one.headed & ~outsider, one.agreeing_on_heading, heading,
                                             norm_squared(turn) / square(kHeadingScale));
   const Vec2 correction = casting.view.bounded_correction({one.x, one.y}, track_velocity);
   return {steps_of(std::min(precision, most) * place * casting.view.weight),
           steps_of(velocity / std::max(velocity_variance, 1 / kMostWeight)),
-          steps_of(size_weight * choose(mask_if(one.has_length != 0), 1.0F, kLengthlessShare)) &
+          steps_of(size * choose(mask_if(one.has_length != 0), 1.0F, kLengthlessShare)) &
               mask_if(one.has_girth != 0),
           steps_of(heading_weight) & mask_if(one.has_heading != 0),
           static_cast<int>(256 * precision + 1),

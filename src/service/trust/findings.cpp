@@ -5,6 +5,7 @@
 #include "trust/likeness.h"
 #include "trust/occluders.h"
 #include "trust/pose.h"
+#include "trust/sides.h"
 #include "trust/votes.h"
 
 namespace harborline::trust {
@@ -333,11 +334,10 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
                          (kEasyObjectVotes + static_cast<float>(look.others.seen + look.others.missed));
   Finding& finding = findings_.against.emplace_back(finding_on(look, Lie::kHidden, cues));
   finding.sudden = vanished(look);
-  const bool outvoted = look.others.seen > look.others.missed + 1;  // Counting the vehicle itself.
+  const int lead = margin_against_miss(examination.looks, look);
   // Each stall opens every object's hearing again, but one that is upheld has outlasted its deniers' say.
-  finding.margin =
-      look.others.seen - look.others.missed - 1 - (look.upheld ? look.unheard_missed : look.yet_to_speak);
-  finding.pace = is_witnessed(look.others) && outvoted && nats >= kLeastVoteNats ? 1 : 0;
+  finding.margin = lead - (look.upheld ? look.unheard_missed : look.yet_to_speak);
+  finding.pace = is_witnessed(look.others) && lead > 0 && nats >= kLeastVoteNats ? 1 : 0;
 }
 
 void Finder::count_other_misses(const Examination& examination) {
@@ -428,12 +428,15 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
     if (strength <= kDrift) return;
     strongest = std::max(strongest, strength);
     if (survey_.decks().may_be_stacked(examination, listed, look)) return;
+    const int margin = margin_against(examination.sender, lie, look, listed);
     Finding& finding = findings_.against.emplace_back(finding_on(look, lie, {strength}));
+    finding.margin = margin;
     finding.sudden = jumped && lie == Lie::kMoved && strength >= kWeakestJump;
     finding.dispute = {claim, reference};
     // Witnesses see only the larger of two vehicles that touch.
     if (lie == Lie::kResized && listed.listing == Listing::kOwnBody && family_of(claim) < family)
       finding.pace = kDoubtfulPace;
+    if (margin <= 0) finding.pace = 0;  // Short of a majority, it neither convicts nor clears.
   };
   const auto tally = [&](Rate rate, float variance) {
     constexpr float kMostVariances = 16;
@@ -456,7 +459,7 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
   if (look.listing != Listing::kOwnBody) tally(kPlaceVariance, error_m2 / (2 * growth * growth));
 
   if (!is_small(*family) && claim.size.length > 0) {
-    const bool measured = look.others.sized >= 2 && reference.size.length > 0 && !look.size_is_disputed;
+    const bool measured = is_measured(look);
     const float error = measured ? size_error(claim, reference) : shortfall(claim, *family);
     if (error * error > square(kResizedSigmas[0]) * rates[kSizeVariance])
       find(Lie::kResized, rising(error / std::sqrt(rates[kSizeVariance]), kResizedSigmas));
@@ -472,7 +475,7 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
   }
   const float sine = std::abs(cross(claim.axis, reference.axis));
   if (sine > kTurnedSine[0] && !is_small(*family) && look.listing == Listing::kListed &&
-      look.others.sized >= 2 && !look.axis_is_disputed)
+      look.others.sized >= 2)
     find(Lie::kTurned, rising(sine, kTurnedSine));
   findings_.agreeing += findings_.against.size() == before ? 1 : 0;
   return strongest;

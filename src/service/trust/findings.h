@@ -24,7 +24,7 @@ struct Finding {
   bool sudden = false;  // The vehicle listed the object in this place in its last report, as far as is known.
   float pace = 1;       // The share of its time that counts.
   float isolation = 0;  // From 0 to 1: how far a phantom is from anything that it could be an echo of.
-  // Of a miss: by how many votes it loses, if all who have yet to speak miss the object too.
+  // By how many votes a false account loses, or a miss if all who have yet to speak miss the object too.
   int margin = 1;
   float unanswered_s = 0;          // For which a phantom may have been listed before any witness looked.
   bool listed_before = false;      // Of a phantom: it was in the last report too.

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "city/levels.h"
+#include "model/account.h"
 #include "model/report.h"
 
 namespace harborline::trust {
@@ -69,12 +70,10 @@ struct Look {
   // witnesses see, it has only what two of them give.
   Figure reference;
   Hearsay hearsay;
-  // As many of the other witnesses gainsay the reference's size, or its heading, as bear it out.
-  bool size_is_disputed = false;
-  bool axis_is_disputed = false;
-  float sigma_m = 0;     // Of the reference's position, on each axis.
-  float age_s = 0;       // Since any vehicle listed it.
-  float tracked_s = 0;   // Since its track began, up to 25 s.
+  std::span<const Account> accounts;  // Of all its witnesses, at the end of the last round.
+  float sigma_m = 0;                  // Of the reference's position, on each axis.
+  float age_s = 0;                    // Since any vehicle listed it.
+  float tracked_s = 0;                // Since its track began, up to 25 s.
   float examined_s = 0;  // Since two witnesses first saw it, or missed it in a good view, likewise.
   bool awaited =
       false;  // Its sender has fallen silent, and its next report will be judged by the votes on it.
@@ -83,7 +82,8 @@ struct Look {
   std::uint8_t unheard_missed = 0;
   std::uint8_t covering = 0;  // Of the others that miss it, those with a good view.
   bool upheld = false;  // Three witnesses and most of the votes were for it lately, and not only at first.
-  std::uint8_t reporters = 0;  // Other vehicles whose current reports list it, with weight or without.
+  bool rests_on_outvoted = false;  // It is missed, and no two see it but those who lost other counts.
+  std::uint8_t reporters = 0;      // Other vehicles whose current reports list it, with weight or without.
   // Since two independent witnesses, other than this vehicle's group if that is known, last saw it at once.
   float since_witnessed_s = 0;
   float since_seconded_s = INFINITY;  // The same, counting this vehicle.
@@ -118,6 +118,8 @@ struct Look {
 inline bool claims(const Look& look) {
   return look.listing == Listing::kListed || look.listing == Listing::kOwnBody;
 }
+
+inline bool is_measured(const Look& look) { return look.others.sized >= 2 && look.reference.size.length > 0; }
 
 // A thinned list's earlier sightings still stand.
 inline bool lists(const Look& look) {

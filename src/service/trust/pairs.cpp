@@ -288,7 +288,7 @@ class Update {
   }
 
   int majority_on(const Finding& finding) const {
-    if (finding.lie == Lie::kHidden && finding.pace > 0) return finding.margin;
+    if (finding.dispute || (finding.lie == Lie::kHidden && finding.pace > 0)) return finding.margin;
     const auto look = std::ranges::find(looks_, finding.track, &Look::object);
     if (look == looks_.end()) return 1;
     // Any other lie is about an object that all of them see.

@@ -13,6 +13,8 @@ namespace harborline::client {
 namespace {
 
 static_assert(HL_PEDESTRIAN == raw(ObjectClass::kLast) && HL_REFUTED == raw(Status::kLast));
+static_assert(BorneOut::of(HL_FIELD_CLASS).kind && BorneOut::of(HL_FIELD_SIZE).size &&
+              BorneOut::of(HL_FIELD_HEADING).heading && BorneOut::of(HL_FIELD_VELOCITY).velocity);
 static_assert(HL_UNKNOWN_HEADING == kUnknownHeadingDeg && HL_UNKNOWN_SPEED == kUnknownSpeedMps);
 
 // Both keep a conversion to microseconds from overflowing.
@@ -101,9 +103,15 @@ hl_client* hl_open(const char* credentials) {
 }
 
 hl_client* hl_open_with(const char* credentials, const hl_options* options) {
+  return hl_open_asking(credentials, options, 0);
+}
+
+hl_client* hl_open_asking(const char* credentials, const hl_options* options, std::uint32_t asks) {
   return guarded([&] {
-    return new hl_client(credentials,
-                         {options->uncertainty, options->frame_file != nullptr ? options->frame_file : ""});
+    if ((asks & ~std::uint32_t{HL_ASK_BORNE_OUT}) != 0) throw Error("asks has a bit that is no hl_ask");
+    const hl_options given = options != nullptr ? *options : hl_options{};
+    return new hl_client(credentials, {given.uncertainty, given.frame_file != nullptr ? given.frame_file : "",
+                                       (asks & HL_ASK_BORNE_OUT) != 0});
   });
 }
 
@@ -132,6 +140,10 @@ bool hl_held(const hl_client* client) { return client->held(); }
 
 float hl_sigma(const hl_scene* scene, std::size_t index) {
   return index < scene->object_count ? owner_of(scene)->placed.objects[index].sigma_m : 0;
+}
+
+std::uint32_t hl_borne_out(const hl_scene* scene, std::size_t index) {
+  return index < scene->object_count ? owner_of(scene)->placed.objects[index].borne_out.bits() : 0;
 }
 
 double hl_age(const hl_scene* scene) { return seconds(owner_of(scene)->placed.age()); }

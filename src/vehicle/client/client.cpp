@@ -44,7 +44,8 @@ PlacedObject place_object(const SceneObject& object, const Plane& plane) {
           .size = object.size,
           .existence = object.existence,
           .age_s = object.age_s,
-          .sigma_m = object.sigma_m};
+          .sigma_m = object.sigma_m,
+          .borne_out = object.borne_out};
 }
 
 PlacedScene place_scene(const Delivered& delivered, const Plane& plane) {
@@ -63,7 +64,7 @@ PlacedScene place_scene(const Delivered& delivered, const Plane& plane) {
 
 }  // namespace
 
-const int layout_3::kLayout = 0;
+const int layout_4::kLayout = 0;
 
 Duration PlacedScene::age() const { return BootClock::now() - freshness.due; }
 bool PlacedScene::stale() const { return freshness.stale(BootClock::now()); }
@@ -78,6 +79,7 @@ class Client::Connection final : Driver, FrameMemory {
         core_(credentials, *this,
               {.wants_held = true,
                .wants_uncertainty = options.uncertainty,
+               .wants_borne_out = options.borne_out,
                .memory = frames_ ? static_cast<FrameMemory*>(this) : nullptr,
                .earlier_frames_unknown = !frames_,
                .revoked_keys = revoked_keys,

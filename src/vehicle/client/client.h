@@ -23,13 +23,14 @@ struct PlacedObject {
   float heading_deg = 0;
   Size size;
   float existence = 0;
-  float age_s = 0;    // From when a vehicle last saw it to the scene's time.
-  float sigma_m = 0;  // Of the position, on each axis. Zero unless Options::uncertainty asks for it.
+  float age_s = 0;     // From when a vehicle last saw it to the scene's time.
+  float sigma_m = 0;   // Of the position, on each axis. Zero unless Options::uncertainty asks for it.
+  BorneOut borne_out;  // None unless Options::borne_out asks for it.
 };
 
 // Its name changes with the layout of any type here. Functions are bound at their first call, but this is
 // bound as a program loads, so one that was built against another layout does not start.
-inline namespace layout_3 {
+inline namespace layout_4 {
 
 extern const int kLayout;
 [[gnu::used]] inline const int* const kRequiredLayout = &kLayout;
@@ -53,6 +54,7 @@ struct Options {
   // Where the last frame of each segment is kept, so that frames go on rising after a restart. By default it
   // is beside the credentials or, if that can't be written, under ~/.local/state/harborline.
   std::filesystem::path frame_file;
+  bool borne_out = false;  // Ask which of each object's fields witnesses bear out.
 };
 
 // A thread of its own receives and resends. Safe across threads. It belongs to the process that opened it:
@@ -79,5 +81,5 @@ class Client {
   std::unique_ptr<Connection> connection_;
 };
 
-}  // namespace layout_3
+}  // namespace layout_4
 }  // namespace harborline::client

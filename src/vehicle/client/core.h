@@ -40,6 +40,7 @@ class Driver {
 struct CoreOptions {
   bool wants_held = false;
   bool wants_uncertainty = false;
+  bool wants_borne_out = false;
   FrameMemory* memory = nullptr;
   // An earlier run may have delivered frames of which nothing is known. Each segment then starts with a scene
   // that is not degraded.

@@ -13,6 +13,10 @@ extern "C" {
 
 enum hl_class { HL_UNKNOWN, HL_CAR, HL_TRUCK, HL_BUS, HL_MOTORCYCLE, HL_CYCLIST, HL_PEDESTRIAN };
 enum hl_status { HL_UNVERIFIED, HL_VERIFIED, HL_REFUTED };
+/* The bits of hl_borne_out. */
+enum hl_field { HL_FIELD_CLASS = 1, HL_FIELD_SIZE = 2, HL_FIELD_HEADING = 4, HL_FIELD_VELOCITY = 8 };
+/* The bits of what hl_open_asking asks for. */
+enum hl_ask { HL_ASK_BORNE_OUT = 1 };
 
 /* For a vehicle that doesn't know its own. Any heading outside -360 to 360 means the same. */
 #define HL_UNKNOWN_HEADING 3601.0F
@@ -80,6 +84,8 @@ struct hl_report hl_default_report(void);
 /* Takes the path of the credentials that enrolment wrote. NULL on failure. */
 struct hl_client* hl_open(const char* credentials);
 struct hl_client* hl_open_with(const char* credentials, const struct hl_options* options);
+/* `asks` is a sum of hl_ask, and `options` may be NULL. */
+struct hl_client* hl_open_asking(const char* credentials, const struct hl_options* options, uint32_t asks);
 /* No other call on the client may be running. Its scenes stay valid. */
 void hl_close(struct hl_client* client);
 
@@ -94,6 +100,9 @@ bool hl_held(const struct hl_client* client);
 
 /* The standard deviation of an object's position, on each axis. Zero unless the options asked for it. */
 float hl_sigma(const struct hl_scene* scene, size_t index);
+/* The hl_field bits of those of an object's fields that witnesses bear out. The rest may be guesses. Zero
+ * unless the client asked for it. */
+uint32_t hl_borne_out(const struct hl_scene* scene, size_t index);
 
 /* Both are judged at the call, so ask just before acting on the scene. */
 double hl_age(const struct hl_scene* scene); /* Since the report that it answers was submitted. */

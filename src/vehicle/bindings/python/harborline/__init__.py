@@ -15,7 +15,7 @@ from typing import Any
 from . import _c
 from ._c import library
 
-__all__ = ["Client", "Detection", "Error", "Kind", "Report", "Scene", "SceneObject", "Status"]
+__all__ = ["Client", "Detection", "Error", "Field", "Kind", "Report", "Scene", "SceneObject", "Status"]
 
 
 class Error(Exception):
@@ -36,6 +36,15 @@ class Status(enum.IntEnum):
     UNVERIFIED = 0
     VERIFIED = 1
     REFUTED = 2
+
+
+class Field(enum.IntFlag):
+    """Fields of a scene's object, as in `Field.SIZE in thing.borne_out`."""
+
+    CLASS = 1
+    SIZE = 2
+    HEADING = 4
+    VELOCITY = 8
 
 
 @dataclass(frozen=True)
@@ -97,6 +106,7 @@ class SceneObject:
     existence: float
     age: float
     sigma: float | None = None  # Of the position, on each axis, if the client asked for uncertainty.
+    borne_out: Field = Field(0)  # What witnesses bear out, if the client asked. The rest may be guesses.
 
 
 class _Handle:
@@ -123,7 +133,8 @@ class Scene:
         self.degraded: bool = scene.degraded
         self.truncated: bool = scene.truncated
         self.objects: list[SceneObject] = [
-            _object_of(scene.objects[index], library.hl_sigma(pointer, index))
+            _object_of(scene.objects[index], library.hl_sigma(pointer, index),
+                       library.hl_borne_out(pointer, index))
             for index in range(scene.object_count)
         ]
 
@@ -141,14 +152,16 @@ class Scene:
 class Client:
     """One vehicle's connection. Threads may share it, but none may be using it when it closes.
 
-    With `uncertainty`, scenes give each object's. `frame_file` keeps frames rising across restarts, and is
-    beside the credentials by default. A forked child may only close its parent's client.
+    With `uncertainty`, scenes give each object's, and with `borne_out`, which of its fields are no guesses.
+    `frame_file` keeps frames rising across restarts, and is beside the credentials by default. A forked child
+    may only close its parent's client.
     """
 
     def __init__(self, credentials: str | os.PathLike[str], *, uncertainty: bool = False,
-                 frame_file: str | os.PathLike[str] | None = None) -> None:
+                 borne_out: bool = False, frame_file: str | os.PathLike[str] | None = None) -> None:
         options = _c.Options(uncertainty, os.fsencode(frame_file or ""))
-        pointer = _checked(library.hl_open_with(os.fsencode(credentials), options))
+        asks = _c.ASK_BORNE_OUT if borne_out else 0
+        pointer = _checked(library.hl_open_asking(os.fsencode(credentials), options, asks))
         self._handle = _Handle(pointer, library.hl_close)
         self._owner = os.getpid()
 
@@ -230,7 +243,8 @@ def _struct_of(detection: Detection) -> Any:
     return struct
 
 
-def _object_of(struct: _c.Object, sigma: float) -> SceneObject:
+def _object_of(struct: _c.Object, sigma: float, borne_out: int) -> SceneObject:
     values: dict[str, Any] = {name: getattr(struct, name) for name, *_ in struct._fields_}
-    values.update(kind=Kind(struct.kind), status=Status(struct.status), sigma=sigma or None)
+    values.update(kind=Kind(struct.kind), status=Status(struct.status), sigma=sigma or None,
+                  borne_out=Field(borne_out))
     return SceneObject(**values)

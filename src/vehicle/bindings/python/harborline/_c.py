@@ -12,6 +12,7 @@ def _each(kind: Any, names: str) -> list[tuple[str, Any]]:
 
 UNKNOWN_HEADING = 3601
 UNKNOWN_SPEED = 16383
+ASK_BORNE_OUT = 1
 
 
 class Options(ctypes.Structure):
@@ -44,13 +45,14 @@ library = ctypes.CDLL(str(Path(__file__).with_name("library.so")))
 _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "hl_default_detection": (Detection, []),
     "hl_default_report": (Report, []),
-    "hl_open_with": (c_void_p, [c_char_p, POINTER(Options)]),
+    "hl_open_asking": (c_void_p, [c_char_p, POINTER(Options), c_uint32]),
     "hl_close": (None, [c_void_p]),
     "hl_submit": (c_bool, [c_void_p, POINTER(Report)]),
     "hl_read": (POINTER(Scene), [c_void_p, c_double]),
     "hl_refusal": (c_char_p, [c_void_p]),
     "hl_held": (c_bool, [c_void_p]),
     "hl_sigma": (c_float, [POINTER(Scene), c_size_t]),
+    "hl_borne_out": (c_uint32, [POINTER(Scene), c_size_t]),
     "hl_age": (c_double, [POINTER(Scene)]),
     "hl_stale": (c_bool, [POINTER(Scene)]),
     "hl_free": (None, [POINTER(Scene)]),

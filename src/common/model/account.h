@@ -1,0 +1,23 @@
+// What one witness says of an object. Scenes and the judge both count heads over these.
+#pragma once
+
+#include "base/ids.h"
+#include "model/object_class.h"
+
+namespace harborline {
+
+struct Account {
+  GroupId group{};
+  Vec2 offset;    // From the place that the witnesses give together.
+  Vec2 velocity;  // As it was given, or else as its sender's places show it.
+  Vec2 axis;      // Zero if no heading was given.
+  Size size;      // Each side is zero if it was not given.
+  ObjectClass kind{};
+  bool own_body = false;  // Its class is then a guess from its length.
+  bool on_trial = false;
+  bool outvoted = false;  // Its sender lists several vehicles that as many deny as see.
+  bool has_velocity = false;
+  bool moves_so = false;  // Its sender's places are in keeping with that velocity, and show no other.
+};
+
+}  // namespace harborline

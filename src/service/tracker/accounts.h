@@ -1,0 +1,32 @@
+// The witnesses' accounts of each track, one by one. A tally's sums give a mean, and can't tell who is for
+// it.
+#pragma once
+
+#include "model/account.h"
+#include "tracker/voters.h"
+
+namespace harborline::tracker {
+
+class Accounts {
+ public:
+  // Once a round.
+  void gather(const Voters& voters, const Tracks& tracks, Instant now);
+  // As of the last round, so none for a track that has begun since.
+  std::span<const Account> of(Slot slot, const Track& track) const {
+    if (slot >= shelves_.size() || shelves_[slot].generation != track.generation) return {};
+    return {accounts_.data() + shelves_[slot].first, shelves_[slot].count};
+  }
+
+ private:
+  struct Shelf {
+    std::uint32_t first = 0;
+    std::uint16_t count = 0;
+    std::uint16_t generation = 0;
+    bool outvoted = false;
+  };
+
+  std::vector<Shelf> shelves_;  // By slot.
+  std::vector<Account> accounts_;
+};
+
+}  // namespace harborline::tracker

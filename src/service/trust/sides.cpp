@@ -1,0 +1,75 @@
+#include "trust/sides.h"
+
+#include "base/contains.h"
+#include "trust/likeness.h"
+
+namespace harborline::trust {
+namespace {
+
+// A witness bears out the reference if it is off it by less than this share of what the accused is.
+constexpr float kUpholdingShare = 0.5F;
+
+// How far a figure is from the reference in the field that the lie is about, if it gives that field.
+std::optional<float> departure(Lie lie, const Figure& figure, const Look& look) {
+  const Figure& reference = look.reference;
+  const auto if_given = [](bool given, float value) { return given ? std::optional(value) : std::nullopt; };
+  switch (lie) {
+    case Lie::kResized:
+      // With no box to compare, it is short of the class that the witnesses name.
+      if (!is_measured(look)) return figure.size.length > 0 ? shortfall(figure, *family_of(reference)) : 0;
+      return figure.size.length > 0 ? std::optional(size_error(figure, reference)) : std::nullopt;
+    case Lie::kReclassified:
+      return if_given(figure.kind != ObjectClass::kUnknown, confusable(figure, reference) ? 0 : 1);
+    case Lie::kVelocity:
+      return if_given(figure.has_velocity, norm(figure.velocity - reference.velocity));
+    case Lie::kTurned:
+      return if_given(figure.axis != Vec2{}, std::abs(cross(figure.axis, reference.axis)));
+    default:
+      return norm(error_of(figure, look));
+  }
+}
+
+// The witnesses of `listed` that don't list `look` as well.
+int seconders(const Look& listed, const Look& look) {
+  const auto both = std::ranges::count_if(listed.accounts, [&](const Account& one) {
+    return contains(look.accounts, one.group, &Account::group);
+  });
+  return std::max(listed.others.seen - static_cast<int>(both), 0);
+}
+
+}  // namespace
+
+int margin_against(const Identity& sender, Lie lie, const Look& look, const Look& listed) {
+  const float upholding = kUpholdingShare * departure(lie, listed.claim, look).value_or(0);
+  int margin = look.others.seen - 1 - (&listed == &look ? 0 : seconders(listed, look));
+  for (const Account& account : look.accounts) {
+    if (account.group == sender.group || (account.on_trial && !sender.on_trial)) continue;
+    const Figure figure{look.reference.position + account.offset,
+                        account.velocity,
+                        account.axis,
+                        account.size,
+                        account.kind,
+                        account.has_velocity};
+    const std::optional<float> off = departure(lie, figure, look);
+    // Each was counted against the vehicle above.
+    margin -= !off ? 1 : *off < upholding ? 0 : 2;
+  }
+  return margin;
+}
+
+int margin_against_miss(std::span<const Look> looks, const Look& missed) {
+  if (missed.rests_on_outvoted) return 0;
+  int allies = missed.others.missed;
+  // Its box may hide the object from those that share it, so they cast no miss. It is a second account of
+  // that one only if nobody lists both.
+  for (const Look& look : looks) {
+    if (look.listing == Listing::kListed && look.others.seen > allies &&
+        norm_squared(look.reference.position - missed.reference.position) < square(kFarthestMoveM) &&
+        family_of(look.reference) == family_of(missed.reference) &&
+        seconders(look, missed) == look.others.seen)
+      allies = look.others.seen;
+  }
+  return missed.others.seen - allies - 1;
+}
+
+}  // namespace harborline::trust

@@ -1,0 +1,18 @@
+// Who is for whom, when a vehicle's account of an object differs from the reference.
+#pragma once
+
+#include "trust/kinds.h"
+#include "trust/look.h"
+
+namespace harborline::trust {
+
+// By how many heads the witnesses that bear out the reference of `look` outnumber the vehicle and all the
+// others who give that field. The sighting is that of `listed`. Only a margin above zero is a strict
+// majority.
+int margin_against(const Identity& sender, Lie lie, const Look& look, const Look& listed);
+
+// The same for the witnesses of an object that the vehicle misses, against it and all that miss the object
+// too or put it where the vehicle does.
+int margin_against_miss(std::span<const Look> looks, const Look& missed);
+
+}  // namespace harborline::trust

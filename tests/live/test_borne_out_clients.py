@@ -1,0 +1,116 @@
+"""Clients in Python, C and C++ read from a running cluster which fields of an object are borne out."""
+
+import subprocess
+import threading
+import time
+from contextlib import ExitStack
+
+import convoy
+import pytest
+from client_kit import enrol, kit
+from rig import ROOT, Cluster, eventually
+from test_old_libraries import is_served
+from test_upgrade_steps import released
+
+WITNESSES = [(1235, 8), (1250, -14), (1266, 9)]
+TRUCK = (1250, 0)
+READER = (1150, 0)  # Too far off to have a say.
+MEASURED = kit.Field.CLASS | kit.Field.HEADING | kit.Field.VELOCITY
+
+C_READER = r"""
+#include <harborline/client.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <time.h>
+int main(int argc, char** argv) {
+  struct hl_client* client = hl_open_asking(argv[1], NULL, HL_ASK_BORNE_OUT);
+  struct hl_report report = hl_default_report();
+  struct timespec now;
+  timespec_get(&now, TIME_UTC);
+  report.time = now.tv_sec + now.tv_nsec * 1e-9;
+  report.lat = atof(argv[2]);
+  report.lon = atof(argv[3]);
+  hl_submit(client, &report);
+  const struct hl_scene* scene = hl_read(client, 1);
+  for (size_t index = 0; scene != NULL && index < scene->object_count; ++index)
+    if (scene->objects[index].kind == HL_TRUCK) printf("%u", hl_borne_out(scene, index));
+  hl_close(client);
+}
+"""
+CXX_READER = r"""
+#include <iostream>
+#include "client/client.h"
+using namespace harborline;
+int main(int, char** argv) {
+  client::Client client(argv[1], {.borne_out = true});
+  const auto now = std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
+  client.submit({.measured = WallTime{now.time_since_epoch()}, .position = {atof(argv[2]), atof(argv[3])}});
+  if (const auto scene = client.read(std::chrono::seconds{1}))
+    for (const auto& object : scene->objects)
+      if (object.kind == ObjectClass::kTruck) std::cout << int{object.borne_out.bits()};
+}
+"""
+
+
+def report_of(place):
+    """All give the truck's class, heading and velocity. Only the first gives its size, and that too small."""
+    others = [(kit.Kind.CAR, other, {}) for other in WITNESSES if other != place]
+    truck = (kit.Kind.TRUCK, TRUCK, {"length": 6} if place == WITNESSES[0] else {})
+    objects = [
+        kit.Detection(east - place[0], north - place[1], kind, v_east=0, v_north=0, heading=90, **size)
+        for kind, (east, north), size in [truck, *others]
+    ]
+    return kit.Report(time.time(), *convoy.lat_lon(*place), heading=90, speed=0, objects=objects)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    folder, done = tmp_path_factory.mktemp("fields"), threading.Event()
+    city = convoy.write_city(folder / "city.geojson")
+    with Cluster(folder, city, nodes=3) as running, ExitStack() as stack:
+        clients = [stack.enter_context(kit.Client(enrol(running, folder, f"w{index}"))) for index in range(3)]
+
+        def witness():
+            while not done.wait(0.1):
+                for client, place in zip(clients, WITNESSES):
+                    client.submit(report_of(place))
+
+        thread = threading.Thread(target=witness)
+        thread.start()
+        stack.callback(thread.join)
+        stack.callback(done.set)
+        yield running
+
+
+def verified_truck(client):
+    client.submit(kit.Report(time.time(), *convoy.lat_lon(*READER), range=10))
+    scene = client.read(timeout=0.15)
+    trucks = [one for one in scene.objects if one.kind is kit.Kind.TRUCK] if scene else []
+    return next((one for one in trucks if one.status is kit.Status.VERIFIED), None)
+
+
+@pytest.mark.parametrize("uncertainty", [False, True])
+def test_python_reads_them_if_it_asks(cluster, tmp_path, uncertainty):
+    key = enrol(cluster, tmp_path, tmp_path.name)
+    with kit.Client(key, uncertainty=uncertainty, borne_out=True) as client:
+        truck = eventually(lambda: (one := verified_truck(client)) and one.borne_out >= MEASURED and one)
+    assert (truck.borne_out, truck.length, truck.sigma is not None) == (MEASURED, 10, uncertainty)
+    with kit.Client(key, uncertainty=uncertainty) as client:
+        assert not eventually(lambda: verified_truck(client)).borne_out
+
+
+@pytest.mark.parametrize("compiler, name, source", [
+    (["cc", "-std=c11"], "reader.c", C_READER), (["c++", "-std=c++20"], "reader.cpp", CXX_READER),
+], ids=["c", "c++"])
+def test_a_compiled_program_reads_them(cluster, tmp_path, compiler, name, source):
+    (tmp_path / name).write_text(source)
+    headers = [f"-I{ROOT / 'src' / folder}" for folder in ("common", "vehicle", "vehicle/bindings")]
+    library = [f"-L{ROOT / 'build'}", f"-Wl,-rpath,{ROOT / 'build'}", "-lharborline-client"]
+    subprocess.run([*compiler, *headers, tmp_path / name, *library, "-o", tmp_path / "reader"], check=True)
+    key = enrol(cluster, tmp_path, tmp_path.name)
+    command = [tmp_path / "reader", key, *map(str, convoy.lat_lon(*READER))]
+    eventually(lambda: subprocess.check_output(command, text=True) == str(MEASURED.value))
+
+
+def test_the_library_of_0_5_0_is_served_beside_them(cluster, tmp_path):
+    assert is_served(enrol(cluster, tmp_path, "old"), released("0.5.0"))
