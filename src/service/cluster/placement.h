@@ -8,9 +8,9 @@
 namespace harborline::cluster {
 
 // A region's leader and its active followers, which do nearly all of its work.
-inline constexpr std::size_t kActivePerRegion = 4;
+inline constexpr std::size_t kActivePerRegion = 3;
 // Those and its standbys.
-inline constexpr std::size_t kMembersPerRegion = 6;
+inline constexpr std::size_t kMembersPerRegion = 5;
 // The standbys, and a node to replace a dead member.
 inline constexpr std::size_t kSparesPerRegion = 3;
 

@@ -11,9 +11,9 @@
 namespace harborline::replica {
 
 // Five let a region restart with one absent and one old disk, and serve with two dead.
-inline constexpr std::size_t kMembers = 6;
+inline constexpr std::size_t kMembers = 5;
 // The followers that get every round. The others are standbys.
-inline constexpr std::size_t kActiveFollowers = 3;
+inline constexpr std::size_t kActiveFollowers = 2;
 
 // An old disk looks just like a good one, so a replica is recovering from any start until a leader admits it.
 enum class Recovery : std::uint8_t { kRecovered, kRecovering, kBlank, kLast = kBlank };
