@@ -92,11 +92,11 @@ TEST(Zones, WithoutThemNoTenthOfTheCityHasThreeOfARegionsMembers) {
       std::iota(nearest.begin(), nearest.end(), 0);
       std::ranges::stable_sort(nearest, {},
                                [&](std::size_t region) { return norm(centres[region] - outage); });
-      Layout dark{.zones = std::vector<std::uint16_t>(centres.size())};
-      for (const std::size_t region : std::span(nearest).first(12)) dark.zones[raw(placement[region][0])] = 1;
+      std::set<NodeId> dark;
+      for (const std::size_t region : std::span(nearest).first(12)) dark.insert(placement[region][0]);
+      const auto is_dark = [&](NodeId node) { return dark.contains(node); };
       for (const std::vector<NodeId>& nodes : placement)
-        ASSERT_TRUE(zones_needed(std::span(nodes).first(kMembersPerRegion), kMembersPerRegion, dark).empty())
-            << columns;
+        ASSERT_LE(std::ranges::count_if(std::span(nodes).first(kMembersPerRegion), is_dark), 2) << columns;
     }
     EXPECT_LE(std::ranges::max(loads(placement, layout)), kActivePerRegion + 1);
   }
