@@ -1,0 +1,56 @@
+# Z14: after a blackout, two missing members stop a region
+
+It is open. `tests/live/test_blackout.py` shows it, and is expected to fail.
+
+## The problem
+
+Restarted members doubt their disks, and need four of five. With 3 of 120 nodes missing, some region lacks two in 39% of blackouts. It looks absurd when those two are the standbys,
+since the three that took every commit are back. The idea was to commit the set of active members, and let those three restart alone.
+
+## The counterexample
+
+`spec/register.pml` has that design as `ACTIVES`, and `NO_FOURTH_DISK` lets the named three restart. This is Spin's trail with `-DEPOCHS=2`, less the steps that don't matter, and with the
+check for two leaders of one epoch taken out, since that breaks first.
+
+1. Node 0 leads, with 1 and 2 active. They fall silent.
+2. Node 0 names the standbys 3 and 4 as active, and the three commit that.
+3. They commit a flag.
+4. Node 0's disk is put back to before step 2. It is the one old disk.
+5. The power fails, and 0, 1 and 2 return. Each disk says that they are the active three.
+6. They elect a leader, and serve without the flag.
+
+After step 5 the three disks are just what they would be had steps 2 to 4 never happened. So this is no flaw of one rule. **Nothing that those three can read tells the safe case from
+the unsafe one, so long as any three of five may commit.** Clocks might, but safety may not rest on them. One of three things must go: the old disk, serving on after two deaths, or five members.
+
+## Options
+
+The shares are of blackouts or crashes in which any of 120 regions stops, by the hypergeometric distribution, with regions taken as independent.
+
+| design | in Spin, with one old or blank disk | 3 nodes missing after a blackout | 3 die at once | regions stopped when 12 die |
+| --- | --- | --- | --- | --- |
+| **five, and four to restart** | holds | 39% | 0.4% | 0.7% |
+| the active three restart, and any majority may name others | **loses a commit** | 36% | 0.4% | 0.7% |
+| the active three restart, and every quorum has two of them (`KEEP_TWO`) | holds, in 772,620 states. With a leader and a follower dead, no state serves | 36% | **14%** | 2.8% |
+| six, and four to commit or restart | holds, in 1,882,687 states, and restarts with two absent | 0.9% | 0.9% | 1.3% |
+
+`KEEP_TWO` is safe, and would pass the test. But the standbys are one pair in ten, so it mends a tenth of the fault, and for that three pairs in ten stop a running region.
+A spare that witnesses every quorum without two of the three would keep those running. It mends the same tenth, and is a second protocol with a disk of its own to go old. It was not modelled.
+
+Six members are the real cure, and only four constants change. I built it: see "Try six members, with four to commit (Z14)". On eight nodes, every region was served 0.5 s after a
+blackout, for each of three pairs left off. Three zones would have two members each, so a blackout could even spare a whole zone. Side by side, with 1,200 vehicles on 12 nodes:
+
+| | five | six |
+| --- | --- | --- |
+| a node writes | 3.84 MB/s | 5.46 MB/s |
+| CPU for a report | 195 us | 210 us |
+| p99 | 21 ms | 21 ms |
+
+## Why five stay
+
+Six write 42% more every day, on disks whose wear is already the first thing to choose them for, and send each round to three followers where five send it to two. They also stop
+twice as many regions when nodes die at random. What they spare is one `vouch` after a blackout. If a round's writes become small, weigh them again.
+
+## What else the models gained
+
+A vouch is now in the register's model, which needs both its choice of the newest copy and its leap of epochs. It holds only if the nodes that were given up stay away until the vouch has committed. Leases are in
+`spec/leases.pml`, where each of seven rules has a counterexample without it. Neither found a fault. Undoing a vouch, and its leap of generations, are not modelled.
