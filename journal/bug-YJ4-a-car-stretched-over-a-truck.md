@@ -18,7 +18,7 @@ Two trucks that were listed as one car, halfway between them, took 4.3 s, since 
 **What no judge can fix.** Two trucks within 1.2 m that are listed as one truck of their full size are excused. `tests/live/test_identical_recordings.py` shows that the reports are those of an honest vehicle
 that sees a truck and its trailer whole (J14). The ground is covered in both, so no driver is misled.
 
-**Cost.** A vehicle that lists a standing car and its caravan as one box is blamed, as in 0.4.0, if two witnesses list them apart and call the caravan a vehicle.
+**Cost,** until [bodies were matched by their ground](bodies-by-their-ground.md). A vehicle that lists a standing car and its caravan as one box is blamed, as in 0.4.0, if two witnesses list them apart and call the caravan a vehicle.
 
 **Test.** `test_a_hider_that_lists_a_tight_queue_as_one_box` and `test_a_car_and_its_trailer_that_one_lists_whole` in `tests/live/test_matching.py`, and
 `test_a_hider_that_stretches_a_car_over_the_truck_in_front` in `tests/live/test_open_judge_regressions.py`.

@@ -156,7 +156,7 @@ def crossing(folder, length_m, every=1, **fields):
     return Street(waiting, [train], seconds=6).replay(folder), train
 
 
-@pytest.mark.parametrize("length_m, every", [(40, 1), (80, 1), (120, 1), (750, 1)])
+@pytest.mark.parametrize("length_m, every", [(40, 1), (80, 1), (80, 5), (120, 1), (750, 1)])
 def test_a_train_that_fills_the_view_moves_as_its_witnesses_say(tmp_path, length_m, every):
     log, train = crossing(tmp_path, length_m, every)
     shown = verified(log, train, 2, within=6)

@@ -24,16 +24,11 @@ std::vector<Look> misplaced(std::span<const Vec2> errors, std::uint8_t seconders
   return looks;
 }
 
-// Within a second.
 bool is_lost(std::vector<Look> looks, float sigma_m = 0.5F, float enrolled_sigma_m = 1) {
   Bench bench;
   bench.sender.profile.max_sigma_m = enrolled_sigma_m;
   const Report report{.sigma_m = sigma_m};
-  for (int count = 0; count < 10; ++count) {
-    if (bench.judge.judge({bench.sender, report, {}, {1, 0}, kReportS, {}, looks}, bench.dossier).lost)
-      return true;
-  }
-  return false;
+  return bench.judge.judge({bench.sender, report, {}, {1, 0}, kReportS, {}, looks}, bench.dossier).lost;
 }
 
 TEST(Bearings, AVehicleThatOwnsToAPoorPositionIsLostWhateverItIsEnrolledFor) {
@@ -50,6 +45,19 @@ TEST(Bearings, AVehicleIsLostThoughAnotherSharesItsErrorOnlyIfOneShiftMendsIt) {
   std::vector<Vec2> by_chance(4, Vec2{0, 4});
   by_chance.resize(7, Vec2{-12, 0});
   EXPECT_FALSE(is_lost(misplaced(by_chance, 1)));
+}
+
+// It may just see other cars than the witnesses do, as in a jam.
+TEST(Bearings, OneThatAnotherSecondsAndNobodyDeniesIsNeitherLostNorFlagged) {
+  std::vector looks = misplaced(std::vector(4, Vec2{0, 4}), 1);
+  for (Look& look : looks) {
+    if (claims(look)) std::tie(look.others, look.covering) = std::pair(Ballot{.seen = 1}, 0);
+  }
+  EXPECT_FALSE(is_lost(looks));
+  Bench bench;
+  bench.cars = 0;
+  bench.play(10, looks);
+  EXPECT_TRUE(bench.dossier.open_flags.empty());
 }
 
 }  // namespace

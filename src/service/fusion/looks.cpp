@@ -10,7 +10,6 @@ namespace {
 
 using tracker::Claim;
 using tracker::in_seconds;
-using tracker::is_group;
 using tracker::Slot;
 using tracker::Track;
 using trust::Listing;
@@ -234,12 +233,6 @@ bool may_have_moved_on(const Track& track, const Look& look) {
          (track.covariance.velocity > square(2 * kKnownVelocityMps));
 }
 
-// Whether others may list the object in parts.
-bool is_long(const Look& look) {
-  return size_or_typical(look.claim.size, look.claim.kind).length >= kLongestCarM ||
-         (look.listing == Listing::kOwnBody && family_of(look.reference.kind) == Family::kLarge);
-}
-
 }  // namespace
 
 HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, const tracker::View& view,
@@ -263,7 +256,6 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     const Track& track = onlooker.forecast.tracks[slot];
     return plain ? set_hearsay_apart(track, track.tally.ballot, look) : mend_ballot(onlooker, slot, look);
   };
-  bool has_groups = !plain;
 
   // The other tracks are fetched a few at a time, while the claims are looked at.
   auto fetch = [&, rest = std::span<const Slot>(slots_)](std::size_t most) mutable {
@@ -274,7 +266,6 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
 
   for (const Claim& claim : view.claims) {
     fetch(2);
-    has_groups |= is_group(claim.kind, claim.size);
     if (claim.slot == tracker::kNoSlot) continue;
     const bool inside = area.contains(claim.position);
     const Denial* denial = inside ? nullptr : denials.find(claim.position);
@@ -304,7 +295,6 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
   for (const Slot slot : slots_) {
     Look& look = *end++;
     look_at(onlooker, slot, matches.was_listed(slot), look);
-    has_groups |= onlooker.forecast.tracks[slot].group;
     look.listing = may_stand || matches.is_excused(slot) ? Listing::kExcused : Listing::kNone;
     look.may_stand = may_stand && !matches.is_excused(slot);
     look.claim = {};
@@ -318,10 +308,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.was_own_body = matches.was_listed(slot) && matches.last_vote(slot)->claim.own_body;
   }
   recall_changes(voter.changes, tracks, {room_.data(), end});
-  if (has_groups) match_groups({room_.data(), end});
-  for (Look& look : std::span(room_.data(), unlisted_.data())) {
-    if (is_long(look)) match_parts(look, unlisted_);
-  }
+  match_bodies({room_.data(), end});
   return {room_.data(), end};
 }
 

@@ -12,177 +12,309 @@ using trust::Figure;
 using trust::Listing;
 using trust::Look;
 
-// A person this far outside a group's box may still be of it.
+// A person this far outside a group's box may still be of it, and so may a part of a vehicle at the second.
 constexpr float kGroupMarginM = 0.6F;
-// The longest stretch of a group in which nobody is seen. More lets a box shelter a lie, and less blames
-// those who see more of a group than the witnesses do.
-constexpr float kGroupGapM = 2.5F;
-// Parts of one vehicle are at most this far apart, and out of line. More lets a box swallow the next in a
-// queue.
+constexpr float kPartMarginM = 1;
+// The longest stretch of a body in which nothing is seen. More lets a box shelter a lie, and less blames
+// those who see more of a body than the witnesses do.
+constexpr float kEmptyM = 2.5F;
+// Parts of one vehicle are at most this far apart. More lets a box swallow the next in a queue.
 constexpr float kCouplingM = 1.2F;
-// Only what is coupled keeps so small a gap at this speed.
+// Only what is coupled follows so closely, up to this gap, or keeps any such gap at this speed.
+constexpr float kCoupledHeadwayS = 0.4F;
+constexpr float kLongestCouplingM = 3.5F;
 constexpr float kTowingMps = 4;
+// The most that a car tows.
+constexpr Size kLargestCaravan{8.5F, 2.8F, 3.2F};
 // A box round a part has at least this share of its width and height.
 constexpr float kLeastGirthShare = 0.65F;
 
-Footprint footprint_of(const Figure& figure) {
-  return {figure.position, figure.axis, size_or_typical(figure.size, figure.kind)};
-}
-
-bool is_group(const Figure& figure) { return tracker::is_group(figure.kind, figure.size); }
-bool is_claimed(const Look& look) {
-  return look.claim.size.length > 0 || look.claim.kind != ObjectClass::kUnknown;
-}
-
-bool group_holds(const Figure& group, const Figure& person) {
-  const Vec2 offset = person.position - group.position;
-  const float longest_m = std::min(std::max(group.size.length, group.size.width), tracker::kLongestGroupM);
-  return person.kind == ObjectClass::kPedestrian &&
-         norm_squared(offset) < square(longest_m / 2 + kGroupMarginM) &&
-         tracker::box_holds(group.size, group.axis, offset, kGroupMarginM);
-}
-
-struct Member {
+// A box, as the report or the witnesses give it.
+struct Part {
   Look* look;
-  Vec2 position;
-  float half_m;  // Of its own box, which may be a group's too.
-};
-using Members = absl::InlinedVector<Member, 16>;
+  Figure figure;
+  Footprint ground;
 
-// The people in a group's box, as `figure_of` gives them. None, unless short steps link them all.
-Members members_of(const Figure& group, std::span<Look> looks, auto figure_of) {
-  Members members;
+  Part(Look& of, const Figure& given, Vec2 likely_axis)
+      : look(&of),
+        figure(given),
+        ground{given.position, given.axis != Vec2{} ? given.axis : likely_axis,
+               size_or_typical(given.size, apparent_class(given.kind, given.size.length))} {}
+
+  Vec2 point(float share) const { return ground.centre + ground.axis * (share * ground.size.length); }
+  float speed_mps() const { return figure.has_velocity ? norm(figure.velocity) : 0; }
+  bool is_group() const { return tracker::is_group(figure.kind, figure.size); }
+  bool is_train() const { return ground.size.length > tracker::kLongestVehicleM; }
+  bool is_vehicle() const { return !is_small(family_of(apparent_class(figure.kind, figure.size.length))); }
+  bool is_car() const { return figure.kind == ObjectClass::kCar && figure.size.height < kHighestCarM; }
+};
+using Parts = absl::InlinedVector<Part, 6>;
+
+bool is_listed(const Look& look) { return claims(look) || lists(look); }
+bool is_borne_out(const Look& look) { return look.others.seen >= 2 && look.others.seen > look.others.missed; }
+
+bool move_alike(const Figure& one, const Figure& other) {
+  return !one.has_velocity || !other.has_velocity ||
+         norm_squared(one.velocity - other.velocity) < square(tracker::kLoneSpeedErrorMps);
+}
+
+// Whether the part is of the box's sort, and stands on its ground. Of a train, each sees another stretch.
+bool holds(const Part& whole, const Part& part) {
+  if (whole.is_group()) {
+    const Vec2 offset = part.ground.centre - whole.ground.centre;
+    const float longest_m = std::max(whole.figure.size.length, whole.figure.size.width);
+    return part.figure.kind == ObjectClass::kPedestrian &&
+           norm(offset) < std::min(longest_m, tracker::kLongestGroupM) / 2 + kGroupMarginM &&
+           tracker::box_holds(whole.figure.size, whole.figure.axis, offset, kGroupMarginM);
+  }
+  if (!part.is_vehicle() || !move_alike(whole.figure, part.figure)) return false;
+  const auto held = std::ranges::count_if(std::array{-0.4F, -0.2F, 0.0F, 0.2F, 0.4F}, [&](float share) {
+    return whole.ground.distance_to(part.point(share)) < kPartMarginM;
+  });
+  const bool in_line = std::abs(cross(whole.ground.axis, part.ground.axis)) < tracker::kCrossingSine;
+  return held >= (whole.is_train() && in_line ? 1 : 4);
+}
+
+bool has_girth_of(const Part& box, const Part& other) {
+  return box.ground.size.width >= kLeastGirthShare * other.figure.size.width &&
+         box.ground.size.height >= kLeastGirthShare * other.figure.size.height;
+}
+
+// A car and another vehicle may just be waiting in line, unless that could be its caravan.
+bool may_be_queueing(const Part& car, const Part& other) {
+  const Size size = other.ground.size;
+  const bool caravan = !other.is_car() && size.length < kLargestCaravan.length &&
+                       size.height < kLargestCaravan.height &&
+                       dot(other.ground.centre - car.ground.centre, car.ground.axis) < 0;
+  return car.is_car() && other.figure.kind != ObjectClass::kUnknown && !caravan &&
+         car.speed_mps() < kTowingMps;
+}
+
+// Whether an end of the one touches the other, at any angle. Vehicles side by side never do.
+bool is_hitched_to(const Part& one, const Part& other) {
+  const float gap_m = std::clamp(kCoupledHeadwayS * one.speed_mps(), kCouplingM, kLongestCouplingM);
+  return std::ranges::any_of(std::array{-0.5F, 0.5F}, [&](float end) {
+    const Vec2 hitch = one.point(end);
+    const Vec2 to_other =
+        other.point(dot(hitch - other.ground.centre, other.ground.axis) < 0 ? -0.5F : 0.5F) - hitch;
+    return other.ground.distance_to(hitch) < kCouplingM ||
+           (norm(to_other) < gap_m && std::abs(cross(to_other, one.ground.axis)) < kCouplingM);
+  });
+}
+
+bool are_linked(const Part& one, const Part& other) {
+  if (!one.is_vehicle())
+    return norm(one.ground.centre - other.ground.centre) <
+           kEmptyM + std::max(one.figure.size.length, other.figure.size.length) / 2;
+  if (holds(one, other) || holds(other, one)) return true;
+  const bool known = one.look->others.seen >= 2 || other.look->others.seen >= 2 || is_listed(*other.look);
+  return move_alike(one.figure, other.figure) && (is_hitched_to(one, other) || is_hitched_to(other, one)) &&
+         !(known && (may_be_queueing(one, other) || may_be_queueing(other, one)));
+}
+
+// Keeps the parts that short steps link to the first. Returns whether that is all of them. Anybody can invent
+// a box between two vehicles, so one that is not borne out links nothing further.
+bool keep_one_body(Parts& parts) {
+  if (parts.empty()) return false;
+  auto linked = parts.begin() + 1;
+  for (auto next = parts.begin(); next != linked; ++next) {
+    if (next->is_vehicle() && !is_listed(*next->look) && !is_borne_out(*next->look)) continue;
+    linked = std::partition(linked, parts.end(), [&](const Part& other) { return are_linked(*next, other); });
+  }
+  const bool all = linked == parts.end();
+  parts.erase(linked, parts.end());
+  return all;
+}
+
+float span_m(const Parts& parts, auto counts) {
+  float span = 0;
+  for (const Part& one : parts) {
+    for (const Part& other : parts) {
+      if (!counts(*one.look) || !counts(*other.look)) continue;
+      span = std::max(span, norm(one.ground.centre - other.ground.centre) +
+                                (one.ground.size.length + other.ground.size.length) / 2);
+    }
+  }
+  return span;
+}
+
+// Whether those of the parts that count take up all of the box. Nobody need see all of a train.
+bool fill(const Parts& parts, const Part& whole, auto counts) {
+  const float span = span_m(parts, counts);
+  return span > tracker::kLongestVehicleM ||
+         std::max(whole.figure.size.length, whole.figure.size.width) < span + kEmptyM;
+}
+
+// The boxes near the whole that `figure_of` gives and `belongs` accepts. Its own track's comes first, or else
+// the nearest.
+Parts gather(const Part& whole, float reach_m, std::span<Look> looks, auto figure_of, auto belongs) {
+  Parts parts;
   for (Look& look : looks) {
-    const std::optional<Figure> figure = figure_of(look);
-    if (figure && group_holds(group, *figure))
-      members.push_back({&look, figure->position, figure->size.length / 2});
+    if (norm_squared(look.reference.position - whole.ground.centre) >
+        square(reach_m + look.reference.size.length / 2))
+      continue;
+    if (const std::optional<Figure> figure = figure_of(look)) {
+      if (const Part part(look, *figure, whole.ground.axis); belongs(part)) parts.push_back(part);
+    }
   }
-  if (members.empty()) return members;
-  auto linked = members.begin() + 1;
-  for (auto next = members.begin(); next != linked; ++next) {
-    linked = std::partition(linked, members.end(), [&](const Member& other) {
-      return norm(other.position - next->position) < kGroupGapM + std::max(other.half_m, next->half_m);
-    });
-  }
-  return linked == members.end() ? members : Members{};
+  std::ranges::sort(parts, {}, [&](const Part& part) {
+    return part.look == whole.look ? -1 : norm_squared(part.ground.centre - whole.ground.centre);
+  });
+  return parts;
 }
 
-bool fill(const Members& members, const Figure& group) {
-  float span_m = 0;
-  for (const Member& one : members) {
-    for (const Member& other : members)
-      span_m = std::max(span_m, norm(one.position - other.position) + one.half_m + other.half_m);
-  }
-  return std::max(group.size.length, group.size.width) < span_m + kGroupGapM;
+// The sighting is then right in place, length and heading. A box round parts at an angle is wider than they.
+void accept(Look& look, bool may_be_wider) {
+  Figure& reference = look.reference;
+  reference.position = look.claim.position;
+  if (reference.axis != Vec2{}) reference.axis = look.claim.axis;
+  if (reference.size.length == 0 || look.claim.size.length == 0) return;
+  reference.size.length = look.claim.size.length;
+  if (may_be_wider) reference.size.width = look.claim.size.width;
 }
 
-void excuse_members(const Figure& group, std::span<Look> looks) {
-  const auto as_others_see = [](const Look& look) {
-    return look.others.seen > 0 || look.listing == Listing::kNone ? std::optional(look.reference)
-                                                                  : std::nullopt;
+void excuse(Look& look) {
+  if (look.listing == Listing::kNone) look.listing = Listing::kExcused;
+}
+
+// It stands where witnesses see something, so it is no phantom, though few list it just so.
+void set_aside(Look& look) {
+  if (look.listing != Listing::kListed || look.others.seen >= 2) return;
+  look.listing = Listing::kExcused;
+  look.claim = {};
+}
+
+// A box over several vehicles that it does not stand for is a false account of one, and the rest are missed.
+// On a track of its own it would shade them all.
+void pin_on_one(Look& look, const Parts& held) {
+  const auto is_missed = [](const Part& part) {
+    return part.look->listing == Listing::kNone && is_borne_out(*part.look);
   };
-  for (const Member& member : members_of(group, looks, as_others_see)) {
-    if (member.look->listing == Listing::kNone) member.look->listing = Listing::kExcused;
+  if (std::ranges::count_if(held, is_missed) < 2) return;
+  Look& one = *std::ranges::max(held, {}, [&](const Part& part) {
+                 return std::pair(is_missed(part), part.look->object);
+               }).look;
+  one.listing = Listing::kListed;
+  one.claim = look.claim;
+  set_aside(look);
+}
+
+bool is_bent(const Parts& parts) {
+  return std::ranges::any_of(parts, [&](const Part& part) {
+    return std::abs(cross(part.ground.axis, parts.front().ground.axis)) > tracker::kCrossingSine / 4;
+  });
+}
+
+// Whether the vehicle may tow or carry the part. One that is in line ahead of it is just the next in a queue.
+bool may_be_load(const Part& body, const Part& part) {
+  const Vec2 offset = part.ground.centre - body.ground.centre;
+  const bool crosswise = std::abs(cross(body.ground.axis, part.ground.axis)) > tracker::kCrossingSine;
+  const bool ahead = dot(offset, body.ground.axis) > body.ground.size.length / 2;
+  return part.is_vehicle() && !part.is_car() && (ahead || crosswise ? !body.is_car() && crosswise : true) &&
+         (norm(offset) < tracker::kLongestVehicleM || body.speed_mps() > kTowingMps);
+}
+
+// The report gives one box, or its vehicle's own, where witnesses may give several.
+void match_whole(Look& look, std::span<Look> looks) {
+  const Part whole(look, look.claim, look.likeliest().axis);
+  const Part seen(look, look.others.seen > 0 ? look.likeliest() : look.claim, whole.ground.axis);
+  if (!whole.is_group() && whole.ground.axis == Vec2{}) return;
+  // Only witnesses say how far its body reaches.
+  const bool own = look.listing == Listing::kOwnBody && look.others.seen > 0;
+  Part body = seen;
+  body.ground.axis = seen.ground.axis * std::copysign(1.0F, dot(seen.ground.axis, whole.ground.axis));
+  const auto as_others_see = [&](const Look& other) {
+    const bool counts = !is_listed(other) || (other.others.seen > 0 && (&other == &look || whole.is_group()));
+    return counts ? std::optional(other.likeliest()) : std::nullopt;
+  };
+  const auto belongs = [&](const Part& part) {
+    if (own && (part.look == &look || may_be_load(body, part))) return true;
+    return holds(whole, part) &&
+           (whole.is_group() || part.look->others.seen < 2 || has_girth_of(whole, part) ||
+            (part.look != &look && look.others.seen > 0 && holds(seen, part)));
+  };
+  const float reach_m = own ? trust::kLookRangeM : whole.ground.size.length / 2 + kEmptyM;
+  Parts held;
+  Parts parts = gather(whole, reach_m, looks, as_others_see, belongs);
+  if (own) parts.front() = body;
+  // Each may see another stretch of a train, and denies none that its own box covers.
+  for (const Part& part : parts) {
+    if (whole.is_train() && !is_borne_out(*part.look)) excuse(*part.look);
+  }
+  if (look.listing == Listing::kListed && look.others.seen == 0 && !whole.is_group()) held = parts;
+  if (!keep_one_body(parts) && whole.is_group()) return;
+  const auto is_seen = [](const Look& one) { return one.others.seen > 0; };
+  const bool filled = fill(parts, whole, is_seen);
+  const bool several = parts.size() > 1 || (!parts.empty() && parts.front().is_train());
+  // A box that is on no witness's track stands for several only if it covers just their ground.
+  if (!whole.is_group() && !(several && (filled || parts.front().look == &look)))
+    return pin_on_one(look, held);
+  for (const Part& part : parts) excuse(*part.look);
+  if (whole.is_group()) return;
+  // A tractor may give its own size, or that of all that it tows.
+  const bool is_of_several =
+      whole.is_train() || whole.ground.size.length > seen.ground.size.length + kEmptyM / 2;
+  if (is_of_several && filled) accept(look, is_bent(parts));
+  if (fill(parts, whole, is_borne_out)) set_aside(look);
+}
+
+// Others give one box, where the report may give several, or the stretch of a train that is in its view.
+void match_parts(Look& look, std::span<Look> looks) {
+  const Part whole(look, look.likeliest(), look.claim.axis);
+  const auto as_listed = [&](const Look& other) -> std::optional<Figure> {
+    if (is_listed(other)) return other.claim;
+    // It may see only one of a group.
+    return whole.is_group() && &other != &look && other.others.seen >= 2 ? std::optional(other.reference)
+                                                                         : std::nullopt;
+  };
+  Parts parts =
+      gather(whole, whole.ground.size.length / 2 + kEmptyM + (whole.is_train() ? trust::kLookRangeM : 0),
+             looks, as_listed, [&](const Part& part) { return holds(whole, part); });
+  const auto any = [&](auto test) { return std::ranges::any_of(parts, test); };
+  if (!any([](const Part& part) { return is_listed(*part.look); })) return;
+  const auto all = [](const Look& /*look*/) { return true; };
+  if (whole.is_group()) {
+    if (look.others.seen >= 2 || (keep_one_body(parts) && fill(parts, whole, all)))
+      look.listing = Listing::kExcused;
+    return;
+  }
+  const bool known_train = whole.is_train() && is_borne_out(look);
+  if (!known_train) keep_one_body(parts);
+  const bool is_stretch = known_train && span_m(parts, all) >= kLongestCarM;
+  const bool same_ground =
+      (is_stretch || ((parts.size() > 1 || parts.front().is_train()) && fill(parts, whole, all))) &&
+      any([&](const Part& part) { return has_girth_of(part, whole); });
+  // Where witnesses list the parts too, the report answers for each of those.
+  const bool in_parts = look.others.seen >= 2 && any([&](const Part& part) {
+                          return part.look != &look && is_borne_out(*part.look) && !part.is_car();
+                        });
+  if (same_ground || in_parts) excuse(look);
+  if (!same_ground || !is_borne_out(look)) return;
+  for (const Part& part : parts) {
+    if (part.look == &look) accept(look, is_bent(parts));
+    if (part.look != &look && (!whole.is_train() || !part.is_car())) set_aside(*part.look);
   }
 }
 
-// A vehicle may see only one of a group, but one vehicle's box needs people to fill it.
-bool lists_members(const Look& missed, std::span<Look> looks) {
-  const Figure group = missed.likeliest();
-  if (std::ranges::none_of(looks, [&](const Look& look) { return group_holds(group, look.claim); }))
-    return false;
-  const auto as_seen = [&](const Look& look) -> std::optional<Figure> {
-    if (is_claimed(look)) return look.claim;
-    return &look != &missed && look.others.seen >= 2 ? std::optional(look.reference) : std::nullopt;
-  };
-  return missed.others.seen >= 2 || fill(members_of(group, looks, as_seen), group);
-}
-
-// A stretch of a line, from a place on it.
-struct Extent {
-  float low_m, high_m;
-
-  static Extent of(const Footprint& box, Vec2 origin, Vec2 axis) {
-    const float middle_m = dot(box.centre - origin, axis);
-    return {middle_m - box.size.length / 2, middle_m + box.size.length / 2};
-  }
-  float gap_to(Extent other) const { return std::max(other.low_m - high_m, low_m - other.high_m); }
-  float length_m() const { return high_m - low_m; }
-};
-
-bool may_be_coupled(const Figure& whole, const Figure& part, Vec2 axis) {
-  const ObjectClass kind = apparent_class(part.kind, part.size.length);
-  return !is_small(family_of(kind)) && std::abs(cross(part.position - whole.position, axis)) < kCouplingM &&
-         (!whole.has_velocity || !part.has_velocity ||
-          norm_squared(whole.velocity - part.velocity) < square(tracker::kLoneSpeedErrorMps));
-}
-
-// Whether a box is wide and high enough to be round a part that witnesses see.
-bool encloses(const Figure& claim, const Figure& part) {
-  const Size given = size_or_typical(claim.size, apparent_class(claim.kind, claim.size.length));
-  return given.width >= kLeastGirthShare * part.size.width &&
-         given.height >= kLeastGirthShare * part.size.height;
-}
-
-// Whether witnesses see a car and another vehicle, which may just be waiting in line.
-bool is_a_queue(const Look& one, const Look& other) {
-  const auto is_vehicle = [](const Look& look) {
-    return look.others.seen >= 2 && look.reference.kind != ObjectClass::kUnknown &&
-           !(look.reference.has_velocity && norm_squared(look.reference.velocity) > square(kTowingMps));
-  };
-  const auto is_car = [](const Figure& figure) {
-    return figure.kind == ObjectClass::kCar && figure.size.height < kHighestCarM;
-  };
-  return is_vehicle(one) && is_vehicle(other) && (is_car(one.reference) || is_car(other.reference));
-}
-
-// Whether what others see allows that the box which went to one object is round the other too.
-bool may_span(const Look& whole, const Look& part) {
-  if (whole.others.seen >= 2 && !encloses(whole.claim, whole.reference)) return false;
-  return part.others.seen < 2 || (encloses(whole.claim, part.reference) && !is_a_queue(whole, part));
+bool is_a_whole(const Figure& figure) {
+  return tracker::is_group(figure.kind, figure.size) ||
+         (size_or_typical(figure.size, figure.kind).length >= kLongestCarM &&
+          figure.kind != ObjectClass::kPedestrian);
 }
 
 }  // namespace
 
-void match_groups(std::span<Look> looks) {
+void match_bodies(std::span<Look> looks) {
   for (Look& look : looks) {
-    if (is_group(look.claim)) excuse_members(look.claim, looks);
-    if (look.listing == Listing::kNone && is_group(look.likeliest()) && lists_members(look, looks))
-      look.listing = Listing::kExcused;
+    if (is_listed(look) && (look.listing == Listing::kOwnBody || is_a_whole(look.claim)))
+      match_whole(look, looks);
   }
-}
-
-void match_parts(Look& whole, std::span<Look> unlisted) {
-  Figure& reference = whole.reference;
-  const Figure seen = whole.likeliest();
-  const Vec2 axis = seen.axis != Vec2{} ? seen.axis : whole.claim.axis;
-  if (axis == Vec2{} || whole.others.seen == 0) return;
-  const Extent claimed = Extent::of(footprint_of(whole.claim), seen.position, axis);
-  const Extent first = Extent::of(footprint_of(seen), seen.position, axis);
-  // A tractor knows its own size, and need not list its trailer.
-  const bool tows = whole.listing == Listing::kOwnBody && family_of(reference.kind) == Family::kLarge;
-  Extent all = first;
-  for (Look& look : unlisted) {
-    if (norm_squared(look.reference.position - seen.position) > square(tracker::kLongestVehicleM)) continue;
-    const Figure part = look.likeliest();
-    const Extent extent = Extent::of(footprint_of(part), seen.position, axis);
-    const Extent joined{std::min(all.low_m, extent.low_m), std::max(all.high_m, extent.high_m)};
-    const auto holds = [&](Extent box) {
-      return box.gap_to(extent) < -tracker::kPartShare * extent.length_m();
-    };
-    const bool held = holds(claimed) && (holds(first) || may_span(whole, look));
-    const bool towed = tows && family_of(part.kind) == Family::kLarge &&
-                       dot(part.position - seen.position, whole.claim.axis) < 0;
-    if (!(held || towed) || !may_be_coupled(seen, part, axis) || all.gap_to(extent) > kCouplingM ||
-        joined.length_m() > tracker::kLongestVehicleM)
-      continue;
-    look.listing = Listing::kExcused;
-    if (held && look.others.seen > 0) all = joined;
+  for (Look& look : looks) {
+    const Figure seen = look.likeliest();
+    const bool shorter = claims(look) && look.claim.size.length < seen.size.length - kEmptyM &&
+                         !is_small(family_of(apparent_class(seen.kind, seen.size.length)));
+    if ((look.listing == Listing::kNone || shorter) && is_a_whole(seen)) match_parts(look, looks);
   }
-  if (std::abs(all.length_m() - claimed.length_m()) >= std::abs(first.length_m() - claimed.length_m()))
-    return;
-  reference.position += axis * ((all.low_m + all.high_m) / 2);
-  if (reference.size.length > 0) reference.size.length = all.length_m();
 }
 
 }  // namespace harborline::fusion

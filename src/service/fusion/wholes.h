@@ -1,5 +1,6 @@
-// One detector's box may be another's several: people who walk together, or a tractor and its trailer.
-// A box stands for several objects only as far as other vehicles' sightings bear that out.
+// One detector's box may be another's several: people who walk together, a tractor and its trailer, a train
+// and its wagons. Boxes are one body if they are linked, and two accounts of it agree if they cover the same
+// ground.
 #pragma once
 
 #include "trust/look.h"
@@ -9,11 +10,8 @@ namespace harborline::fusion {
 // What is called a car, and is higher than this, may be a tractor or a caravan.
 inline constexpr float kHighestCarM = 2.2F;
 
-// Excuses the report's misses of people who are in a group that it lists, and of groups whose people it
-// lists.
-void match_groups(std::span<trust::Look> looks);
-
-// Excuses its misses of the parts of this long vehicle, and makes the reference the box round them all.
-void match_parts(trust::Look& whole, std::span<trust::Look> unlisted);
+// Excuses the misses of what the report lists in another way, or what its vehicle carries or tows. Where a
+// box covers the same ground as the witnesses' boxes, it is not held against the vehicle.
+void match_bodies(std::span<trust::Look> looks);
 
 }  // namespace harborline::fusion

@@ -41,6 +41,18 @@ float squared_overhang(Vec2 offset, Vec2 axis, float slack_m) {
   return square(std::max(std::abs(dot(offset, axis)) - slack_m, 0.0F)) + square(cross(offset, axis));
 }
 
+// How far apart the centres of two boxes of one vehicle may lie along it. Of a train, each sees another
+// stretch.
+float play_m(float one_m, float other_m) {
+  const float shorter_m = std::min(one_m, other_m);
+  return std::abs(one_m - other_m) / 2 + (shorter_m > kLongestVehicleM ? (1 - kPartShare) * shorter_m : 0);
+}
+
+// A train and its wagons keep separate tracks, since the wagons pass through the stretch that is listed.
+bool is_train_and_wagon(float one_m, float other_m) {
+  return std::min(one_m, other_m) < kLongestVehicleM && std::max(one_m, other_m) > 1.5F * kLongestVehicleM;
+}
+
 // How far the shorter of two vehicles' boxes sticks out of the longer, squared. A sender may measure itself
 // from either end, and a box that was not measured may be of any part.
 std::optional<float> squared_overhang(const Claim& claim, const Track& track, Vec2 offset) {
@@ -51,7 +63,7 @@ std::optional<float> squared_overhang(const Claim& claim, const Track& track, Ve
   const bool claim_leads =
       claim.has_heading && (!track.has_heading || (length_m == longer_m && !claim.own_body));
   if (!claim_leads && !track.has_heading) return {};
-  float slack_m = std::abs(length_m - track.size.length) / 2;
+  float slack_m = play_m(length_m, track.size.length);
   if (claim.size.length == 0) slack_m = std::max(slack_m, longer_m * (1 - kPartShare));
   if (claim.own_body) slack_m = longer_m / 2;
   return squared_overhang(offset, claim_leads ? kDirections[claim.heading] : track.axis(), slack_m);
@@ -167,7 +179,8 @@ Associator::Option Associator::price(const View& view, std::int16_t index, Slot 
   const Vec2 offset = claim.position - position;
   const float squared_m = norm_squared(offset);
   Option option{.slot = slot, .claim = index};
-  if (is_above_or_below(claim, track)) return option;
+  if (is_above_or_below(claim, track) || is_train_and_wagon(length_of(claim), track.size.length))
+    return option;
   if (claim.own_body && track.is_occupied_by_another(view.sender.vehicle, now_)) {
     // A newcomer on a held spot takes that track, though it lists more vehicles there to make room.
     if (squared_m < square(kSameSpotM)) option.cost = holds_a_spot_ ? kUnlikeCost + kExtentCost : 0;
@@ -423,9 +436,10 @@ bool are_duplicates(const Tracks& tracks, Slot one, Slot other, Instant time) {
   const Track& shorter = tracks[other];
   const Vec2 offset = tracks.position(other, time) - tracks.position(one, time);
   const bool on_one_spot = norm_squared(offset) < square(shorter.parameters().merge_m);
-  const bool inside = longer.is_long() && longer.has_heading &&
-                      squared_overhang(offset, longer.axis(),
-                                       (longer.size.length - shorter.size.length) / 2) < square(kExtentGateM);
+  const bool inside =
+      longer.is_long() && longer.has_heading &&
+      squared_overhang(offset, longer.axis(), play_m(longer.size.length, shorter.size.length)) <
+          square(kExtentGateM);
   return (on_one_spot || inside) && is_small(longer.family) == is_small(shorter.family) &&
          move_alike(tracks.velocity(one), tracks.velocity(other),
                     longer.covariance.velocity + shorter.covariance.velocity);

@@ -97,8 +97,8 @@ void update_bearings(const Examination& examination, std::span<const Finding> fi
   const bool gross =
       astray >= kLeastAstray && astray > static_cast<float>(strength > 1 ? fit.close : 2 * fit.close);
   std::optional<Misfit> misfit;
-  if (gross || bearings.lost() || (dossier.unsampled_s == 0 && owns_to_a_poor_position(examination)))
-    misfit = find_misfit(examination, Effort::kTurns);
+  if (const bool far_out = gross || bearings.lost(); far_out || owns_to_a_poor_position(examination))
+    misfit = find_misfit(examination, far_out ? Effort::kTurns : Effort::kShifts);
   if (!misfit)
     misfit =
         gross ? whole_difference(examination.looks) : misfit_behind(examination, findings, strength, dossier);
