@@ -43,3 +43,11 @@ the level is in doubt is not taken for lost. Doing that on every bridge would ha
 
 A phantom goes unjudged under a bridge whose deck its sender could see, in a car park with decks, and in a queue along a tunnel or viaduct. There, a liar can also pass for a vehicle of the other level by listing
 none of its neighbours. `test_a_phantom_in_a_queue_along_a_tunnel_is_caught` is expected to fail. The tracker's own rule, that unlike things at a stacked place keep their tracks, is unchanged.
+
+## What a second pair of eyes broke
+
+**A yard that no map has,** over a tunnel or under a viaduct. A tractor that drove along it was put in the tunnel by its heading. The tunnel's traffic then refuted the worker that it saw, in 80 scenes of 80, and it was flagged in 2.4 s.
+The release before left her unverified. Now a vehicle that seems to be off the ground must see one of the object's listers, or be seen by one. All eight such layouts accuse nobody.
+
+**Three that share an error of 7 m, on a street along a tunnel,** keep their weight, and their copies of seven cars are verified. Letting a found shift take their weight there, outside car parks, changed nothing.
+The likely cause is that the search begins from a dispute, and the doubt about levels leaves none. That was not confirmed, and the change was not kept.

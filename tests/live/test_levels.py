@@ -102,6 +102,15 @@ def test_like_traffic_on_two_levels_does_not_join_them(tmp_path, tags, spacing, 
     assert statuses(log, person, 1) == {"unverified"}
 
 
+@pytest.mark.parametrize("tags", [BRIDGE, TUNNEL], ids=["viaduct", "tunnel"])
+def test_a_yard_that_no_map_has_is_not_on_the_way_that_passes_it(tmp_path, tags):
+    worker = Box("pedestrian", (10, 2))
+    traffic = cars((-8, 5), (-22, -5), (-4, -5), (24, -3), prefix="o")
+    log = play(tmp_path, ALONG, {"main": tags}, (cars((-14, 2)), [worker]), (traffic, []))
+    assert not accused(log)
+    assert statuses(log, worker, 1) == {"unverified"}
+
+
 def test_a_person_on_a_footbridge_may_show_to_one_car_below_and_no_other(tmp_path):
     person = Box("pedestrian", (10, 1))
     vehicles = [liar((-20, 1), adds=[person]), *cars((-8, 5), (-22, -5), (-4, -5))]

@@ -28,6 +28,22 @@ std::vector<Lister> listers_of(const Examination& examination, const Look& look)
   return examination.listers ? examination.listers(look) : std::vector<Lister>{};
 }
 
+bool is_listed_at(const Examination& examination, Vec2 place) {
+  return std::ranges::any_of(examination.looks, [&](const Look& look) {
+    return lists(look) && norm(look.claim.position - place) < kSameVehicleM;
+  });
+}
+
+bool sees(const Lister& lister, Vec2 place) {
+  return std::ranges::any_of(lister.vehicles, [&](Vec2 seen) { return norm(seen - place) < kSameVehicleM; });
+}
+
+// No heading settles a level there, and its bays are alike on every deck.
+bool is_car_park(const LevelIndex& map, Vec2 place, Vec2 ahead) {
+  const Levels own = map.at(place, ahead);
+  return !own.is_one() && is_among(own, map.at(place, Vec2{-ahead.y, ahead.x}));
+}
+
 }  // namespace
 
 Decks::Decks(const LevelIndex& map, const Examination& examination) {
@@ -50,25 +66,18 @@ bool Decks::keeps_company(const Examination& examination, const Lister& lister) 
   const Vec2 there = lister.standpoint.place;
   if (!standpoint_.direction || !map_->at(there).meets(own_)) return false;
   const Vec2 ahead = *standpoint_.direction;
-  // No heading settles a level in a car park, and its bays are alike on every deck.
-  if (!own_.is_one() && is_among(own_, map_->at(standpoint_.place, Vec2{-ahead.y, ahead.x}))) return false;
-  const auto is_listed = [&](Vec2 place) {
-    return std::ranges::any_of(examination.looks, [&](const Look& look) {
-      return lists(look) && norm(look.claim.position - place) < kSameVehicleM;
-    });
-  };
-  bool is_seen = false;
+  if (is_car_park(*map_, standpoint_.place, ahead)) return false;
   float others = 0;
   float shared = 0;
   for (const Vec2 place : lister.vehicles) {
     if (norm(place - there) < kQueueGapM && std::abs(cross(place - there, ahead)) < kHalfLaneM) return false;
     const float range_m = norm(place - standpoint_.place);
-    is_seen |= range_m < kSameVehicleM;
     if (range_m < kSameVehicleM || range_m > kComparedWithinM) continue;
     others += 1;
-    shared += is_listed(place) ? 1.0F : 0.0F;
+    shared += is_listed_at(examination, place) ? 1.0F : 0.0F;
   }
-  return is_seen && is_listed(there) && shared > 0 && shared >= kSharedShare * others;
+  return sees(lister, standpoint_.place) && is_listed_at(examination, there) && shared > 0 &&
+         shared >= kSharedShare * others;
 }
 
 // Every lister counts, with weight or without, since a miss is held against each of them.
@@ -81,22 +90,28 @@ bool Decks::is_on_its_surface(const Examination& examination, const Look& look) 
   const std::vector<Lister> listers = listers_of(examination, look);
   if (listers.empty() || (surface != kGround && surface.is_one() && !surface.meets(there)))
     return surface.is_surely(mapped);
-  return std::ranges::all_of(listers, [&](const Lister& lister) {
-    Levels seen = map_->in_sight(lister.standpoint, figure.position);
-    if (mapped != there && seen.meets(mapped)) seen = seen & mapped;  // Its heading settles it.
-    if (surface.is_surely(seen)) return true;
-    // Of two companions, one may yet see down from a bridge, or up to one, where the other can't.
-    const Vec2 place = lister.standpoint.place;
-    const auto is_no_other = [&](Levels levels) {
-      if (surface.is_one() && map_->at(place).is_one()) return levels == surface;
-      return is_among(surface & kGroundAndAbove, there) &&
-             (levels.is_one() || is_among(levels, map_->at(place)));
-    };
-    // Its heading may be false, so this vehicle's is tried too.
-    return (is_no_other(seen) ||
-            is_no_other(map_->in_sight({place, standpoint_.direction}, figure.position))) &&
-           keeps_company(examination, lister);
-  });
+  // The map lacks yards and squares, so one that seems to follow a tunnel or a viaduct may be on the ground.
+  const auto is_surely_placed = [&](const Lister& lister) {
+    return (own_ == kGround && map_->at(lister.standpoint.place, lister.standpoint.direction) == kGround) ||
+           is_listed_at(examination, lister.standpoint.place) || sees(lister, standpoint_.place);
+  };
+  return std::ranges::any_of(listers, is_surely_placed) &&
+         std::ranges::all_of(listers, [&](const Lister& lister) {
+           Levels seen = map_->in_sight(lister.standpoint, figure.position);
+           if (mapped != there && seen.meets(mapped)) seen = seen & mapped;  // Its heading settles it.
+           if (surface.is_surely(seen)) return true;
+           // Of two companions, one may yet see down from a bridge, or up to one, where the other can't.
+           const Vec2 place = lister.standpoint.place;
+           const auto is_no_other = [&](Levels levels) {
+             if (surface.is_one() && map_->at(place).is_one()) return levels == surface;
+             return is_among(surface & kGroundAndAbove, there) &&
+                    (levels.is_one() || is_among(levels, map_->at(place)));
+           };
+           // Its heading may be false, so this vehicle's is tried too.
+           return (is_no_other(seen) ||
+                   is_no_other(map_->in_sight({place, standpoint_.direction}, figure.position))) &&
+                  keeps_company(examination, lister);
+         });
 }
 
 bool Decks::is_elsewhere(const Figure& figure) const {
