@@ -59,6 +59,24 @@ TEST_F(FleetClockTest, NoDelayOfVehiclesOrLeadersMovesARightClock) {
   }
 }
 
+TEST_F(FleetClockTest, NorDoBulletinsThatAFullLinkHoldsUpForSeconds) {
+  run(1s, honest);
+  for (int second = 0; second < 60; ++second, run(1s, {})) {
+    clock.hear_leader(truth() - 4s, std::nullopt, read().mono, {});
+    clock.hear_leader(truth() - 4s, mono - 8s, read().mono, {});
+    ASSERT_EQ(clock.offset(), 0ms) << second;
+  }
+}
+
+TEST_F(FleetClockTest, AJumpIsKeptOutForAWhileThoughNothingHasBeenHeardForLong) {
+  run(10s, {});
+  node_error = -1h;
+  run(2s, {});
+  EXPECT_EQ(read().wall, truth());
+  run(4s, {});
+  EXPECT_EQ(clock.offset(), 0ms);
+}
+
 TEST_F(FleetClockTest, AMajorityOfLiarsCannotMoveItPastAThirdWhoAgreeWithTheNode) {
   run(2s, {1h, 1h, 1h, 1h, 0ms, 0ms});
   EXPECT_EQ(clock.offset(), 0ms);

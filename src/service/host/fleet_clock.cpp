@@ -59,6 +59,7 @@ Now FleetClock::correct(Now node) {
   const Duration origin = node.wall.time_since_epoch() - node.mono.time_since_epoch();
   if (const Duration jump = origin - node_origin_.value_or(origin); std::chrono::abs(jump) > kJump) {
     offset_ -= jump;
+    last_verdict_ = node.mono;  // The correction is new, so its holdover begins now.
     votes_.clear();
     leaders_.reset();
     least_offset_.reset();
@@ -244,7 +245,9 @@ void FleetClock::follow_vehicles(Instant now) {
 void FleetClock::follow_leaders(const Hearsay& hearsay, Instant now) {
   const Bounds& bounds = hearsay.said;
   last_verdict_ = now;
-  if (offset_ - bounds.least <= kLongestLinkDelay) {
+  // A full link can delay by more, so a clock is kept if a round trip allows it, or has lately confirmed it.
+  const bool may_be_delay = confirmed(now) || (bounds.most < kUnbounded && bounds.allow(offset_, {}));
+  if (may_be_delay || offset_ - bounds.least <= kLongestLinkDelay) {
     ahead_of_leaders_since_.reset();
   } else if (!ahead_of_leaders_since_) {
     ahead_of_leaders_since_ = now;
