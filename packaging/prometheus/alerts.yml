@@ -91,6 +91,16 @@ groups:
         annotations:
           summary: "The disk of {{ $labels.instance }} takes over 40 ms to sync"
 
+      - alert: HarborlineBackhaulShort
+        expr: >-
+          rate(harborline_messages_expired_total[2m]) > 1
+          or (avg_over_time(harborline_regions_backed_off[2m]) > 0.25 unless on ()
+          histogram_quantile(0.5, sum by (le) (rate(harborline_sync_seconds_bucket[2m]))) > 0.04)
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} has too little bandwidth to its peers"
+
       - alert: HarborlineReplicaStuck
         expr: harborline_replicas_recovering > 0
         for: 2m

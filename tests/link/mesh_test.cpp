@@ -1,5 +1,7 @@
 #include "link/mesh.h"
 
+#include <thread>
+
 #include "link/cluster_exchange.h"
 #include "link/listener.h"
 #include "tests/cluster/sample.h"
@@ -158,6 +160,32 @@ TEST_F(MeshTest, DropsFleetingMessagesAndThenBreaksTheLinkWhenThePeerStopsReadin
   while (a->send(1, message, Delivery::kFleeting)) ASSERT_LT(bytes_taken += message.size(), 64 << 20);
   while (a->send(1, message)) ASSERT_LT(bytes_taken += message.size(), 128 << 20);
   EXPECT_TRUE(run_until([&] { return !a->losses.empty(); }));
+}
+
+TEST_F(MeshTest, AHeartbeatPassesAnotherRegionsCopyAndWhatIsStaleNeverArrives) {
+  link_up();
+  const Bytes copy(8 << 20, 7);
+  const Bytes heartbeat{1};
+  a->send(1, copy);
+  EXPECT_TRUE(a->send(1, {2}, Delivery::kFleeting));
+  a->mesh->send(NodeId{1}, RegionId{1}, heartbeat, Delivery::kOrdered);
+  std::this_thread::sleep_for(250ms);
+  a->send(1, {3});
+  ASSERT_TRUE(run_until([&] { return b->heard.size() >= 3; }));
+  EXPECT_TRUE(b->heard == (std::vector{heartbeat, copy, Bytes{3}}));
+  a->mesh->flush();
+  EXPECT_EQ(a->mesh->messages_expired(), 1);
+}
+
+TEST_F(MeshTest, AGoodbyeWaitsForAllThatIsQueued) {
+  link_up();
+  const Bytes copy(8 << 20, 7);
+  a->send(1, copy);
+  a->mesh->close_idle();
+  a->mesh->close_idle();
+  ASSERT_TRUE(run_until([&] { return a->mesh->link_count() == 0; }));
+  EXPECT_TRUE(b->heard == std::vector<Bytes>{copy});
+  EXPECT_TRUE(a->losses.empty() && b->losses.empty());
 }
 
 TEST_F(MeshTest, CutsOffARevokedNodeAndRefusesItsCalls) {

@@ -80,3 +80,21 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="HarborlineDiskSlow", alertstate="firing"})
         eval_time: 14m
         exp_samples: [{labels: '{instance="slow"}', value: 1}]
+
+  - name: a full backhaul raises a ticket, but not a short outage or slow disks
+    interval: 15s
+    input_series:
+      - {series: 'harborline_regions_backed_off{instance="queued"}', values: 1x80}
+      - {series: 'harborline_messages_expired_total{instance="dropping"}', values: 0+100x80}
+      - {series: 'harborline_regions_backed_off{instance="healed"}', values: 0 1 1 1 0x77}
+      - {series: 'harborline_messages_expired_total{instance="healed"}', values: 0 0 0 900x78}
+      - {series: 'harborline_sync_seconds_bucket{instance="queued", le="0.04"}', values: 0+100x40 4000x40}
+      - {series: 'harborline_sync_seconds_bucket{instance="queued", le="0.1"}', values: 0+100x80}
+      - {series: 'harborline_sync_seconds_bucket{instance="queued", le="+Inf"}', values: 0+100x80}
+    promql_expr_test:
+      - expr: count by (instance) (max_over_time(ALERTS{alertname="HarborlineBackhaulShort", alertstate="firing"}[9m]))
+        eval_time: 9m
+        exp_samples: [{labels: '{instance="queued"}', value: 1}, {labels: '{instance="dropping"}', value: 1}]
+      - expr: count by (instance) (ALERTS{alertname="HarborlineBackhaulShort", alertstate="firing"})
+        eval_time: 19m
+        exp_samples: [{labels: '{instance="dropping"}', value: 1}]

@@ -298,8 +298,10 @@ void Host::sweep(Now now) {
       router_.greet_other_followers(status.route);
     counters.regions_degraded += stand_ins_.stands_in(status.route.region, now.mono) ? 1 : 0;
   }
+  counters.regions_backed_off = 0;
   for (const auto& [id, leadership] : leaderships_) {
     leadership->send_bulletin(now);
+    counters.regions_backed_off += registers_.unrest(id).backoff(now.mono) > 0s ? 1 : 0;
     const region::Region& region = leadership->region();
     counters.regions_degraded += region.has_majority(now.mono) ? 0 : 1;
     counters.dossiers_held += region.holdings().all().size();

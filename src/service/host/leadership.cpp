@@ -9,6 +9,10 @@ namespace {
 
 // A follower is asked within a round of hearing its leader, and its silence is noticed within another.
 constexpr Duration kOutOfTouch = replica::kStranded - 2 * region::kRound;
+// After an outage most vehicles are far from their dossiers, and their reports would fill the network that
+// must bring those. One in this many is enough to ask for a dossier. Fewer are later to give a vehicle
+// weight.
+constexpr std::uint64_t kReportsPerStray = 6;
 
 // A member that is cut off looks just like one that has stopped.
 bool is_silent(const replica::Peer& member, Instant now) {
@@ -62,6 +66,11 @@ void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now 
   }
   mail.mutable_mail()->set_passes_inquiry(kind == region::MessageKind::kInquiry);
   services_.router.send(to, mail, delivery, now.mono);
+}
+
+bool Leadership::may_send_stray(Instant now) {
+  return !services_.registers.unrest(id_).is_acute(now) ||
+         services_.context.driver.random() % kReportsPerStray == 0;
 }
 
 void Leadership::settle(region::Finding finding) {

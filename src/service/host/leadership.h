@@ -46,6 +46,7 @@ class Leadership : private region::Outlet {
     answerer_.answer(region_, scene, waiters, now);
   }
   void send(RegionId to, region::MessageKind kind, Bytes message, Now now) override;
+  bool may_send_stray(Instant now) override;
   bool watched() const override { return services_.feed.wants_scenes(id_); }
   bool time_in_doubt(Instant now) const override { return services_.clock.in_doubt(now); }
   bool time_confirmed(Instant now) const override { return services_.clock.confirmed(now); }

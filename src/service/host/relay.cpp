@@ -42,7 +42,9 @@ void Relay::pass_on_as_member(PendingReport report, const Route& seat, Instant n
   if (leader && report.caller.from_front)
     return context_.send(report.caller.path.node, region, route_message(router_.route(region)),
                          Delivery::kFleeting);
-  const bool sends = leader && !(report.request.resent && copies_pile_up(region));
+  const bool is_a_burden =
+      report.request.resent && (copies_pile_up(region) || registers_.unrest(region).is_acute(now));
+  const bool sends = leader && !is_a_burden;
   if (sends)
     context_.send(*leader, region, report_message(report, false, std::nullopt, now), Delivery::kFleeting);
   if (report.request.region == region) registers_.suspect_leader(region, now);

@@ -7,6 +7,9 @@ namespace {
 
 // A reset would discard what is still on its way.
 constexpr Duration kPartingGrace = 1s;
+// What the kernel has can be neither overtaken nor dropped. More keeps a fast link fuller while its lane is
+// busy.
+constexpr std::size_t kMostUnsentBytes = 16 << 10;
 
 }  // namespace
 
@@ -20,6 +23,7 @@ Connection::Connection(Socket socket, const Agreement& agreement, const Toleranc
 
 void Connection::start() {
   tune(socket_, tolerance_.patience);
+  if (tolerance_.ranks) limit_unsent(socket_, kMostUnsentBytes);
   if (tolerance_.probes) probe_when_quiet(socket_);
   read();
 }
@@ -39,43 +43,72 @@ void Connection::read() {
 void Connection::deliver(const Message& message) {
   if (!socket_.is_open() || parting_) return;
   used_ = true;
-  if (message.kind != MessageKind::kGoodbye) return handlers_.on_message(*this, message);
-  heard_goodbye_ = true;
-  say_goodbye();
+  if (message.kind == MessageKind::kGoodbye) {
+    heard_goodbye_ = true;
+    say_goodbye();
+  } else if (!joiner_.add(message, [this](const Message& whole) { handlers_.on_message(*this, whole); })) {
+    abort("its message has no end");
+  }
 }
 
 bool Connection::send(const Message& message, host::Delivery delivery) {
   if (!can_send()) return false;
-  const std::size_t backlog_bytes = socket_full_ ? sealer_.backlog_bytes() : 0;
-  if (delivery == host::Delivery::kFleeting && backlog_bytes > tolerance_.fleeting_backlog_bytes)
+  const std::size_t backlog_bytes = tolerance_.ranks ? outbox_.fleeting_bytes() : sealer_.backlog_bytes();
+  if (delivery == host::Delivery::kFleeting && socket_full_ &&
+      backlog_bytes > tolerance_.fleeting_backlog_bytes)
     return false;
-  if (!backlog_limit_.allows(message.body.size(), sealer_.backlog_bytes()) ||
+  if (!backlog_limit_.allows(message.body.size(), sealer_.backlog_bytes() + outbox_.bytes()) ||
       message.body.size() > kMaxMessageBytes) {
     abort("too much was waiting to be sent");
     return false;
   }
   used_ = true;
-  sealer_.add(message);
+  const bool has_room = !socket_full_ && outbox_.empty() &&
+                        sealer_.backlog_bytes() + message.body.size() <= Outbox::kPieceBytes;
+  if (tolerance_.ranks && may_wait(message.kind) && !has_room) {
+    outbox_.add(message, delivery, read_clocks().mono);
+  } else {
+    sealer_.add(message);
+  }
   return true;
 }
 
 void Connection::flush() {
-  if (socket_full_ || !socket_.is_open()) return;
+  while (!socket_full_ && socket_.is_open()) {
+    fill_batch();
+    if (sealer_.backlog_bytes() == 0) return close_if_finished();
+    socket_full_ = !write();
+    if (!socket_full_) continue;
+    socket_.async_wait(Socket::wait_write, [this, self = shared_from_this()](asio::error_code) {
+      socket_full_ = false;
+      flush();
+    });
+  }
+}
+
+void Connection::fill_batch() {
+  while (!outbox_.empty() && sealer_.backlog_bytes() < Outbox::kPieceBytes) {
+    if (const auto next = outbox_.take(read_clocks().mono)) sealer_.add(*next);
+  }
+  if (outbox_.empty() && std::exchange(owes_goodbye_, false)) sealer_.add({MessageKind::kGoodbye});
+}
+
+// Returns whether the socket has room for more.
+bool Connection::write() {
   const ByteView unsent = sealer_.unsent();
-  if (unsent.empty()) return close_if_finished();
   asio::error_code error;
-  sealer_.sent(socket_.write_some(asio::buffer(unsent.data(), unsent.size()), error));
-  if (error && error != asio::error::would_block) return abort(error.message());
-  if (sealer_.backlog_bytes() == 0) return close_if_finished();
-  socket_full_ = true;
-  socket_.async_wait(Socket::wait_write, [this, self = shared_from_this()](asio::error_code) {
-    socket_full_ = false;
-    flush();
-  });
+  const std::size_t bytes = socket_.write_some(asio::buffer(unsent.data(), unsent.size()), error);
+  sealer_.sent(bytes);
+  if (error && error != asio::error::would_block) abort(error.message());
+  if (sealer_.backlog_bytes() > 0) return false;
+  // The kernel applies its limit only when it starts a new buffer, and one holds four times as much.
+  if (!tolerance_.ranks || (maybe_unsent_bytes_ += bytes) < kMostUnsentBytes) return true;
+  maybe_unsent_bytes_ = unsent_bytes(socket_);
+  return maybe_unsent_bytes_ < kMostUnsentBytes;
 }
 
 void Connection::say_goodbye() {
-  send({MessageKind::kGoodbye});
+  if (can_send()) used_ = owes_goodbye_ = true;
   said_goodbye_ = true;
   flush();
 }
@@ -95,6 +128,7 @@ void Connection::abort(std::string cause) {
 
 void Connection::part(const Message& last, std::string cause) {
   if (parting_) return;
+  outbox_ = {};
   send(last);
   said_goodbye_ = true;
   flush();

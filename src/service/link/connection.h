@@ -4,7 +4,7 @@
 
 #include "host/driver.h"
 #include "link/backlog.h"
-#include "link/framing.h"
+#include "link/outbox.h"
 #include "link/sockets.h"
 
 namespace harborline::link {
@@ -14,12 +14,13 @@ struct Tolerance {
   Duration patience;                   // It breaks when nothing sent is acknowledged for this long.
   bool probes;                         // It checks on the peer when there is nothing to send.
   std::size_t fleeting_backlog_bytes;  // Past this, while the socket is full, fleeting messages are dropped.
+  bool ranks;                          // What can't leave at once waits in an Outbox, and not in the kernel.
 };
 
 // Patience covers two lost retransmissions. Less would find a healed partition sooner, and break sound links.
-inline constexpr Tolerance kBetweenNodes{600ms, false, 128 << 10};
+inline constexpr Tolerance kBetweenNodes{600ms, false, 1 << 20, true};
 // A reader that writes a log may stall for a while, and wants every scene.
-inline constexpr Tolerance kWithOperators{5s, true, 8 << 20};
+inline constexpr Tolerance kWithOperators{5s, true, 8 << 20, false};
 
 // An authenticated TCP connection. It belongs to the thread that runs its socket's io_context, and calls its
 // handlers only from there, never from inside one of its own methods.
@@ -48,9 +49,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool take_used() { return std::exchange(used_, false); }
   // Parts of messages count too.
   std::uint64_t bytes_received() const { return bytes_received_; }
+  bool is_backed_up() const { return socket_full_; }
+  // How many messages have waited too long and been dropped, since the last call.
+  std::uint64_t take_dropped() { return outbox_.take_dropped(); }
 
  private:
   void read();
+  void fill_batch();
+  bool write();
   void deliver(const Message& message);
   void close_if_finished();
   void report_closed(std::string cause);
@@ -58,12 +64,16 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Socket socket_;
   Sealer sealer_;
   Opener opener_;
+  Outbox outbox_;
+  Joiner joiner_;
   Tolerance tolerance_;
   BacklogLimit backlog_limit_;
   std::optional<asio::steady_timer> parting_;
   Handlers handlers_;
   std::uint64_t bytes_received_ = 0;
+  std::size_t maybe_unsent_bytes_ = 0;  // The kernel holds no more than this.
   bool socket_full_ = false;
+  bool owes_goodbye_ = false;
   bool said_goodbye_ = false;
   bool heard_goodbye_ = false;
   bool used_ = true;

@@ -22,8 +22,14 @@ enum class MessageKind : std::uint8_t {
   kCluster,
   kDismissal,
   kGoodbye,  // The sender's last message.
-  kLast = kGoodbye,
+  kPart,     // The start of its region's next payload or piece of a cluster file.
+  kLast = kPart,
 };
+
+// The other kinds are small, and must reach the peer before any message that follows them.
+constexpr bool may_wait(MessageKind kind) {
+  return kind == MessageKind::kPayload || kind == MessageKind::kCluster;
+}
 
 struct Message {
   MessageKind kind{};

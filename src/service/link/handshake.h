@@ -20,7 +20,7 @@ using Proof = std::array<std::uint8_t, 32>;
 
 struct Hello {
   // The last byte is the version of all that a link carries. Two ends of different versions never link.
-  static constexpr std::array<std::uint8_t, 4> kProtocol{'H', 'B', 'L', 3};
+  static constexpr std::array<std::uint8_t, 4> kProtocol{'H', 'B', 'L', 4};
   static constexpr std::size_t kBytes = 70;
 
   std::array<std::uint8_t, 4> protocol = kProtocol;

@@ -47,7 +47,10 @@ bool Mesh::send(NodeId to, RegionId region, ByteView message, host::Delivery del
     asio::post(io_, [this, to] { report_lost(to, "too much was waiting for the link"); });
     return false;
   }
-  peer.waiting.emplace_back(region, Bytes(message.begin(), message.end()));
+  const bool expires = tolerance_.ranks && delivery == host::Delivery::kFleeting;
+  peer.waiting.push_back({region,
+                          {message.begin(), message.end()},
+                          expires ? read_clocks().mono + Outbox::kFleetingLife : Instant::max()});
   peer.waiting_bytes += message.size() + sizeof peer.waiting.back();
   return true;
 }
@@ -72,11 +75,15 @@ void Mesh::stay_in_touch(NodeId self) {
 }
 
 void Mesh::flush() {
-  for (Peer* peer : to_flush_) {
-    peer->needs_flush = false;
-    if (Connection* sender = peer->sender()) sender->flush();
-  }
-  to_flush_.clear();
+  std::erase_if(to_flush_, [this](Peer* peer) {
+    Connection* sender = peer->sender();
+    if (sender != nullptr) {
+      sender->flush();
+      messages_expired_ += sender->take_dropped();
+    }
+    peer->needs_flush = sender != nullptr && sender->is_backed_up();
+    return !peer->needs_flush;
+  });
 }
 
 bool Mesh::may_link(NodeId id) const {
@@ -160,8 +167,9 @@ void Mesh::add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket
   if (const auto dial = std::exchange(peer.dial, nullptr)) dial->cancel();
   connection->start();
   announce_or_dismiss(id, peer.links.back());
-  for (const auto& [region, message] : std::exchange(peer.waiting, {}))
-    connection->send({MessageKind::kPayload, region, message});
+  for (const auto& [region, message, expires] : std::exchange(peer.waiting, {})) {
+    if (read_clocks().mono < expires) connection->send({MessageKind::kPayload, region, message});
+  }
   peer.waiting_bytes = 0;
   connection->flush();
   // Posted, so that it follows the report of any link that this one replaces.

@@ -50,6 +50,10 @@ class Mesh {
   const cluster::ClusterFile& cluster_file() const { return file_; }
   std::size_t link_count() const;
   bool has_link(NodeId id) const;
+  // After a flush, whether a link has more to send than its socket takes.
+  bool is_backed_up() const { return !to_flush_.empty(); }
+  // Messages that waited for a link until they were worthless.
+  std::uint64_t messages_expired() const { return messages_expired_; }
   // Over its present links.
   std::uint64_t bytes_from(NodeId id) const;
   // Whether a peer has a newer cluster file, which is on its way.
@@ -62,12 +66,17 @@ class Mesh {
     wire::PublicKey key{};
     std::optional<std::uint16_t> callers_lane;  // Empty if this end dialled.
   };
+  struct Waiting {
+    RegionId region{};
+    Bytes message;
+    Instant expires;
+  };
   struct Peer {
     std::vector<Link> links;
     std::shared_ptr<Dial> dial;
     // To a node that has taken its place, and that this end's file is too old to list. Only files cross it.
     std::shared_ptr<Connection> heir;
-    std::vector<std::pair<RegionId, Bytes>> waiting;  // For the dial.
+    std::vector<Waiting> waiting;  // For the dial.
     std::size_t waiting_bytes = 0;
     BacklogLimit waiting_limit;
     std::optional<Instant> failed_at;  // Empty if nothing has failed since a link was last made.
@@ -96,6 +105,7 @@ class Mesh {
   std::size_t calls_unanswered_ = 0;
   absl::node_hash_map<NodeId, Peer> peers_;
   std::vector<Peer*> to_flush_;
+  std::uint64_t messages_expired_ = 0;
 };
 
 }  // namespace harborline::link

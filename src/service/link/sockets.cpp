@@ -1,5 +1,7 @@
 #include "link/sockets.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/resource.h>
 
 namespace harborline::link {
@@ -31,6 +33,16 @@ void tune(Socket& socket, Duration patience) {
   set_tcp_option(socket, TCP_NODELAY, 1);
   set_tcp_option(socket, TCP_USER_TIMEOUT, static_cast<int>(patience / 1ms));
   set_tcp_option(socket, kTcpRtoMaxMs, kMostRetransmitWaitMs);
+}
+
+void limit_unsent(Socket& socket, std::size_t bytes) {
+  set_tcp_option(socket, TCP_NOTSENT_LOWAT, static_cast<int>(bytes));
+}
+
+std::size_t unsent_bytes(Socket& socket) {
+  int bytes = 0;
+  ioctl(socket.native_handle(), SIOCOUTQNSD, &bytes);
+  return bytes;
 }
 
 void probe_when_quiet(Socket& socket) {

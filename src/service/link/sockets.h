@@ -16,6 +16,10 @@ asio::ip::address address_of(const Endpoint& endpoint);
 // `patience`. Without that, TCP backs off for minutes, and is slow to notice that a partition has healed.
 void tune(Socket& socket, Duration patience);
 
+// The socket counts as writable only while it holds less than this that it has yet to send.
+void limit_unsent(Socket& socket, std::size_t bytes);
+std::size_t unsent_bytes(Socket& socket);
+
 // Finds a peer that has vanished even while there is nothing to send.
 void probe_when_quiet(Socket& socket);
 

@@ -81,7 +81,7 @@ void Lane::run(const std::stop_token& stop) {
     if (intake.more_waiting || due <= ended) continue;
     // Waking costs as much as a report does, so while input keeps coming the lane takes it on a beat.
     const Duration beat = host_->beat(ended);
-    if (heeds_links) {
+    if (heeds_links || mesh_.is_backed_up()) {
       io_.run_one_for(std::min(region::next_beat(began, beat), due) - ended);
     } else if (busy && intake.count > 0 && ended >= awake_until_) {
       nap_until(std::min(region::next_beat(began, beat), due));
@@ -196,10 +196,10 @@ void Lane::stay_in_touch() {
 }
 
 std::future<LaneSnapshot> Lane::snapshot() {
-  return asio::post(
-      io_, asio::use_future([this] {
-        return LaneSnapshot{host_->counters(), socket_.counters(), counters_, mesh_.link_count()};
-      }));
+  return asio::post(io_, asio::use_future([this] {
+                      return LaneSnapshot{host_->counters(), socket_.counters(), counters_,
+                                          mesh_.link_count(), mesh_.messages_expired()};
+                    }));
 }
 
 void Lane::pass_on(const MessageLabel& label, ByteView message, host::Delivery delivery) {

@@ -59,6 +59,8 @@ constexpr std::array kLaneMetrics{
     LaneMetric{"takeovers_total", "Times that this node began to lead a region.", FIELD(host.takeovers)},
     LaneMetric{"regions_led", "Regions that this node leads.", FIELD(host.regions_led)},
     LaneMetric{"regions_degraded", "Regions led without a majority.", FIELD(host.regions_degraded)},
+    LaneMetric{"regions_backed_off", "Regions led here whose quorum has lately been slow or silent.",
+               FIELD(host.regions_backed_off)},
     LaneMetric{"replicas_recovering", "Replicas that don't count yet.", FIELD(host.replicas_recovering)},
     LaneMetric{"dossiers_held", "Vehicles being judged here.", FIELD(host.dossiers_held)},
     LaneMetric{"second_tier_pairs", "Vehicle-object pairs in the second tier.",
@@ -75,6 +77,8 @@ constexpr std::array kLaneMetrics{
     LaneMetric{"link_sent_bytes_total", "Messages sent to other nodes.", FIELD(loop.message_bytes_sent)},
     LaneMetric{"messages_dropped_total", "Messages dropped for a dead link or a backlog.",
                FIELD(loop.messages_dropped)},
+    LaneMetric{"messages_expired_total", "Views and reports that waited too long for a full link.",
+               FIELD(messages_expired)},
     LaneMetric{"malformed_messages_total", "Nodes' messages that did not parse.",
                FIELD(host.malformed_messages)},
 };

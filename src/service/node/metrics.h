@@ -20,6 +20,7 @@ struct LaneSnapshot {
   SocketCounters socket;
   LoopCounters loop;
   std::size_t links = 0;
+  std::uint64_t messages_expired = 0;
 };
 
 struct NodeSnapshot {

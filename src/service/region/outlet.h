@@ -41,6 +41,8 @@ class Outlet {
   virtual bool time_untried(Instant /*now*/) const { return false; }
   // The latest time of day that is known to have come.
   virtual std::optional<WallTime> surely_past(Now /*now*/) const { return std::nullopt; }
+  // Whether the network has room for one more report on its way to its holder.
+  virtual bool may_send_stray(Instant /*now*/) { return true; }
   virtual void publish(const Record& record) = 0;
   virtual void settle(Finding finding) = 0;
 };

@@ -31,6 +31,7 @@ void Replica::stand(Epoch above, std::string_view why, Changes opening) {
   promise_ = Epoch{raw(above) + 1};
   granted_.reset();
   tolerance_.deposed();
+  unrest_.takeover_began(context_.now);
   store();
   leader_.reset();
   note(fmt::format("stands for epoch {}: {}", raw(promise_), why));
@@ -45,7 +46,7 @@ void Replica::renew_epoch() {
 // An unanswered candidate repeats its epoch, so being cut off costs one epoch however long it lasts.
 void Replica::tick(Standing& standing) {
   if (standing.tied) return withdraw();
-  standing.wake_at = context_.now + kRetry;
+  standing.wake_at = context_.now + retry_after(unrest_.backoff(context_.now));
   for (const NodeId voter : membership_after(promises_in(standing)).voters()) {
     if (voter != context_.self) ask_for_promise(standing, voter);
   }
@@ -90,10 +91,11 @@ void Replica::on_prepare(const Sender& sender, const pb::Prepare& prepare) {
     promise_ = epoch;
     granted_ = {from, prepare.nonce()};
     tolerance_.deposed();
+    unrest_.takeover_began(context_.now);
     store();
     if (!std::holds_alternative<Out>(role_)) follow(from, epoch);
   }
-  // Repeats that piled up during a pause mustn't each draw a copy of the state.
+  // Repeats that piled up during a pause, or cross a patch on a full link, mustn't each draw another.
   const bool is_paced = granted_ && prepare.has_version();
   if (is_paced && context_.now < granted_->patch_again_at) return;
   pb::Message reply;
@@ -111,8 +113,9 @@ void Replica::on_prepare(const Sender& sender, const pb::Prepare& prepare) {
     absence.set_silent_ms(since / 1ms);
   }
   if (is_paced) {
+    const int kilobytes = static_cast<int>(reply.ByteSizeLong() / 1000);
     granted_->patch_again_at =
-        context_.now + kRetry / 2 + static_cast<int>(reply.ByteSizeLong() / 1000) * kLatePerKilobyte;
+        context_.now + kRetry / 2 + kilobytes * kLatePerKilobyte + unrest_.backoff(context_.now);
   }
   send_once_synced(from, std::move(reply));
 }

@@ -8,8 +8,8 @@
 namespace harborline::replica {
 namespace {
 
-// An endorsement is repeated every kRetry for as long as it holds.
-constexpr Duration kEndorsementLife = 3 * kRetry;
+// An endorsement is repeated for as long as it holds.
+Duration life_of(const pb::Doubt& endorsement) { return 3 * retry_after(endorsement.backoff_ms() * 1ms); }
 
 // Of two that may stand, the lower does. Among disks in doubt that is the newest, whatever the preference.
 auto precedence(const Sender& sender, const pb::Doubt& doubt) {
@@ -25,6 +25,7 @@ Following& Replica::follow(NodeId leader, Epoch epoch) {
   if (epoch > leader_epoch_) tolerance_.leader_changed(context_.now);
   leader_ = leader;
   leader_epoch_ = epoch;
+  leader_spoke_ = context_.now;
   return role_.emplace<Following>(Following{.wake_at = context_.now + kSilence});
 }
 
@@ -41,9 +42,10 @@ void Replica::hear_leader(NodeId leader, const pb::Alive& alive, Duration silenc
   leader_heard_ = context_.now + (alive.pace() == pb::PACE_IDLE ? kPulse : 0s);
   auto* following = std::get_if<Following>(&role_);
   if (!alive.stalled()) {
+    unrest_.served(alive.slow(), context_.now);
     standby_ = alive.pace() == pb::PACE_STANDBY;
     if (alive.pace() != pb::PACE_ACTIVE) silence = kSilence + kPulse + (standby_ ? kStandbyInterval : 0s);
-    follow(leader, epoch) = {.heard_at = context_.now, .wake_at = context_.now + silence};
+    follow(leader, epoch) = {.heard_at = context_.now, .wake_at = context_.now + silence + forbearance()};
     return;
   }
   if (!following || !leader_ || epoch > leader_epoch_) following = &follow(leader, epoch);
@@ -117,9 +119,13 @@ bool Replica::is_stranded(Instant now) const {
   return is_active_follower() && (!following || following->given_up) && now - leader_heard_ >= kStranded;
 }
 
+// How much longer a leader may be silent before it is probed. One doubt draws dozens of messages.
+Duration Replica::forbearance() const { return std::min(unrest_.backoff(context_.now), kMostForbearance); }
+
 void Replica::suspect_leader(int unanswered) {
   auto* following = std::get_if<Following>(&role_);
   if (!following || following->given_up) return;
+  if (following->heard_at && context_.now - *following->heard_at < forbearance()) return;
   const auto silent_for =
       following->heard_at ? (context_.now - *following->heard_at) / kProbeInterval : kMostProbes;
   if (silent_for == 0) return;
@@ -170,10 +176,19 @@ void Replica::probe(Following& following, bool tell_others) {
     if (following.probes == 0 && leader_) tolerance_.probed(*leader_, context_.now);
     following.given_up = following.probes++ >= tolerance_.probes(context_.now);
   }
-  const Duration retry = knows_no_member() ? kLongestRetry : kRetry;
+  // One that has just started waits for the others to start, which is no trouble.
+  if (following.given_up && (leader_ || leader_heard_ != Instant{})) unrest_.troubled(context_.now);
+  // It backs off only from those that answer. Silent ones may be back at any moment.
+  const bool meets_silence =
+      following.endorsements.empty() || (leader_ && context_.now - leader_spoke_ > kSpeaksWithin);
+  const Duration usual = meets_silence ? kRetry : retry_after(unrest_.backoff(context_.now));
+  const Duration retry = knows_no_member() ? kLongestRetry : usual;
   following.wake_at = context_.now + (following.given_up ? retry : kProbeInterval);
+  // The others are told once. On a network that may be full, later probes are only counted.
+  const bool tells = tell_others && !std::exchange(following.told_others, true);
+  const bool asks = !tell_others || unrest_.backoff(context_.now) == 0s;
   for (const NodeId member : other_members()) {
-    if (tell_others || following.given_up || member == leader_) send_doubt(member, following);
+    if (following.given_up || tells || (asks && member == leader_)) send_doubt(member, following);
   }
   if (!following.given_up) return;
   // Every other member may have been replaced while this one was away.
@@ -192,6 +207,7 @@ pb::Doubt Replica::own_doubt(const Following& following) const {
                       membership().may_lead(context_.self));
   doubt.set_rank(rank_of(context_.self, preferred_));
   doubt.set_promise(raw(std::max(promise_, outbid_by_)));
+  doubt.set_backoff_ms(unrest_.backoff(context_.now) / 1ms);
   if (has_copy_) write(copy_.version(), *doubt.mutable_version());
   return doubt;
 }
@@ -204,7 +220,7 @@ void Replica::send_doubt(NodeId to, const Following& following) {
 
 void Replica::consider_standing(Following& following) {
   std::erase_if(following.endorsements, [this](const auto& entry) {
-    return context_.now - entry.second.heard_at > kEndorsementLife || !roster_.has(entry.first);
+    return context_.now - entry.second.heard_at > life_of(entry.second.doubt) || !roster_.has(entry.first);
   });
   std::vector votes{self().vote()};
   Epoch highest = std::max(promise_, outbid_by_);
@@ -227,7 +243,8 @@ void Replica::consider_standing(Following& following) {
   const Instant agreed_at = following.agreed_at.value_or(context_.now);
   following.agreed_at = agreed_at;
   const Instant stand_at =
-      std::max(following.stand_after, agreed_at + deference(following, own) + wait_for(to_consult));
+      std::max(following.stand_after,
+               end_of_backoff(following, agreed_at) + deference(following, own) + wait_for(to_consult));
   if (context_.now < stand_at) {
     following.wake_at = std::min(following.wake_at, stand_at);
   } else if (!context_.environment.is_ready_to_lead()) {
@@ -246,13 +263,29 @@ Duration Replica::wait_for(const std::vector<NodeId>& outsiders) const {
   return std::ranges::all_of(outsiders, has_failed) ? kPatience : kConsultFor;
 }
 
+// The second longest among those that have given up, since one alone may only have been cut off.
+Duration Replica::backoff(const Following& following) const {
+  std::vector backoffs{unrest_.backoff(context_.now), Duration{}};
+  for (const auto& [node, endorsement] : following.endorsements)
+    backoffs.emplace_back(endorsement.doubt.backoff_ms() * 1ms);
+  std::ranges::sort(backoffs, std::greater{});
+  return backoffs[1];
+}
+
+// A leader or candidate that still speaks is given all of it. One that is silent may be dead.
+Instant Replica::end_of_backoff(const Following& following, Instant agreed_at) const {
+  const Instant dead_at = std::max(agreed_at + kMostForbearance, leader_spoke_ + kSpeaksWithin);
+  return std::min(agreed_at + backoff(following), dead_at);
+}
+
 // How long to leave the takeover to others. After a restart, any that is yet to speak may have a newer copy.
 Duration Replica::deference(const Following& following, const pb::Doubt& own) const {
   Duration wait{};
   for (const NodeId member : other_members()) {
     if (const auto found = following.endorsements.find(member); found != following.endorsements.end()) {
       const auto& [sender, doubt, heard_at] = found->second;
-      if (doubt.may_stand() && precedence(sender, doubt) < precedence(self(), own)) wait += kPatience;
+      if (doubt.may_stand() && precedence(sender, doubt) < precedence(self(), own))
+        wait += kPatience + backoff(following) / 4;
     } else if (recovery_ != Recovery::kRecovered) {
       wait += kPatience;
     } else if (member != leader_ && rank_of(member, preferred_) < own.rank()) {

@@ -1,4 +1,6 @@
 // Commits. The leader stores a version while it sends it, and counts the members that have recovered.
+#include <numbers>
+
 #include "base/contains.h"
 #include "base/error.h"
 #include "replica/replica.h"
@@ -20,6 +22,14 @@ bool needs_confirming(const Change& change) {
 
 bool is_behind(const Peer& peer, const Leading& leading) {
   return peer.beat != leading.beat || may_admit(peer, leading);
+}
+
+// Each standby has its own phase, or a start or an outage would have them all refreshed at once for good.
+Instant next_refresh(RegionId region, NodeId standby, Instant now) {
+  constexpr double kGoldenRatio = std::numbers::phi;
+  const Duration phase =
+      from_seconds(seconds(kStandbyInterval) * kGoldenRatio * (raw(region) * kMembers + raw(standby)));
+  return now + kStandbyInterval - (now.time_since_epoch() + phase) % kStandbyInterval;
 }
 
 // A copy may take longer to arrive than the trail lasts, and only what changed meanwhile must follow it.
@@ -54,6 +64,27 @@ void Replica::seat_peers(Leading& leading) {
     const auto absent = absent_since_.extract(voter);
     leading.peers.push_back({.node = voter, .last_well = absent ? absent.mapped() : context_.now});
   }
+}
+
+// How long the quickest followers that make a quorum take to answer.
+Duration Replica::quorum_time(const Leading& leading) const {
+  std::vector<Duration> times{0s};
+  for (const Peer& peer : leading.peers)
+    times.push_back(std::max(peer.answered_in, context_.now - peer.asked_at.value_or(context_.now)));
+  std::ranges::sort(times);
+  return times[times.size() / 2];
+}
+
+// A long way is no sign of a full network, so this goes by the best that the node has seen.
+bool Replica::is_slowed(const Leading& leading) const {
+  return !leading.last_commit_started || quorum_time(leading) > context_.quickest_quorum + kSlowedBy;
+}
+
+// Standbys double what a leader sends, and help only if they are quicker than a follower. When all are slow,
+// the network is full or every disk is, so a follower is measured against the quickest.
+Duration Replica::late_after(const Leading& leading) const {
+  const Duration usual = quorum_time(leading);
+  return std::max(2 * usual, kLate) + std::min(unrest_.backoff(context_.now) / 2, 4 * usual);
 }
 
 // A standby is active for as long as those before it are too few to depend on.
@@ -107,6 +138,7 @@ void Replica::start_commit(Leading& leading, bool proposed) {
 
 void Replica::progress(Leading& leading) {
   leading.progressed_at = context_.now;
+  if (leading.pending && context_.now - leading.pending->started >= kStall) unrest_.troubled(context_.now);
   if (leading.handing && context_.now >= leading.handing->until) abandon_handover(leading);
   count_acks(leading);
   if (leading.pending && needs_election(leading)) return stand(promise_, "too many members have restarted");
@@ -136,6 +168,10 @@ void Replica::count_acks(Leading& leading) {
   leader_ = context_.self;
   leader_epoch_ = promise_;
   stand_backoff_ = {};
+  if (!leading.peers.empty())
+    context_.quickest_quorum =
+        std::min(context_.quickest_quorum, context_.now - *leading.last_commit_started);
+  unrest_.served(is_slowed(leading), context_.now);
   ++commits_;
   if (!to_confirm || context_.now - *leading.last_commit_started >= kConfirmWithin) return;
   start_commit(leading, true);
@@ -160,10 +196,17 @@ void Replica::replicate(Leading& leading) {
   const auto is_on_its_way = [this](const Peer& peer) {
     return peer.asked_at && !peer.is_late(context_.now);
   };
-  const bool is_overdue = leading.pending && context_.now - leading.pending->started >= kLate &&
+  const bool is_overdue = leading.pending &&
+                          context_.now - leading.pending->started >= std::min(late_after(leading), kLatest) &&
                           std::ranges::none_of(peers(), is_on_its_way);
   // A newcomer may be active, and is no part of the old roster's quorum.
   const bool is_changing = leading.pending && !membership_.next.empty();
+  // When every follower is late, the cause may well be a full network, which large patches would fill more.
+  // So a standby first shows that it answers.
+  const bool all_are_late =
+      leading.peers.size() > kActiveFollowers &&
+      std::ranges::all_of(std::span(leading.peers).first(kActiveFollowers),
+                          [this](const Peer& peer) { return peer.is_late(context_.now); });
   for (Peer& peer : leading.peers) {
     const bool is_successor = leading.handing && leading.handing->to == peer.node;
     const bool is_needed = contains(peers(), peer.node, &Peer::node) || is_overdue || is_changing ||
@@ -173,7 +216,8 @@ void Replica::replicate(Leading& leading) {
     if (peer.asked_at) {
       if (context_.now >= peer.remind_at) ask(leading, peer, false);
     } else if (is_behind(peer, leading) && ((is_needed && has_disk) || context_.now >= peer.refresh_at)) {
-      ask(leading, peer, peer.life && has_disk);
+      const bool is_untried = all_are_late && context_.now - peer.reached_at > kServed;
+      ask(leading, peer, peer.life && has_disk && !is_untried);
     } else if (is_called || (peer.may_be_active && has_disk && !is_needed)) {
       ask(leading, peer, false);  // Only for its answer, or to tell it that it is a standby.
     }
@@ -190,13 +234,13 @@ void Replica::ask(Leading& leading, Peer& peer, bool with_changes) {
     peer.told_standby = append.alive().pace() == pb::PACE_STANDBY && !append.alive().stalled();
     peer.asked_at = context_.now;
     const auto kilobytes = static_cast<int>(append.ByteSizeLong() / 1000);
-    peer.late_at = context_.now + kLate + kilobytes * kLatePerKilobyte;
+    peer.late_at = context_.now + std::min(late_after(leading), kLatest) + kilobytes * kLatePerKilobyte;
     peer.slowest_transfer = kilobytes * kSlowestPerKilobyte;
     peer.serial = ++leading.serial;
     peer.offered = with_changes ? version() : std::nullopt;
     copy_.keep_trail_to(versions_offered(leading));
   }
-  peer.remind_at = context_.now + kRetry;
+  peer.remind_at = context_.now + retry_after(unrest_.backoff(context_.now));
   append.set_serial(peer.serial);
   append.set_beat(leading.beat);
   *append.mutable_committed() = committed_;
@@ -217,10 +261,12 @@ void Replica::on_ack(Leading& leading, const Sender& sender, const pb::Ack& ack)
   // A beat counts only with the recovery that was sent beside it.
   peer->heard(sender, leading.beat);
   peer->beat = held == version() ? ack.beat() : 0;
+  if (peer->asked_at) peer->late_at = std::max(peer->late_at, *peer->asked_at + late_after(leading));
   peer->answered(held, context_.now);
   peer->may_be_active = !peer->told_standby;
-  if (peer->beat != 0 || peer->fitness == Fitness::kFailedDisk)
-    peer->refresh_at = context_.now + kStandbyInterval;
+  // Where an answer takes longer than a round, a standby that had to draw level would be asked for ever.
+  if (peer->beat != 0 || (held && held == peer->offered) || peer->fitness == Fitness::kFailedDisk)
+    peer->refresh_at = next_refresh(region_, peer->node, context_.now);
   progress(leading);
 }
 
@@ -244,6 +290,7 @@ void Replica::on_doubt(Leading& leading, const Sender& sender, const pb::Doubt& 
 
 void Replica::describe(const Leading& leading, NodeId follower, pb::Alive& alive) const {
   alive.set_epoch(raw(promise_));
+  alive.set_slow(is_slowed(leading));
   alive.set_stalled(leading.pending && context_.now - leading.pending->started >= kStall);
   if (const auto peer = std::ranges::find(peers(), follower, &Peer::node);
       peer == peers().end() || peer->fitness == Fitness::kFailedDisk) {

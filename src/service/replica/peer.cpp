@@ -26,6 +26,7 @@ void Peer::answered(std::optional<Version> held, Instant now) {
   if (is_late(now)) late_until = now + kLateMemory;
   if (fitness != Fitness::kSlowDisk) last_well = now;
   reached_at = std::max(reached_at, *asked_at);
+  if (offered) answered_in = now - *asked_at;
   asked_at.reset();
   answered_serial = serial;
   version = held;

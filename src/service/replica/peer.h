@@ -28,6 +28,7 @@ struct Peer {
   std::optional<Version> offered;   // By that Append, if it had changes.
   Duration slowest_transfer{};      // How long it may take over a narrow link. Zero once the link has broken.
   std::uint64_t answered_serial = 0;
+  Duration answered_in{};  // Of the latest that had changes.
   Instant polled_at{-1h};
   Instant reached_at{-1h};    // When the latest Append or poll that it has answered was sent.
   Instant confirmed_at{-1h};  // The same for a poll, if it had recovered.

@@ -7,7 +7,9 @@ namespace harborline::replica {
 
 Instant Replica::next_poll(const Leading& leading) const {
   if (!leading.pending || is_idle(leading, leading.pending->started)) return Instant::max();
-  return std::max(leading.pending->started + kPollAfter, leading.polled_at + kRetry);
+  const bool is_answered = leading.confirmed_at >= leading.polled_at;
+  const Duration gap = is_answered ? kRetry : retry_after(unrest_.backoff(leading.polled_at));
+  return std::max(leading.pending->started + kPollAfter, leading.polled_at + gap);
 }
 
 void Replica::poll(Leading& leading) {

@@ -189,6 +189,11 @@ bool Registers::is_stranded(RegionId region, Instant now) const {
   return replica && replica->is_stranded(now);
 }
 
+Unrest Registers::unrest(RegionId region) const {
+  const Replica* replica = find(region);
+  return replica ? replica->unrest() : Unrest{};
+}
+
 bool Registers::is_in_every_quorum(RegionId region) const {
   const Replica* replica = find(region);
   return replica && replica->is_in_every_quorum();

@@ -15,6 +15,7 @@
 #include "replica/environment.h"
 #include "replica/placement.h"
 #include "replica/status.h"
+#include "replica/unrest.h"
 
 namespace harborline::replica {
 
@@ -91,6 +92,7 @@ class Registers {
   bool is_stranded(RegionId region, Instant now) const;
   // The region has so few members that none can commit without this one.
   bool is_in_every_quorum(RegionId region) const;
+  Unrest unrest(RegionId region) const;
 
   // Nothing if this node has no replica of the region.
   std::optional<Route> route(RegionId region) const;

@@ -58,6 +58,7 @@ void Replica::receive(NodeId from, const pb::Message& message) {
   if (sender.recovery != Recovery::kRecovered) tolerance_.restarted(from);
   tolerance_.heard(from, context_.now);
   absent_since_.erase(from);
+  if (from == leader_) leader_spoke_ = context_.now;
 
   const Roster roster = read(message.roster());
   if (message.has_objection()) return on_objection(roster, message.objection());
@@ -119,6 +120,7 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
   if (standing && message.has_doubt()) {
     pb::Message reply;
     reply.mutable_alive()->set_epoch(raw(promise_));
+    reply.mutable_alive()->set_slow(true);
     reply.mutable_alive()->set_stalled(context_.now - standing->since >= kStall);
     send(from, std::move(reply));
   } else if (following && message.has_handover() && version_in(message.handover()) == version() &&

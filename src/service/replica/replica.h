@@ -10,7 +10,9 @@
 #include "replica/lineage.h"
 #include "replica/roles.h"
 #include "replica/status.h"
+#include "replica/timing.h"
 #include "replica/tolerance.h"
+#include "replica/unrest.h"
 
 namespace harborline::replica {
 
@@ -22,6 +24,7 @@ struct Context {
   Instant started;
   Instant now;
   bool retiring = false;
+  Duration quickest_quorum = kLate;  // Of the commits that it has led, if any was quicker.
 };
 
 // One node's part in one region's register. spec/register.pml models its safety rules. Each group of private
@@ -57,6 +60,7 @@ class Replica {
   std::span<const Peer> all_peers() const;
   bool follows(NodeId leader) const { return is_active_follower() && leader_ == leader; }
   bool is_stranded(Instant now) const;
+  const Unrest& unrest() const { return unrest_; }
   bool is_in_every_quorum() const { return membership().voters().size() <= 2; }
   std::vector<NodeId> passed_over() const;
 
@@ -141,6 +145,9 @@ class Replica {
   void consider_standing(Following& following);
   std::vector<NodeId> unheard_outsiders() const;
   Duration wait_for(const std::vector<NodeId>& outsiders) const;
+  Duration forbearance() const;
+  Duration backoff(const Following& following) const;
+  Instant end_of_backoff(const Following& following, Instant agreed_at) const;
   Duration deference(const Following& following, const pb::Doubt& own) const;
 
   // election.cpp
@@ -162,6 +169,9 @@ class Replica {
   // leading.cpp
   Leading& lead(Changes opening);
   void seat_peers(Leading& leading);
+  Duration quorum_time(const Leading& leading) const;
+  bool is_slowed(const Leading& leading) const;
+  Duration late_after(const Leading& leading) const;
   void rank_peers(Leading& leading) const;
   void start_commit(Leading& leading, bool proposed);
   void write_record(Changes changes);
@@ -242,8 +252,10 @@ class Replica {
   std::optional<NodeId> leader_;
   Epoch leader_epoch_{};
   Instant leader_heard_;
+  Instant leader_spoke_;  // Anything at all, as a candidate too.
   bool standby_ = false;
   Tolerance tolerance_;
+  Unrest unrest_;
   // Members that were silent when this replica last led or was handed the lead, and have been since. Their
   // absence goes on counting.
   std::map<NodeId, Instant> absent_since_;

@@ -22,8 +22,9 @@ struct Following {
   };
 
   std::optional<Instant> heard_at;  // The last sign of a leader that commits.
-  int probes = 0;                   // Sent since then.
-  bool given_up = false;            // It has given up on the leader, or has none.
+  int probes = 0;                   // Counted since then.
+  bool told_others = false;
+  bool given_up = false;  // It has given up on the leader, or has none.
   bool tested_disk = false;
   std::map<NodeId, Endorsement> endorsements;
   std::optional<Instant> agreed_at;  // When it first found that a quorum had given up.

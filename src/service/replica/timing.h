@@ -1,6 +1,8 @@
 // Every time-out of the register. They decide when it acts, and never whether a commit is safe.
 #pragma once
 
+#include <algorithm>
+
 #include "base/time.h"
 
 namespace harborline::replica {
@@ -18,6 +20,11 @@ inline constexpr Duration kStandbyInterval = 3s;
 // A follower that takes this long to answer is late, and the standbys are asked too. It must exceed the three
 // beats of sleeping nodes that an answer takes, and leave a standby as long before the commit stalls.
 inline constexpr Duration kLate = 55ms;
+// Where the quickest followers are slow too, it is allowed twice their time, up to this. Longer spares a full
+// network more, and leaves a standby less of the lease.
+inline constexpr Duration kLatest = 400ms;
+// A quorum that takes this much longer than it can is slowed. It must exceed the beats of sleeping nodes.
+inline constexpr Duration kSlowedBy = 40ms;
 // A large request is allowed longer, or a second standby would get a copy only because the first was long.
 inline constexpr Duration kLatePerKilobyte = 100us;
 // A standby then stays active for this long.
@@ -59,8 +66,15 @@ inline constexpr Duration kAloneFor = 8s;
 inline constexpr Duration kSurelySilentAfter = kAloneFor + 100ms;
 // How often an unanswered request is repeated. Shorter heals sooner, and sends more to dead nodes.
 inline constexpr Duration kRetry = 50ms;
+// The same for a replica that has backed off. Longer is later to find that a fault is over.
+constexpr Duration retry_after(Duration backoff) { return kRetry + std::min<Duration>(backoff / 2, 250ms); }
 // The wait between the questions of a node that knows no roster, and the longest after a failed candidacy.
 inline constexpr Duration kLongestRetry = 400ms;
+// A follower that has backed off waits this much longer to probe its leader, and again to replace it. It must
+// exceed the spread with which links return after an outage. Longer is later to replace one that died in it.
+inline constexpr Duration kMostForbearance = 250ms;
+// It also waits while the leader has spoken this lately. Longer allows for a large patch on a full link.
+inline constexpr Duration kSpeaksWithin = 700ms;
 // How long a follower leaves a takeover to a better placed one. Shorter risks a duel.
 inline constexpr Duration kPatience = 100ms;
 // The same, for each better placed one that has yet to give up.

@@ -1,0 +1,71 @@
+// Trouble that strikes every member at once is waited out, and one member's is mended as fast as ever.
+#include <gtest/gtest.h>
+
+#include "tests/replica/rig.h"
+
+namespace harborline::replica {
+namespace {
+
+void cut_all(Rig& rig, Duration span) {
+  for (int node = 0; node < 5; ++node) rig.isolate(node);
+  rig.run(span);
+  rig.heal();
+}
+
+Duration failover(Rig& rig) {
+  const int leader = rig.leader().value_or(0);
+  rig.kill(leader);
+  return rig.run_until([&] { return rig.leader().has_value(); }, 5s);
+}
+
+TEST(Backoff, ALeaderWhoseLinksAreTheLastToReturnIsKept) {
+  for (const Duration outage : {1s, 3s, 20s}) {
+    Rig rig(5);
+    rig.run(5s);
+    cut_all(rig, outage);
+    rig.isolate(0);
+    rig.run(150ms);
+    rig.heal();
+    rig.run(3s);
+    EXPECT_EQ(rig.epoch(), 1) << outage / 1s;
+    EXPECT_EQ(rig.leader(), 0);
+  }
+}
+
+TEST(Backoff, OneThatDiedInTheOutageIsReplacedSoonAfter) {
+  Rig rig(5);
+  rig.run(5s);
+  rig.cut_power(0);
+  cut_all(rig, 20s);
+  EXPECT_LT(rig.run_until([&] { return rig.leader().has_value(); }, 5s), 500ms);
+}
+
+TEST(Backoff, ItIsOverSecondsAfterTheOutageAndALoneFollowersSlowsNoFailover) {
+  Rig calm(5);
+  calm.run(5s);
+  const Duration usual = failover(calm);
+
+  Rig rig(5);
+  rig.run(5s);
+  cut_all(rig, 20s);
+  rig.run(5s);
+  rig.isolate(2);
+  rig.run(5s);
+  rig.heal();
+  rig.run(200ms);
+  EXPECT_LE(failover(rig), usual + 10ms);
+}
+
+TEST(Backoff, StandbysAreLeftOutWhenTheyAreAsSlowAsTheFollowers) {
+  Rig rig(5);
+  for (int node = 0; node < 5; ++node) rig.set_sync_time(node, 70ms);
+  rig.run(10s);
+  std::map<int, int> sent_to;
+  rig.on_send = [&](int from, int to, const Bytes&) { sent_to[to] += from == 0 ? 1 : 0; };
+  rig.run(10s);
+  EXPECT_EQ(rig.epoch(), 1);
+  EXPECT_LT(5 * (sent_to[3] + sent_to[4]), sent_to[1] + sent_to[2]);
+}
+
+}  // namespace
+}  // namespace harborline::replica
