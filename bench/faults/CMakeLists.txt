@@ -3,7 +3,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX /main.cpp$)
 add_library(fault-testbed STATIC ${sources})
 target_include_directories(fault-testbed PUBLIC ${PROJECT_SOURCE_DIR})
-target_link_libraries(fault-testbed PUBLIC hl_host hl_client)
+target_link_libraries(fault-testbed PUBLIC hl_link hl_client)
 add_executable(fault-simulator main.cpp)
 target_link_libraries(fault-simulator PRIVATE fault-testbed CLI11::CLI11)
 add_dependencies(unit-tests fault-simulator)
@@ -17,6 +17,8 @@ add_test(NAME Faults.PromisesHoldWhenSparesFrontForTheVehicles
          COMMAND fault-simulator --crowd 2 --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,20,200>)
 add_test(NAME Faults.PromisesHoldWithDriftOverloadNewMapsAndVouches
          COMMAND fault-simulator --strain --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,20,300>)
+add_test(NAME Faults.ServiceReturnsOverANarrowBackhaul
+         COMMAND fault-simulator --narrow --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,8,100>)
 add_test(NAME Faults.StateAndMemoryStayFlatAsVehiclesComeAndGo COMMAND fault-simulator --soak 16)
 add_test(NAME Faults.OneZoneOfThreeIsLost
          COMMAND fault-simulator --zones 3 --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,8,120>)

@@ -25,6 +25,7 @@ struct Options {
   int zones = 0;
   std::size_t crowd = SIZE_MAX;
   bool strain = false;
+  bool narrow = false;
   bool trace = false;
 };
 
@@ -37,6 +38,7 @@ bool run_seed(std::uint64_t seed, const Options& options, const Town& town, Tall
   World world(seed, options.trace);
   world.crowd_limit = options.crowd;
   world.strained = options.strain;
+  world.narrow = options.narrow;
   try {
     const auto story = options.zones > 0 ? lose_a_zone : play;
     options.soak_minutes > 0 ? soak(world, town, options.soak_minutes * 1min) : story(world, town);
@@ -135,6 +137,8 @@ int run(int argc, char** argv) {
   app.add_option("--crowd", options.crowd, "Spares front for a region that has this many vehicles")
       ->check(CLI::PositiveNumber);
   app.add_flag("--strain", options.strain, "Add drifting clocks, overload, new maps and vouches");
+  app.add_flag("--narrow", options.narrow,
+               "Leave the backhaul little spare bandwidth, and set off a rush on it");
   app.add_flag("--trace", options.trace, "Print each fault, takeover, handoff and flag, and the nodes' logs");
   CLI11_PARSE(app, argc, argv);
 

@@ -187,6 +187,44 @@ void Nemesis::stop_all(Duration span) {
   for (Machine& machine : testbed_.machines) machine.crash(crash, world_.between(span / 2, span));
 }
 
+void Nemesis::cut_backhaul(Duration span) {
+  Network& network = testbed_.network;
+  world_.tally.count(Fault::kPartition);
+  world_.trace("FAULT the backhaul is out for {} ms", span / 1ms);
+  for (int from = 0; from < kMachines; ++from) {
+    for (int to = 0; to < kMachines; ++to) {
+      if (from == to) continue;
+      network.block(from, to);
+      undo_after(span, [&network, from, to] { network.unblock(from, to); });
+    }
+  }
+}
+
+void Nemesis::choke_backhaul(double share_left, Duration span) {
+  Bandwidth& bandwidth = testbed_.network.backhaul().bandwidth;
+  world_.trace("FAULT the backhaul has {:.2f} of its bandwidth for {} ms", share_left, span / 1ms);
+  undo_after(span, [&bandwidth, before = bandwidth] { bandwidth = before; });
+  bandwidth.shared *= share_left;
+  bandwidth.each_machine *= share_left;
+}
+
+void Nemesis::slow_all_disks(Duration span) {
+  const Duration delay = world_.scattered(30ms, 500ms);
+  world_.trace("FAULT every sync takes {} ms or more, for {} ms", delay / 1ms, span / 1ms);
+  for (Machine& machine : testbed_.machines) {
+    world_.tally.count(Fault::kSlowDisk);
+    machine.set_disk_delay(delay);
+    undo_after(span, [this, &machine] { machine.set_disk_delay(disk_delay_); });
+  }
+}
+
+void Nemesis::slow_radio(Duration span) {
+  world_.tally.count(Fault::kBadWeather);
+  world_.trace("FAULT the radio is slow for {} ms", span / 1ms);
+  testbed_.network.weather.radio_delay = world_.between(25ms, 100ms);
+  undo_after(span, [this] { testbed_.network.weather = fair_weather_; });
+}
+
 void Nemesis::silence(Duration span) {
   calm_at_ = std::max(calm_at_, world_.now() + span);
   Vehicle& vehicle = testbed_.vehicles[world_.chance(0.5) ? Convoy::kLiar : Convoy::kCommuter];

@@ -21,6 +21,12 @@ class Nemesis {
   void maroon(const Machine& machine, Duration span);
   void stop_all(Duration span);
   void silence(Duration span);
+  // These strike every machine at once.
+  void cut_backhaul(Duration span);
+  void choke_backhaul(double share_left, Duration span);
+  void slow_all_disks(Duration span);
+  // Answers come so late that every client resends.
+  void slow_radio(Duration span);
   // These two go beyond that. Every machine stops, and three or four come back blank.
   void lose_most_disks(Duration span);
   void vouch(Machine& machine, RegionId region);

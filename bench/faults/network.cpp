@@ -56,7 +56,12 @@ void Network::send_message(int from, int to, RegionId region, ByteView message, 
   const bool local = from == to;
   if (!local && delivery == host::Delivery::kFleeting && world_.chance(weather.loss))
     return world_.note_wait(World::kHoldUp);
-  const Duration wait = local ? 10us : delay(weather.link_delay);
+  if (backhaul_ && !local) return backhaul_->send(from, to, region, message, delivery);
+  carry(from, to, region, message, {});
+}
+
+void Network::carry(int from, int to, RegionId region, ByteView message, Duration queued) {
+  const Duration wait = from == to ? 10us : queued + delay(weather.link_delay);
   world_.note_wait(wait);
   link(from, to).in_flight.push_back({world_.now() + wait, region, Bytes(message.begin(), message.end())});
   if (!link(from, to).pumping) pump_after(from, to, wait);
@@ -73,6 +78,7 @@ void Network::break_link(int one, int other) {
   world_.note_wait(World::kHoldUp);
   for (const auto& [from, to] : {std::pair{one, other}, std::pair{other, one}}) {
     link(from, to).in_flight.clear();
+    if (backhaul_) backhaul_->reset(from, to);
     pump_after(from, to, {});
     stations_[from]->on_link_lost(to);
   }
@@ -85,6 +91,7 @@ void Network::set_power(int machine, Power power) {
     if (peer == machine) continue;
     std::deque<Message>& sent = link(machine, peer).in_flight;
     sent.resize(world_.below(sent.size() + 1));
+    if (backhaul_) backhaul_->reset(machine, peer);
     if (power == Power::kOn) break_link(machine, peer);
     if (power != Power::kRefusing || blocks_[machine][peer] > 0) continue;
     world_.after(3 * weather.link_delay, [this, machine, peer] { break_link(machine, peer); });
@@ -102,7 +109,7 @@ void Network::pump(int from, int to) {
   Link& pumped = link(from, to);
   while (!pumped.in_flight.empty()) {
     const bool blocked = blocks_[from][to] > 0;
-    const bool open = !blocked && power_[to] == Power::kOn;
+    const bool open = is_open(from, to);
     if (!open) world_.note_wait(World::kHoldUp);
     const bool refused = blocked ? cuts_refuse : power_[to] == Power::kRefusing;
     const Duration patience = open ? 0us : refused ? kRedial : link_timeout_;

@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "bench/faults/world.h"
+#include "bench/faults/backhaul.h"
 #include "host/host.h"
 
 namespace harborline::faults {
@@ -31,7 +31,7 @@ struct Weather {
 
 // Datagrams as UDP carries them, and links as TCP does: in order, held up by a partition, and lost only when
 // the link breaks, which both ends are told of.
-class Network {
+class Network final : Backhaul::Ends {
  public:
   enum class Power : std::uint8_t { kOn, kRefusing, kSilent };
 
@@ -46,8 +46,12 @@ class Network {
   // Blocks nest, so that partitions may overlap.
   void block(int from, int to) { ++blocks_[from][to]; }
   void unblock(int from, int to);
-  void break_link(int one, int other);
+  void break_link(int one, int other) override;
   void set_power(int machine, Power power);
+  // From the first call on, messages between machines use bandwidth.
+  Backhaul& backhaul() {
+    return backhaul_ ? *backhaul_ : backhaul_.emplace(world_, static_cast<Ends&>(*this), machines_);
+  }
 
   // When the datagram that is being delivered was sent.
   Duration delivered_was_sent() const { return delivered_was_sent_; }
@@ -70,6 +74,8 @@ class Network {
   };
 
   Link& link(int from, int to) { return links_[from * machines_ + to]; }
+  bool is_open(int from, int to) const override { return blocks_[from][to] == 0 && power_[to] == Power::kOn; }
+  void carry(int from, int to, RegionId region, ByteView message, Duration queued) override;
   Duration delay(Duration base);
   void pump_after(int from, int to, Duration wait);
   void pump(int from, int to);
@@ -81,6 +87,7 @@ class Network {
   std::vector<std::vector<int>> blocks_;
   std::vector<Link> links_;
   std::vector<Power> power_;
+  std::optional<Backhaul> backhaul_;
   Duration delivered_was_sent_{};
   std::uint64_t fingerprint_ = 0;
 };

@@ -29,6 +29,14 @@ constexpr Duration kFreshDatedWithin = 75ms;
 // A clock that is behind by just what the radio delays looks right until a round trip is quick.
 constexpr Duration kSlowestRadio = 200ms;
 constexpr float kPlacedWithinM = 3.6F;
+// A narrow backhaul has this many times the bandwidth of the busiest second without a fault.
+constexpr double kLeastHeadroom = 1.5;
+constexpr double kMostHeadroom = 2.5;
+// And at least this many bytes a second to spare for each replica, since an election costs the same with any
+// load.
+constexpr double kSpareForAReplica = 100e3 / 8;
+constexpr int kSecondsMeasured = 4;
+constexpr Duration kLongestRush = 30s;
 
 std::optional<std::string> lapse(Testbed& testbed) {
   if (auto flaw = testbed.flaw()) return flaw;
@@ -217,6 +225,59 @@ void vouching(Testbed& testbed, Nemesis& nemesis) {
   nemesis.rage(world.now() + world.between(1s, 3s));
 }
 
+void narrow_backhaul(Testbed& testbed) {
+  World& world = testbed.world;
+  Backhaul& backhaul = testbed.network.backhaul();
+  await(world, kRecoverWithin, [&] { return lapse(testbed); });
+  backhaul.take_usage();
+  Bandwidth usual{0, 0};
+  for (int second = 0; second < kSecondsMeasured; ++second) {
+    world.run_for(1s);
+    const Bandwidth used = backhaul.take_usage();
+    usual = {std::max(usual.shared, used.shared), std::max(usual.each_machine, used.each_machine)};
+  }
+  const double headroom = world.chance(0.5) ? kLeastHeadroom : world.between(kLeastHeadroom, kMostHeadroom);
+  const int limited = world.below(3);  // The shared wire, each machine's, or both.
+  Bandwidth& bandwidth = backhaul.bandwidth;
+  const double spare = kSpareForAReplica * static_cast<double>(testbed.ledger.region_count());
+  if (limited != 1) bandwidth.shared = std::max(headroom * usual.shared, usual.shared + kMachines * spare);
+  if (limited != 0)
+    bandwidth.each_machine = std::max(headroom * usual.each_machine, usual.each_machine + spare);
+  bandwidth.buffer = world.scattered(10ms, 300ms);
+  world.trace("the backhaul has {:.0f} bytes a second, {:.0f} for each machine, and buffers of {} ms",
+              bandwidth.shared, bandwidth.each_machine, bandwidth.buffer / 1ms);
+}
+
+// Something makes every machine want more of a narrow backhaul at once, which must not outlast its cause.
+void rush(Testbed& testbed, Nemesis& nemesis) {
+  World& world = testbed.world;
+  narrow_backhaul(testbed);
+  const Duration span = world.scattered(300ms, kLongestRush);
+  switch (world.below(8)) {
+    case 0:
+      world.tally.count(Fault::kCityPowerCut);
+      for (Machine& machine : testbed.machines) nemesis.take_down(machine, span - world.between(0ms, 300ms));
+      return;
+    case 1:
+      return nemesis.slow_all_disks(span);
+    case 2:
+      return nemesis.slow_radio(span);
+    case 3:
+      return nemesis.choke_backhaul(world.between(0.05, 0.6), span);
+    case 4:
+      return nemesis.rage(world.now() + world.between(1s, 5s));
+    default:
+      return nemesis.cut_backhaul(span);
+  }
+}
+
+void demand_fresh_scenes(Testbed& testbed, Duration from) {
+  testbed.world.run_for(std::max(from - testbed.world.now(), Duration{}));
+  for (Vehicle& vehicle : testbed.vehicles) vehicle.take_outcomes();
+  testbed.world.run_for(4s);
+  testbed.demand_fresh(99);
+}
+
 enum class Story : std::uint8_t {
   kStorm,
   kAmbush,
@@ -229,14 +290,16 @@ enum class Story : std::uint8_t {
   kNight,
   kOneRegion,
   kAbsence,
-  kVouching  // Only in a strained run.
+  kVouching,  // Only in a strained run.
+  kRush       // Every narrow run.
 };
-constexpr std::array<std::string_view, 12> kStoryNames{"storm",   "ambush",     "handoffs", "hunt",
-                                                       "parking", "stranding",  "outage",   "loss",
-                                                       "night",   "one region", "absence",  "vouching"};
-constexpr std::array<int, kStoryNames.size()> kStoryPercent{51, 15, 2, 5, 10, 5, 2, 1, 4, 4, 1, 0};
+constexpr std::array<std::string_view, 13> kStoryNames{
+    "storm", "ambush", "handoffs",   "hunt",    "parking",  "stranding", "outage",
+    "loss",  "night",  "one region", "absence", "vouching", "rush"};
+constexpr std::array<int, kStoryNames.size()> kStoryPercent{51, 15, 2, 5, 10, 5, 2, 1, 4, 4, 1, 0, 0};
 
 Story draw_story(World& world) {
+  if (world.narrow) return Story::kRush;
   if (world.strained && world.chance(0.1)) return Story::kVouching;
   std::size_t story = 0;
   for (int left = world.below(100); left >= kStoryPercent.at(story); ++story) left -= kStoryPercent.at(story);
@@ -285,6 +348,8 @@ void play(World& world, const Town& town) {
     absence(testbed, nemesis);
   } else if (story == Story::kVouching) {
     vouching(testbed, nemesis);
+  } else if (story == Story::kRush) {
+    rush(testbed, nemesis);
   } else if (story == Story::kStranding) {
     stranding(testbed, nemesis);
   } else if (story <= Story::kHunt) {
@@ -294,6 +359,7 @@ void play(World& world, const Town& town) {
   }
   const Duration recovery =
       demand_recovery(testbed, nemesis, story == Story::kLoss ? kReplaceWithin : kRecoverWithin);
+  if (story == Story::kRush) demand_fresh_scenes(testbed, nemesis.calm_at() + kRecoverWithin);
   const Duration misdating = testbed.referee.take_worst_misdating();
   const auto& faults = world.tally.faults;
   require(misdating <= kDatedWithin ||

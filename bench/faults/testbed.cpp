@@ -26,6 +26,17 @@ Machine* Testbed::leader_of(RegionId region) {
   return nullptr;
 }
 
+void Testbed::demand_fresh(int odds) {
+  int fresh = 0;
+  int others = 0;
+  for (Vehicle& vehicle : vehicles) {
+    const Vehicle::Outcomes outcomes = vehicle.take_outcomes();
+    fresh += outcomes.fresh;
+    others += outcomes.degraded + outcomes.missed;
+  }
+  require(fresh >= odds * others, "recovery: {} scenes were fresh, and {} were not", fresh, others);
+}
+
 std::optional<std::string> Testbed::flaw() {
   for (std::size_t index = 0; index < ledger.region_count(); ++index) {
     const auto region = static_cast<RegionId>(index);

@@ -14,6 +14,8 @@ struct Testbed {
   Machine* leader_of(RegionId region);
   // Why the cluster is not whole: a region without a leader, or with a member that is down or not caught up.
   std::optional<std::string> flaw();
+  // Since the vehicles' outcomes were last taken, this many reports got a fresh scene for each that did not.
+  void demand_fresh(int odds);
 
   World& world;
   std::shared_ptr<const cluster::Cluster> cluster;

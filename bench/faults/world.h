@@ -92,6 +92,7 @@ class World {
   Tally tally;
   std::size_t crowd_limit = SIZE_MAX;  // Every machine's.
   bool strained = false;               // Clocks drift, and there are more kinds of fault.
+  bool narrow = false;                 // The backhaul has little more than the usual bandwidth.
 
  private:
   static constexpr int kLivelock = 100'000;

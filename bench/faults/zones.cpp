@@ -112,17 +112,6 @@ void serve_until(Testbed& testbed, const std::function<bool()>& is_done) {
   }
 }
 
-void demand_nearly_all_fresh(Testbed& testbed) {
-  int fresh = 0;
-  int others = 0;
-  for (Vehicle& vehicle : testbed.vehicles) {
-    const Vehicle::Outcomes outcomes = vehicle.take_outcomes();
-    fresh += outcomes.fresh;
-    others += outcomes.degraded + outcomes.missed;
-  }
-  require(fresh >= 999 * others, "zones: {} scenes were fresh, and {} were not", fresh, others);
-}
-
 }  // namespace
 
 void lose_a_zone(World& world, const Town& town) {
@@ -150,7 +139,7 @@ void lose_a_zone(World& world, const Town& town) {
     for (Vehicle& vehicle : testbed.vehicles) vehicle.take_outcomes();
     serve_for(span - 300ms);
     zone.demand_rebuilt();
-    demand_nearly_all_fresh(testbed);
+    testbed.demand_fresh(999);
   }
   if (is_alone) {
     serve_for(span);
