@@ -64,6 +64,9 @@ With five cars, the usual traffic is 1.3 Mbit/s, and messages that cost the same
 | slow commits alone hold a backoff of 200 ms | 3 in 1,000, then 5 in 1,500 with fairer wires |
 | a standby's refresh ends when it has what it was sent, and a new leader counts as slow until it commits | 0 in 1,000 |
 
+Two of the next 1,000 seeds failed. In one, a choke of 27 s set back a clock that had never been confirmed, so a node that has backed off now excuses late bulletins.
+In the other, after a choke to 7%, a vehicle still lacked weight at 5 s, after the handovers back to the preferred leaders. That is open (`--narrow --seed 7100225`).
+
 The floor is a change of the claim and not of the product. Below it, 3% of seeds took over 5 s.
 
 - **A slow standby was asked for ever.** Its refresh ended only when it held the newest version, which it never does if an answer takes longer than a round. The small live test failed with 84% fresh until this was fixed.

@@ -61,6 +61,8 @@ class FleetClock {
 
   // The fleet's time of day, less the node's.
   Duration offset() const { return offset_; }
+  // Links may be full, so a bulletin's lateness says nothing of the clock.
+  void excuse_late_bulletins() { ahead_of_leaders_since_.reset(); }
 
  private:
   // Of the offset.

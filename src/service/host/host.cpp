@@ -292,6 +292,7 @@ void Host::sweep(Now now) {
   const std::vector<replica::ReplicaStatus> replicas = registers_.status(now.mono);
   balance(replicas, now.mono);
   for (const replica::ReplicaStatus& status : replicas) {
+    if (registers_.unrest(status.route.region).backoff(now.mono) > 0s) clock_.excuse_late_bulletins();
     counters.replicas_recovering += status.role == replica::Role::kRecovering ? 1 : 0;
     if (status.role == replica::Role::kFollower &&
         (sweeps_ + raw(status.route.region)) % kSweepsPerGreeting == 0)
