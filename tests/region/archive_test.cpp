@@ -5,6 +5,7 @@
 #include <set>
 
 #include "region/holdings.h"
+#include "schema/stored_flags.h"
 
 namespace harborline::region {
 namespace {
@@ -17,8 +18,8 @@ constexpr VehicleId kCrowd{99};
 class FullArchive : public testing::Test {
  protected:
   void raise(VehicleId vehicle, std::uint32_t serial, HoldCause hold = HoldCause::kNone) {
-    archive.add(
-        FlagEvidence{.flag = {.vehicle = vehicle, .serial = serial, .time = time += 1s, .hold = hold}});
+    archive.add(FlagEvidence{.flag = {.vehicle = vehicle, .serial = serial, .time = time += 1s, .hold = hold},
+                             .samples = {EvidenceSample{}}});
   }
 
   void raise_many(std::uint32_t count) {
@@ -45,6 +46,15 @@ class FullArchive : public testing::Test {
     std::vector<std::uint64_t> vehicles;
     for (const FlagRecord& flag : successor.flags()) {
       if (flag.vehicle != kCrowd) vehicles.push_back(raw(flag.vehicle));
+    }
+    return vehicles;
+  }
+
+  std::vector<std::uint64_t> vehicles_with_evidence() const {
+    std::vector<std::uint64_t> vehicles;
+    for (const auto& [key, value] : state) {
+      if (key.table == Table::kFlag && !schema::read_flag(key, value).value().samples.empty())
+        vehicles.push_back(key.id);
     }
     return vehicles;
   }
@@ -87,6 +97,30 @@ TEST_F(FullArchive, KeepsOnlyTheOldFlagsThatTheirDossiersDoNotShowClosed) {
   raise_many(2 * kKept + 128);
   EXPECT_THAT(vehicles_beside_the_crowd(), ElementsAre(2, 3));
   EXPECT_EQ(archive.flags().size(), kKept + 2);
+}
+
+TEST_F(FullArchive, KeepsTheEvidenceOfEveryOpenFlagAndOfTheLatestClosedOnes) {
+  raise(VehicleId{1}, 1, HoldCause::kDuration);
+  raise(VehicleId{2}, 1);  // Another region may have held it since.
+  raise(VehicleId{3}, 1);
+  archive.add(FlagEvent{.vehicle = VehicleId{3}, .serial = 1, .kind = FlagEventKind::kWorkedOff});
+  closed_elsewhere = {kCrowd};
+  raise_many(kKept + 128);
+  std::vector<std::uint64_t> expected{1, 2};
+  expected.resize(2 + Archive::kMostClips, raw(kCrowd));
+  EXPECT_EQ(vehicles_with_evidence(), expected);
+}
+
+TEST_F(FullArchive, ASuccessorDropsOldEvidenceWhenAPassingDossierShowsItsFlagClosed) {
+  raise(VehicleId{1}, 1, HoldCause::kDuration);
+  raise_many(Archive::kMostClips);
+  archive = Archive(state);
+  for (int round = 0; round < 50; ++round) sync();
+  EXPECT_THAT(vehicles_with_evidence(), testing::Contains(1));
+  closed_elsewhere = {VehicleId{1}};
+  for (int round = 0; round < 50; ++round) sync();
+  EXPECT_THAT(vehicles_with_evidence(), testing::Each(raw(kCrowd)));
+  EXPECT_THAT(vehicles_beside_the_crowd(), ElementsAre(1));
 }
 
 TEST(Holdings, ShowAFlagClosedOnlyByADossierThatKnewOfItAndIsBelieved) {

@@ -1,7 +1,6 @@
 #include "region/archive.h"
 
 #include <algorithm>
-#include <set>
 #include <utility>
 
 #include "base/contains.h"
@@ -12,9 +11,11 @@
 namespace harborline::region {
 namespace {
 
-// More keeps a longer history, and makes a new replica's catching up longer. A clip is up to 8 KB.
-constexpr std::size_t kMostClips = 256;
+// More keeps a longer history, and makes a new replica's catching up longer.
 constexpr std::size_t kMostRecords = 8192;
+// A flag may have been closed elsewhere, which only its dossier shows. At ten syncs a second, this finds it
+// within any visit of its vehicle but the briefest.
+constexpr int kSyncsBetweenSweeps = 20;
 
 Key key_of(const FlagRecord& flag) { return Archive::flag_key(flag.vehicle, flag.key()); }
 
@@ -46,7 +47,9 @@ Archive::Archive(const State& synced) {
   std::multimap<WallTime, std::pair<Key, FlagEvent>> events;
   for (const auto& [key, value] : synced) {
     if (key.table == Table::kFlag) {
-      if (auto evidence = schema::read_flag(key, value)) flags_.push_back(std::move(evidence->flag));
+      auto evidence = schema::read_flag(key, value);
+      if (evidence && !evidence->samples.empty()) clips_.insert(key_of(evidence->flag));
+      if (evidence) flags_.push_back(std::move(evidence->flag));
     } else if (key.table == Table::kClearance) {
       if (const auto event = schema::read_flag_event(key, value))
         events.emplace(event->time, std::pair(key, *event));
@@ -98,33 +101,39 @@ FlagOutcomes Archive::histories(const std::function<bool(VehicleId)>& wanted) co
   return known;
 }
 
-void Archive::drop_old_flags(const IsClosed& shows_closed, Changes& out) {
-  if (flags_.size() <= kMostRecords) return;
-  const std::size_t old = flags_.size() - kMostRecords;
-  const FlagOutcomes known = histories([](VehicleId /*vehicle*/) { return true; });
+// An old flag that is closed loses its clip, and a very old one its record too. An open one loses nothing,
+// since another region may have held it for an operator.
+void Archive::sweep(const IsClosed& shows_closed, Changes& out) {
+  syncs_unswept_ = 0;
+  if (flags_.size() <= kMostClips) return;
+  FlagOutcomes known;
+  if (std::exchange(has_news_, false)) known = histories([](VehicleId /*vehicle*/) { return true; });
   std::set<Key> dropped;
-  for (std::size_t index = 0; index < old; ++index) {
+  for (std::size_t index = 0; index < flags_.size() - kMostClips; ++index) {
     const FlagRecord& flag = flags_[index];
-    if (is_closed(flag.key(), known.at(flag.vehicle)) || shows_closed(flag)) dropped.insert(key_of(flag));
+    const Key key = key_of(flag);
+    const bool is_very_old = index + kMostRecords < flags_.size();
+    if (!is_very_old && !clips_.contains(key)) continue;
+    if (!shows_closed(flag) && (known.empty() || !is_closed(flag.key(), known.at(flag.vehicle)))) continue;
+    clips_.erase(key);
+    if (is_very_old) dropped.insert(key);
+    out.push_back(
+        {key, is_very_old ? std::nullopt : std::optional(schema::stored(FlagEvidence{.flag = flag}))});
   }
-  for (const Key& key : dropped) out.push_back({key, std::nullopt});
-  std::erase_if(flags_, [&](const FlagRecord& flag) { return dropped.contains(key_of(flag)); });
+  if (!dropped.empty())
+    std::erase_if(flags_, [&](const FlagRecord& flag) { return dropped.contains(key_of(flag)); });
 }
 
 void Archive::prepare_sync(const IsClosed& shows_closed, Changes& out) {
+  if (has_news_ || ++syncs_unswept_ == kSyncsBetweenSweeps) sweep(shows_closed, out);
   for (FlagEvidence& evidence : std::exchange(new_flags_, {})) {
     out.push_back({key_of(evidence.flag), schema::stored(evidence)});
-    const std::size_t position = flags_.size() + proposed_flags_.size();
-    if (position >= kMostClips && position - kMostClips < flags_.size()) {
-      const FlagRecord& old = flags_[position - kMostClips];
-      out.push_back({key_of(old), schema::stored(FlagEvidence{.flag = old})});
-    }
+    if (!evidence.samples.empty()) clips_.insert(key_of(evidence.flag));
     proposed_flags_.push_back(std::move(evidence.flag));
   }
   proposed_events_ = std::exchange(new_events_, {});
   for (const FlagEvent& event : proposed_events_)
     out.push_back({event_keys_.emplace_back(new_key_for(event)), schema::stored(event)});
-  if (std::exchange(has_more_flags_, false)) drop_old_flags(shows_closed, out);
   for (; events_.size() > kMostRecords; events_.pop_front(), event_keys_.pop_front()) {
     keep_outcome(events_.front(), out);
     out.push_back({event_keys_.front(), std::nullopt});
@@ -133,7 +142,7 @@ void Archive::prepare_sync(const IsClosed& shows_closed, Changes& out) {
 
 std::vector<Record> Archive::synced() {
   std::vector<Record> records;
-  has_more_flags_ |= !proposed_flags_.empty();
+  has_news_ |= !proposed_flags_.empty() || !proposed_events_.empty();
   for (FlagRecord& flag : std::exchange(proposed_flags_, {}))
     records.emplace_back(flags_.emplace_back(std::move(flag)));
   for (FlagEvent& event : std::exchange(proposed_events_, {}))

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <set>
 #include <span>
 
 #include "base/state.h"
@@ -19,10 +20,12 @@ bool is_closed(FlagKey flag, std::span<const FlagOutcome> outcomes);
 
 // The flags raised in a region, and what operators and rules did to flags there. Dossiers, not this, decide
 // trust, so dropping the oldest of these changes no vehicle's record. A dropped event leaves its outcome, so
-// it changes no flag's state either. An old flag is kept until it is known to be closed, so that operators
-// still see it.
+// it changes no flag's state either. An old flag is kept, with its evidence, until it is known to be closed.
 class Archive {
  public:
+  // The latest flags, whose evidence is kept even if they are closed. A clip is up to 8 KB.
+  static constexpr std::size_t kMostClips = 256;
+
   Archive() = default;
   explicit Archive(const State& synced);
 
@@ -50,13 +53,15 @@ class Archive {
  private:
   Key new_key_for(const FlagEvent& event) const;
   void keep_outcome(const FlagEvent& event, Changes& out);
-  void drop_old_flags(const IsClosed& shows_closed, Changes& out);
+  void sweep(const IsClosed& shows_closed, Changes& out);
 
   std::deque<FlagRecord> flags_;
   std::deque<FlagEvent> events_;
   std::deque<Key> event_keys_;  // Of those, and then of the proposed ones.
   FlagOutcomes outcomes_;
-  bool has_more_flags_ = false;  // Than when old ones were last dropped.
+  std::set<Key> clips_;    // The flags that are stored with their evidence.
+  bool has_news_ = false;  // Flags or events, since the last sweep.
+  int syncs_unswept_ = 0;
   std::vector<FlagRecord> proposed_flags_;
   std::vector<FlagEvent> proposed_events_;
   std::vector<FlagEvidence> new_flags_;

@@ -1,21 +1,49 @@
+#include "base/contains.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
+#include "region/archive.h"
 
 namespace harborline::cli {
 namespace {
 
 struct Arguments : OperatorOptions {
   std::string out = "-";
+  std::string evidence;
 };
+
+// A line for each flag whose evidence its region is bound to keep, newest first. A clip is up to 60 KB as
+// text, so they are never all in memory. A region that stops answering joins the silent ones.
+void export_evidence(console::Desk& desk, console::Ledger& ledger, const std::string& path) {
+  OutputFile file(path);
+  console::Presenter presenter(desk);
+  std::map<RegionId, std::size_t> newer;
+  for (const console::LedgerFlag& flag : ledger.flags) {
+    const bool is_kept = newer[flag.region]++ < region::Archive::kMostClips || !flag.is_closed();
+    if (!is_kept || contains(ledger.silent, flag.region)) continue;
+    FlagEvidence clip;
+    try {
+      clip = desk.clip_of(flag);
+    } catch (const Error&) {
+      ledger.silent.push_back(flag.region);
+      continue;
+    }
+    file.write(console::text_of(presenter.evidence(flag, clip)) + '\n');
+  }
+  file.flush();
+}
 
 Action declare(CLI::App& app) {
   auto arguments = std::make_shared<Arguments>();
   arguments->add_to(app);
   app.add_option("--out", arguments->out, "The file to write")->capture_default_str();
+  app.add_option("--evidence", arguments->evidence, "Write the flags' evidence to this file, as JSON Lines");
   return [arguments] {
-    require_apart(cluster::Directory(arguments->directory).own_files(), {arguments->out});
+    require_apart(cluster::Directory(arguments->directory).own_files(),
+                  {arguments->out, arguments->evidence});
+    if (arguments->out == arguments->evidence) throw Error("--out and --evidence name the same output");
     console::Desk desk = arguments->desk();
-    const console::Ledger ledger = desk.ledger();
+    console::Ledger ledger = desk.ledger();
+    if (!arguments->evidence.empty()) export_evidence(desk, ledger, arguments->evidence);
     return arguments->print(console::Presenter(desk).audit(ledger), console::audit_csv, arguments->out);
   };
 }

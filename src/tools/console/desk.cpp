@@ -148,15 +148,19 @@ std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, con
     throw Error("there is no flag '{}'{}", flag_id,
                 ledger.silent.empty() ? "" : " in the regions that answered");
   }
+  return {*flag, clip_of(*flag)};
+}
+
+FlagEvidence Desk::clip_of(const LedgerFlag& flag) {
+  const host::AskEvidence question{flag.region, flag.record.vehicle, flag.record.key()};
   const auto leader = [&] {
     const std::scoped_lock lock(mutex_);
-    return leaders_.at(flag->region);
+    return leaders_.at(flag.region);
   };
   FlagEvidence clip;
   const Instant deadline = read_clocks().mono + patience_;
   const bool answered = persist(patience_, [&] {
-    for (link::Reply& reply :
-         client_.ask(leader(), host::AskEvidence{flag->region, vehicle, flag->record.key()}, kAttempt)) {
+    for (link::Reply& reply : client_.ask(leader(), question, kAttempt)) {
       if (auto* found = std::get_if<FlagEvidence>(&reply)) {
         clip = std::move(*found);
         return true;
@@ -165,9 +169,8 @@ std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, con
     ask_for_flags(deadline);  // The region may have a new leader.
     return false;
   });
-  if (!answered)
-    throw Error("region {}, which keeps the evidence, did not answer", region_name(flag->region));
-  return {*flag, std::move(clip)};
+  if (!answered) throw Error("region {}, which keeps the evidence, did not answer", region_name(flag.region));
+  return clip;
 }
 
 std::optional<HeldDossier> Desk::inquire(VehicleId vehicle, const link::Question& question,

@@ -43,6 +43,7 @@ class Desk {
   // A silent region keeps what it last told this desk.
   Ledger ledger(Wait wait = Wait::kForEveryRegion);
   std::pair<LedgerFlag, FlagEvidence> evidence(std::string_view flag_id, const Ledger& ledger);
+  FlagEvidence clip_of(const LedgerFlag& flag);
   HeldDossier dossier(std::string_view name);
   std::optional<HeldDossier> find_dossier(VehicleId vehicle);
   HeldDossier flagged(VehicleId vehicle);  // The dossier of one that is said to have a flag.
