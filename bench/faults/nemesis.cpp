@@ -1,5 +1,6 @@
 #include "bench/faults/nemesis.h"
 
+#include "host/signed_vouch.h"
 #include "trust/decisions.h"
 
 namespace harborline::faults {
@@ -330,7 +331,7 @@ void Nemesis::lose_most_disks(Duration span) {
 void Nemesis::vouch(Machine& machine, RegionId region) {
   world_.tally.count(Fault::kVouch);
   world_.trace("an operator vouches for r{} at n{}", raw(region), machine.number());
-  machine.ask({.body = host::Vouch{region, "its other disks are lost"}});
+  machine.ask({.body = host::signed_vouch({region, "its other disks are lost", {1}}, Town::authority())});
 }
 
 void Nemesis::publish(const cluster::Cluster& cluster) {

@@ -35,9 +35,11 @@ std::shared_ptr<const City> ring_road(int segments, std::uint16_t regions) {
 
 wire::SecretKey Town::machine_key(int machine) { return {seed_of('n', machine)}; }
 
+wire::SigningKey Town::authority() { return wire::SigningKey(seed_of('a', 0)); }
+
 Town::Town(int zones) {
   const int machines = zones > 0 ? 3 * zones : kMachines;
-  const wire::SigningKey authority(seed_of('a', 0));
+  const wire::SigningKey authority = Town::authority();
   cluster::Cluster cluster{.authority = authority.public_key(), .operators = {{"operator", {1}}}};
   for (int machine = 0; machine < machines; ++machine) {
     cluster.nodes.push_back({static_cast<NodeId>(machine), fmt::format("n{}", machine), endpoint_of(machine),

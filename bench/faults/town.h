@@ -28,6 +28,7 @@ class Town {
   const std::shared_ptr<const cluster::Cluster>& cluster(Map map) const { return clusters_.at(raw(map)); }
   const wire::Credentials& credentials(int vehicle) const { return credentials_.at(vehicle); }
   static wire::SecretKey machine_key(int machine);
+  static wire::SigningKey authority();
 
  private:
   std::vector<std::shared_ptr<const cluster::Cluster>> clusters_;

@@ -99,6 +99,7 @@ def test_a_sound_vouch_stands_when_the_lost_nodes_return_after_its_operator_has_
         cluster.run("operators add", "maria", "--out", tmp_path / "maria")
         lost = cluster.names[1:]
         cluster.stop(*lost)
+        shutil.copy(cluster.dir / "authority.key", tmp_path / "maria")
         harborline("vouch", "--dir", tmp_path / "maria", "--all-stuck", "--reason", "flooded")
         time.sleep(8)  # Scenes are marked until the lost nodes' leases have run out.
         catch(cluster, ["bus"])

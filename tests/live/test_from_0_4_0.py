@@ -50,12 +50,8 @@ def test_an_operator_who_was_revoked_before_the_upgrade_rolls_no_region_back(tmp
         cluster.run("flags confirm", "hider-1", "--reason", "on camera")
         cluster.stop(*others)
         cluster.start(absent)
-
-        def vouched():
-            vouch = ["vouch", "--dir", tmp_path / "maria", "--all-stuck", "--reason", "it looks stuck"]
-            return "served again" in harborline(*vouch, check=False).stdout
-
-        eventually(vouched, timeout=30)
+        vouch = ["vouch", "--dir", tmp_path / "maria", "--all-stuck", "--reason", "it looks stuck"]
+        eventually(lambda: "authority.key" in harborline(*vouch, check=False).stderr, timeout=30)
         cluster.start(*others)
         eventually(lambda: all(one["working"] >= 4 for one in cluster.status()["regions"]), timeout=60)
         assert states(cluster).get("hider-1") == "confirmed"

@@ -443,41 +443,6 @@ TEST(OldCopies, MembersWithALeaseThatAVouchPassedOverAreRememberedUntilItEnds) {
   EXPECT_TRUE(rig.at(0).passed_over(kRegion).empty());
 }
 
-TEST(OldCopies, AVouchByAnOperatorWhomTheRegionKnewToBeRevokedIsUndone) {
-  for (const int nodes : {3, 5, 6}) {
-    for (const Duration cut : {2s, 45s}) {
-      for (const bool all_restart : {false, true}) {
-        SCOPED_TRACE(testing::Message() << nodes << " " << cut.count() << " " << all_restart);
-        Rig rig(nodes);
-        rig.expects_loss = true;
-        const std::set beyond = nodes == 3 ? std::set{0} : std::set{0, 4};
-        for (int node = 0; node < nodes; ++node) {
-          if (beyond.contains(node)) continue;
-          rig.know_of_revocation.insert(node);
-          for (const int other : beyond) {
-            rig.block(node, other);
-            rig.block(other, node);
-          }
-        }
-        rig.kill(0);
-        rig.start(0);
-        rig.run(2s);
-        commit_flag(rig);
-        vouch(rig, 0);
-        rig.run(cut);
-        for (int node = 0; all_restart && node < nodes; ++node) rig.kill(node);
-        for (int node = 0; all_restart && node < nodes; ++node) rig.start(node);
-        rig.heal();
-        rig.run(20s);
-        EXPECT_TRUE(served(rig).contains(kFlag));
-        EXPECT_TRUE(rig.set_aside.contains(0));
-        EXPECT_EQ(rig.members().size(), std::min(nodes, 5));
-        EXPECT_GT(rig.at(leader_of(rig)).leading(kRegion), Epoch{1000}) << "frames must still rise";
-      }
-    }
-  }
-}
-
 // The first of five is vouched for, and hands the region on to three others. Then it is gone too.
 void vouch_and_move_on(Rig& rig) {
   rig.expects_loss = rig.idle = true;
@@ -529,7 +494,7 @@ TEST(OldCopies, SuchAQuorumThatLedUnderAnOldClusterFileRaisesTheAlarmOnlyIfItCha
   }
 }
 
-TEST(OldCopies, AVouchStandsThoughItsOperatorIsRevokedLater) {
+TEST(OldCopies, AVouchStandsWhenTheLostMembersReturn) {
   Rig rig(3);
   rig.expects_loss = true;
   for (const int node : {1, 2}) rig.kill(node);
@@ -537,7 +502,6 @@ TEST(OldCopies, AVouchStandsThoughItsOperatorIsRevokedLater) {
   vouch(rig, 0);
   rig.run(2s);
   commit_flag(rig);
-  rig.know_of_revocation = {0, 1, 2};
   rig.start(1);
   rig.run(6s);
   rig.start(2);

@@ -53,10 +53,6 @@ class Rig::Node final : public Environment {
     return rig_.old_files.contains(index) ? rig_.old_files.at(index) : rig_.preferred_;
   }
   const Layout& layout() override { return rig_.layout; }
-  std::uint64_t file_version() override { return rig_.know_of_revocation.contains(index) ? 2 : 1; }
-  bool was_withdrawn(RegionId /*region*/, const Word& word, std::uint64_t by) override {
-    return word.file_version == 1 && std::min(by, file_version()) == 2;
-  }
   bool is_revoked(NodeId node) override { return rig_.revoked.contains(raw(node)); }
   void note(RegionId /*region*/, std::string_view event) override {
     if (std::getenv("HARBORLINE_TRACE") == nullptr) return;

@@ -75,7 +75,6 @@ class Rig {
   Traffic traffic;
   Layout layout;
   std::set<int> revoked;
-  std::set<int> know_of_revocation;  // They have the second cluster file, which revokes every operator.
   std::map<int, std::vector<NodeId>>
       old_files;                   // The preferred nodes, for those that have an old cluster file.
   std::map<int, State> set_aside;  // By node, the copies that it has kept aside.

@@ -55,8 +55,6 @@ struct Act {
   std::string detail;
   // If it brings a node, the StatusReply::starts of those that were then a region's only member.
   std::vector<Instant> sole_members_starts;
-  // If it revokes an operator, each region's epoch then. Zero where no member answered.
-  std::vector<Epoch> epochs;
 
   auto operator<=>(const Act&) const = default;
 };

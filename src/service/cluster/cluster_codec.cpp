@@ -73,7 +73,6 @@ void write(const Act& act, pb::Act& entry) {
   entry.set_kind(act.kind);
   entry.set_subject(act.subject);
   entry.set_detail(act.detail);
-  for (const Epoch epoch : act.epochs) entry.add_epochs(raw(epoch));
   for (const Instant start : act.sole_members_starts)
     entry.add_sole_members_starts_us(start.time_since_epoch().count());
 }
@@ -84,7 +83,6 @@ Act read(const pb::Act& entry) {
           entry.subject(),       entry.detail()};
   for (const std::int64_t start : entry.sole_members_starts_us())
     act.sole_members_starts.emplace_back(Duration{start});
-  for (const std::uint32_t epoch : entry.epochs()) act.epochs.push_back(Epoch{epoch});
   return act;
 }
 

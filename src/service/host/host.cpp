@@ -78,19 +78,6 @@ bool Host::is_revoked(NodeId node) {
   return known != nullptr && known->is_revoked();
 }
 
-// A vouch that the revoking command found in force stands, whatever members that it left behind commit later.
-bool Host::was_withdrawn(RegionId region, const replica::Word& word, std::uint64_t by) {
-  return std::ranges::any_of(context_.cluster->history, [&](const cluster::Act& act) {
-    const Epoch found = raw(region) < act.epochs.size() ? act.epochs[raw(region)] : Epoch{};
-    // 0.4.0 noted no epochs, and its vouches have none. So its revocations came before any vouch that has
-    // one.
-    const bool came_later =
-        word.epoch == Epoch{} || act.epochs.empty() || (found != Epoch{} && found < word.epoch);
-    return came_later && act.version > word.file_version && act.version <= by &&
-           act.kind == cluster::kOperatorRevoked && act.subject == word.by;
-  });
-}
-
 // An heir has its predecessor's name.
 std::string Host::node_name(NodeId node) {
   const cluster::Node* known = context_.cluster->find(node);

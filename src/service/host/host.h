@@ -57,8 +57,6 @@ class Host : private replica::Environment {
   const Layout& layout() override { return layout_; }
   bool is_revoked(NodeId node) override;
   bool is_ready_to_lead() override { return context_.driver.is_ready_to_lead(); }
-  std::uint64_t file_version() override { return context_.cluster->version; }
-  bool was_withdrawn(RegionId region, const replica::Word& word, std::uint64_t by) override;
   std::string node_name(NodeId node) override;
   void note(RegionId region, std::string_view event) override;
   void follow_registers(Now now);

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/overloaded.h"
 #include "host/host.h"
+#include "host/signed_vouch.h"
 #include "schema/stored_flags.h"
 
 namespace harborline::host {
@@ -178,6 +179,8 @@ void Host::inquire(const Asker& asker, VehicleId vehicle, const std::optional<Fl
 void Host::vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now) {
   if (!context_.lane.has(order.region)) return;
   if (const auto fault = fault_in_reason(order.reason)) return feed_.reply(asker, Failed{*fault});
+  if (!is_signed(order, context_.cluster->key_of_operator(operator_name), context_.cluster->authority))
+    return feed_.reply(asker, Failed{"the cluster's authority has not signed this vouch"});
   try {
     feed_.reply(asker, Done{registers_.vouch(order.region, operator_name, order.reason, now)});
   } catch (const Error& error) {

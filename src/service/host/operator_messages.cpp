@@ -254,7 +254,8 @@ std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request&
     case operators::Request::kConfirmFlag:
       return order_in<HoldFlag>(message.confirm_flag(), true);
     case operators::Request::kVouch:
-      return Vouch{region_in(message.vouch()), message.vouch().reason()};
+      return Vouch{region_in(message.vouch()), message.vouch().reason(),
+                   Bytes(message.vouch().signature().begin(), message.vouch().signature().end())};
     case operators::Request::BODY_NOT_SET:
       break;
   }
@@ -321,6 +322,7 @@ Bytes serialize_request(const OperatorRequest& request) {
                  },
                  [&](const Vouch& order) {
                    put({.region = order.region, .reason = order.reason}, out.mutable_vouch());
+                   out.mutable_vouch()->set_signature(field_of(order.signature));
                  },
              },
              request.body);

@@ -61,9 +61,11 @@ struct HoldFlag {
   trust::Seen seen;
 };
 
+// host/signed_vouch.h makes one.
 struct Vouch {
   RegionId region{};
   std::string reason;
+  Bytes signature;
 };
 
 // Why an order may not give this reason, if it may not.

@@ -31,12 +31,6 @@ class Environment {
   virtual bool is_revoked(NodeId /*node*/) { return false; }
   // Until it is, a leader here would fall silent and be deposed. So it takes over only when it is asked to.
   virtual bool is_ready_to_lead() { return true; }
-  virtual std::uint64_t file_version() { return 0; }
-  // Whether a version of the cluster file that is later than the word's, and at most `by`, revoked its
-  // operator while the region had yet to reach the word's epoch.
-  virtual bool was_withdrawn(RegionId /*region*/, const Word& /*word*/, std::uint64_t /*by*/) {
-    return false;
-  }
   // Something that an operator would want in the node's log.
   virtual void note(RegionId region, std::string_view event) = 0;
   // What notes and statuses call a node.

@@ -69,8 +69,6 @@ void Replica::on_append(NodeId from, const pb::Append& append) {
   appended_at_[from] = context_.now;
   hear_leader(from, append.alive(), kSilence);
   stand_backoff_ = {};
-  if (append.committed().has_version() && !append.alive().stalled())
-    served_under_ = context_.environment.file_version();
   // The region is served again, so a vouch that still waits would only let a later cut fork it.
   if (!append.alive().stalled() && read(append.committed().version()).epoch == epoch) vouching_.reset();
 

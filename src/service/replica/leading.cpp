@@ -162,7 +162,6 @@ void Replica::count_acks(Leading& leading) {
     leading.last_proposed = std::max(leading.last_proposed, context_.now - kStall);
   const bool to_confirm = std::exchange(leading.pending, std::nullopt)->to_confirm;
   leading.committed_beat = leading.beat;
-  served_under_ = context_.environment.file_version();
   write(copy_.version().record(), *committed_.mutable_version());
   committed_.set_nonce(lineage_.takeovers().rbegin()->nonce());
   leader_ = context_.self;

@@ -26,19 +26,9 @@ struct Vote {
   bool operator==(const Vote&) const = default;
 };
 
-// The latest vouch that a roster descends from.
-struct Word {
-  std::string by;                  // Empty if there was none.
-  std::uint64_t file_version = 0;  // Of the cluster file at the node that took it.
-  Epoch epoch{};                   // That it began. Zero until it is carried out.
-
-  bool operator==(const Word&) const = default;
-};
-
 struct Roster {
   std::uint64_t generation = 0;  // One generation names two rosters only after commits were lost.
   std::vector<NodeId> nodes;     // Empty when a node knows nothing of the region.
-  Word word;
 
   bool has(NodeId node) const;
   bool is_newer_than(const Roster& other) const;
@@ -57,7 +47,7 @@ struct Membership {
   std::vector<NodeId> voters() const;
   bool may_lead(NodeId node) const;
   bool is_quorum(std::span<const Vote> votes) const;
-  Membership done() const { return {{roster.generation + 1, next, roster.word}}; }
+  Membership done() const { return {{roster.generation + 1, next}}; }
   // A roster exists only once the change that led to it is committed, so a newer one is believed on sight.
   Membership updated(const Roster& newest) const;
 };

@@ -28,11 +28,7 @@ Version read(const pb::Version& message) {
   return {Epoch{message.epoch()}, message.sequence(), message.round()};
 }
 
-Word read(const pb::Word& message) { return {message.by(), message.file_version(), Epoch{message.epoch()}}; }
-
-Roster read(const pb::Roster& message) {
-  return {message.generation(), nodes_in(message.nodes()), read(message.word())};
-}
+Roster read(const pb::Roster& message) { return {message.generation(), nodes_in(message.nodes())}; }
 
 Membership read(const pb::Membership& message) { return {read(message.roster()), nodes_in(message.next())}; }
 
@@ -55,8 +51,7 @@ VouchRecord read(const pb::Vouch& message) {
           static_cast<NodeId>(message.disk()),
           Epoch{message.version().epoch()},
           message.version().sequence(),
-          nodes_in(message.given_up()),
-          message.file_version()};
+          nodes_in(message.given_up())};
 }
 
 void write(Version version, pb::Version& out) {
@@ -65,16 +60,9 @@ void write(Version version, pb::Version& out) {
   out.set_round(version.round);
 }
 
-void write(const Word& word, pb::Word& out) {
-  out.set_by(word.by);
-  out.set_file_version(word.file_version);
-  out.set_epoch(raw(word.epoch));
-}
-
 void write(const Roster& roster, pb::Roster& out) {
   out.set_generation(roster.generation);
   write_nodes(roster.nodes, *out.mutable_nodes());
-  if (!roster.word.by.empty()) write(roster.word, *out.mutable_word());
 }
 
 void write(const Membership& membership, pb::Membership& out) {
@@ -108,7 +96,6 @@ void write(const VouchRecord& record, pb::Vouch& out) {
   out.set_disk(raw(record.disk));
   write({record.epoch, record.sequence}, *out.mutable_version());
   write_nodes(record.given_up, *out.mutable_given_up());
-  out.set_file_version(record.file_version);
 }
 
 Bytes stored(const VouchRecord& record) {

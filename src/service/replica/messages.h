@@ -12,14 +12,12 @@ namespace harborline::replica {
 using ChangeList = google::protobuf::RepeatedPtrField<pb::Change>;
 
 Version read(const pb::Version& message);
-Word read(const pb::Word& message);
 Roster read(const pb::Roster& message);
 Membership read(const pb::Membership& message);
 Changes read(const ChangeList& messages);
 VouchRecord read(const pb::Vouch& message);
 
 void write(Version version, pb::Version& out);
-void write(const Word& word, pb::Word& out);
 void write(const Roster& roster, pb::Roster& out);
 void write(const Membership& membership, pb::Membership& out);
 void write(const Bytes& value, pb::Change& out);

@@ -27,7 +27,6 @@ Replica::Replica(Context& context, StoredReplica stored)
     roster_ = membership_.roster;
     lineage_ = header->lineage();
     committed_ = header->committed();
-    served_under_ = header->served_under();
     if (header->has_left_for()) {
       roster_ = read(header->left_for());
       role_ = Out{.wake_at = context_.now};
@@ -61,8 +60,6 @@ void Replica::receive(NodeId from, const pb::Message& message) {
   if (from == leader_) leader_spoke_ = context_.now;
 
   const Roster roster = read(message.roster());
-  if (message.has_objection()) return on_objection(roster, message.objection());
-  if (is_void(roster)) return object_to(from, roster.word);
   if (roster.is_newer_than(roster_)) learn(roster);
   if (sender.fitness != Fitness::kFailedDisk) consulted_.insert(from);
   generations_[from] = roster.generation;
@@ -310,7 +307,6 @@ pb::Header Replica::header() const {
   *header.mutable_lineage() = lineage_;
   *header.mutable_committed() = committed_;
   if (has_copy_) write(unchanged_since_, *header.mutable_unchanged_since());
-  header.set_served_under(served_under_);
   if (is_leaving()) write(roster_, *header.mutable_left_for());
   return header;
 }

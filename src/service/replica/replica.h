@@ -211,9 +211,6 @@ class Replica {
   Leading& lead_on_word(Changes opening);
   Changes vouch_for_own_copy(VouchRecord record, Epoch epoch) const;
   bool is_served(Instant now) const;
-  bool is_void(const Roster& roster) const;
-  void object_to(NodeId to, const Word& word);
-  void on_objection(const Roster& roster, const pb::Objection& objection);
   bool has_lease(NodeId passed_over) const;
   Changes forget_the_silenced(const Leading& leading) const;
 
@@ -234,7 +231,6 @@ class Replica {
   Membership membership_;
   pb::Lineage lineage_;
   pb::Committed committed_;
-  std::uint64_t served_under_ = 0;
   Copy copy_;
   Version unchanged_since_;  // Takeovers and changes of membership since have left the record as it was.
   WriteId last_write_{};
@@ -262,7 +258,6 @@ class Replica {
   std::map<NodeId, Instant> appended_at_;  // The last Append of each, here or at one that has promised.
   std::optional<Granted> granted_;
   std::optional<Vouching> vouching_;
-  std::optional<Word> undone_;  // The cluster file that shows why may be yet to come.
   Duration stand_backoff_{};
   Epoch outbid_by_{};  // It may be a newcomer's promise, which no endorsement tells of.
   std::uint64_t commits_ = 0;

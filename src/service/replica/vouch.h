@@ -18,8 +18,7 @@ struct VouchRecord {
   NodeId disk{};  // The node whose copy the region went on from.
   Epoch epoch{};  // With the sequence, the version of that copy.
   std::uint64_t sequence = 0;
-  std::vector<NodeId> given_up;    // The members that were out of reach or had no copy.
-  std::uint64_t file_version = 0;  // Of the cluster file that let the operator in.
+  std::vector<NodeId> given_up;  // The members that were out of reach or had no copy.
 };
 
 Bytes stored(const VouchRecord& record);

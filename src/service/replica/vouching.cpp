@@ -18,14 +18,11 @@ using Endorsement = std::pair<const NodeId, Following::Endorsement>;
 
 std::optional<Version> version_at(const Endorsement& entry) { return version_in(entry.second.doubt); }
 
-Word word_of(const VouchRecord& record, Epoch epoch) { return {record.by, record.file_version, epoch}; }
-
 bool has_sound_disk(const Endorsement& entry) { return entry.second.sender.vote().is_stored; }
 
 }  // namespace
 
 std::string Replica::vouch(VouchRecord record) {
-  record.file_version = context_.environment.file_version();
   if (is_served(context_.now)) {
     if (!serving_epoch() || !state().contains({Table::kLoss}))
       throw Error("the region is being served, so there is nothing to vouch for");
@@ -80,8 +77,6 @@ void Replica::on_rescue(const pb::Patch& patch) {
 void Replica::decide_vouch(VouchRecord record) {
   auto* following = std::get_if<Following>(&role_);
   if (!following || !following->given_up) return note("the vouch is dropped: the region has a leader");
-  if (context_.environment.was_withdrawn(region_, word_of(record, {}), context_.environment.file_version()))
-    return note(fmt::format("the vouch is dropped: {} is revoked", record.by));
   auto& heard = following->endorsements;
   for (const Endorsement& entry : heard) {
     if (!has_sound_disk(entry) && read(entry.second.doubt.version()).record() > copy_.version().record())
@@ -107,7 +102,7 @@ void Replica::decide_vouch(VouchRecord record) {
   const std::optional<Sender> second =
       partner != heard.end() ? std::optional(partner->second.sender) : std::nullopt;
   promise_ = Epoch{raw(highest) + kVouchLeap};
-  roster_ = {roster_.generation + kVouchLeap, {context_.self}, word_of(record, promise_)};
+  roster_ = {roster_.generation + kVouchLeap, {context_.self}};
   if (second) roster_.nodes.push_back(second->node);
   note(fmt::format("restarts from this disk, on {}'s word", record.by));
   std::ranges::move(vouch_for_own_copy(std::move(record), promise_), std::back_inserter(opening));
@@ -139,7 +134,7 @@ std::string Replica::found_afresh(VouchRecord record) {
   note(fmt::format("begins again with no records, on {}'s word: {}", record.by, record.reason));
   record.given_up = other_members();
   promise_ = Epoch{raw(promise_) + kVouchLeap};
-  roster_ = {roster_.generation + kVouchLeap, {context_.self}, word_of(record, promise_)};
+  roster_ = {roster_.generation + kVouchLeap, {context_.self}};
   has_copy_ = true;
   Changes opening = vouch_for_own_copy(std::move(record), promise_);
   opening.push_back({{Table::kLoss}, Bytes{}});
@@ -159,38 +154,6 @@ Changes Replica::vouch_for_own_copy(VouchRecord record, Epoch epoch) const {
   Changes changes{{{Table::kVouch, raw(epoch)}, stored(record)}, {{Table::kLoss}, std::nullopt}};
   if (state().contains({Table::kLoss})) changes.push_back({{Table::kAcceptedLoss}, encode(record.time)});
   return changes;
-}
-
-// A vouch needs no quorum, so a node that has missed a revocation may take one. The region's own members know
-// better, if they went on committing after they had heard of that.
-bool Replica::is_void(const Roster& roster) const {
-  return roster.is_newer_than(roster_) && roster.word != roster_.word &&
-         (roster.word == undone_ || context_.environment.was_withdrawn(region_, roster.word, served_under_));
-}
-
-void Replica::object_to(NodeId to, const Word& word) {
-  pb::Message message;
-  write(word, *message.mutable_objection()->mutable_word());
-  message.mutable_objection()->set_served_under(served_under_);
-  send(to, std::move(message));
-}
-
-// It goes back to the objector's roster. What it had stored for that is gone, so it counts as blank.
-void Replica::on_objection(const Roster& roster, const pb::Objection& objection) {
-  const Word word = read(objection.word());
-  if (roster_.word != word || context_.disk.failure()) return;
-  note(fmt::format("undoes the vouch of {}, who had been revoked", word.by));
-  roster_ = roster;
-  undone_ = word;
-  served_under_ = objection.served_under();
-  role_ = Out{};
-  if (!has_copy_ || membership_.roster.word == word) {
-    recovery_ = Recovery::kBlank;
-    disown_history();
-    membership_ = {roster_};
-  }
-  learn(roster);
-  store();
 }
 
 std::vector<NodeId> Replica::passed_over() const {

@@ -58,8 +58,7 @@ void revoke_operator(Publication& next, const std::string& name) {
   if (draft.operator_with(next.directory().operator_key().secret.public_key()) == nullptr)
     throw Error("{} is this directory's own operator: first run `harborline operators add NAME --out {}`",
                 name, next.directory().root().string());
-  cluster::Act& act = next.note(cluster::kOperatorRevoked, name);
-  for (const RegionView& region : next.before().regions) act.epochs.push_back(region.epoch);
+  next.note(cluster::kOperatorRevoked, name);
 }
 
 }  // namespace harborline::admin

@@ -80,8 +80,8 @@ std::optional<std::string> sign_of_a_cut(const Survey& survey, const NodeView& v
   return std::nullopt;
 }
 
-std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions,
-                           const std::string& reason, const PutBackFlags& put_back_flags) {
+std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions, const SignVouch& sign,
+                           const PutBackFlags& put_back_flags) {
   Survey survey = survey_until(client, kFailoverTimeout, &Survey::all_led);
   if (regions.empty()) {
     for (std::size_t index = 0; index < survey.regions.size(); ++index) {
@@ -98,7 +98,7 @@ std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> r
   std::vector<Vouched> outcomes;
   outcomes.reserve(regions.size());
   for (const RegionId region : regions)
-    outcomes.push_back({region, false, offer(client, survey, {region, reason})});
+    outcomes.push_back({region, false, offer(client, survey, sign(region))});
   survey_until(client, kRestartTimeout, [&](const Survey& latest) {
     for (Vouched& outcome : outcomes) outcome.served = latest.regions[raw(outcome.region)].leader.has_value();
     return std::ranges::all_of(outcomes,

@@ -13,13 +13,16 @@ struct Vouched {
 // Gives their open flags back to the vehicles whose homes these are.
 using PutBackFlags = std::function<void(const std::vector<RegionId>& homes)>;
 
+// Gives the order for a region, with the authority's signature. Throws Error if it can't.
+using SignVouch = std::function<host::Vouch(RegionId)>;
+
 // Says which member is running beyond a cut from the node `vouched`, if another node shows that one is.
 std::optional<std::string> sign_of_a_cut(const Survey& survey, const NodeView& vouched, const Route& route);
 
 // Has each region restart from the newest copy within reach, and waits to see it served. With `regions`
 // empty, that is every region that stays unserved.
-std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions,
-                           const std::string& reason, const PutBackFlags& put_back_flags);
+std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions, const SignVouch& sign,
+                           const PutBackFlags& put_back_flags);
 
 // From "r7" or "7". Throws Error if the city has no such region.
 RegionId region_named(const City& city, std::string_view name);

@@ -2,6 +2,7 @@
 #include "cli/command.h"
 #include "cli/outcome.h"
 #include "console/decision.h"
+#include "host/signed_vouch.h"
 
 namespace harborline::cli {
 namespace {
@@ -17,16 +18,20 @@ struct Options {
 };
 
 int run(Options& options) {
-  console::Desk desk(cluster::Directory(options.directory), kPatience);
+  const cluster::Directory directory(options.directory);
+  console::Desk desk(directory, kPatience);
   link::OperatorClient& client = desk.client();
   std::vector<RegionId> regions;
   regions.reserve(options.regions.size());
   for (const std::string& name : options.regions)
     regions.push_back(admin::region_named(*client.cluster()->city, name));
+  const auto sign = [&](RegionId region) {
+    return host::signed_vouch({region, options.reason, directory.operator_key().secret.public_key()},
+                              directory.authority());
+  };
   std::vector<std::string> doubts;
-  const std::vector<admin::Vouched> outcomes =
-      admin::vouch(client, regions, options.reason,
-                   [&](const auto& homes) { doubts = console::put_back_lost_flags(desk, homes); });
+  const std::vector<admin::Vouched> outcomes = admin::vouch(
+      client, regions, sign, [&](const auto& homes) { doubts = console::put_back_lost_flags(desk, homes); });
 
   options.outcome["regions"] = nlohmann::json::array();
   if (outcomes.empty()) options.outcome.say("Every region is served, so there is nothing to vouch for.");
