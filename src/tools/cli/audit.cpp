@@ -1,6 +1,7 @@
 #include "base/contains.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
+#include "console/sure_states.h"
 #include "region/archive.h"
 
 namespace harborline::cli {
@@ -40,9 +41,9 @@ Action declare(CLI::App& app) {
   return [arguments] {
     require_apart(cluster::Directory(arguments->directory).own_files(),
                   {arguments->out, arguments->evidence});
-    if (arguments->out == arguments->evidence) throw Error("--out and --evidence name the same output");
+    if (arguments->out == "-" && arguments->evidence == "-") throw Error("give --out or --evidence a file");
     console::Desk desk = arguments->desk();
-    console::Ledger ledger = desk.ledger();
+    console::Ledger ledger = console::checked_ledger(desk);
     if (!arguments->evidence.empty()) export_evidence(desk, ledger, arguments->evidence);
     return arguments->print(console::Presenter(desk).audit(ledger), console::audit_csv, arguments->out);
   };

@@ -3,6 +3,7 @@
 #include "cli/operator_options.h"
 #include "console/decision.h"
 #include "console/flag_filter.h"
+#include "console/sure_states.h"
 
 namespace harborline::cli {
 namespace {
@@ -32,7 +33,7 @@ struct Arguments : OperatorOptions {
 };
 
 Json chosen_flags(const Arguments& arguments, console::Desk& desk) {
-  const console::Ledger ledger = desk.ledger();
+  const console::Ledger ledger = console::checked_ledger(desk);
   const VehicleId vehicle = desk.vehicle_named(arguments.vehicle);
   Json answer = console::Presenter(desk).flags(ledger, [&](const console::LedgerFlag& flag) {
     return arguments.vehicle.empty() || flag.record.vehicle == vehicle;
@@ -52,7 +53,7 @@ int list(const Arguments& arguments, console::Desk& desk) {
 }
 
 int show(const Arguments& arguments, console::Desk& desk) {
-  const auto [flag, clip] = desk.evidence(arguments.flag, desk.ledger());
+  const auto [flag, clip] = desk.evidence(arguments.flag, console::checked_ledger(desk));
   return arguments.print(console::Presenter(desk).evidence(flag, clip), console::evidence_report);
 }
 
@@ -90,8 +91,9 @@ int decide(Arguments& arguments, console::Desk& desk) {
           "Clear flags by their ids, or wait for those regions");
     }
     for (const Json& flag : answer["flags"]) {
-      if (flag["state"] != "confirmed") {
-        decision.flags.push_back({flag["id"], console::firmness_named(flag["state"].get<std::string>())});
+      if (flag["last_known"] != "confirmed") {
+        decision.flags.push_back(
+            {flag["id"], console::firmness_named(flag["last_known"].get<std::string>())});
       } else if (decision.kind == FlagEventKind::kCleared) {
         spared.push_back({flag["id"], "it is confirmed as a real lie, so it is cleared only by its id"});
       }

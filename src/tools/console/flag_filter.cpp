@@ -14,8 +14,8 @@ bool FlagFilter::is_empty() const {
 }
 
 bool FlagFilter::accepts(const Json& flag) const {
-  if (open_only && !flag["open"]) return false;
-  if (held_only && flag["state"] != "held") return false;
+  if (open_only && flag["open"] == false) return false;
+  if (held_only && flag["last_known"] != "held") return false;
   return std::ranges::all_of(fields, [&](const auto& field) {
     const Json& value = flag[field.first];
     return field.second.empty() ||
@@ -47,6 +47,7 @@ Json grouped_by(const std::string& field, Json answer) {
   struct Group {
     std::size_t held = 0;
     std::size_t open = 0;
+    std::size_t unknown = 0;
     std::size_t flags = 0;
     std::set<std::string> vehicles;
   };
@@ -54,7 +55,8 @@ Json grouped_by(const std::string& field, Json answer) {
   for (const Json& flag : answer["flags"]) {
     Group& group = groups[flag[field]];
     group.held += flag["state"] == "held" ? 1 : 0;
-    group.open += flag["open"].get<bool>() ? 1 : 0;
+    group.open += flag["open"] == true ? 1 : 0;
+    group.unknown += flag["state"] == kUnknownState ? 1 : 0;
     ++group.flags;
     group.vehicles.insert(flag["vehicle"].get<std::string>());
   }
@@ -66,6 +68,7 @@ Json grouped_by(const std::string& field, Json answer) {
                     {"open", group.open},
                     {"flags", group.flags},
                     {"vehicles", group.vehicles.size()}});
+    if (!answer["silent_regions"].empty()) rows.back()[kUnknownState] = group.unknown;
   }
   std::ranges::stable_sort(rows, std::greater{}, [](const Json& row) {
     return std::pair{row["held"].get<std::size_t>(), row["flags"].get<std::size_t>()};

@@ -55,11 +55,30 @@ const LedgerFlag* Ledger::find(VehicleId vehicle, FlagKey key) const {
 }
 
 std::size_t Ledger::count(FlagState state) const {
-  return std::ranges::count(flags, state, &LedgerFlag::state);
+  return std::ranges::count_if(flags,
+                               [&](const LedgerFlag& flag) { return flag.is_sure && flag.state == state; });
 }
 
 std::size_t Ledger::open_count() const {
-  return flags.size() - std::ranges::count_if(flags, &LedgerFlag::is_closed);
+  return count(FlagState::kOpen) + count(FlagState::kHeld) + count(FlagState::kConfirmed);
+}
+
+void take_state_from(const trust::Dossier& dossier, LedgerFlag& flag) {
+  if (flag.is_sure || dossier.behind) return;
+  const bool waited_for_operator = flag.state != FlagState::kOpen && flag.hold != HoldCause::kSetting;
+  const auto open = std::ranges::find(dossier.open_flags, flag.record.key(), &trust::OpenFlag::key);
+  if (open == dossier.open_flags.end()) {
+    // A dossier doesn't say how a flag was closed, but a held one has only one way.
+    flag.is_sure = waited_for_operator && dossier.has_closed(flag.record.key());
+    if (flag.is_sure) flag.state = FlagState::kCleared;
+    return;
+  }
+  if (open->held_until_cleared() && !waited_for_operator) {
+    flag.state = FlagState::kHeld;
+    flag.hold = open->hold;
+  }
+  if (open->confirmed == trust::Confirmed::kYes) flag.state = FlagState::kConfirmed;
+  flag.is_sure = open->confirmed != trust::Confirmed::kPerhaps || flag.state == FlagState::kConfirmed;
 }
 
 Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vector<RegionId> silent,
@@ -108,6 +127,7 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
       flag.state = holds_all_flags ? FlagState::kHeld : FlagState::kOpen;
       flag.hold = holds_all_flags ? HoldCause::kSetting : HoldCause::kNone;
     }
+    flag.is_sure = flag.is_closed() || ledger.silent.empty();
     ledger.flags.push_back(std::move(flag));
   }
   std::ranges::stable_sort(ledger.flags, std::greater{},

@@ -5,12 +5,14 @@
 
 #include "host/operator_messages.h"
 #include "replica/vouch.h"
+#include "trust/dossier.h"
 
 namespace harborline::console {
 
 // In the order in which they need an operator.
 enum class FlagState : std::uint8_t { kHeld, kOpen, kConfirmed, kWorkedOff, kCleared };
 inline constexpr std::array kFlagStateNames{"held", "open", "confirmed", "worked_off", "cleared"};
+inline constexpr const char* kUnknownState = "unknown";
 
 struct LedgerFlag {
   FlagRecord record;
@@ -19,6 +21,7 @@ struct LedgerFlag {
   HoldCause hold = HoldCause::kNone;  // Why it was first held.
   std::vector<FlagEvent> history;     // The events that are still kept, oldest first.
   bool shares_serial = false;         // With another flag of its vehicle.
+  bool is_sure = true;  // If not, a silent region may have decided it, and `state` is only the last known.
 
   bool is_closed() const { return state >= FlagState::kWorkedOff; }
   // Null if it is open, or the event is no longer kept.
@@ -34,9 +37,13 @@ struct Ledger {
   std::vector<RegionId> silent;  // These did not answer, so flags or events may be missing.
 
   const LedgerFlag* find(VehicleId vehicle, FlagKey key) const;
+  // Of the flags whose state is sure.
   std::size_t count(FlagState state) const;
   std::size_t open_count() const;
 };
+
+// Makes a flag's state sure, if its vehicle's dossier shows what that is.
+void take_state_from(const trust::Dossier& dossier, LedgerFlag& flag);
 
 // A region may be there twice, from an old leader and a new one.
 Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vector<RegionId> silent,

@@ -27,6 +27,7 @@ std::string utc(const Json& time_s) {
 }
 
 std::string state_of(const Json& flag) {
+  if (flag["state"] == kUnknownState) return "unknown, since a silent region may have decided it";
   const std::string state = absl::StrReplaceAll(plain(flag["state"]), {{"_", " "}});
   const auto last = std::find_if(flag["history"].rbegin(), flag["history"].rend(),
                                  [&](const Json& event) { return event["event"] == flag["state"]; });
@@ -91,7 +92,7 @@ std::string flags_table(const Json& flags) {
   std::vector<Row> rows{{"flag", "time", "kind", "object", "make", "segment", "region", "state"}};
   for (const char* state : kFlagStateNames) {
     for (const Json& flag : flags["flags"]) {
-      if (flag["state"] != state) continue;
+      if (flag.value("last_known", flag["state"]) != state) continue;
       rows.push_back({plain(flag["id"]), utc(flag["t"]), plain(flag["kind"]), plain(flag["class"]),
                       plain(flag["make"]), plain(flag["segment"]), plain(flag["region"]), state_of(flag)});
     }

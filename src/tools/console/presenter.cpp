@@ -106,11 +106,14 @@ Json Presenter::flag(const LedgerFlag& flag) {
   for (const FlagEvent& event : flag.history) history.push_back(event_of(event));
   json.update(make_and_group(flag.record.vehicle, flag.record.make, flag.record.group));
   if (flag.shares_serial) json["id"] = id_of(json["vehicle"].get<std::string>(), flag.record.key(), true);
+  const char* state = kFlagStateNames.at(raw(flag.state));
+  const auto if_sure = [&](bool value) { return flag.is_sure ? Json(value) : Json(); };
   json.update({{"serial", flag.record.serial},
                {"region", region_name(flag.region)},
-               {"state", kFlagStateNames.at(raw(flag.state))},
-               {"open", !flag.is_closed()},
-               {"held", !flag.is_closed() && flag.state != FlagState::kOpen},
+               {"state", flag.is_sure ? state : kUnknownState},
+               {"last_known", state},
+               {"open", if_sure(!flag.is_closed())},
+               {"held", if_sure(!flag.is_closed() && flag.state != FlagState::kOpen)},
                {"hold", flag.hold == HoldCause::kNone ? Json() : Json(name_of(flag.hold))},
                {"held_because", explanation_of(flag.hold)},
                {"cleared", clearance_of(flag)},

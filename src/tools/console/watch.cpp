@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "console/overview.h"
+#include "console/sure_states.h"
 
 namespace harborline::console {
 namespace {
@@ -25,11 +26,14 @@ constexpr Duration kSceneLife = 1s;
 // A region stays followed this long after a browser last asked.
 constexpr Duration kInterestLife = 3s;
 
-// Flags and events never change, and only the newest are added.
+// Flags and events never change, and only the newest are added. Dossiers may settle states without them.
 std::string revision_of(const Ledger& ledger, std::uint64_t cluster_version) {
   std::string text = fmt::format("{} {} {} {} {}", cluster_version, ledger.flags.size(), ledger.events.size(),
                                  ledger.flags.empty() ? 0 : unix_seconds(ledger.flags.front().record.time),
                                  ledger.events.empty() ? 0 : unix_seconds(ledger.events.back().second.time));
+  for (const FlagState state :
+       {FlagState::kHeld, FlagState::kOpen, FlagState::kConfirmed, FlagState::kCleared})
+    text += fmt::format(" {}", ledger.count(state));
   for (const RegionId region : ledger.silent) text += ' ' + region_name(region);
   return text;
 }
@@ -117,7 +121,7 @@ void Watch::refresh_ledger_if_due() {
 
 void Watch::refresh_ledger() {
   const std::scoped_lock turn(ledger_turn_);
-  auto ledger = std::make_shared<const Ledger>(desk_.ledger());
+  auto ledger = std::make_shared<const Ledger>(checked_ledger(desk_));
   const std::scoped_lock lock(mutex_);
   ledger_revision_ = revision_of(*ledger, desk_.client().cluster()->version);
   ledger_ = std::move(ledger);

@@ -113,7 +113,7 @@ export function regionView(name, map) {
       ...region.alarms.map((alarm) => html("p", {class: "receipt bad"}, prose(alarm))),
       ...region.troubles.map((trouble) => html("p", {class: "receipt caution"}, trouble)),
       regionFacts(region));
-    update(flags, ...ledger.flags.filter((flag) => flag.region === name && flag.open).map(flagRow));
+    update(flags, ...ledger.flags.filter((flag) => flag.region === name && flag.open !== false).map(flagRow));
   };
   return {
     element: html("div", {class: "body"}, details, flags),

@@ -93,7 +93,7 @@ export class DecisionForm {
 
 /** The cluster refuses to clear a flag that has been held or confirmed since the page showed it. */
 async function send(decision, flags, reason) {
-  const seen = Object.fromEntries(flags.map(({id, state}) => [id, state]));
+  const seen = Object.fromEntries(flags.map(({id, last_known: state}) => [id, state]));
   try {
     const response = await request("decide", {}, {decision, flags: Object.keys(seen), seen, reason});
     return (await response.json()).outcomes;
@@ -103,10 +103,14 @@ async function send(decision, flags, reason) {
 }
 
 // A confirmed lie is cleared only from its own page, never among many.
-export const isUndecided = ({state}) => state === "held" || state === "open";
+export const isUndecided = ({last_known: state}) => state === "held" || state === "open";
 
 /** The flags that each decision would take. @param {object[]} flags @returns {Record<string, object[]>} */
 export function offerFor(flags) {
   const undecided = flags.filter(isUndecided);
-  return {confirmed: undecided, held: flags.filter(({state}) => state === "open"), cleared: undecided};
+  return {
+    confirmed: undecided,
+    held: flags.filter(({last_known: state}) => state === "open"),
+    cleared: undecided
+  };
 }

@@ -3,7 +3,7 @@ import {get} from "./api.js";
 import {DecisionForm, offerFor} from "./decision_form.js";
 import {backButton, button, capitalised, count, html, link, problem, update, when} from "./dom.js";
 import {showClip} from "./evidence_clip.js";
-import {STATES, statePill, titleOf} from "./flag_words.js";
+import {STATES, mayBeOpen, statePill, titleOf} from "./flag_words.js";
 import {addressOf, go} from "./routes.js";
 
 const RETRY_MS = 2000;
@@ -31,17 +31,17 @@ function heading(flag) {
 
 /** Clearing takes all of a vehicle's flags, so it is offered on the latest. */
 function offerOn(flag, flags) {
-  const open =
-    flags.filter((other) => other.vehicle === flag.vehicle && other.open).sort((a, b) => b.serial - a.serial);
-  const later = flag.open && open[0]?.serial > flag.serial ? open[0] : null;
-  const earlier = flag.open && !later ? open.filter(({id}) => id !== flag.id) : [];
+  const open = flags.filter((other) => other.vehicle === flag.vehicle && mayBeOpen(other))
+                 .sort((a, b) => b.serial - a.serial);
+  const later = mayBeOpen(flag) && open[0]?.serial > flag.serial ? open[0] : null;
+  const earlier = mayBeOpen(flag) && !later ? open.filter(({id}) => id !== flag.id) : [];
   const idsOf = (some) => some.map(({id}) => id);
-  const cleared = flag.open && !later ? [flag, ...earlier] : [];
+  const cleared = mayBeOpen(flag) && !later ? [flag, ...earlier] : [];
   const remark = later
     ? ["To clear it, review the later flag ", link(later.id, addressOf("flag", {id: later.id})), "."]
     : earlier.length > 0 ? [`Clearing it also clears ${idsOf(earlier).join(", ")}.`]
                          : [];
-  const confirmed = idsOf(earlier.filter(({state}) => state === "confirmed"));
+  const confirmed = idsOf(earlier.filter(({last_known: state}) => state === "confirmed"));
   return {offer: {...offerFor([flag]), cleared}, remark, confirmed};
 }
 

@@ -47,6 +47,6 @@ export function figures({regions, nodes, open_flags: open, held_flags: held, nul
     load("Refused", total("refused"), total("refused") > 0 ? "caution" : "", "/s"),
     figure("Null trust", nullShare, nullTrust > 0.01 ? "caution" : ""),
     figure("Held flags", atLeast(held, hasAllFlags), held > 0 ? "suspect" : "",
-      html("small", {}, `of ${count(open)} open`)),
+      (hasAllFlags || open > 0) && html("small", {}, `of ${atLeast(open, hasAllFlags)} open`)),
   ];
 }

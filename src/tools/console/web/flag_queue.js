@@ -1,9 +1,9 @@
 // Which flags are listed, in what order, and which are chosen. It outlives the views, and draws nothing.
-import {STATES, titleOf} from "./flag_words.js";
+import {STATES, mayBeOpen, titleOf} from "./flag_words.js";
 
 export const FILTERS = {
-  Held: (flag) => flag.state === "held",
-  Open: (flag) => flag.open,
+  Held: (flag) => flag.last_known === "held",
+  Open: mayBeOpen,
   All: () => true,
 };
 export const GROUPINGS = {
@@ -13,7 +13,7 @@ export const GROUPINGS = {
   place: (flag) => flag.segment ?? "Off the map",
 };
 
-const rankOf = (flag) => (flag.open ? Object.keys(STATES).indexOf(flag.state) : Infinity);
+const rankOf = (flag) => (mayBeOpen(flag) ? Object.keys(STATES).indexOf(flag.last_known) : Infinity);
 const byNeed = (a, b) => (rankOf(a) === rankOf(b) ? b.t - a.t : rankOf(a) - rankOf(b));
 const heldIn = (flags) => flags.filter(FILTERS.Held).length;
 const plain = (text) => text.normalize().toLowerCase();

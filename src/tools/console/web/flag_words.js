@@ -10,7 +10,11 @@ export const STATES = {
   worked_off:
     {label: "Worked off", tone: "muted", meaning: "The vehicle has since agreed with its witnesses."},
   cleared: {label: "Cleared", tone: "muted", meaning: ""},
+  unknown: {label: "Unknown", tone: "muted", meaning: "A region that does not answer may have decided it."},
 };
+
+/** One whose state is unknown is listed, and may be decided, by its last known state. */
+export const mayBeOpen = (flag) => flag.open !== false;
 
 /** @returns {string} */
 export const titleOf = (flag) =>
