@@ -4,6 +4,7 @@
 #include <absl/strings/str_split.h>
 
 #include "admin/survey_text.h"
+#include "base/contains.h"
 #include "base/error.h"
 #include "base/names.h"
 #include "city/city_file.h"
@@ -81,10 +82,16 @@ Json Api::flags() {
       *ledger, [&](const LedgerFlag& flag) { return ++seen[flag.state] <= kMostFlagsListed; });
   const std::size_t listed = answer["flags"].size();
   answer["unlisted"] = ledger->flags.size() - listed;
+  answer["unnamed"] = std::ranges::count_if(ledger->flags, [&](const LedgerFlag& flag) {
+    return vehicle_id(desk_.name_of(flag.record.vehicle)) != flag.record.vehicle;
+  });
   return answer;
 }
 
 Json Api::vehicles(const std::string& search) {
+  const auto ledger = watch_.ledger();
+  if (contains(ledger->flags, vehicle_id(search), [](const LedgerFlag& flag) { return flag.record.vehicle; }))
+    desk_.learn_name(search);
   const std::string sought = folded(search);
   // The shortest are the nearest to what was typed.
   std::set<std::pair<std::size_t, std::string>> found;

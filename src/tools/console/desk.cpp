@@ -58,6 +58,23 @@ VehicleId Desk::vehicle_named(std::string_view name) {
                                                   : vehicle_id(registry().name_as_enrolled(name));
 }
 
+void Desk::learn_name(std::string_view name) {
+  if (registry_.find(vehicle_id(name))) return;
+  const std::scoped_lock lock(mutex_);
+  learnt_names_.emplace(vehicle_id(name), name);
+}
+
+std::size_t Desk::names_learnt() {
+  const std::scoped_lock lock(mutex_);
+  return learnt_names_.size();
+}
+
+std::string Desk::name_of(VehicleId vehicle) {
+  const std::scoped_lock lock(mutex_);
+  const auto learnt = learnt_names_.find(vehicle);
+  return learnt != learnt_names_.end() ? learnt->second : registry_.name_of(vehicle);
+}
+
 host::AskFlags Desk::question_for(NodeId node) {
   const std::scoped_lock lock(mutex_);
   host::AskFlags question;
@@ -196,6 +213,7 @@ std::optional<HeldDossier> Desk::find_dossier(VehicleId vehicle) {
 HeldDossier Desk::dossier(std::string_view name) {
   auto held = find_dossier(vehicle_named(name));
   if (!held) throw Error("no vehicle named '{}' has reported", name);
+  if (held->vehicle == vehicle_id(name)) learn_name(name);
   return std::move(*held);
 }
 

@@ -39,6 +39,12 @@ class Desk {
   // A name, or the hexadecimal id that stands for a vehicle whose enrolment is not known here.
   VehicleId vehicle_named(std::string_view name);
 
+  // An id is the hash of a name, so a name that fits a known id is that vehicle's, published or not.
+  void learn_name(std::string_view name);
+  std::size_t names_learnt();
+  // Its id in hexadecimal, if the name is neither published nor learnt.
+  std::string name_of(VehicleId vehicle);
+
   enum class Wait : std::uint8_t { kForEveryRegion, kOneRound };
   // A silent region keeps what it last told this desk.
   Ledger ledger(Wait wait = Wait::kForEveryRegion);
@@ -68,6 +74,7 @@ class Desk {
   std::optional<link::OperatorClient> own_flag_client_;
   std::mutex mutex_;
   std::uint64_t adopted_version_ = 0;
+  std::map<VehicleId, std::string> learnt_names_;
   Answered last_sure_;
   std::map<RegionId, NodeId> leaders_;
 };

@@ -89,7 +89,7 @@ Json Presenter::make_and_group(VehicleId vehicle, MakeId make, GroupId group) {
 }
 
 void Presenter::learn_name(VehicleId vehicle) {
-  if (const auto enrolment = registry_.find(vehicle)) names_.add(enrolment->name);
+  if (const std::string name = desk_.name_of(vehicle); vehicle_id(name) == vehicle) names_.add(name);
 }
 
 Json Presenter::flag(const LedgerFlag& flag) {
@@ -158,7 +158,7 @@ Json Presenter::sighting(const std::optional<Sighting>& seen) const {
 Json Presenter::sample(const EvidenceSample& moment) {
   Json witnesses = Json::array();
   for (const Testimony& testimony : moment.witnesses) {
-    witnesses.push_back({{"vehicle", registry_.name_of(testimony.vehicle)},
+    witnesses.push_back({{"vehicle", desk_.name_of(testimony.vehicle)},
                          {"standpoint", place(testimony.standpoint)},
                          {"saw", testimony.saw}});
   }
@@ -206,7 +206,7 @@ Json Presenter::dossier(const HeldDossier& held) {
   const trust::Bearings& bearings = held.dossier.bearings;
   Json pairs = Json::array();
   for (const trust::Pair& each : held.dossier.pairs) pairs.push_back(pair(each));
-  return {{"vehicle", registry_.name_of(held.vehicle)},
+  return {{"vehicle", desk_.name_of(held.vehicle)},
           {"group", enrolment && !enrolment->group.empty() ? Json(enrolment->group) : Json()},
           {"make", make_and_group(held.vehicle, {}, {})["make"]},
           {"on_trial", enrolment && (cluster_->trial_makes.contains(enrolment->identity().make) ||
@@ -219,7 +219,7 @@ Json Presenter::dossier(const HeldDossier& held) {
           {"trust", rounded(stamp.trust)},
           {"down_weighted", stamp.down_weighted()},
           {"flags", stamp.flags},
-          {"open_flags", ids_of_open_flags(registry_.name_of(held.vehicle), held.dossier)},
+          {"open_flags", ids_of_open_flags(desk_.name_of(held.vehicle), held.dossier)},
           {"flags_raised", held.dossier.count_of_flags()},
           {"work_off_in_s", time_to_work_off(held.dossier, cluster_->hold_all_flags)},
           {"version", stamp.version},
@@ -241,7 +241,7 @@ Json Presenter::audit(const Ledger& ledger) {
   }
   for (const auto& [region, event] : ledger.events) {
     constexpr std::array kTypes{"clearance", "worked_off", "hold", "confirmation"};
-    const std::string vehicle = registry_.name_of(event.vehicle);
+    const std::string vehicle = desk_.name_of(event.vehicle);
     const FlagKey latest = event.flags.empty() ? FlagKey{event.serial} : event.flags.back();
     const bool shares_serial = sharing.contains({event.vehicle, latest});
     Json row{{"type", kTypes.at(raw(event.kind))},

@@ -20,7 +20,10 @@ class Presenter {
  public:
   // For one answer: it keeps the cluster file of this moment.
   explicit Presenter(Desk& desk)
-      : cluster_(desk.client().cluster()), registry_(desk.registry()), format_{*cluster_->city, names_} {}
+      : desk_(desk),
+        cluster_(desk.client().cluster()),
+        registry_(desk.registry()),
+        format_{*cluster_->city, names_} {}
 
   Json flag(const LedgerFlag& flag);
   // Those of the ledger's flags that `wanted` accepts, and its silent regions.
@@ -41,6 +44,7 @@ class Presenter {
   Json pair(const trust::Pair& disagreement) const;
   Json sample(const EvidenceSample& moment);
 
+  Desk& desk_;
   std::shared_ptr<const cluster::Cluster> cluster_;
   cluster::Registry& registry_;
   EnrolledNames enrolled_{registry_};

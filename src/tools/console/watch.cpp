@@ -92,12 +92,13 @@ void Watch::refresh_overview() {
   overview_ = std::move(overview);
 }
 
-Json Watch::overview() const {
+Json Watch::overview() {
+  const std::size_t names = desk_.names_learnt();
   const std::scoped_lock lock(mutex_);
   Json overview = overview_;
   overview["open_flags"] = ledger_->open_count();
   overview["held_flags"] = ledger_->count(FlagState::kHeld);
-  overview["flags_revision"] = ledger_revision_;
+  overview["flags_revision"] = fmt::format("{} {}", ledger_revision_, names);
   return overview;
 }
 

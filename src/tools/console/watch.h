@@ -20,7 +20,7 @@ class Watch {
   Desk& desk() { return desk_; }
 
   bool is_shut_out() const { return shut_out_; }
-  Json overview() const;
+  Json overview();
   std::shared_ptr<const Ledger> ledger() const;
   void refresh_ledger();
 

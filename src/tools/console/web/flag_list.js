@@ -146,12 +146,14 @@ export class FlagList {
   async #findVehicles() {
     const search = this.#queue.query.search.trim();
     const names = search ? await get("vehicles", {search}).catch(() => []) : [];
+    // A vehicle may report before its name is published.
+    if (search && names.length === 0 && await get("dossier", {vehicle: search}).catch(() => null))
+      names.push(search);
     if (search !== this.#queue.query.search.trim()) return;
     const dossierOf = (name) => link(name, addressOf("vehicle", {name}));
-    this.#vehicles.replaceChildren(...(search ? [
-      html("h3", {}, "Dossiers"),
-      html("p", {class: "bar wrapping"}, ...(names.length > 0 ? names : [search]).map(dossierOf))
-    ] : []));
+    this.#vehicles.replaceChildren(...(names.length > 0
+        ? [html("h3", {}, "Dossiers"), html("p", {class: "bar wrapping"}, ...names.map(dossierOf))]
+        : []));
   }
 
   async #export() {
@@ -232,11 +234,14 @@ export class FlagList {
   }
 
   #drawNotes() {
-    const {silent_regions: silent, unlisted} = this.#state.ledger;
+    const {silent_regions: silent, unlisted, unnamed} = this.#state.ledger;
     const note = (text) => html("p", {class: "caution"}, text);
     update(this.#notes,
       ...(
         silent.length > 0 ? [note(`This list may be incomplete. No answer from ${silent.join(", ")}.`)] : []),
+      ...(unnamed > 0 && this.#queue.query.search.trim()
+          ? [note(`Only a whole name finds the ${counted(unnamed, "flag")} of vehicles not yet published.`)]
+          : []),
       ...(unlisted > 0
           ? [note(`${counted(unlisted, "older flag")} not shown. "harborline flags list" has all.`)]
           : []));
