@@ -116,6 +116,7 @@ class Engine {
   // if malformed.
   bool restore(ByteView saved, Duration age, Instant now, bool is_sure = false);
   void doubt_restored_age() { tracker_.doubt_restored_age(); }
+  void skip_ids_of(std::uint32_t leaders) { tracker_.skip_ids_of(leaders); }
 
  private:
   // What is kept beside a held dossier. Losing it loses no evidence.

@@ -90,6 +90,8 @@ void Region::restore(const State& committed, Now now) {
     stamps_.adopt(vehicle, held.synced.value_or(Stamp{}), now.mono);
   const ByteView saved = value_of(committed, kTracksKey);
   const auto tracks = schema::parse<pb::SavedTracks>(saved);
+  // Each takeover commits its epoch, so the ids that a leader skips to are its own before it shows one.
+  engine_.skip_ids_of(std::max(raw(setup_.epoch) - (tracks ? tracks->epoch() : 0), 1U) - 1);
   if (saved.empty() || !tracks) {
     // A power cut has taken the knowledge of how slow its vehicles are.
     if (!holdings_.all().empty()) coverage_.inherit_listing(from_seconds(tracker::kThinnedVehicleS));
@@ -365,6 +367,7 @@ void Region::save_round(Changes& changes, Now now) {
   if (!setup_.durable) return;
   if (stamps_changed) changes.push_back({kStampsKey, stamps_.save()});
   pb::SavedTracks tracks;
+  tracks.set_epoch(raw(setup_.epoch));
   tracks.set_time_of_day_us(schema::microseconds_of(now.wall));
   tracks.set_time_confirmed(outlet_.time_confirmed(now.mono) && time_line_.agrees_with(now));
   if (const auto past = outlet_.surely_past(now)) tracks.set_surely_past_us(schema::microseconds_of(*past));

@@ -425,6 +425,7 @@ bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   if (age > -kDeadline) age = std::max(age, Duration{});
   Tracks tracks(region_, regions_);
   if (!restore_tracks(saved, age, now, tracks)) return false;
+  tracks.ids().skip_leaders(unsaved_leaders_);
   voters_.clear();
   duplicates_.clear();
   watched_.clear();

@@ -31,6 +31,8 @@ class Tracker {
   // Adopts an earlier leader's tracks in place of all that it has. False, with no change, if malformed.
   bool restore(ByteView saved, Duration age, Instant now, bool is_sure = false);
   void doubt_restored_age();
+  // Before any restore: so many leaders since the save may have given ids that nothing records.
+  void skip_ids_of(std::uint32_t leaders) { tracks_.ids().skip_leaders(unsaved_leaders_ = leaders); }
   // Every sighting so far was made this much later than it was taken to be.
   void retime(Duration later);
   // How often a restored belief has been found again that the next leader might miss, unless it is saved
@@ -80,6 +82,7 @@ class Tracker {
 
   RegionId region_;
   std::size_t regions_;
+  std::uint32_t unsaved_leaders_ = 0;
   Tracks tracks_;
   RollCall& roll_;
   Voters voters_{tracks_, roll_};

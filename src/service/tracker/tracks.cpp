@@ -12,6 +12,8 @@ constexpr Vec2 kNowhere{1e9F, 1e9F};
 constexpr Duration kReachHolds = 120ms;
 // More than a leader gives between two commits.
 constexpr std::uint32_t kIdsUnsaved = 4096;
+// A vouch leaps a thousand epochs, and skipping for all would carry a large city's count half way round.
+constexpr std::uint32_t kMostLeadersSkipped = 64;
 
 // Writes a value for each lane of the columns.
 template <class Value>
@@ -154,6 +156,10 @@ ObjectId IdSource::next() {
 
 void IdSource::resume_after(ObjectId saved) {
   last_ = (raw(saved) & ~(step_ - 1)) + kIdsUnsaved * step_ + (last_ & (step_ - 1));
+}
+
+void IdSource::skip_leaders(std::uint32_t leaders) {
+  last_ += leaders % kMostLeadersSkipped * kIdsUnsaved * step_;
 }
 
 Slot Tracks::find(ObjectId id) const {

@@ -27,6 +27,8 @@ class IdSource {
   ObjectId last() const { return ObjectId{last_}; }
   // Skips the ids that the last leader may have given after it saved this one.
   void resume_after(ObjectId saved);
+  // And those of so many later leaders, which saved nothing.
+  void skip_leaders(std::uint32_t leaders);
   // Counts wrap.
   static bool is_older(ObjectId one, ObjectId other) {
     return static_cast<std::int32_t>(raw(one) - raw(other)) < 0;

@@ -1,0 +1,44 @@
+// An object's id is given once, whoever leads.
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tests/region/cast.h"
+
+namespace harborline::region {
+namespace {
+
+class ObjectIds : public testing::Test, protected Cast {
+ protected:
+  ObjectIds() { cars = {{"west", {-200, 0}}}; }
+
+  // Each new leader shows a new car, and dies before its first round is committed.
+  void expect_new_ids_from(int leaders) {
+    sites[0].stalled = true;
+    std::set<ObjectId> ids;
+    for (int leader = 0; leader < leaders; ++leader) {
+      fail_over(0);
+      const Vec2 place{-230 + 15 * static_cast<float>(leader), 10};
+      things = {{ObjectClass::kCar, place}};
+      play(100ms);
+      const auto shown = object_at({sites[0].answers.back().second}, place);
+      EXPECT_TRUE(ids.insert(shown.value().id).second) << leader;
+    }
+  }
+};
+
+TEST_F(ObjectIds, AreNotGivenAgainAfterTakeoversThatCommitNoRound) {
+  play(2s);
+  expect_new_ids_from(4);
+}
+
+TEST_F(ObjectIds, NorIfNoRoundWasEverCommitted) { expect_new_ids_from(4); }
+
+TEST_F(ObjectIds, NorAfterAVouch) {
+  play(2s);
+  sites[0].epoch += 1000;
+  expect_new_ids_from(4);
+}
+
+}  // namespace
+}  // namespace harborline::region
