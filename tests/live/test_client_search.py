@@ -27,7 +27,7 @@ def test_a_vehicle_remembers_nodes_that_are_not_among_its_seeds(tmp_path, city):
     with Cluster(tmp_path, city, nodes=1) as cluster:
         key = enrol(cluster, tmp_path)
         for name in ("n1", "n2", "n3"):
-            cluster.run("nodes add", name, check=False)
+            cluster.run("nodes add", name, "--backups-destroyed", check=False)
         cluster.run("up")
         cluster.settle()
         with kit.Client(key) as client:

@@ -52,7 +52,7 @@ def test_a_vehicle_takes_no_scene_from_a_revoked_seed(tmp_path, city, trigger):
         cluster.start("n0")
         cluster.settle()
         for node in heirs:
-            cluster.run("nodes add", node)
+            cluster.run("nodes add", node, "--backups-destroyed")
             cluster.deploy(node)
             cluster.start(node)
         cluster.settle()

@@ -62,8 +62,8 @@ def test_a_cluster_is_not_settled_while_nodes_are_stopping(trio):
 def test_one_node_grows_into_a_protected_cluster(tmp_path, city):
     with Cluster(tmp_path, city, nodes=1) as cluster:
         convoy.catch_liars(cluster)
-        cluster.run("nodes add", "n1")
-        cluster.run("nodes add", "n2")
+        cluster.run("nodes add", "n1", "--backups-destroyed")
+        cluster.run("nodes add", "n2", "--backups-destroyed")
         cluster.run("up")
         cluster.settle()
         cluster.kill("n0")

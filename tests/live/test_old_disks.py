@@ -8,7 +8,6 @@ import convoy
 import pytest
 from client_kit import enrol, kit, next_scene
 from machines import Machines
-from open_bug import with_control
 from rig import Cluster, eventually
 from trial import copy_disk, end, swap_disk
 
@@ -21,7 +20,7 @@ def restart(cluster):
 def grow(cluster, count):
     for index in range(len(cluster.names), count):
         cluster.names.append(f"n{index}")
-        cluster.run("nodes add", f"n{index}")
+        cluster.run("nodes add", f"n{index}", "--backups-destroyed")
     restart(cluster)
 
 
@@ -113,7 +112,7 @@ def grow_after_an_image(cluster):
     cluster.start("n0")
     cluster.settle()
     for node in ("n1", "n2"):
-        cluster.run("nodes add", node)
+        cluster.run("nodes add", node, "--backups-destroyed")
         cluster.deploy(node)
         cluster.start(node)
     eventually(lambda: {region["working"] for region in cluster.status()["regions"]} == {3})
@@ -145,14 +144,24 @@ def test_a_restored_first_machine_serves_no_vehicle_that_has_heard_of_the_others
         assert alarmed(cluster) == []
 
 
-@with_control("RS3: nothing that reaches the node shows that the cluster has grown")
-def test_a_restored_first_machine_serves_no_vehicle_that_knows_only_of_it(tmp_path, city, trigger):
+def test_a_restored_first_machine_with_the_present_cluster_file_serves_no_vehicle(tmp_path, city):
     with Machines(tmp_path, city, nodes=1) as cluster:
         key = enrol(cluster, tmp_path)
         image = grow_after_an_image(cluster)
         cluster.settle()
-        if not trigger:
-            shutil.copy(cluster.dir / "cluster", image)
+        shutil.copy(cluster.dir / "cluster", image)
         start_only(cluster, image)
         with kit.Client(key) as client:
             assert next_scene(client, tries=30) is None
+
+
+@pytest.mark.parametrize("size", [1, 2])
+def test_a_cluster_of_one_or_two_stays_that_size(tmp_path, city, size):
+    """So no image of its machines is from before there were others."""
+    with Cluster(tmp_path, city, nodes=size) as cluster:
+        for _ in ("as it was founded", "and with an heir"):
+            before = (cluster.dir / "cluster").read_bytes()
+            refused = cluster.run("nodes add", "more", check=False)
+            assert refused.returncode == 2 and "stays that size" in refused.stderr
+            assert (cluster.dir / "cluster").read_bytes() == before and not cluster.folder("more").exists()
+            cluster.run("nodes replace", "n0", "--force", check=False)

@@ -48,7 +48,7 @@ def test_an_enrolment_during_an_outage_does_not_stop_a_node_that_is_given_a_seco
         stop_and_enrol(cluster, tmp_path, trigger)
         cluster.start("n0")
         cluster.settle()
-        cluster.run("nodes add", "n1")
+        cluster.run("nodes add", "n1", "--backups-destroyed")
         time.sleep(2)
         assert is_all_served(cluster)
 
@@ -60,7 +60,7 @@ def test_scenes_are_whole_once_the_node_that_a_vouch_passed_over_is_running(tmp_
         cluster.stop("n1")
         vouch(cluster)
         for node in ("n2", "n3"):
-            cluster.run("nodes add", node)
+            cluster.run("nodes add", node, "--backups-destroyed")
             cluster.deploy(node)
             cluster.start(node)
         eventually(lambda: {region["working"] for region in cluster.status()["regions"]} == {3})
@@ -77,7 +77,7 @@ def test_scenes_are_whole_once_the_node_that_a_vouch_passed_over_is_running(tmp_
 def add_node(cluster, name, clock_shift_s):
     library = preloadable(cluster.dir.parent, SHIFTED_CLOCK)
     clock = {"LD_PRELOAD": str(library), "SHIFT": str(clock_shift_s)}
-    command = [cluster.program, "nodes", "add", name, "--dir", cluster.dir]
+    command = [cluster.program, "nodes", "add", name, "--backups-destroyed", "--dir", cluster.dir]
     subprocess.run(command, env=os.environ | clock, check=True)
 
 

@@ -96,6 +96,17 @@ void admit(Publication& next, const cluster::Node& node) {
 
 }  // namespace
 
+void require_room_to_grow(const cluster::Cluster& cluster) {
+  std::set<std::string_view> names;  // An heir has its predecessor's.
+  for (const cluster::Node& node : cluster.nodes) names.insert(node.name);
+  if (names.size() >= cluster::kActivePerRegion) return;
+  throw Error(
+      "a cluster of one or two nodes stays that size, since a machine that was restored from a backup of "
+      "today "
+      "would not know of the others, and would serve old trust. Found a cluster of three or more, or destroy "
+      "every backup and image of these machines and give --backups-destroyed");
+}
+
 void add_node(Publication& next, const std::string& name, const std::string& address,
               const std::string& zone) {
   cluster::Cluster& draft = next.draft();

@@ -6,6 +6,8 @@
 
 namespace harborline::admin {
 
+// Throws Error if the cluster has never had three nodes.
+void require_room_to_grow(const cluster::Cluster& cluster);
 // An empty address puts the node on this machine, beside the others.
 void add_node(Publication& next, const std::string& name, const std::string& address,
               const std::string& zone);

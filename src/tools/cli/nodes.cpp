@@ -15,6 +15,7 @@ struct Options {
   std::filesystem::path nodes_file;
   std::vector<std::string> names;
   bool force = false;
+  bool backups_destroyed = false;
   admin::StartOptions start;
   Outcome outcome;
 };
@@ -62,6 +63,7 @@ std::vector<cluster::Node> zoned_nodes(const Options& options) {
 int change(Options& options, const std::string& verb) {
   admin::Publication next{cluster::Directory(options.directory)};
   const admin::Risk risk = options.force ? admin::Risk::kAccept : admin::Risk::kRefuse;
+  if (verb == "add" && !options.backups_destroyed) admin::require_room_to_grow(next.draft());
   if (verb == "add") admin::add_node(next, options.name, options.address, options.zone);
   if (verb == "replace") admin::replace_node(next, options.name, options.address, options.zone, risk);
   if (verb == "drain") admin::drain_node(next, options.name);
@@ -91,6 +93,8 @@ Action declare(CLI::App& app) {
   CLI::App* add = on_one_node("add", "List a new node, and give it a share of the regions");
   add->add_option("address", options->address, "HOST[:PORT] (default: on this machine)");
   add->add_option("--zone", options->zone, "Nodes of one zone may all fail together");
+  add->add_flag("--backups-destroyed", options->backups_destroyed,
+                "To grow from one or two nodes: no copy of their machines is left");
   CLI::App* zone = verb("zone", "Say which nodes may fail together, and spread each region over the zones");
   CLI::Option* pairs =
       zone->add_option("zones", options->names, "NODE=ZONE for each node, or NODE= for none");
