@@ -32,6 +32,14 @@ void Street::add_road(std::size_t site, const Segment& road) {
   fail_over(site);
 }
 
+void Street::announce_road(std::size_t site, const Segment& road) {
+  CityPlan plan = city_.plan();
+  plan.other_segments = plan.segments;
+  plan.other_segments.push_back(road);
+  sites[site].city.emplace(std::move(plan));
+  fail_over(site);
+}
+
 void Street::cut_power(std::size_t site) {
   std::erase_if(sites[site].committed,
                 [](const auto& entry) { return entry.first.table == Table::kWorking; });

@@ -61,6 +61,8 @@ class Street {
   void fail_over(std::size_t site);
   // The same, on a map that has this road too.
   void add_road(std::size_t site, const Segment& road);
+  // The same, on the street's map with word that this road is coming.
+  void announce_road(std::size_t site, const Segment& road);
   // The same, after a power cut has taken the working state.
   void cut_power(std::size_t site);
   // The same, on disks in doubt, which may have an old state.

@@ -14,6 +14,27 @@ Area::Area(std::span<const Bounds> boxes, float cell_m) : cells_per_m_(1 / cell_
   for (const Bounds& box : boxes) fill(box);
 }
 
+Area::Area(const Area& one, const Area& other) {
+  const float cell_m = 1 / std::min(one.cells_per_m_, other.cells_per_m_);
+  std::vector<Bounds> boxes;
+  for (const Area* area : {&one, &other}) {
+    const auto corner = [&](std::uint32_t column, std::uint32_t row, float (*round)(float)) {
+      const Vec2 cell{static_cast<float>(column) - 1, static_cast<float>(row) - 1};
+      const Vec2 place = (area->bounds_.low + cell * (1 / area->cells_per_m_)) * (1 / cell_m);
+      return Vec2{round(place.x), round(place.y)} * cell_m;
+    };
+    const std::uint32_t columns = 64 * area->words_per_row_;
+    for (std::uint32_t row = 1; row < static_cast<std::uint32_t>(area->last_cell_.y); ++row) {
+      for (std::uint32_t column = 1; column < columns; ++column) {
+        const std::uint32_t first = column;
+        while (has_cell(area->words_.data(), row * columns + column)) ++column;
+        if (column > first) boxes.push_back({corner(first, row, floorf), corner(column, row + 1, ceilf)});
+      }
+    }
+  }
+  *this = Area(boxes, cell_m);
+}
+
 void Area::fill(const Bounds& box) {
   const Vec2 first = cell_of(box.low);
   const Vec2 end = cell_of(box.high);

@@ -14,6 +14,8 @@ class Area {
   Area() = default;
   // The union of boxes, whose corners all lie on one lattice of `cell_m`.
   Area(std::span<const Bounds> boxes, float cell_m);
+  // What is in either, on the coarser raster of the two.
+  Area(const Area& one, const Area& other);
 
   bool contains(Vec2 place) const { return has_cell(words_.data(), cell_at(place)); }
 

@@ -94,6 +94,8 @@ struct City::Indexed {
         throw Error("two segments are named '{}'", segment.name);
       if (!segment.retired()) members[raw(segment.region)].push_back(SegmentId{id});
     }
+    if (!plan.other_segments.empty())
+      other.emplace(CityPlan{plan.origin, plan.region_count, plan.other_segments});
   }
 
   const Area& area(LazyArea& lazy, std::span<const SegmentId> own, const Fringe& fringe) const {
@@ -107,6 +109,7 @@ struct City::Indexed {
   RoadIndex roads;
   Grid<Wall> walls;
   LevelIndex levels;
+  std::optional<City> other;  // The map of the plan's other segments.
   absl::flat_hash_map<std::string_view, SegmentId> ids;
   std::vector<std::vector<SegmentId>> members;
   mutable std::vector<LazyArea> scene_areas;
@@ -162,8 +165,13 @@ const Area& City::tracked_area(RegionId region) const {
 }
 
 const Area& City::served_area(RegionId region) const {
-  return map_->area(map_->served_areas.at(raw(region)), segments_of(region),
-                    {.overlap_m = 0, .hysteresis_m = kHysteresisM, .kept_within_m = kTrackingMarginM});
+  LazyArea& lazy = map_->served_areas.at(raw(region));
+  std::call_once(lazy.built, [&] {
+    constexpr Fringe kFringe{.overlap_m = 0, .hysteresis_m = kHysteresisM, .kept_within_m = kTrackingMarginM};
+    lazy.area = territory_of(segments_of(region), kFringe, map_->plan.segments, map_->roads);
+    if (map_->other) lazy.area = Area(lazy.area, map_->other->served_area(region));
+  });
+  return lazy.area;
 }
 
 std::vector<RegionId> City::regions_that_see_into(RegionId region, float range_m) const {
@@ -183,8 +191,14 @@ std::vector<RegionId> City::find_onlookers(RegionId region, float range_m) const
   const std::vector<Vec2> outline = shown.outline(kOutlineStepM);
   const float reach_m = range_m + kOutlineStepM;
   std::vector<RegionId> near;
-  for (const Vec2 place : shown.outline(kSearchStepM)) regions_near(place, reach_m + kSearchStepM, near);
-  for (const SegmentId own : segments_of(region)) regions_near(segment(own).line.front(), reach_m, near);
+  std::vector<const City*> maps{this};
+  if (map_->other) maps.push_back(&*map_->other);
+  for (const City* map : maps) {
+    for (const Vec2 place : shown.outline(kSearchStepM))
+      map->regions_near(place, reach_m + kSearchStepM, near);
+    for (const SegmentId own : segments_of(region))
+      map->regions_near(segment(own).line.front(), reach_m, near);
+  }
   std::ranges::sort(near);
   near.erase(std::unique(near.begin(), near.end()), near.end());
   std::erase_if(near, [&](RegionId other) {
@@ -192,8 +206,11 @@ std::vector<RegionId> City::find_onlookers(RegionId region, float range_m) const
     const auto is_within_range = [&, &served = served_area(other)](Vec2 place) {
       return served.comes_within(reach_m, place);
     };
-    return !shown.contains(segment(segments_of(other).front()).line.front()) &&
-           std::ranges::none_of(outline, is_within_range);
+    const auto lies_inside = [&](const City* map) {
+      const std::span<const SegmentId> roads = map->segments_of(other);
+      return !roads.empty() && shown.contains(map->segment(roads.front()).line.front());
+    };
+    return std::ranges::none_of(maps, lies_inside) && std::ranges::none_of(outline, is_within_range);
   });
   return near;
 }

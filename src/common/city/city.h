@@ -54,7 +54,8 @@ class City {
 
   const Area& scene_area(SegmentId segment) const;
   const Area& tracked_area(RegionId region) const;  // Includes the scene areas of its segments.
-  // Everywhere that serving_segment may give to the region, so where its vehicles may stand.
+  // Everywhere that serving_segment may give to the region, so where its vehicles may stand. While the
+  // roads change, that is by either map.
   const Area& served_area(RegionId region) const;
   // In rising order, the others from whose served areas a sensor of that range could see into its scenes.
   // Each answer is kept, as the areas are.

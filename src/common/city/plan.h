@@ -60,6 +60,8 @@ struct CityPlan {
   std::vector<Building> buildings;
   std::vector<Barrier> barriers;
   std::vector<Way> ways;
+  // While the roads change, those that other regions may be going by: first the new ones, and then the old.
+  std::vector<Segment> other_segments;
 
   bool operator==(const CityPlan&) const = default;
 };

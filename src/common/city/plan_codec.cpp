@@ -17,6 +17,23 @@ std::vector<Vec2> line_in(const city::pb::Line& message) {
   return line;
 }
 
+void write_segments(const std::vector<Segment>& segments, auto& entries) {
+  for (const Segment& segment : segments) {
+    city::pb::Segment& entry = *entries.Add();
+    entry.set_name(segment.name);
+    write_line(segment.line, *entry.mutable_line());
+    entry.set_region(raw(segment.region));
+  }
+}
+
+std::vector<Segment> segments_in(const auto& entries) {
+  std::vector<Segment> segments;
+  segments.reserve(entries.size());
+  for (const city::pb::Segment& entry : entries)
+    segments.push_back({entry.name(), line_in(entry.line()), static_cast<RegionId>(entry.region())});
+  return segments;
+}
+
 }  // namespace
 
 city::pb::CityPlan to_message(const CityPlan& plan) {
@@ -24,12 +41,8 @@ city::pb::CityPlan to_message(const CityPlan& plan) {
   message.set_origin_lat(plan.origin.lat);
   message.set_origin_lon(plan.origin.lon);
   message.set_region_count(plan.region_count);
-  for (const Segment& segment : plan.segments) {
-    city::pb::Segment& entry = *message.add_segments();
-    entry.set_name(segment.name);
-    write_line(segment.line, *entry.mutable_line());
-    entry.set_region(raw(segment.region));
-  }
+  write_segments(plan.segments, *message.mutable_segments());
+  write_segments(plan.other_segments, *message.mutable_other_segments());
   for (const Building& building : plan.buildings) {
     city::pb::Building& entry = *message.add_buildings();
     for (const auto& ring : building.rings) write_line(ring, *entry.add_rings());
@@ -53,11 +66,8 @@ city::pb::CityPlan to_message(const CityPlan& plan) {
 CityPlan from_message(const city::pb::CityPlan& message) {
   CityPlan plan{.origin = {message.origin_lat(), message.origin_lon()},
                 .region_count = static_cast<std::uint16_t>(message.region_count())};
-  for (const city::pb::Segment& entry : message.segments()) {
-    plan.segments.push_back({.name = entry.name(),
-                             .line = line_in(entry.line()),
-                             .region = static_cast<RegionId>(entry.region())});
-  }
+  plan.segments = segments_in(message.segments());
+  plan.other_segments = segments_in(message.other_segments());
   for (const city::pb::Building& entry : message.buildings()) {
     Building& building = plan.buildings.emplace_back();
     for (const city::pb::Line& ring : entry.rings()) building.rings.push_back(line_in(ring));

@@ -10,6 +10,7 @@ City remap(const City& running, const City& next) {
     return points;
   };
   CityPlan plan = running.plan();
+  plan.other_segments.clear();
   for (Segment& segment : plan.segments) segment.line.clear();
 
   const RoadIndex roads(running.segments());

@@ -1,3 +1,4 @@
+#include "admin/new_map.h"
 #include "cli/command.h"
 #include "cli/outcome.h"
 
@@ -24,15 +25,14 @@ int run(Options& options) {
     draft.hold_all_flags = *options.hold_all_flags;
     changes.emplace_back(draft.hold_all_flags ? "every flag is held" : "flags may be worked off");
   }
-  if (!options.city.empty()) {
-    const auto city = std::make_shared<const City>(remap(*draft.city, read_city(options.city)));
-    if (city->roads_digest() != draft.city->roads_digest()) next.require_all_served();
-    if (city->plan() != draft.city->plan()) ++draft.map_generation;
-    draft.city = city;
-    changes.push_back("map " + options.city.filename().string());
+  if (!options.city.empty()) changes.push_back("map " + options.city.filename().string());
+  const std::string detail = fmt::to_string(fmt::join(changes, ", "));
+  if (options.city.empty()) {
+    next.note("publish", "", detail);
+    options.outcome.published(next.publish());
+  } else {
+    options.outcome.published(admin::publish_map(next, remap(*draft.city, read_city(options.city)), detail));
   }
-  next.note("publish", "", fmt::to_string(fmt::join(changes, ", ")));
-  options.outcome.published(next.publish());
   return options.outcome.print();
 }
 
