@@ -68,6 +68,7 @@ def test_the_evidence_of_a_false_velocity_shows_both_speeds(cluster, page):
     assert "12.0 m/s to 90 deg" in cluster.run("flags show", "racer-1").stdout
     page.browser.get(address_of(page, "/flag?id=racer-1"))
     page.shows("panel", "12.0 m/s to 90")
+    page.shows("panel", "Its claim differs in velocity")
 
 
 def test_a_stalled_console_is_not_live_well_before_its_requests_time_out(cluster):
@@ -139,3 +140,28 @@ def test_the_list_keeps_its_search_and_place_through_another_tab_and_a_reload(pa
     page.shows("panel", "IT CLAIMED")
     page.find("[aria-label=Back]").click()
     assert where() == ("bus", ["All"], 150)
+
+
+def test_ticks_and_the_keyboards_place_outlast_a_search_and_a_reload(page):
+    def ticked():
+        script = "return [...document.querySelectorAll('.row input:checked')].map((box) => box.ariaLabel)"
+        return page.browser.execute_script(script)
+
+    page.press("j", "j", "x")
+    before, current = ticked(), page.texts(".current .flag > .muted")
+    assert len(before) == 1
+    page.find("[type=search]").send_keys("nobody")
+    page.shows("panel", "No open flags match")
+    assert "chosen" not in page.find("#panel").text
+    page.find("[type=search]").send_keys("\b" * 6)
+    assert ticked() == before
+    page.browser.refresh()
+    page.until(lambda _: (ticked(), page.texts(".current .flag > .muted")) == (before, current))
+
+
+def test_on_a_phone_the_evidence_has_the_screen_and_lists_its_witnesses(cluster):
+    with console(cluster.dir) as address, open_page(address, "400,800") as page:
+        page.click("v10-1")
+        page.find(".witnesses li")
+        assert all(text.startswith("witness-0") for text in page.texts(".witnesses li"))
+        assert page.find(".body").size["height"] > page.find("main").size["height"] / 2

@@ -146,7 +146,10 @@ map.leaflet.on("click", ({containerPoint}) => {
   if (vehicle) go("vehicle", {name: vehicle});
 });
 addEventListener("hashchange", followAddress);
-addEventListener("pagehide", () => view.leave?.());
+addEventListener("pagehide", () => {
+  view.leave?.();
+  queue.save();
+});
 addEventListener("keydown", onKey);
 
 showLegend();

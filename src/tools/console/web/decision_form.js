@@ -47,6 +47,13 @@ export class DecisionForm {
     this.#show();
   }
 
+  /** An order whose answer was lost may have been recorded after all. @param {Map<string, object>} flags */
+  dropOvertaken(flags) {
+    for (const note of [...this.#outcome.children]) {
+      if (note.isOvertaken?.(flags)) note.remove();
+    }
+  }
+
   dismissOutcome() {
     this.#outcome.replaceChildren();
   }
@@ -74,10 +81,14 @@ export class DecisionForm {
     this.#busy = true;
     this.#show();
     const onDone = this.#onPress();
-    const outcomes = await send(kind, this.#offer[kind], this.#reason.value);
+    const reason = this.#reason.value;
+    const outcomes = await send(kind, this.#offer[kind], reason);
     const failures = outcomes.filter(({failure}) => failure);
     const decided = outcomes.length - failures.length;
-    const problems = failures.map(({flag, failure}) => problem(`Not ${kind}: ${flag}: ${failure}`));
+    const isOwn = (event) => event.event === kind && event.by === this.#operator && event.reason === reason;
+    const problems =
+      failures.map(({flag, failure}) => Object.assign(problem(`Not ${kind}: ${flag}: ${failure}`),
+                     {isOvertaken: (flags) => flags.get(flag)?.history.some(isOwn)}));
     const success =
       html("p", {class: "good", role: "status"}, `${capitalised(kind)} ${counted(decided, "flag")}.`);
     if (this.element.isConnected)

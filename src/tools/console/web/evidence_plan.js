@@ -25,7 +25,7 @@ function key(flag) {
               : "● the vehicle and its claim"),
     " ", entry("witness", "● witnesses"), " ", entry("good", "■ what they saw"), " ",
     hasView && entry("warning", "■ traffic near its line of sight"), html("br"),
-    "A line is dotted from one that reported nothing there.",
+    "A line is dotted from one that reported nothing there. An arrow from a box is its velocity.",
     !hasView && " Its view and the traffic around it were not kept with this flag.");
 }
 
@@ -83,14 +83,18 @@ export class EvidencePlan {
       drawSightLine(context, at(standpoint), target, saw, "witness");
     drawSightLine(
       context, suspect, sample.claimed ? at(sample.claimed) : target, sample.claimed !== null, "suspect");
-    if (sample.reference) box(sample.reference, "good");
-    if (sample.claimed) box(sample.claimed, "suspect");
+    for (const [thing, tone] of [[sample.reference, "good"], [sample.claimed, "suspect"]]) {
+      if (!thing) continue;
+      box(thing, tone);
+      if (thing.speed > 0)
+        drawVelocity(context, at(thing), thing.course + this.#turn, thing.speed * scale, tone);
+    }
 
     const label = ({x, y}, name, tone) =>
       drawLabel(context, {x, y: y + (y > target.y ? 19 : -11)}, name, tone);
-    for (const {standpoint, vehicle} of sample.witnesses) {
+    for (const [index, {standpoint}] of sample.witnesses.entries()) {
       drawDisc(context, at(standpoint), 4.5, {fill: "witness", stroke: "ground"});
-      label(at(standpoint), vehicle, "witness");
+      label(at(standpoint), String(index + 1), "witness");
     }
     if (sample.range === null) drawDisc(context, suspect, 4.5, {fill: "suspect", stroke: "ground"});
     else drawArrow(context, suspect, turned(sample).heading, "suspect");
@@ -164,6 +168,16 @@ function drawArrow(context, at, heading, tone) {
   context.closePath();
   tint(context, tone, 1, 1);
   context.restore();
+}
+
+// As far as it would go in a second, if the plan has room.
+function drawVelocity(context, from, course, lengthPx, tone) {
+  if (lengthPx < LEAST_BOX_PX) return;
+  const [dx, dy] =
+    [Math.cos, Math.sin].map((ratio) => ratio(angleOf(course)) * Math.min(lengthPx, LONGEST_SCALE_PX));
+  const to = {x: from.x + dx, y: from.y + dy};
+  drawSightLine(context, from, to, true, tone);
+  drawArrow(context, to, course, tone);
 }
 
 function drawSightLine(context, from, to, saw, tone) {

@@ -108,6 +108,7 @@ export function evidenceView(id, {queue, map, reload}) {
     const {offer, remark, confirmed} = offerOn(flag, [...queue.flags.values()]);
     update(remarks, ...(remark.length > 0 ? [html("p", {class: "muted"}, ...remark)] : []));
     if (!consent.isGivenFor(confirmed)) offer.cleared = [];
+    form.dropOvertaken(queue.flags);
     form.offer(offer, state.overview.operator);
   };
 

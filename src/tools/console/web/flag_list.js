@@ -55,7 +55,7 @@ export class FlagList {
     this.#queue = queue;
     // A decision uses up every tick, even of a flag that it had no need to change. A failure keeps its own.
     this.#form = new DecisionForm(() => {
-      const ticked = [...queue.chosen];
+      const ticked = queue.chosenInList;
       return (failed) => {
         for (const id of ticked.filter((id) => !failed.includes(id))) queue.chosen.delete(id);
         return reload();
@@ -189,7 +189,8 @@ export class FlagList {
       box.checked = ticked > 0 && ticked === open.length;
       box.indeterminate = ticked > 0 && ticked < open.length;
     }
-    const offer = offerFor([...chosen].map((id) => flags.get(id)));
+    const offer = offerFor(this.#queue.chosenInList.map((id) => flags.get(id)));
+    this.#form.dropOvertaken(flags);
     this.#form.offer(offer, this.#state.overview.operator);
     this.#total.textContent =
       offer.cleared.length > 0 ? `${count(offer.cleared.length)} chosen` : counted(ids.length, "flag");

@@ -31,14 +31,24 @@ export class FlagQueue {
   flags = new Map();
   /** @type {{name: string, ids: string[]}[]} It changes only when the operator asks, so that no row moves. */
   groups = [];
-  /** @type {Set<string>} */
-  chosen = new Set();
+  /** @type {Set<string>} The ticks outlast a search that hides their rows, and a reload. */
+  chosen = new Set(JSON.parse(sessionStorage.getItem("chosen")));
   /** The id of the flag that was last opened, or reached by keyboard. */
-  current = null;
+  current = sessionStorage.getItem("current");
   #heard = [];
 
   get ids() {
     return this.groups.flatMap(({ids}) => ids);
+  }
+
+  /** Only these are decided, so that no decision takes a flag that is out of sight. */
+  get chosenInList() {
+    return this.ids.filter((id) => this.chosen.has(id));
+  }
+
+  save() {
+    sessionStorage.setItem("chosen", JSON.stringify([...this.chosen]));
+    if (this.current) sessionStorage.setItem("current", this.current);
   }
 
   /** @param {object[]} flags */
@@ -68,7 +78,6 @@ export class FlagQueue {
     const groups = [...Map.groupBy(this.#matches().sort(byNeed), GROUPINGS[this.query.by])];
     groups.sort(([, a], [, b]) => heldIn(b) - heldIn(a) || b.length - a.length);
     this.groups = groups.map(([name, flags]) => ({name, ids: flags.map(({id}) => id)}));
-    this.chosen = new Set(this.ids.filter((id) => this.chosen.has(id)));
   }
 
   /** How many flags would join the list if it were arranged afresh, and how many would leave it. */
@@ -89,7 +98,8 @@ export class FlagQueue {
     const eventOf = ({t, serial, lat, lon}) => [t, serial, lat, lon].join();
     const known = new Set(flags.map(({id}) => id));
     const ids = new Map(flags.filter(({id}) => !this.flags.has(id)).map((flag) => [eventOf(flag), flag.id]));
-    const renamed = (id) => (known.has(id) ? id : ids.get(eventOf(this.flags.get(id))) ?? id);
+    const renamed = (id) =>
+      (known.has(id) || !this.flags.has(id) ? id : ids.get(eventOf(this.flags.get(id))) ?? id);
     if (this.ids.every((id) => renamed(id) === id)) return;
     this.chosen = new Set([...this.chosen].map(renamed));
     this.groups = this.groups.map(({name, ids: listed}) => ({name, ids: listed.map(renamed)}));
