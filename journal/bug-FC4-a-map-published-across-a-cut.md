@@ -22,5 +22,23 @@ Report from (1968, 0) with a pedestrian at (2004, 9), and read the scenes of a v
 
 **Fix.** `publish` refuses a map with other roads unless every region is served within its reach, or no node runs. `test_new_roads_are_refused_while_a_region_is_out_of_reach` in tests/live/test_membership.py.
 
-**Left.** A cut that begins after that check and before the region has the file does the same, and so does a start of stopped nodes across one. `NewMap.OneThatACutKeepsFromANeighbourLetsNoMinorityThereVerifyAPhantom` is expected to fail.
-Refusing reports on new ground until its neighbours show the same digest would end that. It needs each region to store which neighbours have, or else any takeover beside a dead region would refuse vehicles. That has not been built.
+That left a cut that begins after the check, and before the region has the file.
+
+**Second fix.** Other roads now take three versions of the cluster file. The first keeps the old map and announces the new roads. Once every region has stored it, the second serves the new map and remembers the old roads.
+Once every region has stored that, the third forgets them. So any two regions' maps are each among the two that the other knows of.
+
+A city with two sets of roads gives each region the ground that it has on either. Whom a region listens to, and where it doubts when they are silent, both follow from that ground, so regions' code is unchanged.
+
+| option | verdict |
+| --- | --- |
+| refuse reports on new ground until the neighbours show the same digest | Not built. Each region must store which have, and vehicles there get nothing meanwhile |
+| announce and serve, in two versions | Wrong. A region on the new map would not miss a neighbour that still serves a road which has been retired |
+| two versions, and keep the old roads until the next map | It saves a takeover, but former neighbours would mark each other's scenes for good |
+| **three versions** | Chosen |
+
+**Cost.** Three takeovers in each region where there was one, for a change of roads alone. The first two files carry both sets of roads.
+
+**Left.** Whether a report that lists an object over 300 m away would be lost unseen is still decided by the region's own map. That needs an unenrolled range, a cut and a change of roads at once. It is from reading, and has no test.
+
+**Tests.** tests/live/test_new_roads.py stops a region between the check and the publication, by giving the map through a pipe. On 0.5.0 the road is served all the same. Also `OtherRoads`, and
+`NewMap.OneThatACutKeepsFromANeighbourLetsNoMinorityThereVerifyAPhantom`, whose regions now get the announcement first.

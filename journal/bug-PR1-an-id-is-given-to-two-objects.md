@@ -16,6 +16,16 @@ If it ends first, the next leader skips from the same saved counter to the same 
 
 **To repeat.** Park eight vehicles along a road, each of which lists a new cyclist in every report. Kill the leader, and kill the next as soon as a frame of its epoch is read. Compare each id's places in the scenes of the two new epochs.
 
-**Open.** It was found too late for a fix to be tried and tested.
+**Fix.** Saved tracks name the epoch that saved them, and a leader skips 4,096 ids for each epoch since. A takeover commits its epoch before it shows a scene, so the skipped counter is committed with it.
 
-**Test.** `ObjectIds.AreNotGivenAgainAfterTwoTakeoversInOneRound` in tests/fusion/object_ids_test.cpp is expected to fail.
+| option | verdict |
+| --- | --- |
+| commit a round with the new counter before the first scene | Not built. Every failover would take one more sync |
+| put the counter into the takeover's own commit | Not built. The register would have to know of tracks |
+| **derive it from the epoch** | Chosen. It costs one number in each save |
+
+A vouch leaps 1,000 epochs, which in a city of 1,000 regions would carry the count all the way round. So the epochs are counted modulo 64.
+
+**Left.** A region also counts on from its neighbours' ids. If a neighbour's takeover makes it jump by just as much as its successor will skip, and its leader dies in that very round, ids may still repeat. That is from reading, and has no test.
+
+**Tests.** `ObjectIds` in tests/region/object_ids_test.cpp, and tests/live/test_object_ids.py, which fails on 0.5.0.

@@ -35,8 +35,7 @@ vehicle that has seen the growth, it has the same disk and the same input in bot
 heard of another node, or whose library is older than 0.5.0, are therefore served. If it commits anything meanwhile, even the parking of a dossier, the alarm is raised when the peers return.
 The same goes for a node whose old file already lists the others, as drained.
 A node could refuse every start as a sole member until an operator vouches, but then no cluster of one would return from a power cut by itself. Noticing that its files were copied would miss a
-disk's image, and would stop a node whose folder was only moved. **This part is open.** `test_a_restored_first_machine_serves_no_vehicle_that_knows_only_of_it` in
-`tests/live/test_old_disks.py` shows it, and is expected to fail.
+disk's image, and would stop a node whose folder was only moved.
 
 **Cost.** The number has four bits, which 0.4.0 ignores, so it protects only a node numbered under 15. A field of its own was tried, and stranded vehicles after going back to 0.4.0. A cluster that is rolled back to one node on purpose refuses those vehicles until as many nodes have been added again.
 
@@ -52,3 +51,16 @@ disk's image, and would stop a node whose folder was only moved. **This part is 
 | a cross-check with other regions, as for [CR3](bug-CR3-a-lost-home-still-frees-a-confirmed-liar.md) | Every region is in the same image, and they agree |
 | peers that call the node | They do, since it is their member. The case needs them all down or cut off |
 | a counter in the machine's hardware | A virtual machine's goes back with its image, and a new machine has none |
+
+## Ending it: small clusters stay small
+
+No node can tell the two worlds apart, so the world in which the cluster grew is ruled out: `nodes add` refuses a cluster that has never had three nodes. Names are counted, and not nodes, so that a replacement is no growth,
+and a cluster of three that has revoked one can be made whole.
+
+| option | verdict |
+| --- | --- |
+| refuse always, and delete the guards above | Not chosen. Clusters that grew under earlier releases still need the guards. And the only way from one node to three would be a new cluster, which forgets every flag |
+| **refuse unless the operator says that every backup of those machines is destroyed** | Chosen. The fault needs such a backup |
+
+An operator who says so untruly, or who keeps an image from before an earlier release's growth, can still bring the fault about. docs/promises.md lists that among its assumptions, and the changelog has the step.
+`test_a_cluster_of_one_or_two_stays_that_size` replaces the test that was expected to fail, whose control is kept.

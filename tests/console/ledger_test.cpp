@@ -36,6 +36,36 @@ TEST(Ledger, AFlagIsClearedByTheFirstClearanceThatReachesItInAnyRegion) {
   EXPECT_EQ(ledger.open_count(), 2);
 }
 
+TEST(Ledger, WhileARegionIsSilentOnlyADossierMakesAnOpenFlagsStateSure) {
+  host::RegionFlags stored{.events = {{kOther, 1, WallTime{3s}, "ann", "mud"}}};
+  stored.flags = {flag(kOther, 1, 1s)};
+  for (const std::uint32_t serial : {1, 2, 3, 4, 5, 6}) stored.flags.push_back(flag(kLiar, serial, 2s));
+  stored.flags[1].hold = HoldCause::kDuration;
+  Ledger ledger = join({{RegionId{0}, stored}}, {RegionId{1}});
+  EXPECT_EQ(ledger.open_count(), 0);
+  EXPECT_EQ(ledger.count(FlagState::kCleared), 1);
+
+  const auto held = [](std::uint32_t serial, trust::Confirmed confirmed) {
+    return trust::OpenFlag{.serial = serial, .hold = HoldCause::kOperator, .confirmed = confirmed};
+  };
+  using enum trust::Confirmed;
+  trust::Dossier dossier{.flags_raised = 6,
+                         .open_flags = {{.serial = 3}, held(4, kNo), held(5, kYes), held(6, kPerhaps)}};
+  const auto states = [&] {
+    std::string text;
+    for (LedgerFlag& each : ledger.flags) {
+      if (each.record.vehicle != kLiar) continue;
+      take_state_from(dossier, each);
+      text += std::string(each.is_sure ? kFlagStateNames.at(raw(each.state)) : kUnknownState) + ' ';
+    }
+    return text;
+  };
+  dossier.behind = true;
+  EXPECT_EQ(states(), "unknown unknown unknown unknown unknown unknown ");
+  dossier.behind = false;
+  EXPECT_EQ(states(), "cleared unknown open held confirmed unknown ");
+}
+
 TEST(Ledger, TheSettingHoldsTheFlagOfAVehicleThatHasNotReportedSince) {
   const host::RegionFlags stored{.flags = {flag(kLiar, 1, 1s)}};
   EXPECT_EQ(join({{RegionId{0}, stored}}, {}, true).count(FlagState::kHeld), 1);
