@@ -20,7 +20,7 @@
  * three may restart the region alone. It is unsafe if any majority may name others (NO_FOURTH_DISK). It is safe
  * if every quorum must have two of them (KEEP_TWO), but then the death of two stops the region.
  *
- * Left out: patches (an Append has the whole state), the alarm for lost commits, undoing a vouch, and rosters of
+ * Left out: patches (an Append has the whole state), the alarm for lost commits, and rosters of
  * one member, which asks other nodes before it stands. leases.pml has what a member may do without a quorum.
  */
 
