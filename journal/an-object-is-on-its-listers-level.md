@@ -48,6 +48,7 @@ none of its neighbours. `test_a_phantom_in_a_queue_along_a_tunnel_is_caught` is 
 
 **A yard that no map has,** over a tunnel or under a viaduct. A tractor that drove along it was put in the tunnel by its heading. The tunnel's traffic then refuted the worker that it saw, in 80 scenes of 80, and it was flagged in 2.4 s.
 The release before left her unverified. Now a vehicle that seems to be off the ground must see one of the object's listers, or be seen by one. All eight such layouts accuse nobody.
+Asked of every object, that freed the hider of a truck among witnesses that look only ahead. So it is not asked of a vehicle with a heading, which is placed as it was before.
 
 **Three that share an error of 7 m, on a street along a tunnel,** keep their weight, and their copies of seven cars are verified. Letting a found shift take their weight there, outside car parks, changed nothing.
 The likely cause is that the search begins from a dispute, and the doubt about levels leaves none. That was not confirmed, and the change was not kept.

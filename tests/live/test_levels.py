@@ -111,6 +111,13 @@ def test_a_yard_that_no_map_has_is_not_on_the_way_that_passes_it(tmp_path, tags)
     assert statuses(log, worker, 1) == {"unverified"}
 
 
+def test_a_hider_on_a_bridge_is_caught_by_witnesses_abreast_of_it_that_look_ahead(tmp_path):
+    truck, ahead = Box("truck", (22, 0)), {"fields": {"fov": 120}}
+    vehicles = [liar((0, -1.8), hides=[truck], **ahead), *cars((0, 5.2), (0, -5.2), (0, 1.8), **ahead)]
+    parked = [Box("car", (30, 12)), Box("car", (30, -12))]
+    assert_caught(play(tmp_path, ALONG, {"main": BRIDGE}, (vehicles, [truck, *parked])))
+
+
 def test_a_person_on_a_footbridge_may_show_to_one_car_below_and_no_other(tmp_path):
     person = Box("pedestrian", (10, 1))
     vehicles = [liar((-20, 1), adds=[person]), *cars((-8, 5), (-22, -5), (-4, -5))]

@@ -34,6 +34,12 @@ bool is_listed_at(const Examination& examination, Vec2 place) {
   });
 }
 
+// Only what is as large as a car keeps to the direction of its road.
+bool follows_road(const Figure& figure) {
+  return figure.axis != Vec2{} &&
+         !is_small(family_of(figure.kind, figure.size.length).value_or(Family::kPedestrian));
+}
+
 bool sees(const Lister& lister, Vec2 place) {
   return std::ranges::any_of(lister.vehicles, [&](Vec2 seen) { return norm(seen - place) < kSameVehicleM; });
 }
@@ -53,12 +59,9 @@ Decks::Decks(const LevelIndex& map, const Examination& examination) {
   own_ = map.at(standpoint_.place, standpoint_.direction);
 }
 
-// By the map alone. Only what is as large as a car keeps to the direction of its road.
+// By the map alone.
 Levels Decks::levels_of(const Figure& figure) const {
-  const bool follows_road =
-      figure.axis != Vec2{} &&
-      !is_small(family_of(figure.kind, figure.size.length).value_or(Family::kPedestrian));
-  return map_->at(figure.position, follows_road ? std::optional(figure.axis) : std::nullopt);
+  return map_->at(figure.position, follows_road(figure) ? std::optional(figure.axis) : std::nullopt);
 }
 
 // Whether the two see each other and the same traffic, which can't be chance.
@@ -95,7 +98,7 @@ bool Decks::is_on_its_surface(const Examination& examination, const Look& look) 
     return (own_ == kGround && map_->at(lister.standpoint.place, lister.standpoint.direction) == kGround) ||
            is_listed_at(examination, lister.standpoint.place) || sees(lister, standpoint_.place);
   };
-  return std::ranges::any_of(listers, is_surely_placed) &&
+  return (follows_road(figure) || std::ranges::any_of(listers, is_surely_placed)) &&
          std::ranges::all_of(listers, [&](const Lister& lister) {
            Levels seen = map_->in_sight(lister.standpoint, figure.position);
            if (mapped != there && seen.meets(mapped)) seen = seen & mapped;  // Its heading settles it.

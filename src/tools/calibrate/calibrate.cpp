@@ -81,7 +81,7 @@ Calibration calibrate(const City& city, const Source& source, replay::WorkerPool
     if (record.witnessed_s < kLeastDrivenS) continue;
     MakeModel model = trust::built_in_model();
     model.name = record.name;
-    if (suit_to_rates(mean_rates(record), model, spared.contains(make))) calibration.dim.insert(make);
+    suit_to_rates(mean_rates(record), model, spared.contains(make));
     fit_views(record, pool != nullptr ? static_cast<int>(replay::threads_for(city)) : 1, model);
     calibration.paces[make] = slow_pace_of(record);
     open_nats[make] = open_view_nats(record.samples, model.forest);
@@ -95,7 +95,7 @@ Calibration calibrate(const City& city, const Source& source, replay::WorkerPool
   Sweep sweep;
   sweep_thresholds(city, calibration.model, source, pool, sweep);
   for (auto& [make, model] : calibration.model.makes) {
-    fit_thresholds(sweep.reached_by(make), model);
+    fit_thresholds(sweep.reached_by(make), model, spared.contains(make));
   }
   return calibration;
 }

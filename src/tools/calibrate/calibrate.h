@@ -16,11 +16,11 @@ struct Calibration {
       driven_s;  // Among witnesses. By make, those with too little for a model included.
   std::map<MakeId, trust::ByFamily<float>> open_nats;  // The odds of seeing that a make's open views reach.
   std::map<MakeId, Pace> paces;
-  std::set<MakeId> dim;  // Those that err enough for a floor under their limits.
 };
 
 // It reads the source twice: to fit the trees, and to measure the runs that they leave. The pool may be null.
-// The `spared` makes get no floor for trucks. Throws Error if no make has enough driving on the city's roads.
+// The `spared` makes keep the built-in limit for trucks. Throws Error if no make has enough driving on the
+// city's roads.
 Calibration calibrate(const City& city, const Source& source, replay::WorkerPool* pool = nullptr,
                       const std::set<MakeId>& spared = {});
 

@@ -125,7 +125,7 @@ trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sig
   return reached;
 }
 
-bool suit_to_rates(const trust::Rates& rates, trust::MakeModel& model, bool spares_trucks) {
+void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model, bool spares_trucks) {
   const trust::Scales before{0, trust::built_in_model(), rates};
   const float promised_stretch = before.dim_stretch() >= trust::kMostDimStretch ? kVeryDimStretch : 1;
   for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
@@ -152,21 +152,25 @@ bool suit_to_rates(const trust::Rates& rates, trust::MakeModel& model, bool spar
     const bool tells_fog = rate < trust::kMissOverLower;
     model.usual[rate] = std::max(model.least[rate], tells_fog ? model.usual[rate] : 0);
   }
-  return promised_stretch > 1;
 }
 
-void fit_thresholds(std::span<const Reached> fleet, trust::MakeModel& model) {
+void fit_thresholds(std::span<const Reached> fleet, trust::MakeModel& model, bool spares_trucks) {
   for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
     for (std::size_t index = 0; index < kFamilyCount; ++index) {
       const auto family = static_cast<Family>(index);
       float& limit_s = model.limits_s[lie][index];
-      const float swept_s =
-          std::exchange(limit_s, limit_within_budget(fleet, static_cast<Lie>(lie), family, limit_s));
+      const float swept_s = limit_s;
+      if (!(spares_trucks && lie == raw(Lie::kHidden) && family == Family::kLarge))
+        limit_s = limit_within_budget(fleet, static_cast<Lie>(lie), family, swept_s);
       if (lie == raw(Lie::kHidden))
         model.bar_nats[index] =
             bar_within_budget(fleet, family, step_of_limit(limit_s, swept_s), model.bar_nats[index]);
     }
   }
+}
+
+bool is_slow_on_trucks(const trust::MakeModel& model) {
+  return model.limits_s[raw(Lie::kHidden)][raw(Family::kLarge)] > kPromisedLimitS;
 }
 
 }  // namespace harborline::calibrate

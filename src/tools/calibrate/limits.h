@@ -23,12 +23,15 @@ trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sig
 
 // Takes the recording's rates as the make's own. Lies that aren't promised keep the limits that the built-in
 // model would have given them at those rates.
-// The dimmest makes get a floor under their promised limits, and then it returns true. A make that has shown
-// on other traffic that it can do without is spared the one for trucks.
-bool suit_to_rates(const trust::Rates& rates, trust::MakeModel& model, bool spares_trucks = false);
+// The dimmest makes get a floor under their promised limits. One that `spares_trucks` keeps the built-in
+// limit for a hidden truck, here and below.
+void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model, bool spares_trucks = false);
 
 // Sets each threshold so that honest vehicles pass it no more often than its share of the budget allows. The
 // fleet was swept with `model`. No limit is shortened.
-void fit_thresholds(std::span<const Reached> fleet, trust::MakeModel& model);
+void fit_thresholds(std::span<const Reached> fleet, trust::MakeModel& model, bool spares_trucks = false);
+
+// Whether its limit lets a truck be hidden for over the promised time.
+bool is_slow_on_trucks(const trust::MakeModel& model);
 
 }  // namespace harborline::calibrate

@@ -77,7 +77,11 @@ Checked calibrate_and_check(const City& city, const Source& source, replay::Work
   std::map<MakeId, PromisedCatches> catches;
   if (std::ranges::any_of(whole.driven_s, [](const auto& make) { return make.second >= kLeastCheckedS; })) {
     Halves halves(city, source, pool);
-    std::set<MakeId> spared = whole.dim;
+    // A floor, or a few long runs, may have cost a make its trucks for nothing.
+    std::set<MakeId> spared;
+    for (const auto& [make, model] : whole.model.makes) {
+      if (is_slow_on_trucks(model)) spared.insert(make);
+    }
     const auto try_sparing = [&] {
       halves.fit(whole, spared);
       accusations = halves.accusations();
