@@ -21,7 +21,7 @@ Scenes have a box of their own, and the tracker and the judge keep theirs, so th
   An object is now verified only once a round has ended with two witnesses. The share of covered objects that are verified is the same on all four generators.
 - A box that only ever grows was not built. One liar's 20 m, or honest noise, would stay for good.
 
-One vehicle can still make a box larger, up to what suits its class, with no bit.
+One vehicle can still make a box larger, up to what suits its class, with no bit. An object with no class had no such bound at first, and a tester made a verified wall of 1,500 m from one. It now has a truck's.
 
 ## The wire
 

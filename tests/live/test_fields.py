@@ -133,6 +133,15 @@ def test_no_box_shrinks_on_one_vehicles_word(tmp_path, liar_is_first, givers, le
     assert 2.45 < min(one["width"] for one in shown) and max(one["height"] for one in shown) < 8
 
 
+@pytest.mark.parametrize("givers", [0, 1])
+def test_one_vehicle_makes_no_wall_of_what_others_see_and_do_not_name(tmp_path, givers):
+    crate = Box("unknown", (0, 0), size=(2, 2, 2))
+    liar = [replace(around(5)[0], tells=retelling(crate, 1, length=1400, width=40))]
+    log = watch(tmp_path, liar + around(5)[1:][:givers] + around(5, omits=SIZE)[1:][givers:], [crate], 3)
+    shown = verified(log, crate)
+    assert max(one["length"] for one in shown) < 22 and max(one["width"] for one in shown) < 6
+
+
 def test_a_box_that_was_borne_out_outlasts_one_vehicles_smaller_word(tmp_path):
     gone = around(6, sends=lambda second: second < 2)[:2]
     log = watch(tmp_path, gone + late(telling(around(6)[2:3], length=11)) + around(6, omits=SIZE)[3:])
@@ -170,7 +179,7 @@ def test_the_places_of_a_train_that_fills_the_view_bear_out_no_velocity(tmp_path
     assert "velocity" not in borne_out(log, train)[1]
 
 
-@pytest.mark.parametrize("real, given", [(8, 0), (5, 0), (12, 0), (8, -8), (5, 18), (0, 8), (12, 4)])
+@pytest.mark.parametrize("real, given", [(8, 0), (5, 0), (12, 0), (8, -8), (5, 18), (0, 8), (2.5, 0)])
 @pytest.mark.parametrize("kind", ["car", "truck"])
 def test_a_velocity_that_all_give_and_their_places_belie_is_not_believed(tmp_path, kind, real, given):
     passer = Box(kind, (-2.5 * real, 0), (real, 0)).told(v_east=given)
@@ -179,6 +188,16 @@ def test_a_velocity_that_all_give_and_their_places_belie_is_not_believed(tmp_pat
     assert abs(statistics.median(one["v_east"] for one in verified(log, passer, 2)) - real) < 1
     lane = [one for scene in log.scenes for one in scene["objects"] if abs(log.ground.place(one)[1]) < 3]
     assert all(abs(one["v_east"] - real) < 2.5 for one in lane if "velocity" in one.get("borne_out", ()))
+
+
+@pytest.mark.parametrize("real, given, every", [(30, 0, 1), (14, -14, 1), (14, 0, 5), (8, 0, 10)])
+def test_a_car_that_its_false_velocity_would_leave_behind_is_followed_by_id(tmp_path, real, given, every):
+    passer = Box("car", (-2.5 * real, 0), (real, 0)).told(v_east=given, id=7)
+    places = [(-14, 12), (0, -14), (14, 13), (20, -11)]
+    log = watch(tmp_path, cars(*places, sends=lambda second: int(second * 10 + 1e-3) % every == 0), [passer])
+    shown = [one for scene in log.between(3, 4) for one in scene["objects"]]
+    lane = [one for one in shown if abs(log.ground.place(one)[1]) < 3]
+    assert lane and all(abs(one["v_east"] - real) < 2.5 for one in lane) and not accused(log)
 
 
 def test_a_parked_truck_that_comes_into_view_from_one_end_stands_still(tmp_path):

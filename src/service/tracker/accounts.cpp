@@ -3,6 +3,14 @@
 #include "tracker/disputes.h"
 
 namespace harborline::tracker {
+namespace {
+
+// A sender's places give a velocity after the first, and rule out others after the second. Less lets a false
+// velocity pass for longer, and more is later to bear out a true one.
+constexpr float kGivenAfterS = 0.25F;
+constexpr float kProvedAfterS = 0.45F;
+
+}  // namespace
 
 void Accounts::gather(const Voters& voters, const Tracks& tracks, Instant now) {
   shelves_.assign(tracks.slots(), {});
@@ -36,8 +44,8 @@ void Accounts::gather(const Voters& voters, const Tracks& tracks, Instant now) {
           .own_body = claim.own_body,
           .on_trial = vote.standing == Standing::kOnTrial,
           .outvoted = outvoted,
-          .has_velocity = vote.course.told || vote.course.is_shown(),
-          .moves_so = vote.course.is_shown()};
+          .has_velocity = vote.course.told || vote.course.watched_s > kGivenAfterS,
+          .moves_so = vote.course.watched_s > kProvedAfterS};
     }
   }
 }

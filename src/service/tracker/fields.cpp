@@ -112,6 +112,8 @@ Size unspoken_box(Witnesses witnesses, const Track& track) {
 // the others do, and a tie errs on the safe side.
 Size median_box(Witnesses witnesses, const Track& track) {
   const Size unspoken = unspoken_box(witnesses, track);
+  // One vehicle's word makes no more than a large truck of what others see and don't name.
+  const ObjectClass bounding_class = track.kind == ObjectClass::kUnknown ? ObjectClass::kTruck : track.kind;
   thread_local std::vector<float> given_m;
   Size box;
   for (const auto side : kSides) {
@@ -119,16 +121,16 @@ Size median_box(Witnesses witnesses, const Track& track) {
     for (const Account& account : witnesses) {
       if (!account.on_trial && account.size.*side > 0) given_m.push_back(account.size.*side);
     }
+    const float most_m = kSizeSpread * typical_size(bounding_class).*side;
     if (given_m.size() < 2) {
-      box.*side = std::max(track.size.*side, unspoken.*side);
+      const bool is_bounded = track.kind == ObjectClass::kUnknown && track.tally.ballot.seen >= 2;
+      box.*side = std::max(std::min(track.size.*side, is_bounded ? most_m : INFINITY), unspoken.*side);
       continue;
     }
     const auto middle = given_m.begin() + std::ssize(given_m) / 2;
     std::ranges::nth_element(given_m, middle);
     // The larger of two is one vehicle's word, which doesn't outweigh a class that three see.
-    const bool outgrows = given_m.size() == 2 && track.tally.ballot.seen >= 3 &&
-                          track.kind != ObjectClass::kUnknown &&
-                          *middle > kSizeSpread * typical_size(track.kind).*side;
+    const bool outgrows = given_m.size() == 2 && track.tally.ballot.seen >= 3 && *middle > most_m;
     box.*side = outgrows ? given_m.front() : *middle;
   }
   return box;

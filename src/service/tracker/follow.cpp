@@ -19,14 +19,14 @@ struct Step {
 
   // Whether the claim has yet to be found moving or standing, by its sender or by two others.
   bool is_new(const Claim& claim) const {
-    return !claim.has_velocity && !claim.own_body &&
+    return !claim.own_body &&
            (claim.slot == kNoSlot ||
             (!matches.was_listed(claim.slot) && !tracks[claim.slot].tally.shapers().bears_out(kVelocity)));
   }
   // Whether the sender saw it once, in its last report, in a place where nothing had been standing.
   bool is_left_behind(const SeenVote& last) const {
-    if (!last.borrowed || last.claim.age_s > 0 || matches.last_vote(last.slot) != &last ||
-        matches.claim_on(last.slot) >= 0)
+    if (!(last.borrowed || (last.course.told && last.course.watched_s == 0)) || last.claim.age_s > 0 ||
+        matches.last_vote(last.slot) != &last || matches.claim_on(last.slot) >= 0)
       return false;
     return static_cast<float>(tracks[last.slot].rounds) * kReportS < 2 * span_s + kReportS / 2 ||
            norm(tracks.velocity(last.slot)) > kHeadingFromSpeedMps;
@@ -40,7 +40,9 @@ struct Step {
   }
   void join(std::size_t index, const SeenVote& last) const {
     Claim& claim = view.claims[index];
-    claim.velocity = (claim.position - last.claim.position) * (1 / span_s);
+    const Vec2 made = (claim.position - last.claim.position) * (1 / span_s);
+    if (claim.has_velocity && norm(made - claim.velocity) * span_s < 2 * kLinedUpM) return;
+    claim.velocity = made;
     claim.has_velocity = claim.followed = true;
     if (claim.slot != kNoSlot || tracks[last.slot].tally.reporters > 0) return;
     claim.slot = last.slot;
@@ -50,7 +52,7 @@ struct Step {
 
 bool has_passed_an_id_on(const Step& step) {
   return std::ranges::any_of(step.view.claims, [&](const Claim& claim) {
-    if (!claim.senders_id || claim.has_velocity || claim.slot == kNoSlot) return false;
+    if (!claim.senders_id || claim.slot == kNoSlot) return false;
     const SeenVote* own = step.matches.last_vote(claim.slot);
     // People who stand close trade tracks, and so may vehicles whose speeds are not yet known.
     return own != nullptr && !own->borrowed && !is_small(family_of(claim.kind)) &&
@@ -87,7 +89,7 @@ void follow_by_line(const Step& step, std::span<const SeenVote* const> strays) {
   const Trail& trail = step.voter.trail;
   for (std::size_t index = 0; index < step.view.claims.size(); ++index) {
     const Claim& claim = step.view.claims[index];
-    if (!step.is_new(claim) || claim.kind == ObjectClass::kPedestrian) continue;
+    if (claim.has_velocity || !step.is_new(claim) || claim.kind == ObjectClass::kPedestrian) continue;
     for (const SeenVote* second : strays) {
       if (!step.is_within_reach(claim, *second)) continue;
       const Vec2 way = claim.position - second->claim.position;
@@ -113,7 +115,7 @@ void follow_by_line(const Step& step, std::span<const SeenVote* const> strays) {
            std::ranges::count_if(strays,
                                  [&](const SeenVote* one) { return is_in_lane(one->claim.position); }) == 1 &&
            std::ranges::count_if(step.view.claims, [&](const Claim& one) {
-             return step.is_new(one) && is_in_lane(one.position);
+             return !one.has_velocity && step.is_new(one) && is_in_lane(one.position);
            }) == 1;
   };
   const bool slow = std::max(step.span_s, trail.span_s) >= kLongestLinedUpS;
@@ -136,7 +138,8 @@ void follow_strays(View& view, Voter& voter, const Tracks& tracks, Associator& m
     if (has_passed_an_id_on(step)) trail.ids_doubted_until = view.measured + kIdsDoubted;
     if (view.measured > trail.ids_doubted_until) follow_by_id(step);
     for (const SeenVote& last : voter.sightings) {
-      if (step.is_left_behind(last) && last.claim.kind != ObjectClass::kPedestrian) strays.push_back(&last);
+      if (last.borrowed && step.is_left_behind(last) && last.claim.kind != ObjectClass::kPedestrian)
+        strays.push_back(&last);
     }
     if (strays.size() > kMostStrays) strays.clear();
     if (!strays.empty() && !trail.places.empty() && trail.span_s > 0) follow_by_line(step, strays);

@@ -54,9 +54,6 @@ struct Course {
   Vec2 way_claimed, way_made;  // Lately, by those velocities and by those places.
   float watched_s = 0;         // For which its places have been in keeping with one velocity, and no other.
   bool gainsaid = false;       // Its places disagree with its given velocity, which once may be noise.
-
-  // Less lets a false velocity pass for longer, and more is later to bear out a true one.
-  bool is_shown() const { return watched_s > 0.25F; }
 };
 
 struct SeenVote : Vote {

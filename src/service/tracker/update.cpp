@@ -14,9 +14,12 @@ constexpr float kMostOthersVariance = 1;
 constexpr float kMedianScales = 0.3F;
 // Places belie a velocity if they go this far from it within about a second, whichever way. Less takes the
 // centre of a long vehicle that comes into view for its motion.
-constexpr float kOutrunAfterM = 3;
+constexpr float kOutrunAfterM = 2;
 // No step counts as faster than this beside the given velocity, so that one jump of a place is no motion.
 constexpr float kMostSurpriseMps = 16;
+// Places fit a velocity while they stay within so many of their variances of it. Fewer leaves noisy ones in
+// doubt.
+constexpr float kFittingVariances = 4;
 
 // A first sighting with no velocity takes the track's, unless that is one vehicle's word. It is then unknown.
 void borrow_velocity(const Track& track, Vec2 fused, SeenVote& vote) {
@@ -54,7 +57,7 @@ bool follow_course(const Course& last, const Claim& claim, Vec2 step, float step
   const float apart_m2 = norm_squared(course.way_claimed - course.way_made);
   const float variances = apart_m2 / claim.variance;
   const bool strays = variances >= kBeliedVariances[0];
-  if (strays) course.watched_s = 0;
+  if (variances >= kFittingVariances) course.watched_s = 0;
   const bool stays_behind = claimed_m2 >= std::max(square(kBeliedAfterM), 4 * made_m2);
   course.gainsaid =
       strays && (stays_behind || apart_m2 >= std::max({square(kOutrunAfterM), claimed_m2 / 4, made_m2 / 4}));
@@ -92,8 +95,13 @@ void find_velocity(const SeenVote* last, const Casting& casting, const Track& tr
   if (given || places_give_velocity(claim, last->claim, track, step_s))
     course.watched_s = last->course.watched_s + step_s;
   if (given) {
-    if (!follow_course(last->course, claim, step_made(claim, last->claim, track, step, step_s), step_s,
-                       course))
+    // A velocity that was so false that its object had to be followed by id is belied at once if it comes
+    // again.
+    const Course before = !last->claim.followed ? last->course
+                                                : Course{.way_claimed = claim.velocity * kBeliedMemoryS,
+                                                         .way_made = last->claim.velocity * kBeliedMemoryS,
+                                                         .gainsaid = true};
+    if (!follow_course(before, claim, step_made(claim, last->claim, track, step, step_s), step_s, course))
       return;
     claim.has_velocity = false;
   }
