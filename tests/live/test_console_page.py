@@ -165,3 +165,15 @@ def test_on_a_phone_the_evidence_has_the_screen_and_lists_its_witnesses(cluster)
         page.find(".witnesses li")
         assert all(text.startswith("witness-0") for text in page.texts(".witnesses li"))
         assert page.find(".body").size["height"] > page.find("main").size["height"] / 2
+
+
+def test_a_refusal_to_clear_goes_once_the_flag_is_cleared(cluster, page):
+    page.click("bus8-1")
+    page.find("textarea").send_keys("mud")
+    page.browser.execute_cdp_cmd("Network.enable", {})
+    page.browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*/api/decide*"]})
+    page.click("Clear")
+    page.shows("panel", "Not cleared")
+    cluster.run("flags clear", "bus8-1", "--reason", "frost")
+    page.shows("panel", "frost")
+    assert "Not cleared" not in page.find("#panel").text

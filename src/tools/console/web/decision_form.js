@@ -16,6 +16,13 @@ function announce(problems) {
   document.getElementById("failures").append(notice);
 }
 
+// It never denies the state that the flag has come to have.
+function noteOn(kind, {flag, failure}) {
+  if (failure.startsWith(`it was already ${kind}`)) return problem(`Nothing to do for ${flag}: ${failure}`);
+  const isOvertaken = (flags) => flags.get(flag)?.state === kind;
+  return Object.assign(problem(`Not ${kind}: ${flag}: ${failure}`), {isOvertaken});
+}
+
 export class DecisionForm {
   #reason = html("textarea", {rows: 2, "aria-label": "Reason", oninput: () => this.#show()});
   #length = html("span", {class: "grow muted"});
@@ -47,7 +54,7 @@ export class DecisionForm {
     this.#show();
   }
 
-  /** An order whose answer was lost may have been recorded after all. @param {Map<string, object>} flags */
+  /** A lost order may have been recorded after all, or another's since. @param {Map<string, object>} flags */
   dropOvertaken(flags) {
     for (const note of [...this.#outcome.children]) {
       if (note.isOvertaken?.(flags)) note.remove();
@@ -81,14 +88,10 @@ export class DecisionForm {
     this.#busy = true;
     this.#show();
     const onDone = this.#onPress();
-    const reason = this.#reason.value;
-    const outcomes = await send(kind, this.#offer[kind], reason);
+    const outcomes = await send(kind, this.#offer[kind], this.#reason.value);
     const failures = outcomes.filter(({failure}) => failure);
     const decided = outcomes.length - failures.length;
-    const isOwn = (event) => event.event === kind && event.by === this.#operator && event.reason === reason;
-    const problems =
-      failures.map(({flag, failure}) => Object.assign(problem(`Not ${kind}: ${flag}: ${failure}`),
-                     {isOvertaken: (flags) => flags.get(flag)?.history.some(isOwn)}));
+    const problems = failures.map((outcome) => noteOn(kind, outcome));
     const success =
       html("p", {class: "good", role: "status"}, `${capitalised(kind)} ${counted(decided, "flag")}.`);
     if (this.element.isConnected)
