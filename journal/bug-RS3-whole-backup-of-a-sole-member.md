@@ -63,4 +63,5 @@ and a cluster of three that has revoked one can be made whole.
 | **refuse unless the operator says that every backup of those machines is destroyed** | Chosen. The fault needs such a backup |
 
 An operator who says so untruly, or who keeps an image from before an earlier release's growth, can still bring the fault about. docs/promises.md lists that among its assumptions, and the changelog has the step.
-`test_a_cluster_of_one_or_two_stays_that_size` replaces the test that was expected to fail, whose control is kept.
+`test_a_cluster_of_one_or_two_stays_that_size` shows the refusal. At first it replaced the test that was expected to fail, but a second reader pointed out that such clusters still have the fault.
+So `test_a_restored_first_machine_serves_no_vehicle_that_knows_only_of_it` stays, with its line in the README.

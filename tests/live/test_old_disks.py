@@ -8,6 +8,7 @@ import convoy
 import pytest
 from client_kit import enrol, kit, next_scene
 from machines import Machines
+from open_bug import with_control
 from rig import Cluster, eventually
 from trial import copy_disk, end, swap_disk
 
@@ -144,12 +145,14 @@ def test_a_restored_first_machine_serves_no_vehicle_that_has_heard_of_the_others
         assert alarmed(cluster) == []
 
 
-def test_a_restored_first_machine_with_the_present_cluster_file_serves_no_vehicle(tmp_path, city):
+@with_control("RS3: nothing that reaches the node shows that the cluster has grown")
+def test_a_restored_first_machine_serves_no_vehicle_that_knows_only_of_it(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=1) as cluster:
         key = enrol(cluster, tmp_path)
         image = grow_after_an_image(cluster)
         cluster.settle()
-        shutil.copy(cluster.dir / "cluster", image)
+        if not trigger:
+            shutil.copy(cluster.dir / "cluster", image)
         start_only(cluster, image)
         with kit.Client(key) as client:
             assert next_scene(client, tries=30) is None
