@@ -1,5 +1,4 @@
 // A new object is verified, or its miss counted, only once those who could turn the vote have had their say.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -336,9 +335,7 @@ TEST(HearingTest, TakeoversDoNotHoldOffACatchAmongThinnedWitnesses) {
   street.play(2s);
   street.lie(true, 1);
   for (int second = 0; second < 8; ++second, street.play(1s)) street.fail_over(0);
-  // KC2 is open.
-  const bool caught = street.trust_of(street.cars[0]) < kDownWeightedBelow;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+  EXPECT_LT(street.trust_of(street.cars[0]), kDownWeightedBelow);
 }
 
 TEST(HearingTest, WitnessesThatLeftInAnOutageAreNotAwaitedForLong) {

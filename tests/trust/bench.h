@@ -2,6 +2,7 @@
 #pragma once
 
 #include "trust/judge.h"
+#include "trust/last_list.h"
 
 namespace harborline::trust {
 
@@ -46,7 +47,13 @@ struct Bench {
 
   void judge_one(std::vector<Look> looks, float elapsed_s) {
     for (std::uint32_t car = 0; car < cars; ++car) looks.push_back(parked(car));
-    const Verdict verdict = judge.judge({sender, {}, {}, {1, 0}, elapsed_s, fit, looks}, dossier);
+    const Report report{};
+    // As the vehicle's source does, for a judge that has not had its last report.
+    Examination examination{sender, report, {}, {1, 0}, elapsed_s, fit, looks};
+    examination.recalled = !looks.empty() && looks.front().before == Before::kUnknown;
+    if (examination.recalled) recall(dossier.last_list, looks, {});
+    const Verdict verdict = judge.judge(examination, dossier);
+    rewrite(dossier.last_list, looks);
     events.insert(events.end(), verdict.events.begin(), verdict.events.end());
     judge.end_round();
   }

@@ -32,15 +32,6 @@ constexpr std::size_t kMostAccounts = 64;
 // The hearings of so many witnesses are counted in every round, however slow they are.
 constexpr std::size_t kFewOnTheRoll = 128;
 
-// A track takes about as long to reach a neighbour as that neighbour's view took to come here.
-Instant knew_until(const Voter& voter) {
-  if (voter.may_have_listed_anything(voter.measured)) return kLongAgo;
-  if (voter.judged_here) return voter.heard;
-  // Its holder may have excused all that it omits after a silence.
-  return std::min(voter.measured - (voter.heard - voter.measured) - tracker::kViewWait,
-                  voter.lost_listings.denies_until(voter.measured));
-}
-
 }  // namespace
 
 // ---- Who is heard
@@ -82,12 +73,11 @@ void Coverage::dismiss(VehicleId vehicle) {
 }
 
 // If that report can deny nothing, what its sender denied before must wait for one that can.
-void Coverage::take_back(const Voter& voter, const tracker::View& view, Instant now) {
-  const auto found = roll_.find(voter.sender.vehicle);
+void Coverage::take_back(VehicleId vehicle, const Source& source, Instant now) {
+  const auto found = roll_.find(vehicle);
   if (found == roll_.end()) return;
   for (const tracker::Vote& vote : found->second.word) {
-    if (vote.seen || !voter.may_have_listed_anything(view.measured) ||
-        !tracker_.tracks().holds(vote.slot, vote.generation))
+    if (vote.seen || !source.denies_nothing() || !tracker_.tracks().holds(vote.slot, vote.generation))
       continue;
     std::uint8_t& yet_to_speak = tracker_.tracks()[vote.slot].yet_to_speak;
     yet_to_speak += yet_to_speak < UINT8_MAX;
@@ -96,7 +86,7 @@ void Coverage::take_back(const Voter& voter, const tracker::View& view, Instant 
   drop_word(found->second);
 }
 
-void Coverage::note_votes(const Voter& voter, bool late, Instant now) {
+void Coverage::note_votes(const Voter& voter, const Source& source, bool late, Instant now) {
   now_ = now;
   const VehicleId vehicle = voter.sender.vehicle;
   if (voter.sender.on_trial || (voter.stamp && voter.stamp->down_weighted())) return dismiss(vehicle);
@@ -109,16 +99,15 @@ void Coverage::note_votes(const Voter& voter, bool late, Instant now) {
   witness.voted = now;
   ++votes_since_count_;
   if (now > witness.overdue) witness.voting_since = now;
-  witness.knew_until = knew_until(voter);
+  witness.knew_until = source.knew_until();
   witness.overdue = voter.overdue;
-  witness.say_until = witness.knew_until == kLongAgo ? kLongAgo : voter.overdue;
-  witness.interval = voter.overdue - now - tracker::kVoteGrace;
-  if (late) keep_word(voter, true);
-}
-
-Duration Coverage::interval_of(VehicleId vehicle) const {
-  const auto found = roll_.find(vehicle);
-  return found == roll_.end() ? Duration{} : found->second.interval;
+  witness.say_until = source.denies_nothing() ? kLongAgo : voter.overdue;
+  if (late) return keep_word(voter, true);
+  if (!witness.has_voice) return;
+  for (const tracker::Subject& subject : source.unknown()) {
+    for (const bool seen : {true, false})
+      tally(witness.word.emplace_back(tracker::Vote{subject, {}, seen}), 1);
+  }
 }
 
 // ---- Last words
@@ -132,8 +121,10 @@ void Coverage::tally(const tracker::Vote& vote, int sign) {
 void Coverage::keep_word(const Voter& voter, bool late) {
   const VehicleId vehicle = voter.sender.vehicle;
   const auto found = roll_.find(vehicle);
-  if (found == roll_.end() || !found->second.has_voice || !found->second.word.empty()) return;
+  if (found == roll_.end() || !found->second.has_voice || found->second.has_lapsed) return;
   Witness& witness = found->second;
+  drop_word(witness);
+  witness.has_lapsed = true;
   witness.described = voter.instant;
   witness.group = voter.grouped ? std::optional(voter.sender.group) : std::nullopt;
   const auto keep = [&](const tracker::Vote& vote) {
@@ -153,7 +144,7 @@ void Coverage::keep_word(const Voter& voter, bool late) {
 
 void Coverage::drop_word(Witness& witness) {
   for (const tracker::Vote& vote : witness.word) {
-    if (witness.group) {
+    if (witness.has_lapsed && witness.group) {
       const auto seat = seats_.find(Seat{*witness.group, vote.slot, vote.generation});
       if (seat == seats_.end() || seat->second.first != witness.member.vehicle) continue;
       seats_.erase(seat);
@@ -162,11 +153,13 @@ void Coverage::drop_word(Witness& witness) {
   }
   witness.word.clear();
   witness.sightings.clear();
+  witness.has_lapsed = false;
 }
 
 // A member that is heard speaks for its group.
 void Coverage::count(const Voter& voter) {
-  if (const auto found = roll_.find(voter.sender.vehicle); found != roll_.end()) drop_word(found->second);
+  const auto found = roll_.find(voter.sender.vehicle);
+  if (found != roll_.end() && found->second.has_lapsed) drop_word(found->second);
   if (!voter.grouped || seats_.empty()) return;
   for (const tracker::Subject& subject : voter.subjects) {
     if (const auto seat = seats_.extract(Seat{voter.sender.group, subject.slot, subject.generation}))
@@ -198,6 +191,7 @@ void Coverage::forget_tracks() {
   for (auto& [vehicle, witness] : roll_) {
     witness.word.clear();
     witness.sightings.clear();
+    witness.has_lapsed = false;
   }
   seats_.clear();
   hearings_.clear();
@@ -260,8 +254,10 @@ void Coverage::count_hearings(Instant now) {
       // A miss that is older than the hearing may be gone before the next count.
       hearing->answered += (seen || voted >= hearing->opened) && awaits(*hearing, listener, now);
     };
-    for (const tracker::Vote& vote : witness.word) note_answer(vote, vote.seen);
-    const Voter* voter = witness.word.empty() ? tracker_.voters().find(vehicle) : nullptr;
+    for (const tracker::Vote& vote : witness.word) {
+      if (witness.has_lapsed) note_answer(vote, vote.seen);
+    }
+    const Voter* voter = witness.has_lapsed ? nullptr : tracker_.voters().find(vehicle);
     if (voter == nullptr || !voter->counted) continue;
     for (std::size_t index = 0; index < voter->subjects.size(); ++index)
       note_answer(voter->subjects[index], index < voter->sightings.size());
@@ -376,7 +372,6 @@ void Coverage::call(Instant now) {
     entry =
         now - std::max(witness.heard, witness.voted) > kRememberedFor ? roll_.erase(entry) : std::next(entry);
   }
-  listing_ = tracker_.voters().slowest_listing(now);
   // A count reads every vote, so in a crowd that is heard seldom it waits until most are new. It only falls.
   if (roll_.size() <= kFewOnTheRoll + 2 * votes_since_count_ || now >= count_due_) {
     votes_since_count_ = 0;

@@ -3,9 +3,8 @@
 
 #include <absl/container/btree_map.h>
 
+#include "fusion/source.h"
 #include "fusion/whereabouts.h"
-#include "tracker/tracker.h"
-#include "trust/look.h"
 
 namespace harborline::fusion {
 
@@ -60,12 +59,12 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   // It is down-weighted, and has nothing to say.
   void dismiss(VehicleId vehicle);
   // A report that somebody judges is about to replace its last word.
-  void take_back(const tracker::Voter& voter, const tracker::View& view, Instant now);
+  void take_back(VehicleId vehicle, const Source& source, Instant now);
   // Such a report has become the voter's votes. With `late`, they would have weight had they come sooner.
-  void note_votes(const tracker::Voter& voter, bool late, Instant now);
+  void note_votes(const tracker::Voter& voter, const Source& source, bool late, Instant now);
   void lapse(const tracker::Voter& voter) override { keep_word(voter, false); }
-  // Between its last reports. Zero if it is not on the roll.
-  Duration interval_of(VehicleId vehicle) const;
+  // How long the slowest of those that are heard takes to list all that it sees.
+  void note_listing(Duration slowest) { listing_ = slowest; }
 
   // ---- Faults
 
@@ -121,9 +120,9 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
     Instant knew_until = tracker::kLongAgo;  // Its votes answer the tracks that were here by then.
     Instant say_until = tracker::kLongAgo;   // It is no absentee until then.
     Instant overdue = tracker::kLongAgo;
-    Duration interval{};
 
-    // Its last word, while that is in no tally.
+    // What it may be saying that is in no tally: its last word, or else both of what is unknown.
+    bool has_lapsed = false;
     std::vector<tracker::Vote> word;
     std::vector<trust::Figure> sightings;
     Instant described;

@@ -16,9 +16,6 @@ using tracker::in_seconds;
 // After a longer silence than this, a vehicle's alignment may be far out.
 constexpr float kAlignmentHoldsS = 1.5F;
 
-// With no round for this long, the node itself was not running.
-constexpr Duration kStall = 300ms;
-
 // A lane turns from region to region, so room that each had of its own would always be out of the cache.
 thread_local Looks looks;
 thread_local tracker::View foreign_view;
@@ -29,34 +26,11 @@ Load load_of(const trust::Verdict& verdict, const trust::Dossier& dossier) {
   return {verdict.pairs_in_view, static_cast<std::uint32_t>(dossier.pairs.size()) - second_tier, second_tier};
 }
 
-// A run that is under way shows that a thinned list had no sighting of its object that could still stand.
-void recall_omissions(std::span<const trust::Pair> pairs, float moved_s, std::span<trust::Look> all) {
-  for (const trust::Pair& pair : pairs) {
-    if (pair.length_s == 0 || (pair.lie != trust::Lie::kHidden && pair.lie != trust::Lie::kMoved)) continue;
-    const Vec2 place = pair.position + pair.velocity * moved_s;
-    const auto look = std::ranges::min_element(
-        all, {}, [&](const trust::Look& one) { return norm_squared(one.reference.position - place); });
-    if (look == all.end() || !look->may_stand || look->listing != trust::Listing::kExcused ||
-        norm(look->reference.position - place) > trust::kPairGateM)
-      continue;
-    look->listing = trust::Listing::kNone;
-    look->may_stand = false;
-  }
-}
-
 // Whether witnesses that are not in the ballot would contradict the report.
 bool is_denied_unheard(const trust::Look& look) {
   return claims(look) ? look.unheard_missed >= std::max(look.others.seen + 1, 2)
                       : look.listing == trust::Listing::kNone && look.before == trust::Before::kListed &&
                             look.others.seen < 2 && look.unheard_seen >= 2;
-}
-
-// A thinned list may take a while more to give an object that the witnesses are then back for.
-bool is_resuming(const tracker::Voter& voter, Instant measured, Instant returned) {
-  const Duration relisting = from_seconds(voter.sender.thinned ? tracker::kThinnedVehicleS : 0);
-  return measured - voter.measured > 2 * tracker::kLongestInterval ||
-         measured - std::max({voter.first_measured, voter.unjudged, returned}) <
-             tracker::kLongestInterval + tracker::kVoteGrace + relisting;
 }
 
 }  // namespace
@@ -72,6 +46,7 @@ Engine::Engine(const City& city, RegionId region, const trust::SensorModel& mode
 
 void Engine::expect(VehicleId vehicle) {
   held_.prefetch(vehicle);
+  sources_.prefetch(vehicle);
   const tracker::Voter* voter = tracker_.voters().find(vehicle);
   if (voter == nullptr) return;
   hint_items(voter->subjects);
@@ -86,29 +61,20 @@ void Engine::place(const Arrival& arrival, const tracker::Alignment& alignment) 
   mark_stacked(city_.levels(), last_view_);
 }
 
-bool Engine::proves_prompt(const Arrival& arrival, Instant now) {
+void Engine::date(Arrival& arrival, const trust::Dossier& dossier, Now now) {
+  const Duration delay = Source::hidden_delay(dossier, arrival.report.measured, now.wall);
+  if (delay == 0s) return;
+  arrival.measured = now.mono - delay;
   place(arrival, {});
-  return fits_better_at(now, last_view_, tracker_.tracks());
-}
-
-// The sender's usual gap is no absence, nor is one lost report among others that are judged here.
-float Engine::unheard_s(const tracker::View& view, float elapsed_s, Instant now) const {
-  const tracker::Voter& voter = tracker_.voter();
-  const bool stalled = now - round_ended_ > kStall || now - woke_ < from_seconds(elapsed_s);
-  const bool known = view.measured - voter.measured <= 2 * tracker::kLongestInterval;
-  const Duration usual = !known    ? tracker::kShortestInterval
-                         : stalled ? view.interval
-                                   : std::max(view.interval, voter.cadence.longest_that_recurs());
-  const bool steady = known && voter.unjudged != voter.measured;
-  const float beyond_s = elapsed_s - in_seconds(usual);
-  return beyond_s > (steady ? in_seconds(tracker::kVoteGrace) : kReportS / 2) ? beyond_s : 0;
+  if (fits_better_at(now.mono, last_view_, tracker_.tracks())) arrival.measured = now.mono;
 }
 
 Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier,
                         Instant now) {
   const VehicleId vehicle = arrival.sender.vehicle;
   Held& held = held_[vehicle];
-  const float elapsed_s = clock_.count(arrival, dossier, now);
+  Source& source = sources_[vehicle];
+  const float elapsed_s = source.count(arrival, dossier, now);
   held.measured = arrival.measured;
   hint_items(held.standing.views);
   held.walls.expect();
@@ -122,38 +88,25 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   const auto recall = [this](const tracker::Voter& voter) {
     return voter.judged_here || !coverage_.lacks_region_at(voter.standpoint);
   };
-  const tracker::Fit fit = tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now,
-                                           from_seconds(elapsed_s), recall);
+  const tracker::Fit fit =
+      tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now, recall);
+  source.take(view, tracker_, upsets_, now, elapsed_s);
   held.denials.begin(view, now);
-  coverage_.take_back(tracker_.voter(), view, now);
-  // A slow sender's first votes after an outage must stand until its next report.
-  if (view.measured - tracker_.voter().measured > 2 * tracker::kLongestInterval)
-    view.interval = std::max(view.interval, coverage_.interval_of(vehicle));
-  const float moved_s = clock_.travel(vehicle, view.instant());
-  const std::span<trust::Look> seen = looks.fill(tracker_, view, area_, held.denials, now);
-  if (view.sender.thinned && !tracker_.voter().may_have_been_dropped(view.measured))
-    recall_omissions(dossier.pairs, moved_s, seen);
-  const bool in_doubt =
+  coverage_.take_back(vehicle, source, now);
+  trust::Examination examination{.sender = arrival.sender,
+                                 .report = arrival.report,
+                                 .position = view.standpoint,
+                                 .ahead = arrival.report.heading() ? kDirections[view.ahead] : Vec2{},
+                                 .elapsed_s = elapsed_s,
+                                 .fit = {fit.close, fit.astray},
+                                 .looks = looks.fill(tracker_, view, area_, held.denials, now),
+                                 .standing = &held.standing,
+                                 .walls = &held.walls,
+                                 .unheard = coverage_};
+  source.examine(examination, view, tracker_.tracks(), dossier, upsets_, now);
+  examination.in_doubt =
       coverage_.could_see(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()), 1) ||
-      std::ranges::any_of(seen, is_denied_unheard);
-  const float absent_s = unheard_s(view, elapsed_s, now);
-  if (absent_s > in_seconds(tracker::kVoteGrace)) held.returned = view.measured;
-  trust::Examination examination{arrival.sender,
-                                 arrival.report,
-                                 view.standpoint,
-                                 arrival.report.heading() ? kDirections[view.ahead] : Vec2{},
-                                 elapsed_s,
-                                 {fit.close, fit.astray},
-                                 seen,
-                                 &held.standing,
-                                 &held.walls,
-                                 moved_s,
-                                 coverage_,
-                                 in_doubt,
-                                 is_resuming(tracker_.voter(), view.measured, held.returned),
-                                 absent_s,
-                                 std::max(in_seconds(view.interval), elapsed_s - absent_s),
-                                 in_seconds(view.interval)};
+      std::ranges::any_of(examination.looks, is_denied_unheard);
   examination.listers = [this, &view](const trust::Look& look) {
     return listers_of(tracker_, look, view.instant());
   };
@@ -173,7 +126,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                       std::move(verdict.events)};
   if (!weightless && !committed.down_weighted()) looks.list_misses(view.misses);
   tracker_.update(view, judgement.stamp, now);
-  coverage_.note_votes(tracker_.voter(), false, now);
+  source.close(view, tracker_.tracks(), examination, dossier);
+  coverage_.note_votes(tracker_.voter(), source, false, now);
   return judgement;
 }
 
@@ -192,14 +146,18 @@ void Engine::fuse_unjudged(const Arrival& arrival, Instant now) {
   keep_last_word(arrival.sender.vehicle);
   place(arrival, voter != nullptr ? voter->alignment : tracker::Alignment{});
   tracker_.locate(last_view_, voter == nullptr, now);
-  tracker_.voters().find(arrival.sender.vehicle)->unjudged = arrival.measured;
+  Source& source = sources_[arrival.sender.vehicle];
+  source.take(last_view_, tracker_, upsets_, now);
   tracker_.update(last_view_, std::nullopt, now);
+  source.close(last_view_, tracker_.tracks());
 }
 
 bool Engine::show(const Arrival& arrival, Instant now) {
   const tracker::Voter* voter = tracker_.voters().find(arrival.sender.vehicle);
   place(arrival, voter != nullptr ? voter->alignment : tracker::Alignment{});
-  return tracker_.show(last_view_, now);
+  const bool has_unvoted = tracker_.show(last_view_, now);
+  FullList::keep_shown(last_view_, tracker_.tracks());
+  return has_unvoted;
 }
 
 float Engine::last_reach_m() const {
@@ -228,10 +186,13 @@ bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant 
   const bool judged = committed || late;
   if (!judged) keep_last_word(vehicle);
   tracker_.locate_aligned(foreign_view, now);
-  if (judged) coverage_.take_back(tracker_.voter(), foreign_view, now);
+  Source& source = sources_[vehicle];
+  source.take_foreign(foreign_view, tracker_, now);
+  if (judged) coverage_.take_back(vehicle, source, now);
   if (holder) write_denials(foreign_view, *holder, now);
   tracker_.update(foreign_view, committed, now);
-  if (judged) coverage_.note_votes(tracker_.voter(), late, now);
+  source.close(foreign_view, tracker_.tracks());
+  if (judged) coverage_.note_votes(tracker_.voter(), source, late, now);
   return true;
 }
 
@@ -262,7 +223,9 @@ void Engine::hear_denial(VehicleId vehicle, ByteView denial, Instant now) {
 }
 
 void Engine::show_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured, Instant now) {
-  if (read_view(vehicle, group, measured, view, foreign_view)) tracker_.show(foreign_view, now);
+  if (!read_view(vehicle, group, measured, view, foreign_view)) return;
+  tracker_.show(foreign_view, now);
+  FullList::keep_shown(foreign_view, tracker_.tracks());
 }
 
 void Engine::restamp(VehicleId vehicle, const Stamp& committed) {
@@ -305,7 +268,7 @@ std::optional<Engine::Outlook> Engine::foreign_vote(VehicleId vehicle, Duration 
 void Engine::close(VehicleId vehicle) {
   held_.erase(vehicle);
   coverage_.release(vehicle);
-  clock_.forget(vehicle);
+  if (const auto source = sources_.find(vehicle); source != sources_.end()) source->second.stop_counting();
 }
 
 bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<SceneObject>& objects) {
@@ -321,9 +284,14 @@ void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributo
 
 Load Engine::end_round(Instant now) {
   tracker_.end_round(now);
-  if (now - std::exchange(round_ended_, now) > kStall) woke_ = now;
+  upsets_.note_round(now);
   judge_.end_round();
-  clock_.forget_absent(now);
+  Duration slowest{};
+  absl::erase_if(sources_, [&](const auto& entry) {
+    slowest = std::max(slowest, entry.second.slowest_listing(now));
+    return entry.second.is_gone(now);
+  });
+  coverage_.note_listing(slowest);
   Load load;
   absl::erase_if(held_, [&](const auto& entry) {
     const Held& held = entry.second;
@@ -348,9 +316,15 @@ void Engine::committed() {
   finds_committed_ = finds_proposed_;
 }
 
+void Engine::retime(Duration later) {
+  tracker_.retime(later);
+  for (auto& [vehicle, source] : sources_) source.retime(later);
+}
+
 bool Engine::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   if (!tracker_.restore(saved, age, now, is_sure)) return false;
   held_.clear();
+  sources_.clear();
   coverage_.forget_tracks();
   return true;
 }

@@ -3,8 +3,8 @@
 #include "city/city.h"
 #include "fusion/clips.h"
 #include "fusion/coverage.h"
-#include "fusion/judge_clock.h"
 #include "fusion/looks.h"
+#include "fusion/source.h"
 #include "trust/standing_walls.h"
 
 namespace harborline::fusion {
@@ -34,8 +34,9 @@ class Engine {
 
   // Starts to fetch what is known of a vehicle whose report or view is about to be fused.
   void expect(VehicleId vehicle);
-  // Whether the tracks show that a report was made just now, and not when it is taken to have been.
-  bool proves_prompt(const Arrival& arrival, Instant now);
+  // Puts a report back by the delay that its sender's fast clock hides, unless the tracks show it to be
+  // prompt.
+  void date(Arrival& arrival, const trust::Dossier& dossier, Now now);
   // Fuses a report from a vehicle whose dossier is held here, and judges it.
   Judgement judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier, Instant now);
   // Fuses a report that nobody here can judge. It has no weight, and its objects still show.
@@ -100,7 +101,7 @@ class Engine {
   void note_outage(Instant now) { tracker_.tracks().note_outage(now); }
   // A report was dropped in overload or a stall, and a thinned list does not answer for what may have been in
   // it.
-  void note_drop(Instant now) { tracker_.note_drop(now); }
+  void note_drop(Instant now) { upsets_.dropped = now; }
   // Whether a report of this vehicle was lately accepted.
   bool knows(VehicleId vehicle) { return tracker_.voters().find(vehicle) != nullptr; }
 
@@ -111,7 +112,7 @@ class Engine {
   void committed();
   // Whether the next leader could lose a belief that scenes would show now. The next commit ends that.
   bool has_unsaved_belief() const { return tracker_.hard_finds() != finds_committed_; }
-  void retime(Duration later) { tracker_.retime(later); }
+  void retime(Duration later);
   // Adopts the tracks that an earlier leader saved, as committed. `age` is a guess, unless `is_sure`. False
   // if malformed.
   bool restore(ByteView saved, Duration age, Instant now, bool is_sure = false);
@@ -122,7 +123,6 @@ class Engine {
   // What is kept beside a held dossier. Losing it loses no evidence.
   struct Held {
     Instant measured;
-    Instant returned = tracker::kLongAgo;  // From the last outage or silence.
     Load load;
     Clips clips;
     Denials denials;
@@ -133,7 +133,6 @@ class Engine {
 
   void keep_last_word(VehicleId vehicle);
   void place(const Arrival& arrival, const tracker::Alignment& alignment);
-  float unheard_s(const tracker::View& view, float elapsed_s, Instant now) const;
   void write_denials(const tracker::View& view, RegionId holder, Instant now);
 
   const City& city_;
@@ -142,11 +141,10 @@ class Engine {
   Coverage coverage_;
   tracker::Tracker tracker_;
   trust::Judge judge_;
-  JudgeClock clock_;
+  absl::flat_hash_map<VehicleId, Source> sources_;
+  Upsets upsets_;
   absl::flat_hash_map<VehicleId, Held> held_;
   Instant weighed_;
-  Instant round_ended_ = tracker::kLongAgo;
-  Instant woke_ = tracker::kLongAgo;  // When a round last ended after a stall.
   std::uint32_t finds_proposed_ = 0;
   std::uint32_t finds_committed_ = 0;
   tracker::View last_view_;

@@ -214,18 +214,6 @@ bool went_to_a_neighbour(const Look& missed, std::span<const Look> listed) {
   });
 }
 
-void recall_changes(const tracker::Changes& changes, const tracker::Tracks& tracks, std::span<Look> looks) {
-  if (changes.unknown()) {
-    for (Look& look : looks) look.before = trust::Before::kUnknown;
-  }
-  for (const tracker::Changes::Change& change : changes.all()) {
-    if (!tracks.holds(change.slot, change.generation)) continue;
-    const auto look = std::ranges::find(looks, tracks[change.slot].id, &Look::object);
-    if (look != looks.end() && claims(*look) == change.listed)
-      look->before = change.listed ? trust::Before::kUnlisted : trust::Before::kListed;
-  }
-}
-
 // A slow sender's first sighting with no velocity soon says nothing of where its object is. Others still vote
 // on a lone one, since that counts if its sender lists it there again.
 bool may_have_moved_on(const Track& track, const Look& look) {
@@ -290,13 +278,11 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
            track.restored | (track.seen_by_two > now - kWitnessedGoneAfter) | matches.was_listed(slot);
   });
 
-  const bool may_stand = voter.may_have_listed_anything(view.measured);
   unlisted_ = {end, slots_.size()};
   for (const Slot slot : slots_) {
     Look& look = *end++;
     look_at(onlooker, slot, matches.was_listed(slot), look);
-    look.listing = may_stand || matches.is_excused(slot) ? Listing::kExcused : Listing::kNone;
-    look.may_stand = may_stand && !matches.is_excused(slot);
+    look.listing = matches.is_excused(slot) ? Listing::kExcused : Listing::kNone;
     look.claim = {};
     look.confidence = 1;
     settle(slot, look);
@@ -307,7 +293,6 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.may_be_misplaced = true;
     look.was_own_body = matches.was_listed(slot) && matches.last_vote(slot)->claim.own_body;
   }
-  recall_changes(voter.changes, tracks, {room_.data(), end});
   match_bodies({room_.data(), end});
   return {room_.data(), end};
 }

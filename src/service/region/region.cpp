@@ -94,7 +94,7 @@ void Region::restore(const State& committed, Now now) {
   engine_.skip_ids_of(std::max(raw(setup_.epoch) - (tracks ? tracks->epoch() : 0), 1U) - 1);
   if (saved.empty() || !tracks) {
     // A power cut has taken the knowledge of how slow its vehicles are.
-    if (!holdings_.all().empty()) coverage_.inherit_listing(from_seconds(tracker::kThinnedVehicleS));
+    if (!holdings_.all().empty()) coverage_.inherit_listing(fusion::kSightingStands);
     return;
   }
   coverage_.inherit_listing(schema::duration_of(tracks->slowest_listing_us()));

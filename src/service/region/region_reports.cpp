@@ -9,16 +9,6 @@ WallTime date_of(const pb::View& view) {
   return schema::time_of(static_cast<std::int64_t>(view.measured_us()));
 }
 
-// A fast clock hides how long a report was on its way. But if it soon follows its vehicle's last judged one,
-// and is much less postdated, it took that much longer, or its clock was set back. Only the traffic can tell.
-Duration delay_behind(const trust::Dossier& dossier, WallTime date, WallTime now) {
-  // Dates that hardly rise are those of a clock that has stopped.
-  const bool follows = date >= dossier.judged + tracker::kShortestInterval / 2 &&
-                       date <= dossier.judged + tracker::kLongestInterval;
-  const Duration delay = follows && dossier.postdated ? *dossier.postdated - (date - now) : Duration{};
-  return delay > kDeadline ? delay : Duration{};
-}
-
 }  // namespace
 
 Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
@@ -50,11 +40,8 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
 
   const Duration age = now.wall - report.measured;
   const bool confirmed = outlet_.time_confirmed(now.mono);
-  const Duration delay = age < -kDeadline && confirmed && held != nullptr
-                             ? delay_behind(held->dossier, report.measured, now.wall)
-                             : Duration{};
-  fusion::Arrival arrival{sender, report, position, now.mono - std::max(age, delay), !confirmed};
-  if (delay > 0s && engine_.proves_prompt(arrival, now.mono)) arrival.measured = now.mono;
+  fusion::Arrival arrival{sender, report, position, now.mono - std::max(age, Duration{}), !confirmed};
+  if (confirmed && held != nullptr) engine_.date(arrival, held->dossier, now);
   if (const Outcome outcome = fuse(arrival, held, waiter && waiter->hurried, now); outcome.refusal) {
     count_refusal(*outcome.refusal);
     // A sender that is always late shows no stall.

@@ -170,13 +170,6 @@ inline constexpr Duration kBunchWithin = 50ms;
 inline constexpr int kOverdueFading = 16;
 inline constexpr Duration kShortestInterval = 100ms;
 inline constexpr Duration kLongestInterval = 1100ms;
-// ETSI's CPM rules demand an object again after these, to which a report's interval and some error are added.
-inline constexpr float kThinnedVehicleS = 1.15F;
-inline constexpr float kThinnedPersonS = 0.65F;
-inline constexpr float kThinnedTravelM = 5.5F;
-// So many listings of one object in a row may be taken for lost with their reports. Each spares honest
-// senders on a worse link, and gives a hider that withholds those reports one more period.
-inline constexpr int kMostLostListings = 2;
 // A track outlives its last sighting by this much. More keeps ids through gaps, and costs time on ghosts.
 inline constexpr Duration kTrackLifetime = 1300ms;
 // The same for one that witnesses deny while its sender is silent, since only the sender's next report can be

@@ -67,6 +67,7 @@ void restore(const Row& row, Vec2 position, bool misdated, Duration age, Instant
   track.restored = track.shared = track.unsettled = true;
   track.misdated = misdated || !plausible;
   track.rounds = kRoundsToBeHeard;
+  track.inherited = true;
   // Votes kept it in the scenes however late its sightings came, and they are not saved.
   if (plausible && age <= kTimeToReturn && row.age * kAgeStep <= kBelievedLinger)
     track.rounds_to_show = kRoundsToShow;

@@ -73,6 +73,7 @@ struct alignas(kCacheLineBytes) Track {
   bool group : 1 = false;      // Its box holds several people.
   bool misdated : 1 = false;   // If it is restored: some leader carried it on by a clock that may be wrong.
   bool withheld : 1 = false;   // If it is restored: it may be long out of date, so scenes don't show it.
+  bool inherited : 1 = false;  // The last leader knew of it.
   bool unsettled : 1 = false;  // It was restored, and no two witnesses have seen it since.
   bool axis_borne_out : 1 = false;  // By two witnesses' headings, or by the way that they saw it move.
   // These two came from vehicles without weight or that have left, and go once a witness sees the object.

@@ -28,10 +28,6 @@ bool is_coincidence(const Claim& claim, const Track& track, Instant time) {
          family_of(claim.kind) != track.family;
 }
 
-float stands_for_s(const Claim& thinned) {
-  return thinned.kind == ObjectClass::kPedestrian ? kThinnedPersonS : kThinnedVehicleS;
-}
-
 }  // namespace
 
 Tracker::Tracker(RegionId region, std::size_t regions, RollCall& roll)
@@ -44,48 +40,18 @@ void Tracker::begin(const View& view, const Recall& recall, Instant now) {
     views_to_date_ -= date_restored_tracks(view, tracks_, now) >= kViewsToDate;
 }
 
-Fit Tracker::locate(View& view, bool searching, Instant now, Duration since_last, const Recall& recall) {
+Fit Tracker::locate(View& view, bool searching, Instant now, const Recall& recall) {
   begin(view, recall, now);
   Voter& voter = *voter_;
   tracks_.expect_search();
   voters_.withdraw(voter);
-  const bool was_foreign = !std::exchange(voter.judged_here, true) && voter.lists_within > 0s;
-  // A neighbour sends only the views that concern this region, so the gaps between those say nothing.
-  const Duration gap =
-      std::min(view.measured - voter.measured, was_foreign ? voter.lists_within : Duration::max());
-  if (was_foreign) voter.last_gap = gap;
-  // The lesser of two gaps, so that one lost report lengthens no vote.
-  const bool has_one_gap = voter.last_gap == 0s && gap <= 2 * kLongestInterval;
-  view.interval =
-      std::clamp(has_one_gap ? gap : std::min(gap, voter.last_gap), kShortestInterval, kLongestInterval);
-  if (gap <= 2 * kLongestInterval) voter.cadence.note(gap, now);
-  // A thinned sender need send nothing until an object is due.
-  view.next_within = view.sender.thinned ? kLongestInterval
-                                         : std::clamp(std::max(gap, voter.cadence.longest()),
-                                                      kShortestInterval, kLongestInterval);
-  view.lists_within = std::clamp(voter.cadence.longest_that_recurs(), view.interval, kLongestInterval) +
-                      (view.sender.thinned ? from_seconds(kThinnedVehicleS) - kShortestInterval : 0s);
-  // Where reports are being dropped, a long gap is no accident. But once a sender is heard at its own rate
-  // again, weight that outlasted its next report would be for time that no judge counts.
-  const bool may_lack_some = now - dropped_ < kLongestInterval;
-  if (may_lack_some && 2 * std::max(gap, voter.last_gap) > 3 * kShortestInterval)
-    view.interval = std::clamp(voter.cadence.longest(), view.interval, kLongestInterval);
-  // A slow sender's first votes at a new leader must stand until its next report.
-  if (gap > 2 * kLongestInterval && since_last <= 2 * kLongestInterval)
-    view.interval = std::clamp(since_last, kShortestInterval, kLongestInterval);
-
+  voter.judged_here = true;
   associator_.begin(voter, now);
   const Fit fit = aligner_.align(view, searching, now);
   follow_strays(view, voter, tracks_, associator_);
   spawn_unmatched(view, now);
   note_rivals(view);
   associator_.join_parts(view);
-  if (view.sender.thinned) {
-    if (2 * gap > 3 * kShortestInterval && may_lack_some) voter.after_drop = view.measured;
-    voter.lost_listings.note(voter, view, associator_, tracks_);
-    add_standing_sightings(view);
-    voter.lost_listings.excuse(view, associator_, voter.changes, now);
-  }
   return fit;
 }
 
@@ -103,10 +69,6 @@ void Tracker::locate_aligned(View& view, Instant now) {
     if (claim.slot != kNoSlot && claim.apart) tracks_[claim.slot].rounds_apart |= kRoundsToShow;
   }
   locate_misses(view);
-  if (!view.sender.thinned) return;
-  // Its new holder knows nothing of what it listed beyond that region's tracked area.
-  add_standing_sightings(view);
-  voter_->lost_listings.note_silence(voter_->measured, view.measured);
 }
 
 void Tracker::locate_misses(View& view) {
@@ -130,37 +92,6 @@ void Tracker::locate_misses(View& view) {
     associator_.excuse(miss.slot);
     return false;
   });
-}
-
-// What a thinned list left out still stands, until its rules would demand it again.
-void Tracker::add_standing_sightings(View& view) {
-  const float step_s = in_seconds(view.instant() - voter_->instant);
-  if (step_s < 0) return;
-  const std::size_t listed = view.claims.size();
-  for (const SeenVote& vote : voter_->sightings) {
-    const Slot slot = vote.slot;
-    if (associator_.last_vote(slot) != &vote || associator_.claim_on(slot) >= 0 || vote.claim.own_body ||
-        contains(view.misses, slot, &Miss::slot))
-      continue;
-    const float age_s = vote.claim.age_s + step_s;
-    if (age_s > stands_for_s(vote.claim) ||
-        norm_squared(vote.claim.velocity * (age_s - step_s)) > square(kThinnedTravelM))
-      continue;
-    Claim& claim = view.claims.emplace_back(vote.claim);
-    claim.object = {};
-    claim.position += claim.velocity * step_s;
-    claim.age_s = std::max(age_s, 0.01F);
-  }
-  // A view has no room for the farthest. They lose their votes, and stay in scenes until they are due.
-  if (view.claims.size() > kMaxClaims) {
-    std::ranges::nth_element(
-        std::span(view.claims).subspan(listed), std::span(view.claims).subspan(kMaxClaims).begin(), {},
-        [&](const Claim& claim) { return norm_squared(claim.position - view.standpoint); });
-    for (const Claim& claim : std::span(view.claims).subspan(kMaxClaims))
-      tracks_[claim.slot].show_for(stands_for_s(claim) - claim.age_s + in_seconds(kVoteGrace));
-    view.claims.resize(kMaxClaims);
-  }
-  for (std::size_t index = listed; index < view.claims.size(); ++index) associator_.assign(view, index);
 }
 
 // Half of the table is kept for senders within their share.
@@ -242,26 +173,12 @@ void Tracker::take_spot(View& view, const std::optional<Stamp>& stamp, Instant n
   spot.occupied_until = voter_->expires + kSpotGrace;
 }
 
-// Its misses count as usual, but scenes refute nothing while they may be due to a lost listing.
-void Tracker::spare_what_it_may_have_listed(const View& view) {
-  const Instant denies_until = voter_->lost_listings.denies_until(view.measured);
-  if (denies_until > view.measured) return;
-  const auto vote_rounds = static_cast<std::uint8_t>((view.interval + kVoteGrace) / kShortestInterval + 2);
-  for (const Miss& miss : view.misses) {
-    Track& track = tracks_[miss.slot];
-    if (track.rounds * kShortestInterval < view.measured - denies_until)
-      track.rounds_unrefutable = std::max(track.rounds_unrefutable, vote_rounds);
-  }
-}
-
 void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now) {
   Voter& voter = *voter_;
   const Instant instant = view.instant();
   voter.overdue = voter.fades = voter.expires = now + view.interval + kVoteGrace;
   voter.stands_until = now + view.next_within + kVoteGrace;
-  voter.lists_within = view.lists_within;
   take_spot(view, stamp, now);
-  voter.changes.note(voter, view, stamp || voter.unjudged != view.measured, associator_, tracks_, now);
   const bool weighs = stamp && !stamp->down_weighted() && !view.displaced;
   const Casting casting{view, instant, in_seconds(instant - voter.instant), in_seconds(view.interval) / 2,
                         weighs && !view.sender.on_trial};
@@ -294,15 +211,12 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
                 miss.covered,
                 quantise<std::uint8_t>(miss.nats, kStepsPerNat)};
   });
-  spare_what_it_may_have_listed(view);
   voter.stamp = voter.weighed_by = stamp;
   voter.awaits_stamp = false;
   voter.standpoint = view.standpoint;
   voter.alignment = view.alignment;
   voter.displaced = view.displaced;
-  const Duration gap = view.measured - std::exchange(voter.measured, view.measured);
-  if (gap > 2 * kLongestInterval) voter.first_measured = view.measured;
-  if (gap > 0s) voter.last_gap = gap > 2 * kLongestInterval ? 0s : gap;
+  voter.measured = view.measured;
   voter.instant = instant;
   voters_.cast(voter);
   for (const Vote& vote : voter.sightings) {
@@ -321,11 +235,6 @@ bool Tracker::show(View& view, Instant now) {
   });
   spawn_unmatched(view, now);
   keep_shown(view, now);
-  if (!view.sender.thinned) return has_unvoted;
-  // No later report need list them for a while.
-  for (const Claim& claim : view.claims) {
-    if (claim.slot != kNoSlot && claim.age_s == 0) tracks_[claim.slot].show_for(kThinnedVehicleS);
-  }
   return has_unvoted;
 }
 

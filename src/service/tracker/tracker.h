@@ -16,8 +16,7 @@ class Tracker {
   Tracker(RegionId region, std::size_t regions, RollCall& roll);
 
   // Aligns a vehicle's own report, starting from the view's alignment, and gives each claim a track.
-  // `since_last` is the time since its last report anywhere, if that is known.
-  Fit locate(View& view, bool searching, Instant now, Duration since_last = {}, const Recall& recall = {});
+  Fit locate(View& view, bool searching, Instant now, const Recall& recall = {});
   // The same for a view that its holder has aligned, whose misses also find their tracks.
   void locate_aligned(View& view, Instant now);
   // Makes the view its sender's votes. With no stamp, or a down-weighted one, they have no weight.
@@ -43,13 +42,12 @@ class Tracker {
 
   Tracks& tracks() { return tracks_; }
   const Tracks& tracks() const { return tracks_; }
-  // Some vehicle's report was dropped in overload or a stall. Whose is often not known.
-  void note_drop(Instant now) { dropped_ = now; }
   Voters& voters() { return voters_; }
   const Voters& voters() const { return voters_; }
   const Accounts& accounts() const { return accounts_; }
-  // These two are of the view that was located last.
+  // These are of the view that was located last.
   const Voter& voter() const { return *voter_; }
+  Associator& matches() { return associator_; }
   const Associator& matches() const { return associator_; }
 
  private:
@@ -68,13 +66,11 @@ class Tracker {
   };
 
   void begin(const View& view, const Recall& recall, Instant now);
-  void add_standing_sightings(View& view);
   void spawn_unmatched(View& view, Instant now);
   void note_found(Slot slot, Instant now);
   Slot spawn(const Claim& claim, Heading ahead, Instant time, Voter* sender, Instant now);
   void note_rivals(const View& view);
   void locate_misses(View& view);
-  void spare_what_it_may_have_listed(const View& view);
   void take_spot(View& view, const std::optional<Stamp>& stamp, Instant now);
   bool stands_for(Slot slot, Vec2 place, Instant time, float within_m) const;
   void keep_shown(const View& view, Instant now);
@@ -89,7 +85,6 @@ class Tracker {
   Accounts accounts_;
   Associator associator_{tracks_};
   Aligner aligner_{tracks_, associator_};
-  Instant dropped_ = kLongAgo;
   Voter* voter_ = nullptr;
   std::vector<Duplicates> duplicates_;
   std::vector<Watched> watched_;

@@ -152,9 +152,8 @@ const Tally& Voters::without_group(const Voter& voter, Slot slot) {
 
 void Voters::retime(Duration later) {
   for (Voter& voter : voters_) {
-    for (Instant* instant :
-         {&voter.measured, &voter.instant, &voter.first_measured, &voter.after_drop, &voter.unjudged})
-      *instant += later;
+    voter.measured += later;
+    voter.instant += later;
   }
   for (auto& [key, seat] : seats_) seat.instant += later;
 }
@@ -175,17 +174,6 @@ void Voters::weigh(Voter& voter, const Stamp& stamp, Instant until) {
 void Voters::expire_by(Voter& voter, Instant latest) {
   voter.expires = std::min(voter.expires, latest);
   earliest_expiry_ = std::min(earliest_expiry_, latest);
-}
-
-Duration Voters::slowest_listing(Instant now) const {
-  Duration slowest{};
-  for (const Voter& voter : voters_) {
-    // One that is overdue may be slower than it has yet shown. A neighbour's may only have gone out of view.
-    const bool overdue =
-        voter.counted && voter.judged_here && now - voter.heard > voter.lists_within + kVoteGrace;
-    slowest = std::max(slowest, overdue ? voter.stands_until - kVoteGrace - voter.heard : voter.lists_within);
-  }
-  return slowest;
 }
 
 // Silence must not erase what the witnesses said of a lie before the liar's next report is judged by it.

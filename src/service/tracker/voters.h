@@ -4,8 +4,7 @@
 #include <functional>
 
 #include "model/records.h"
-#include "tracker/cadence.h"
-#include "tracker/unheard.h"
+#include "tracker/tracks.h"
 
 namespace harborline::tracker {
 
@@ -22,25 +21,17 @@ struct Voter {
   std::optional<Stamp> weighed_by;  // The same for a recall, which outlasts its votes and is never shown.
   Vec2 standpoint;
   Alignment alignment;
-  Instant measured = kLongAgo;    // The date of its last report.
-  Instant instant = kLongAgo;     // What its votes describe.
-  Instant first_measured;         // Of the reports that have come without a break.
-  Instant after_drop = kLongAgo;  // The date of its last report that may follow one which the node dropped.
+  Instant measured = kLongAgo;  // The date of its last report.
+  Instant instant = kLongAgo;   // What its votes describe.
   Instant heard;
   Instant held_up_from = kLongAgo;  // The two ends of the last wait for a report that was due.
   Instant held_up_until = kLongAgo;
-  Instant overdue;              // No lease lets its votes keep their weight beyond this.
-  Instant unjudged = kLongAgo;  // The date of its last report that nobody here could judge.
-  Instant expires;              // Its votes then lose their weight.
+  Instant overdue;  // No lease lets its votes keep their weight beyond this.
+  Instant expires;  // Its votes then lose their weight.
   Instant fades =
       Instant::max();  // Its next report is then overdue, and fresher sightings place its objects.
   Instant stands_until = kLongAgo;  // Its next report may take until then, so its sightings still show.
-  Duration lists_within{};
-  Duration last_gap{};  // Between its last two reports.
-  Cadence cadence;
   Trail trail;
-  Changes changes;
-  LostListings lost_listings;
   float lone_tracks = 0;  // A fading count of the tracks that it has taken up alone.
   int trust = 0;          // Of the votes as they are counted. Zero if it is no witness.
   bool displaced = false;
@@ -52,14 +43,6 @@ struct Voter {
   std::vector<SeenVote> sightings;
   std::vector<Vote> misses;
   std::vector<Subject> subjects;  // Of both, side by side, for those who need no more.
-
-  // Whether what a thinned list of that date leaves out may have been in a report that the node dropped.
-  bool may_have_been_dropped(Instant date) const { return in_seconds(date - after_drop) < kThinnedVehicleS; }
-  // The same, or in one from before it was first heard here. Such a list denies nothing.
-  bool may_have_listed_anything(Instant date) const {
-    return sender.thinned && (date - measured >= 2 * kLongestInterval || may_have_been_dropped(date) ||
-                              in_seconds(date - first_measured) < kThinnedVehicleS);
-  }
 };
 
 // Whether a voter's expired votes may judge a report that was held up. If it is empty, nobody's may.
@@ -91,8 +74,6 @@ class Voters {
   void expire_by(Voter& voter, Instant latest);
   // Gives weight to votes that have none.
   void weigh(Voter& voter, const Stamp& stamp, Instant until);
-  // How long the slowest voter takes to list all that it sees.
-  Duration slowest_listing(Instant now) const;
   // Takes out the votes that are too old.
   void expire(Instant now);
   // The same before a vehicle's report, unless that was held up. Others' may have been too, so the votes that

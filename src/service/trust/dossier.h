@@ -1,8 +1,10 @@
 #pragma once
 
+#include <string>
+#include <vector>
+
 #include "base/bytes.h"
 #include "sight/reach.h"
-#include "trust/last_list.h"
 #include "trust/pair.h"
 
 namespace harborline::trust {
@@ -37,6 +39,15 @@ struct Bearings {
   float lost_s = 0;              // Spent lost, lately. It fades as reports fit.
 
   bool lost() const { return recovery_s > 0; }
+};
+
+// Where the objects were that the vehicle listed in its last judged report. It is for a judge that has not
+// had that report.
+struct LastList {
+  // Every round stores these, so each is two bytes: east and north in half metres, repeating every 128 m.
+  std::string places;
+  float age_s = 0;        // From the instant that they describe to that of the last judged report.
+  bool is_whole = false;  // It has all that may stand of a thinned sender's sightings.
 };
 
 // Whether an operator has found that a flag's lie was real. A held flag that 0.4.0 stored may have been
@@ -90,8 +101,7 @@ struct Dossier {
   Bearings bearings;
   sight::Precedent precedent;
   LastList last_list;
-  float forgotten_s = 0;  // Left of the time after a takeover in which that is the last. It needs no storing.
-  WallTime judged;        // The last judged report's own time.
+  WallTime judged;  // The last judged report's own time.
   Duration
       counted_beyond{};  // From that to the node's time of day up to which its reports have been counted.
   std::optional<Duration>

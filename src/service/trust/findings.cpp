@@ -95,6 +95,8 @@ float strongest_refusal(const Look& look, Family family, bool isolated) {
   return family == Family::kPedestrian && isolated ? kStrongestNewRefusal : kStrongestRefusal;
 }
 
+bool vanished(const Look& look) { return look.before == Before::kListed || look.before == Before::kPerhaps; }
+
 bool is_known(const Look& lone) { return lone.others.seen > 0 || lone.since_witnessed_s < kKnownForS; }
 
 // Whether a lone sighting is of an object that its report lacks.
@@ -185,15 +187,6 @@ float apartness(std::span<const Look> looks, const Look& look, const Figure& fig
 
 const Findings& Finder::find(const Examination& examination, const MakeModel& model, const Rates& rates,
                              bool sampling, Dossier& dossier) {
-  // A new leader has only the dossier's word for what the vehicle listed last, and keeps to it until
-  // witnesses are back.
-  const bool forgotten = !examination.looks.empty() && examination.looks.front().before == Before::kUnknown;
-  if (forgotten && dossier.precedent.listed > 0 && examination.elapsed_s < kLongestRecallS)
-    dossier.forgotten_s = kForgottenS;
-  findings_.forgotten = dossier.forgotten_s > 0;
-  dossier.last_list.age_s += examination.moved_s;
-  last_list_ = &dossier.last_list;
-  if (findings_.forgotten) reckoning_.emplace(dossier.last_list, examination.looks);
   survey_.run(examination, model, rates, sampling, dossier);
   weigh_votes(examination);
   Tallies* tallies = sampling ? &dossier.tallies : nullptr;
@@ -204,6 +197,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   const std::span<const Look> looks = examination.looks;
   for (std::size_t index = 0; index < looks.size(); ++index) {
     const Look& look = looks[index];
+    if (look.may_stand && look.listing == Listing::kNone) continue;
     if (survey_.entangled() && is_on_the_sensor(look, examination.position)) continue;
     if (is_witnessed(look.others)) {
       if (look.listing == Listing::kNone) missed_.push_back(index);
@@ -222,9 +216,6 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
       find_phantom(examination, look);
     }
   }
-  // A thinned list's misses show only once they are due.
-  if (findings_.agreeing > 0 && !(findings_.forgotten && std::ranges::any_of(looks, &Look::may_stand)))
-    dossier.forgotten_s = std::max(dossier.forgotten_s - std::min(examination.elapsed_s, kReportS), 0.0F);
   find_moves(examination, rates, dossier.pairs);
   for (const std::uint16_t index : missed_) {
     find_miss(examination, index, dossier.pairs);
@@ -244,21 +235,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     find_overlap(examination, looks[index], rates);
   }
   survey_.vote_past_denied_boxes(examination, model, rates, dossier.pairs);
-  if (dossier.forgotten_s == 0) {
-    dossier.last_list.note(examination);
-  } else {
-    dossier.last_list.extend(examination);
-  }
   return findings_;
-}
-
-// Whether the sighting came as the object vanished. After an outage, a free place that the object could have
-// reached may be that of anything that has left the view. So one measure, their courses, must show that the
-// object was listed and the sighting was not.
-bool Finder::replaces(const Look& lone, const Look& missed) const {
-  if (!vanished(missed)) return false;
-  if (!findings_.forgotten) return lone.before != Before::kListed;
-  return (missed.before == Before::kListed || last_list_->has(missed)) && !last_list_->has(lone);
 }
 
 // A sighting that nobody shares, near an object that the report lacks, is that object in the wrong place.
@@ -277,7 +254,8 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
       // What it had been listing long before the jump is another object, and so is its own body then.
       const Pair* jump = jump_of(look, pairs, examination.moved_s);
       const bool went_on = jump != nullptr && lone.tracked_s < 2 * jump->length_s + kPairMemoryS;
-      const bool stepped = replaces(lone, look) && has_stepped(lone.claim, look);
+      const bool stepped =
+          look.before == Before::kListed && lone.before != Before::kListed && has_stepped(lone.claim, look);
       // The rest of its list shows that it is not lost, so it knows where it is.
       const bool left_its_body = lone.listing == Listing::kOwnBody && (look.was_own_body || went_on) &&
                                  examination.fit.close >= 2 * kLeastAstray;

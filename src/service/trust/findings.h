@@ -38,8 +38,6 @@ struct Findings {
   // It misses much, and another vehicle says that something stands over its sensor. It may be blind.
   bool smothered = false;
   float agreeing = 0;  // The objects that it lists as two witnesses do.
-  bool forgotten =
-      false;  // The report is compared with the dossier's last list, since no later one is known here.
 };
 
 // Compares looks with their references. It keeps only buffers from one report to the next.
@@ -54,7 +52,6 @@ class Finder {
   const Survey& survey() const { return survey_; }
 
  private:
-  bool replaces(const Look& lone, const Look& missed) const;
   void find_moves(const Examination& examination, const Rates& rates, std::span<const Pair> pairs);
   void find_miss(const Examination& examination, std::size_t index, std::span<const Pair> pairs);
   void count_other_misses(const Examination& examination);
@@ -64,13 +61,7 @@ class Finder {
   float find_alterations(const Examination& examination, const Look& look, const Look& listed,
                          const Rates& rates, Tallies* tallies, bool jumped);
 
-  bool vanished(const Look& look) const {
-    return look.before == Before::kListed || (findings_.forgotten && reckoning_->has_room_for(look));
-  }
-
   Survey survey_;
-  const LastList* last_list_ = nullptr;
-  std::optional<Reckoning> reckoning_;  // Of this report with that.
   Findings findings_;
   std::vector<std::uint16_t> missed_;  // Looks at objects that witnesses see and the vehicle didn't list.
   std::vector<std::uint16_t> lone_;    // And the reverse.

@@ -82,8 +82,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
   const Identity& sender = examination.sender;
   const MakeModel& model = model_.of(sender.make);
   const Rates rates = census_.rates_for(sender, model, dossier);
-  const float longest_s =
-      sender.thinned ? kThinnedStepS : std::clamp(examination.interval_s, kLongestStepS, kThinnedStepS);
+  const float longest_s = std::clamp(examination.interval_s, kLongestStepS, kSlowestStepS);
   const float step_s = std::min(examination.elapsed_s, longest_s);
   const Scales scales{step_s,
                       model,

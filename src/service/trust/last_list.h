@@ -1,44 +1,17 @@
+// A dossier has its vehicle's last list by place, since an outage may renumber the tracks.
 #pragma once
 
-#include <string>
-#include <vector>
-
-#include "base/contains.h"
+#include "trust/dossier.h"
 #include "trust/look.h"
 
 namespace harborline::trust {
 
-// Where the objects were that a vehicle listed in its last judged report, or dropped in it. It is for
-// a leader that never heard that report, and goes by place because an outage may renumber the tracks. Far
-// ones are kept too, since each would otherwise take a nearer one's place.
-struct LastList {
-  void note(const Examination& examination);
-  // Adds what the report lists and another vehicle sees, and keeps the rest.
-  void extend(const Examination& examination);
-  bool has(const Look& look) const;
-
-  // Every round stores these, so each is two bytes: east and north in half metres, repeating every 128 m.
-  std::string places;
-  float age_s = 0;  // From the instant that they describe to that of the last judged report.
-};
-
-// Gives as many as can be of a report's sightings a place each in the last list, from which they could have
-// come.
-class Reckoning {
- public:
-  // Both must outlive it.
-  Reckoning(const LastList& list, std::span<const Look> looks);
-
-  bool has_seated(const Look& look) const { return contains(seated_, &look); }
-  // Whether an unlisted object could have a place too, with no sighting going without.
-  bool has_room_for(const Look& look) const { return Reckoning(*this).seat(look); }
-
- private:
-  bool seat(const Look& look);
-  bool seat(const Look& look, std::vector<bool>& tried);
-
-  const LastList* list_;
-  std::vector<const Look*> seated_;  // For each place.
-};
+// To what the report lists, or has just dropped. Far objects are kept too, since each would otherwise take a
+// nearer one's place.
+void rewrite(LastList& list, std::span<const Look> looks);
+// Adds what the report lists and another vehicle sees, and keeps the rest.
+void extend(LastList& list, std::span<const Look> looks);
+// Says which of the objects that the report lacks, or is alone in listing, that list had.
+void recall(const LastList& list, std::span<Look> looks, Vec2 sensor);
 
 }  // namespace harborline::trust

@@ -11,6 +11,7 @@
 #include "city/levels.h"
 #include "model/account.h"
 #include "model/report.h"
+#include "trust/kinds.h"
 
 namespace harborline::trust {
 
@@ -50,8 +51,9 @@ struct Ballot {
   float surest_nats = 0;  // At most the sum over the two surest of them.
 };
 
-// Whether the vehicle listed the object in its report before this one, or before a change that is still news.
-enum class Before : std::uint8_t { kUnlisted, kListed, kUnknown };
+// Whether the vehicle listed the object in its report before this one, or before a break in the judging.
+// It did perhaps, if it then listed something that could have come there.
+enum class Before : std::uint8_t { kUnlisted, kListed, kPerhaps, kUnknown };
 
 enum class Listing : std::uint8_t {
   kNone,
@@ -93,7 +95,7 @@ struct Look {
   // Of a far sighting that witnesses deny: near it they see a like object, which the report lacks.
   bool may_be_misplaced = true;
   bool was_own_body = false;  // Of an unlisted object: its last report said that this was the vehicle itself.
-  // It is excused only since what a thinned list gave in reports that were not heard here is not known.
+  // It may have been listed in a report that was not heard here, so the vehicle does not answer for it.
   bool may_stand = false;
   bool on_its_spot =
       false;             // Another connected vehicle says that it is this object, which touches the sensor.
@@ -182,8 +184,10 @@ struct Examination {
   bool in_doubt = false;  // Those could contradict something that it says, so it earns and teaches nothing.
   bool resuming = false;  // The judging here has begun so lately that slow witnesses may have no votes yet.
   float unheard_s = 0;    // Of `elapsed_s`, in which it would have sent reports, and none was judged.
-  float interval_s = 0;   // A gap between its reports that is usual of late.
+  float interval_s = 0;   // A gap between its reports that is usual of late, or that its rules allow.
   float least_interval_s = INFINITY;  // The lesser of its last two gaps.
+  ByFamily<float> relisted_s{};       // A sighting may stand for so long before it is given again.
+  bool recalled = false;              // What it listed before is known only from its dossier.
   // The other vehicles that list an object. It is slow.
   std::function<std::vector<Lister>(const Look&)> listers{};
   // What each other group nearby lists, with weight or without. It is slow too.

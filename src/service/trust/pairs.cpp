@@ -21,9 +21,6 @@ constexpr float kSumWorthS = 0.2F;
 // this.
 constexpr float kUnsureAbsenceS = 0.4F;
 constexpr float kSoughtForS = 1;  // Longer lets more of an honest vehicle's separate errors join up.
-// How often a thinned list gives an object that stands, by ETSI's rules.
-constexpr float kRelistedSmallS = 0.5F;
-constexpr float kRelistedVehicleS = 1;
 // A phantom person's limit is long only to spare one lasting ghost. Ghosts seldom flash or hop, so a person's
 // flash counts for this long, and its run for so much more in the slow sum.
 constexpr float kPersonFlashS = 0.7F;
@@ -141,11 +138,9 @@ class Update {
         unheard_(examination.unheard),
         in_doubt_(examination.in_doubt),
         resuming_(examination.resuming),
-        returned_(examination.unheard_s > 0),
-        thinned_(examination.sender.thinned) {}
+        returned_(examination.unheard_s > 0) {}
 
   std::vector<Charge> run(const Findings& findings) {
-    forgotten_ = findings.forgotten;
     for (Pair& pair : pairs_) pair.interrupted |= pair.length_s > 0 && elapsed_s_ > kLongestPauseS;
     for (const Finding& finding : findings.against) {
       const int index = pair_for(finding);
@@ -189,8 +184,7 @@ class Update {
 
   // A witness that has yet to report says nothing against a run that witnesses upheld before the outage.
   bool awaits_witnesses(const Pair& pair) const {
-    const float stood_s = thinned_ ? pair.doubted_s : 0;
-    return resuming_ && pair.length_s > 0 && pair.length_s + stood_s >= kUpheldS &&
+    return resuming_ && pair.length_s > 0 && pair.length_s + pair.doubted_s >= kUpheldS &&
            pair.strength > kLoneRefusal;
   }
 
@@ -266,7 +260,7 @@ class Update {
         std::tie(nearest, least) = std::pair(static_cast<int>(index), rank);
     }
     // A sighting that was charged in its own report is not charged again.
-    const float standing_s = thinned_ ? std::max(finding.ago_s - kReportS / 2, 0.0F) : 0;
+    const float standing_s = std::max(finding.ago_s - kReportS / 2, 0.0F);
     if (nearest >= 0) return finding.ago_s > 0 && pairs_[nearest].quiet_s <= standing_s ? -1 : nearest;
     if (const int adrift = adrift_pair_for(finding); adrift >= 0) return adrift;
     if (finding.lie == Lie::kHidden && finding.cues[kEvidence] < opening_nats(finding.family, finding.sudden))
@@ -329,7 +323,7 @@ class Update {
   // at any time in its interval.
   float first_span_s(const Finding& finding) const {
     const float step_s = std::max(scales_.step_s, kReportS);
-    const float own_s = thinned_ ? step_s : std::min(step_s, kLongestStepS);
+    const float own_s = std::min(step_s, std::max(kLongestStepS, examination_.relisted_s[raw(Family::kCar)]));
     if (finding.lie != Lie::kPhantom || finding.ago_s > 0) return own_s;
     // A ghost is as old as its first sighting.
     const bool seldom = finding.listed_before && own_s < step_s && (scales_.flawless || scales_.spotless);
@@ -346,7 +340,7 @@ class Update {
     witnessed_[index] = finding.pace > 0 && (pair.lie == Lie::kHidden || finding.strength() > kLoneRefusal);
     float span_s = begins ? first_span_s(finding) : scales_.step_s;
     // The true reports that a flood puts between false ones count too, and the first after a takeover.
-    const bool resumes = finding.sudden || (forgotten_ && pair.lie == Lie::kHidden);
+    const bool resumes = finding.sudden || (examination_.recalled && pair.lie == Lie::kHidden);
     if (pair.lie != Lie::kPhantom && !begins && resumes) span_s += std::min(pair.quiet_s, kLongestBlipS);
     if (pair.lie == Lie::kPhantom && !begins) {
       // Ghosts at random places seldom come back so exactly.
@@ -417,11 +411,11 @@ class Update {
     return nearest;
   }
 
-  // A thinned list's sighting stood until the outage, and was due again in it. So the reports before it were
+  // A sighting stood until the outage, and was due again in it. So the reports before it were
   // no pause. Any other judged report that lacks the lie is one.
   bool fell_due_unheard(const Pair& pair) const {
-    const float period_s = is_small(pair.family) ? kRelistedSmallS : kRelistedVehicleS;
-    return returned_ && thinned_ && pair.length_s > 0 && pair.quiet_s < period_s + kReportS / 2 &&
+    const float period_s = examination_.relisted_s[raw(pair.family)];
+    return returned_ && pair.length_s > 0 && pair.quiet_s < period_s + kReportS / 2 &&
            pair.quiet_s + elapsed_s_ > period_s;
   }
 
@@ -436,7 +430,7 @@ class Update {
       const bool after_gap = resuming_ || elapsed_s_ > 2 * kReportS;
       if (!after_gap || speaks_for_vehicle(nearest, pair.lie))
         pair.doubted_s = std::max(pair.doubted_s - scales_.heard_s, 0.0F);
-      else if (pair.lie == Lie::kHidden && dossier_.forgotten_s > 0 && pair.quiet_s < kLongestBlipS)
+      else if (pair.lie == Lie::kHidden && examination_.recalled && pair.quiet_s < kLongestBlipS)
         pair.quiet_s += scales_.heard_s;
       return true;
     }
@@ -457,9 +451,9 @@ class Update {
     if (nearest != nullptr && nearest->may_stand && pair.lie == Lie::kHidden && pair.length_s > 0)
       return true;
     if (nearest == nullptr && awaits_witnesses(pair) && is_alteration(pair.lie)) return true;
-    // A false account stands until a thinned list gives the object again, and that time counts if it is false
+    // A false account stands until the object is given again, and that time counts if it is false
     // again.
-    if (thinned_ && is_alteration(pair.lie) && pair.length_s > 0 && pair.quiet_s == 0 && nearest != nullptr &&
+    if (is_alteration(pair.lie) && pair.length_s > 0 && pair.quiet_s == 0 && nearest != nullptr &&
         nearest->listing == Listing::kExcused) {
       pair.doubted_s += scales_.heard_s;
       return true;
@@ -483,13 +477,13 @@ class Update {
     const bool unanswered = std::exchange(pair.relisted, false) && returned_;
     if (phantom && (unanswered || fell_due_unheard(pair))) pair.doubted_s += std::exchange(pair.quiet_s, 0);
     if (waits(pair, nearest)) return;
-    // A thinned list's earlier sighting still stands, and says nothing new of a phantom.
+    // An earlier sighting that still stands says nothing new of a phantom.
     const bool listed = nearest != nullptr && nearest->listing != Listing::kNone &&
                         (pair.lie != Lie::kPhantom || nearest->listing != Listing::kExcused);
     pair.quiet_s += scales_.heard_s;
     pair.flooded |= is_flood();
     // An outage may have taken the last of its evidence, and the tracks that would renew it.
-    if (!listed && pair.lie == Lie::kHidden && dossier_.forgotten_s > 0 && elapsed_s_ > kThinnedStepS)
+    if (!listed && pair.lie == Lie::kHidden && examination_.recalled && elapsed_s_ > kSlowestStepS)
       carry(pair, kLongestBlipS);
     // One seconder does not end a run in the moment for which those that refuted it lose their view.
     const int seconders = pair.uncontradicted_s <= kRefutationStandsS ? 1 : 0;
@@ -578,8 +572,6 @@ class Update {
   bool in_doubt_;
   bool resuming_;
   bool returned_;  // This is its first judged report after an outage or a silence.
-  bool thinned_;
-  bool forgotten_ = false;
   std::array<std::optional<ObjectId>, kMaxPairs>
       tracks_{};  // Of the pairs that this report has a finding for.
   std::array<bool, kMaxPairs> witnessed_{};

@@ -27,7 +27,7 @@ inline constexpr float kLongestStepS =
 // A sender this slow would miss the promise's 3 s by a report, so a phantom person's limit is this much less.
 inline constexpr float kSlowStepS[]{0.3F, 0.45F};
 inline constexpr float kSlowSenderLeadS = 0.2F;
-inline constexpr float kThinnedStepS = 1;  // The same for a thinned list, or a sender that is always so slow.
+inline constexpr float kSlowestStepS = 1;  // The same for a sender that is always so slow, or may be.
 
 // Sight.
 inline constexpr float kJudgedRangeM = 50.2F;        // Nobody answers for what is farther off.
@@ -57,11 +57,8 @@ inline constexpr float kFarthestMoveM =
     6.5F;  // A sighting farther from a missed object is a phantom, and no move.
 
 // The strength of a run. At 1, it convicts when it has lasted its horizon.
-inline constexpr float kHorizon = 1.27F;  // In limits. More lets weaker looks convict, later.
-inline constexpr float kForgottenS =
-    0.25F;  // Of witnessed reports after a takeover, that are compared with the list before it.
+inline constexpr float kHorizon = 1.27F;      // In limits. More lets weaker looks convict, later.
 inline constexpr float kManoeuvreMps2 = 3;    // By which an object may leave its course while nobody sees it.
-inline constexpr float kLongestRecallS = 4;   // Not after a longer outage.
 inline constexpr float kClearNats = 6;        // At which a miss is a clear disagreement, to the screen.
 inline constexpr float kOtherMissNats = 4;    // From which it counts among a vehicle's other misses,
 inline constexpr float kMostOtherMisses = 3;  // of which more than this excuse nothing more.

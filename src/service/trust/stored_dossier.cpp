@@ -199,7 +199,7 @@ std::optional<Dossier> read(const pb::Dossier& in) {
     dossier.tallies[rate] = {unpack(in.rates()[3 * rate]) * samples, samples};
     dossier.make_rates[rate] = unpack(in.rates()[3 * rate + 2]);
   }
-  dossier.last_list = {in.last_list(), numbers.any(in.last_list_age_s())};
+  dossier.last_list = {in.last_list(), numbers.any(in.last_list_age_s()), in.last_list_is_whole()};
   if (in.slips_size() == 2)
     dossier.tallies[kSlips] = {numbers.from_zero(in.slips(0)), numbers.from_zero(in.slips(1))};
   return numbers.sound() ? std::optional(std::move(dossier)) : std::nullopt;
@@ -274,6 +274,7 @@ Bytes stored(const Dossier& dossier) {
   out.set_longest_list(dossier.precedent.longest);
   out.set_last_list(dossier.last_list.places);
   out.set_last_list_age_s(dossier.last_list.age_s);
+  out.set_last_list_is_whole(dossier.last_list.is_whole);
   out.set_claimed_m(dossier.precedent.claimed_m);
   out.set_claimed_half_deg(dossier.precedent.claimed_half_deg);
   out.set_inward_large_m(dossier.precedent.inward_large_m);

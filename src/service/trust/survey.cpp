@@ -273,7 +273,6 @@ bool Survey::shares_a_shadow(const Examination& examination, std::size_t index) 
 void Survey::choose_looks(const Examination& examination, bool sampling, const Dossier& dossier) {
   const std::span<const Look> looks = examination.looks;
   const NearPairs near_pairs(dossier.pairs);
-  const bool forgotten = dossier.forgotten_s > 0;
   const Vec2 sensor = examination.position;
   unlisted_.resize(looks.size());
   chosen_.resize(looks.size());
@@ -290,9 +289,9 @@ void Survey::choose_looks(const Examination& examination, bool sampling, const D
     *unlisted = {offset, index};
     unlisted += in_range & missed & sure;
     *chosen = index;
-    chosen += in_range & ((missed & (forgotten | matters(look) |
-                                     ((look.others.seen > 0) & near_pairs(look.reference.position)))) |
-                          (sampling & sure));
+    chosen += in_range &
+              ((missed & (matters(look) | ((look.others.seen > 0) & near_pairs(look.reference.position)))) |
+               (sampling & sure));
   }
   unlisted_.resize(unlisted - unlisted_.data());
   chosen_.resize(chosen - chosen_.data());
@@ -350,7 +349,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     // What two liars invent must not teach that honest sensors miss such things.
     const bool undecided =
         look.yet_to_speak > 0 && look.others.seen <= look.others.missed + look.yet_to_speak;
-    if (sampled && pure && !undecided && !is_refuted(look.others))
+    if (sampled && pure && !look.may_stand && !undecided && !is_refuted(look.others))
       dossier.tallies[rate].add(counts ? 1 : 0, 1, kRateTraits[rate].memory);
     if (sampled && observer_ != nullptr) observer_->sample(examination, look, view);
     if (!missed) continue;

@@ -1,0 +1,250 @@
+#include "fusion/full_list.h"
+
+#include "base/contains.h"
+#include "trust/last_list.h"
+
+namespace harborline::fusion {
+namespace {
+
+using tracker::Claim;
+using tracker::in_seconds;
+using tracker::kLongestInterval;
+using tracker::kMaxClaims;
+using tracker::kShortestInterval;
+using tracker::SeenVote;
+using tracker::View;
+using trust::Before;
+using trust::Listing;
+using trust::Look;
+
+// ETSI's CPM rules demand a person again after the first, any other object after the second, and either once
+// it has come so far. A sighting stands for the rest longer, which allows for an interval and some error.
+constexpr float kRelistedPersonS = 0.5F;
+constexpr float kRelistedS = 1;
+constexpr float kRelistedAfterM = 4;
+constexpr float kTravelErrorM = 1.5F;
+// How far a listing may come before and after it is due.
+constexpr Duration kEarly = 50ms;
+constexpr Duration kLate = 150ms;
+static_assert(kSightingStands == 1s + kLate);
+// So many listings of one object in a row may be taken for lost with their reports. Each spares honest
+// senders on a worse link, and gives a hider that withholds those reports one more period.
+constexpr int kMostLostListings = 2;
+// Each report lets the usual gap grow by this part of itself, so that a rate that falls is no loss for long.
+constexpr int kGapGrowth = 8;
+constexpr Duration kHabitMemory = 5s;
+// One vehicle may see an object for this long before the next does.
+constexpr Duration kComingIntoView = 1s;
+// After a break, so much of witnessed reports is compared with the dossier's list, unless the break was
+// longer than the second.
+constexpr float kRecallS = 0.25F;
+constexpr float kLongestRecallS = 4;
+
+float relisted_s(const Claim& claim) {
+  return claim.kind == ObjectClass::kPedestrian ? kRelistedPersonS : kRelistedS;
+}
+
+Duration period_of(const Claim& claim) {
+  return from_seconds(kRelistedAfterM / std::max(norm(claim.velocity), kRelistedAfterM / relisted_s(claim)));
+}
+
+float stands_for_s(const Claim& claim) { return relisted_s(claim) + in_seconds(kLate); }
+
+void add_standing_sightings(View& view, tracker::Tracker& tracker) {
+  tracker::Associator& matches = tracker.matches();
+  const float step_s = in_seconds(view.instant() - tracker.voter().instant);
+  if (step_s < 0) return;
+  const std::size_t listed = view.claims.size();
+  for (const SeenVote& vote : tracker.voter().sightings) {
+    if (matches.last_vote(vote.slot) != &vote || matches.claim_on(vote.slot) >= 0 || vote.claim.own_body ||
+        contains(view.misses, vote.slot, &tracker::Miss::slot))
+      continue;
+    const float age_s = vote.claim.age_s + step_s;
+    if (age_s > stands_for_s(vote.claim) ||
+        norm_squared(vote.claim.velocity * vote.claim.age_s) > square(kRelistedAfterM + kTravelErrorM))
+      continue;
+    Claim& claim = view.claims.emplace_back(vote.claim);
+    claim.object = {};
+    claim.position += claim.velocity * step_s;
+    claim.age_s = std::max(age_s, 0.01F);
+  }
+  // A view has no room for the farthest. They lose their votes, and stay in scenes until they are due.
+  if (view.claims.size() > kMaxClaims) {
+    std::ranges::nth_element(
+        std::span(view.claims).subspan(listed), std::span(view.claims).subspan(kMaxClaims).begin(), {},
+        [&](const Claim& claim) { return norm_squared(claim.position - view.standpoint); });
+    for (const Claim& claim : std::span(view.claims).subspan(kMaxClaims))
+      tracker.tracks()[claim.slot].show_for(stands_for_s(claim) - claim.age_s +
+                                            in_seconds(tracker::kVoteGrace));
+    view.claims.resize(kMaxClaims);
+  }
+  for (std::size_t index = listed; index < view.claims.size(); ++index) matches.assign(view, index);
+}
+
+// A run that is under way shows that the list had no sighting of its object that could still stand.
+const Look* object_of(const trust::Pair& pair, const trust::Examination& examination) {
+  if (pair.length_s == 0 || (pair.lie != trust::Lie::kHidden && pair.lie != trust::Lie::kMoved))
+    return nullptr;
+  const Vec2 place = pair.position + pair.velocity * examination.moved_s;
+  const auto apart_m = [&](const Look& look) { return norm(look.reference.position - place); };
+  const auto look = std::ranges::min_element(examination.looks, {}, apart_m);
+  return look != examination.looks.end() && apart_m(*look) <= trust::kPairGateM ? &*look : nullptr;
+}
+
+}  // namespace
+
+void FullList::begin(const View& view, Duration gap) {
+  thinned_ = view.sender.thinned;
+  date_ = view.measured;
+  gap_ = gap;
+  overdue_.clear();
+  unknown_.clear();
+  if (gap >= 2 * kLongestInterval) {
+    first_date_ = date_;
+    inherited_ = false;
+    dues_.clear();
+  } else if (thinned_ && gap > 0s) {
+    // It may send nothing until an object is due, so long gaps may be its habit.
+    if (2 * gap > 3 * habitual_gap_ || gap > kLongestInterval + kLate) {
+      silent_from_ = date_ - gap - kComingIntoView;
+      silent_to_ = date_;
+    }
+    habitual_gap_ += from_seconds(seconds(gap - habitual_gap_) * seconds(gap) / seconds(kHabitMemory));
+  }
+}
+
+void FullList::note_lost(const View& view, const tracker::Tracker& tracker) {
+  const tracker::Associator& matches = tracker.matches();
+  std::erase_if(dues_, [&](const Due& due) {
+    return !tracker.tracks().holds(due.slot, due.generation) || matches.claim_on(due.slot) >= 0;
+  });
+  const Duration usual = std::exchange(
+      usual_gap_,
+      std::clamp(std::min(gap_, usual_gap_ + usual_gap_ / kGapGrowth), kShortestInterval, kLongestInterval));
+  if (2 * gap_ < 3 * usual || gap_ > 2 * kLongestInterval) return;
+
+  const Instant last_date = view.measured - gap_;
+  for (const SeenVote& last : tracker.voter().sightings) {
+    if (matches.last_vote(last.slot) != &last || matches.claim_on(last.slot) >= 0 ||
+        contains(dues_, last.slot, &Due::slot))
+      continue;
+    const Duration period = std::max(period_of(last.claim), usual);
+    dues_.push_back({last, last_date - from_seconds(last.claim.age_s) + period, period});
+  }
+  const Instant first_lost = last_date + usual;
+  const Instant last_lost = std::max(view.measured - usual, first_lost);
+  for (Due& due : dues_) {
+    if (due.lost == kMostLostListings || last_lost < due.next - kEarly || first_lost > due.next + kLate)
+      continue;
+    due.next = std::max(std::clamp(due.next + kEarly, first_lost, last_lost) + due.period, view.measured);
+    ++due.lost;
+  }
+  std::erase_if(dues_, [](const Due& due) { return due.lost == 0; });
+}
+
+void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) {
+  if (!thinned_) return;
+  if (after_drop) after_drop_ = date_;
+  note_lost(view, tracker);
+  add_standing_sightings(view, tracker);
+  // What is absent when it is due once more has been dropped.
+  std::erase_if(dues_, [&](const Due& due) {
+    if (tracker.matches().claim_on(due.slot) >= 0) return false;
+    if (view.measured <= due.next + kLate) {
+      tracker.matches().excuse(due.slot);
+      return false;
+    }
+    overdue_.push_back(tracker.tracks()[due.slot].id);
+    return true;
+  });
+}
+
+void FullList::complete_foreign(View& view, tracker::Tracker& tracker) {
+  inherited_ = false;
+  if (thinned_) add_standing_sightings(view, tracker);
+}
+
+void FullList::explain(trust::Examination& examination, const tracker::Tracks& tracks,
+                       trust::Dossier& dossier, bool after_break) {
+  trust::LastList& last = dossier.last_list;
+  last.age_s += examination.moved_s;
+  if (after_break && examination.elapsed_s < kLongestRecallS) {
+    recall_s_ = kRecallS;
+    inherited_ = last.is_whole && examination.elapsed_s < in_seconds(kSightingStands);
+  } else if (after_break) {
+    for (Look& look : examination.looks) look.before = Before::kUnknown;
+  }
+  examination.recalled = recall_s_ > 0;
+  if (examination.recalled) recall(last, examination.looks, examination.position);
+  if (!thinned_) return;
+  examination.relisted_s = {kRelistedPersonS, kRelistedPersonS, kRelistedS, kRelistedS};
+  for (Look& look : examination.looks) {
+    if (!claims(look) && contains(overdue_, look.object)) look.before = Before::kListed;
+  }
+  if (may_lack_listings()) mark_unknown(examination, tracks, dossier.pairs);
+}
+
+// An object that the last leader knew of, and that the list then lacked, is still denied. But the sender may
+// just have found it, so it doesn't answer for that.
+void FullList::mark_unknown(trust::Examination& examination, const tracker::Tracks& tracks,
+                            std::span<const trust::Pair> pairs) {
+  std::vector<const Look*> missed;
+  if (!is_recent(after_drop_)) {
+    for (const trust::Pair& pair : pairs) missed.push_back(object_of(pair, examination));
+  }
+  for (Look& look : examination.looks) {
+    if (look.listing != Listing::kNone || contains(missed, &look)) continue;
+    look.may_stand = true;
+    const tracker::Slot slot = tracks.find(look.object);
+    const bool was_listed = look.before == Before::kListed || look.before == Before::kPerhaps;
+    if (is_inherited() && tracks[slot].inherited && !was_listed) continue;
+    look.listing = Listing::kExcused;
+    if (is_inherited()) unknown_.push_back({slot, tracks[slot].generation});
+  }
+}
+
+void FullList::record(const trust::Examination& examination, trust::LastList& list) {
+  const bool witnessed = std::ranges::any_of(examination.looks, [](const Look& look) {
+    return look.listing != Listing::kNone && look.others.seen >= 2;
+  });
+  // A thinned list's misses show only once they are due.
+  if (witnessed && !may_lack_listings())
+    recall_s_ = std::max(recall_s_ - std::min(examination.elapsed_s, kReportS), 0.0F);
+  if (recall_s_ > 0) {
+    extend(list, examination.looks);
+  } else {
+    rewrite(list, examination.looks);
+  }
+  list.is_whole = thinned_ && !denies_nothing();
+}
+
+Instant FullList::answers_until(Instant heard, bool is_foreign) const {
+  if (may_lack_listings()) return tracker::kLongAgo;
+  // Its holder may have excused all that it omits after a silence.
+  return is_foreign ? std::min(heard, denies_until()) : heard;
+}
+
+void FullList::spare_what_it_may_have_listed(const View& view, tracker::Tracks& tracks) const {
+  if (denies_until() > view.measured) return;
+  const auto vote_rounds =
+      static_cast<std::uint8_t>((view.interval + tracker::kVoteGrace) / kShortestInterval + 2);
+  for (const tracker::Miss& miss : view.misses) {
+    tracker::Track& track = tracks[miss.slot];
+    if (track.rounds * kShortestInterval < view.measured - denies_until())
+      track.rounds_unrefutable = std::max(track.rounds_unrefutable, vote_rounds);
+  }
+}
+
+void FullList::keep_shown(const View& view, tracker::Tracks& tracks) {
+  if (!view.sender.thinned) return;
+  for (const Claim& claim : view.claims) {
+    if (claim.slot != tracker::kNoSlot && claim.age_s == 0)
+      tracks[claim.slot].show_for(in_seconds(kSightingStands));
+  }
+}
+
+void FullList::retime(Duration later) {
+  for (Instant* date : {&date_, &first_date_, &after_drop_}) *date += later;
+}
+
+}  // namespace harborline::fusion

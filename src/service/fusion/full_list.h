@@ -1,0 +1,78 @@
+// What a report would say if its sender listed everything every time, and all its reports had been judged.
+#pragma once
+
+#include "tracker/tracker.h"
+#include "trust/dossier.h"
+#include "trust/look.h"
+
+namespace harborline::fusion {
+
+// For this long at most, a thinned list may leave out an object that it has given.
+inline constexpr Duration kSightingStands = 1150ms;
+
+// A thinned list gives an object only when ETSI's CPM rules demand it, so its last sighting stands until
+// then. What it omits is unknown if a report that may have had it was lost, dropped or heard by another
+// leader. And whether an object has just vanished from any list, the dossier knows when this region doesn't.
+class FullList {
+ public:
+  // Comes first for each view. `gap` is since the sender's last one here.
+  void begin(const tracker::View& view, Duration gap);
+  // Adds the sightings that still stand, and excuses those that were due in a report that never came. With
+  // `after_drop`, the node itself may have dropped that.
+  void complete(tracker::View& view, tracker::Tracker& tracker, bool after_drop);
+  // Its holder has done that, but knows nothing of what it listed beyond that region's tracked area.
+  void complete_foreign(tracker::View& view, tracker::Tracker& tracker);
+  // Says in the looks what is unknown, and what was listed before. `after_break`, the judge here has not had
+  // the report before this one.
+  void explain(trust::Examination& examination, const tracker::Tracks& tracks, trust::Dossier& dossier,
+               bool after_break);
+  // Writes the list down for whichever judge may lack this report.
+  void record(const trust::Examination& examination, trust::LastList& list);
+  // Its misses count as usual, but scenes refute nothing while they may be due to a lost listing.
+  void spare_what_it_may_have_listed(const tracker::View& view, tracker::Tracks& tracks) const;
+  // A view that casts no votes has these sightings, and no later report need list them for a while.
+  static void keep_shown(const tracker::View& view, tracker::Tracks& tracks);
+
+  bool denies_nothing() const { return may_lack_listings() && !is_inherited(); }
+  std::span<const tracker::Subject> unknown() const { return unknown_; }
+  // Of the tracks that were here by `heard`, its omissions answer those that were by this instant.
+  Instant answers_until(Instant heard, bool is_foreign) const;
+  void retime(Duration later);
+
+ private:
+  // An object that was due in a report that never came.
+  struct Due : tracker::Subject {
+    Instant next;
+    Duration period{};
+    int lost = 0;
+  };
+
+  bool is_recent(Instant date) const { return thinned_ && date_ - date < kSightingStands; }
+  bool may_lack_listings() const { return is_recent(first_date_) || is_recent(after_drop_); }
+  // The dossier's list stands in for those that another leader heard.
+  bool is_inherited() const { return inherited_ && !is_recent(after_drop_); }
+  // No track that began after this is refuted, since a silence may have swallowed its listing.
+  Instant denies_until() const { return is_recent(silent_to_) ? silent_from_ : Instant::max(); }
+  void note_lost(const tracker::View& view, const tracker::Tracker& tracker);
+  void mark_unknown(trust::Examination& examination, const tracker::Tracks& tracks,
+                    std::span<const trust::Pair> pairs);
+
+  bool thinned_ = false;
+  Instant date_;  // These two are of the latest view.
+  Duration gap_{};
+  Instant first_date_ = tracker::kLongAgo;  // Of those that have come without a break.
+  Instant after_drop_ =
+      tracker::kLongAgo;  // The date of the last that may follow one which the node dropped.
+  Instant silent_from_ = tracker::kLongAgo;
+  Instant silent_to_ = tracker::kLongAgo;
+  Duration habitual_gap_ =
+      tracker::kShortestInterval;  // A mean in which each gap weighs as much as it lasts.
+  Duration usual_gap_ = tracker::kLongestInterval;
+  std::vector<Due> dues_;
+  std::vector<ObjectId> overdue_;  // Of those, by the latest view.
+  std::vector<tracker::Subject> unknown_;
+  bool inherited_ = false;
+  float recall_s_ = 0;  // Left of the witnessed time in which reports are compared with the dossier's list.
+};
+
+}  // namespace harborline::fusion
