@@ -15,6 +15,9 @@ using tracker::Voter;
 // A silent witness stays on the roll for this long. Longer rides out longer outages, and waits for more that
 // have parked.
 constexpr Duration kRememberedFor = 10s;
+// Its last word stands for so many times as long as it has been heard, so that an accomplice can't keep a
+// question open by turning up now and then. It stands for a slow sender's interval in any case.
+constexpr int kCreditPerHeard = 2;
 // Once a vehicle near it has been heard for this long, it is taken to have left, and no new track waits for
 // it.
 constexpr Duration kPatience = kLongestInterval + tracker::kVoteGrace;
@@ -96,7 +99,9 @@ void Coverage::note_votes(const Voter& voter, const Source& source, bool late, I
   witness.member.vehicle = vehicle;
   witness.member.place = voter.standpoint;
   witness.has_voice = !voter.displaced && (late || voter.stamp);
-  witness.voted = now;
+  const Duration gap = now - std::exchange(witness.voted, now);
+  witness.credit = std::clamp(witness.credit + (now <= witness.overdue ? kCreditPerHeard * gap : -gap), {},
+                              kRememberedFor);
   ++votes_since_count_;
   if (now > witness.overdue) witness.voting_since = now;
   witness.knew_until = source.knew_until();
@@ -360,10 +365,8 @@ void Coverage::call(Instant now) {
   with_words_.clear();
   for (auto entry = roll_.begin(); entry != roll_.end();) {
     Witness& witness = entry->second;
-    if (now - witness.voted > kRememberedFor) {
-      drop_word(witness);
-      witness.has_voice = false;
-    }
+    if (now - witness.voted > witness.credit && now > witness.overdue + kLongestInterval) drop_word(witness);
+    witness.has_voice &= now - witness.voted <= kRememberedFor;
     if (!witness.word.empty()) with_words_.emplace_back(witness.member.place, entry->first);
     if (witness.is_ours && witness.member.range_m > ranges_.back()) {
       ranges_.back() = witness.member.range_m;

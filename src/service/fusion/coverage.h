@@ -117,6 +117,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
     bool has_voice = false;
     Instant voted = tracker::kLongAgo;
     Instant voting_since;
+    Duration credit{};                       // Of silence, which being heard earns and being silent spends.
     Instant knew_until = tracker::kLongAgo;  // Its votes answer the tracks that were here by then.
     Instant say_until = tracker::kLongAgo;   // It is no absentee until then.
     Instant overdue = tracker::kLongAgo;
