@@ -25,3 +25,5 @@ A thinned liar's one listing of that second goes unanswered. `Update::follow` (t
 After a radio's delay of 0.7 s or outage of 3 s, the first of KC1's three liars still gains trust before it is caught, in 8 or 9 streets of 20, as it did before. Among witnesses at 1 Hz, an outage of 2 s does so in 4, down from 8. That rise is not traced, and has no test.
 
 **Test.** `TakeoversDoNotHoldOffACatchAmongThinnedWitnesses` in tests/region/hearing_test.cpp is expected to fail.
+
+**Since fixed,** by [one source for each sender](one-source-for-each-sender.md) and [one roll of witnesses](one-roll-of-witnesses.md). That test now passes.

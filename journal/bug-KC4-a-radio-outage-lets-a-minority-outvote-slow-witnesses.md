@@ -23,3 +23,5 @@ On real nodes, wrong streets of 20 fell from 11 to none for the phantom after 2 
 **Left.** An outage that spares some of a region's vehicles is no silence, so the others are awaited for a second only, as before. `SoAreThoseOfOneStreetWhileAnotherIsStillHeard` shows it, and is expected to fail.
 
 **Tests.** `WitnessesAreAwaitedAfterALongOutageOfTheRadio`, `ThreeHidersRefuteNothingAsSlowWitnessesReturnFromALongOutage` and `WitnessesThatLeftInAnOutageAreNotAwaitedForLong` in tests/region/hearing_test.cpp.
+
+**Since fixed,** by [one roll of witnesses](one-roll-of-witnesses.md). That test now passes.

@@ -17,3 +17,5 @@ Witnesses that send whole lists at 10 Hz gave the same in one street.
 **Open.** There was no time to try a fix.
 
 **Test.** `test_a_short_dropout_of_the_witnesses_frees_none_of_three_colluders` in tests/live/test_open_colluders.py is expected to fail. It shows a catch that is over 4 s late. No layout in `replay` was found in which it never comes.
+
+**Since fixed,** by [one roll of witnesses](one-roll-of-witnesses.md). That test now passes.
