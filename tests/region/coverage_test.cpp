@@ -107,6 +107,18 @@ TEST(LastWord, OfWitnessesThatHaveLeftHoldsUpNothingThatTheySaw) {
   EXPECT_FALSE(street.was_shown_as(Status::kUnverified));
 }
 
+TEST(LastWord, OfAnAccompliceThatTurnsUpNowAndThenShieldsNoLiar) {
+  Gathering street(2, Sending::kWhole);
+  street.cars.resize(4);
+  street.cars[1].is_heard = [&] { return street.round % 90 >= 40 && street.round % 90 < 44; };
+  street.play(4s);
+  street.cars[0].tamper = street.cars[1].tamper = [](std::vector<Cast::Thing>& seen) {
+    seen.push_back({ObjectClass::kPedestrian, kPlace});
+  };
+  street.play(3s);
+  EXPECT_LT(street.trust_of(street.cars[0]), kDownWeightedBelow);
+}
+
 // The east is cut off. A liar invents a car 250 m from it, before three witnesses.
 class SilentNeighbour : public testing::Test, protected Gathering {
  protected:

@@ -16,6 +16,11 @@ using tracker::in_seconds;
 // After a longer silence than this, a vehicle's alignment may be far out.
 constexpr float kAlignmentHoldsS = 1.5F;
 
+// A report that was held up is judged by the lapsed votes of so many vehicles, from so near. Each costs as
+// much as a report's own votes. The rest keep their last words, so a minority still convicts nobody.
+constexpr int kMostRecalled = 48;
+constexpr float kRecalledWithinM = 3 * trust::kLookRangeM;
+
 // A lane turns from region to region, so room that each had of its own would always be out of the cache.
 thread_local Looks looks;
 thread_local tracker::View foreign_view;
@@ -85,11 +90,13 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   place(arrival, {last.shift, last.turn_rad, last.lead_s});
   // A late neighbour's witness may have been flagged since it was heard. What it could say is in doubt
   // instead.
-  const auto recall = [this](const tracker::Voter& voter) {
-    return voter.judged_here || !coverage_.lacks_region_at(voter.standpoint);
+  int recalled = 0;
+  const auto recall = [&](const tracker::Voter& voter) {
+    return recalled < kMostRecalled && norm(voter.standpoint - view.standpoint) <= kRecalledWithinM &&
+           (voter.judged_here || !coverage_.lacks_region_at(voter.standpoint)) && ++recalled > 0;
   };
   const tracker::Fit fit =
-      tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now, recall);
+      tracker_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now, std::ref(recall));
   source.take(view, tracker_, upsets_, now, elapsed_s);
   held.denials.begin(view, now);
   coverage_.take_back(vehicle, source, now);
