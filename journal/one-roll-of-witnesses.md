@@ -31,7 +31,7 @@ A pair also keeps its `peak`: the most guilt that it has had, until the claim is
 The peak alone did nothing there, since three that are heard against nobody are a majority. What it mends by itself is a lone claim that nobody can check any more, whose run is diluted.
 
 A sweep of 216 streets varied the lie, one or three liars, whole, slow or thinned witnesses, who loses the radio, and for 0.5, 2 or 5 s. Trust rose in 61 on 0.5.0, and a wrong status showed in 13. With the roll it was 2 and 2.
-Those were thinned witnesses that came back after 5 s: their first report took their word back and could deny nothing. It now opens a hearing on what they had denied, and `Dropout` in tests/region/coverage_test.cpp covers that.
+Those were thinned witnesses that came back after 5 s: their first report took their word back and could deny nothing. It now opens a hearing on what they had denied, and the sweep gives none of either.
 In that layout three that hide or move one object were never caught, by either program and whatever the dropout. That was not traced.
 
 On the four generators the roll changed no catch and no accusation. The second tier grew from 0.31 to 0.36% of pairs at most.
@@ -44,7 +44,7 @@ On the four generators the roll changed no catch and no accusation. The second t
   see the object, or some that did are unheard.
 - **A search of the open hearings for each vote.** At four times capacity it took 28% of the processor, and the node served 1,260 fresh scenes a second. With a table by slot, a count only once most votes are new, and a crowd's
   renewals once for each lease, it takes 2% and the node serves 3,800 to 5,200.
-- **A word that stands for 10 s whoever gave it.** An accomplice that spoke for 0.4 s in every nine kept a liar free for good. A word now stands for twice as long as its witness had been heard.
+- **A word that stands for 10 s whoever gave it.** An accomplice that spoke for 0.4 s in every nine kept a liar free for good. A word now stands for twice as long as its witness had been heard. A hider with two such accomplices, before three witnesses, then keeps its weight for 9.8 s, where 0.5.0 gave it 1.8 s.
 - **Only the ranges that a silent region told of.** Long sensors that set out after a cut then let two hiders get an honest vehicle flagged. Allowing for one such sensor covers that, since one seconder levels two against one.
 
 ## What it costs
@@ -55,6 +55,6 @@ On the four generators the roll changed no catch and no accusation. The second t
 
 ## Left
 
-- `Voters::prepare_for` still counts lapsed votes again for a report that was held up. Last words could convict in their place, if a flag could name them.
+- `Voters::prepare_for` still counts lapsed votes again for a report that was held up, now of 48 vehicles at most. Last words could convict in their place, if a flag could name them.
 - A pair's `doubted_s` stays. Time that counts only if the witnesses uphold it is evidence, and must be stored with the pair.
 - `Voters::expire` reads every voter when any is due, which is 3% at four times capacity. The search of the discs is 4%.
