@@ -80,6 +80,17 @@ def traffic_of(folder, columns, vehicles, seconds):
     return traffic
 
 
+def usual_bandwidth(folder, traffic, nodes, since_s):
+    """Of the same recording with no fault, from then to its end. It grows as the vehicles' records do."""
+    folder.mkdir()
+    with cluster_behind_a_backhaul(folder, traffic.city, nodes) as (cluster, backhaul):
+        with Trial(cluster, traffic) as trial:
+            trial.at(since_s)
+            before = backhaul.carried_bits()
+            trial.at(traffic.seconds)
+            return (backhaul.carried_bits() - before) / (traffic.seconds - since_s)
+
+
 @pytest.mark.parametrize(
     "nodes, columns, vehicles, outage_s",
     [(8, 2, 120, 2), pytest.param(24, 3, 400, 30, marks=SLOW)],
@@ -87,6 +98,7 @@ def traffic_of(folder, columns, vehicles, seconds):
 def test_scenes_are_fresh_again_soon_after_an_outage(tmp_path, nodes, columns, vehicles, outage_s):
     back_s = OUT_AT_S + outage_s
     traffic = traffic_of(tmp_path, columns, vehicles, back_s + HEALS_WITHIN_S + WATCHED_S)
+    usual_when_watched = usual_bandwidth(tmp_path / "calm", traffic, nodes, back_s + HEALS_WITHIN_S)
     with cluster_behind_a_backhaul(tmp_path, traffic.city, nodes) as (cluster, backhaul):
         with Trial(cluster, traffic) as trial:
             trial.at(3)
@@ -98,6 +110,7 @@ def test_scenes_are_fresh_again_soon_after_an_outage(tmp_path, nodes, columns, v
             trial.at(back_s)
             backhaul.limit(bandwidth)
             trial.at(back_s + HEALS_WITHIN_S)
+            backhaul.limit(HEADROOM * usual_when_watched)
     trial.assert_safe()
 
     def fresh_share(since_s, until_s):
