@@ -89,8 +89,10 @@ No safety rule changed, so the models are as they were. The cost: within 3 s of 
 
 ## The live test was narrower than it said
 
-In the whole suite it failed, and then in 2 of 6 runs side by side. Recovery was never at fault: scenes were 98 to 100% fresh in the second second, and dipped to between 84 and 97% for a second or two, 5 to 8 s after the return.
+In the whole suite it failed, and then in 2 of 6 runs side by side. Scenes were 98 to 100% fresh in the second second, and dipped to between 84 and 97% for a second or two, 5 to 8 s after the return.
 With no fault at all, this recording's traffic grows from 16 Mbit/s in seconds 3 to 6, where the test measured it, to 19 to 21 in the seconds that it watches. So it was watching at 1.2 times the usual bandwidth.
 It keeps the early figure for the five seconds of recovery, and then gives 1.5 times what a run with no fault uses in the watched seconds. Six runs of six gave 100% there.
 
-What set off each dip was not traced. **At 1.2 times the usual bandwidth, scenes are not reliably 99% fresh.**
+A second reader found that looser, since more bandwidth could itself end a collapse. So the test also demands a whole second of 99% before the step.
+
+What set off each dip was not traced. One run at the old limit with no outage had none, so the outage may well be the cause. **At 1.2 times the usual bandwidth, scenes are not reliably 99% fresh.**

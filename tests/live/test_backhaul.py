@@ -120,5 +120,7 @@ def test_scenes_are_fresh_again_soon_after_an_outage(tmp_path, nodes, columns, v
 
     print(*(f"{fresh_share(second, second + 1):.1%}" for second in range(back_s, traffic.seconds)))
     assert fresh_share(OUT_AT_S + 0.5, back_s - 0.5) == 0, "the backhaul was not out"
+    recovering = range(back_s, back_s + HEALS_WITHIN_S)
+    assert max(fresh_share(second, second + 1) for second in recovering) >= 0.99, "it needed more bandwidth"
     assert fresh_share(back_s + HEALS_WITHIN_S, traffic.seconds) >= 0.99
     trial.assert_healed_within(traffic.seconds)

@@ -179,7 +179,8 @@ def test_the_places_of_a_train_that_fills_the_view_bear_out_no_velocity(tmp_path
     assert "velocity" not in borne_out(log, train)[1]
 
 
-@pytest.mark.parametrize("real, given", [(8, 0), (5, 0), (12, 0), (8, -8), (5, 18), (0, 8), (2.5, 0)])
+@pytest.mark.parametrize("real, given", [(8, 0), (5, 0), (12, 0), (8, -8), (5, 18), (0, 8), (12, 4),
+                                         (2.5, 0)])
 @pytest.mark.parametrize("kind", ["car", "truck"])
 def test_a_velocity_that_all_give_and_their_places_belie_is_not_believed(tmp_path, kind, real, given):
     passer = Box(kind, (-2.5 * real, 0), (real, 0)).told(v_east=given)
