@@ -21,9 +21,11 @@ The tracker only learnt that a train's stretches may lie a quarter of their leng
   Only what two witnesses bear out links further now.
 - *A box on a track of its own could stand for one vehicle that it covered.* A truck that was moved along its lane then went free. It takes two parts, or a train.
 - *Any boxes in a long one could fill it, linked or not.* The witnesses of two trucks then never denied a liar's train over them. That holds only for a train that is borne out.
+- *A car at over 4 m/s could tow anything,* as in 0.5.0. With the longer coupling of wagons, it could then hide a truck 3 m behind it.
 - *Separate tracks for trains and wagons, alone.* A liar's 60 m box over two moving trucks got its own track and shaded both, which took 4.7 s. Such a box is now judged as a false account of one of them.
 
 **What no judge can tell apart.** A truck that leaves out a truck within 1.2 m behind it, or crosswise within 1.2 m of its front, sends the reports of one that tows or carries it. So does a car with a van close behind.
 
-**What is left.** The four honest scenes are tractors whose trailer, at 60° or more, passes within 0.3 m of the sensor. Such a box casts no shadow, so the tractor answers for a car behind it.
-As in 0.5.0, a hider of a whole 80 m train is not flagged within 7 s, nor is a box of a car's girth over a bent lorry. Where witnesses see a train, nothing judges how far beyond its end a box reaches.
+**What is left.** The four honest scenes are tractors whose trailer, at 60° or more, passes right beside the sensor. By reading, the judge cuts such a box back to 2 m from the sensor, so the tractor answers for a car behind it.
+As in 0.5.0, a hider of a whole 80 m train is not flagged within 7 s, nor is a box of a car's girth over a bent lorry. A box whose middle lies on a train may reach any way beyond its end. At first any box that touched one could.
+On flatland, one more moved car of 68 is late, and one more late truck of 40 is not caught in 10 s. The other generators and the honest accused are unchanged.

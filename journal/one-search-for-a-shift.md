@@ -31,6 +31,7 @@ move must explain a dispute. Then the nearest 24 groups take sides by their own 
 - *Sides by the count of groups on the tracks that a move leaves and gains.* A move along a queue leaves real cars, which everybody lists, so the lone vehicle seemed to be the majority.
 - *Counting a filled miss only if the sighting's own track is denied.* It halved the false losses in yards, and tripled the flags in a single lane.
 - *A search with turns for every dispute.* It took 46% of the simulator's CPU. Turns are now tried only for many disputes or near a flag.
+- *Turns only once a second near a flag.* Two that were 15 m out and turned by 13° then kept their weight for over 2.5 s. The search still takes about 8% of the simulator's CPU.
 - *Searching only a vehicle that has findings.* Two that share an error in each other's shadow have none, and a correct car is flagged for missing what they list.
 
 The judge now looks at a lost vehicle's report too, only to know its misses. Alignment drops a large shift if as many vehicles, with weight or without, list the report as it was sent: that was what remained of KV7.
@@ -39,4 +40,5 @@ The judge now looks at a lost vehicle's report too, only to know its misses. Ali
 vehicle lost. On the four generators the same honest vehicles were accused. One moved car of 321, and one late truck of 192, went uncaught that had been caught.
 
 **What is left.** In a single lane or a very even queue, an error of exactly one car changes only the two ends, as two lies would. It is still flagged in about one layout in 20.
+A car that is 41 m out along a street with five objects is still flagged, since two of them then lie beyond the 56 m that the judge looks at.
 A vehicle that fakes a shift and lies as well gets no flag, only no weight. To judge it in the mended place would need a second match of each lost report, and was not built.

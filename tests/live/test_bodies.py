@@ -105,6 +105,19 @@ def test_a_box_round_what_is_not_coupled_is_a_lie(tmp_path, real, changes):
     assert caught.keys() == {"liar"} and caught["liar"] <= SINCE + 3
 
 
+def test_a_car_cannot_hide_a_truck_that_follows_it_closely(tmp_path):
+    moving = {"velocity": (8, 0)}
+    truck = Box("truck", (-10, 0), **moving)
+    vehicles = [Car("liar", (0, 0), tells=swapping([truck]), **moving), *cars(*ROUND, **moving)]
+    assert Street(vehicles, [truck], SECONDS).replay(tmp_path).caught().keys() == {"liar"}
+
+
+def test_a_train_is_not_stretched_over_an_empty_road(tmp_path):
+    real, told = Box("truck", (-40, 0), size=(30, 2.9, 4)), Box("truck", (-5, 0), size=(100, 2.9, 4))
+    liar = Car("liar", (3, 17), tells=swapping([real], told))
+    assert replay(tmp_path, [liar, *cars(*ROUND)], [real]).caught().keys() == {"liar"}
+
+
 @pytest.mark.parametrize("speed", [0, 8])
 @pytest.mark.parametrize(
     "lengths",

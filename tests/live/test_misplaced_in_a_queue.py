@@ -66,3 +66,10 @@ def test_a_hider_that_fakes_a_shift_has_no_weight_and_runs_out_of_time(tmp_path)
     log = replay_with_an_error(tmp_path, with_a_hider(queue(1, seconds=20)), {"v0"}, north=3.5)
     assert log.caught().keys() == {"v0"}
     assert not has_weight(log, "v0", SINCE + 1)
+
+
+def test_one_that_is_far_out_in_a_quiet_street_is_not_flagged(tmp_path):
+    places = [(0, 0), (15, 3.5), (-14, 3.5), (28, 0)]
+    vehicles = [Vehicle(f"v{index}", place) for index, place in enumerate(places)]
+    sketch = Sketch(vehicles, [Thing("car", (5, -8))], seconds=SINCE + 6, noise_m=0.1)
+    assert not replay_with_an_error(tmp_path, sketch, {"v0"}, north=45).flags

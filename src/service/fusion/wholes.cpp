@@ -80,14 +80,13 @@ bool has_girth_of(const Part& box, const Part& other) {
          box.ground.size.height >= kLeastGirthShare * other.figure.size.height;
 }
 
-// A car and another vehicle may just be waiting in line, unless that could be its caravan.
+// A car and another vehicle may just be in line, unless it could tow that: as a caravan, or else at speed.
 bool may_be_queueing(const Part& car, const Part& other) {
   const Size size = other.ground.size;
-  const bool caravan = !other.is_car() && size.length < kLargestCaravan.length &&
-                       size.height < kLargestCaravan.height &&
-                       dot(other.ground.centre - car.ground.centre, car.ground.axis) < 0;
-  return car.is_car() && other.figure.kind != ObjectClass::kUnknown && !caravan &&
-         car.speed_mps() < kTowingMps;
+  const bool towable = size.length < kLargestCaravan.length && size.height < kLargestCaravan.height;
+  const bool caravan = !other.is_car() && dot(other.ground.centre - car.ground.centre, car.ground.axis) < 0;
+  return car.is_car() && !(towable && (caravan || other.figure.kind == ObjectClass::kUnknown ||
+                                       car.speed_mps() > kTowingMps));
 }
 
 // Whether an end of the one touches the other, at any angle. Vehicles side by side never do.
@@ -138,11 +137,18 @@ float span_m(const Parts& parts, auto counts) {
   return span;
 }
 
-// Whether those of the parts that count take up all of the box. Nobody need see all of a train.
+bool covers_middle(const Part& one, const Part& of) {
+  return one.ground.distance_to(of.ground.centre) < kEmptyM;
+}
+
+// Whether those of the parts that count take up all of the box. Of a train, its middle will do.
 bool fill(const Parts& parts, const Part& whole, auto counts) {
   const float span = span_m(parts, counts);
-  return span > tracker::kLongestVehicleM ||
-         std::max(whole.figure.size.length, whole.figure.size.width) < span + kEmptyM;
+  const auto is_in_the_middle = [&](const Part& part) {
+    return counts(*part.look) && covers_middle(part, whole);
+  };
+  return std::max(whole.figure.size.length, whole.figure.size.width) < span + kEmptyM ||
+         (span > tracker::kLongestVehicleM && std::ranges::any_of(parts, is_in_the_middle));
 }
 
 // The boxes near the whole that `figure_of` gives and `belongs` accepts. Its own track's comes first, or else
@@ -239,7 +245,7 @@ void match_whole(Look& look, std::span<Look> looks) {
   if (own) parts.front() = body;
   // Each may see another stretch of a train, and denies none that its own box covers.
   for (const Part& part : parts) {
-    if (whole.is_train() && !is_borne_out(*part.look)) excuse(*part.look);
+    if (whole.is_train() && !is_borne_out(*part.look) && covers_middle(whole, part)) excuse(*part.look);
   }
   if (look.listing == Listing::kListed && look.others.seen == 0 && !whole.is_group()) held = parts;
   if (!keep_one_body(parts) && whole.is_group()) return;
@@ -249,7 +255,9 @@ void match_whole(Look& look, std::span<Look> looks) {
   // A box that is on no witness's track stands for several only if it covers just their ground.
   if (!whole.is_group() && !(several && (filled || parts.front().look == &look)))
     return pin_on_one(look, held);
-  for (const Part& part : parts) excuse(*part.look);
+  for (const Part& part : parts) {
+    if (!part.is_train()) excuse(*part.look);
+  }
   if (whole.is_group()) return;
   // A tractor may give its own size, or that of all that it tows.
   const bool is_of_several =
@@ -291,6 +299,7 @@ void match_parts(Look& look, std::span<Look> looks) {
   if (same_ground || in_parts) excuse(look);
   if (!same_ground || !is_borne_out(look)) return;
   for (const Part& part : parts) {
+    if (!covers_middle(whole, part)) continue;
     if (part.look == &look) accept(look, is_bent(parts));
     if (part.look != &look && (!whole.is_train() || !part.is_car())) set_aside(*part.look);
   }

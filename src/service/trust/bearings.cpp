@@ -55,8 +55,8 @@ std::optional<Misfit> misfit_behind(const Examination& examination, std::span<co
   const auto listed = static_cast<float>(std::ranges::count_if(examination.looks, claims));
   const bool strong = strength >= std::max(kSearchedStrength, kSearchedShare * listed);
   if (strength < kDrift || !(strong || dossier.unsampled_s == 0 || guilt >= kSearchedGuilt)) return {};
-  const Effort effort = guilt >= kLenientGuilt ? Effort::kLenient : strong ? Effort::kTurns : Effort::kShifts;
-  const std::optional<Misfit> misfit = find_misfit(examination, effort);
+  const bool lenient = guilt >= kLenientGuilt;
+  const std::optional<Misfit> misfit = find_misfit(examination, {strong || lenient, lenient});
   if (!misfit) return {};
   const auto explains = [&](ObjectId object) { return contains(misfit->explained, object); };
   if (std::ranges::none_of(findings, explains, &Finding::track) &&
@@ -98,7 +98,7 @@ void update_bearings(const Examination& examination, std::span<const Finding> fi
       astray >= kLeastAstray && astray > static_cast<float>(strength > 1 ? fit.close : 2 * fit.close);
   std::optional<Misfit> misfit;
   if (const bool far_out = gross || bearings.lost(); far_out || owns_to_a_poor_position(examination))
-    misfit = find_misfit(examination, far_out ? Effort::kTurns : Effort::kShifts);
+    misfit = find_misfit(examination, {.thorough = far_out});
   if (!misfit)
     misfit =
         gross ? whole_difference(examination.looks) : misfit_behind(examination, findings, strength, dossier);

@@ -9,8 +9,8 @@ namespace {
 // A sighting lies on an object less and less up to this far off. More allows for poorer sensors, and tells
 // the cars of a queue apart less well.
 constexpr float kReachM = 1.6F;
-// The largest shift that is searched for, and the turns that are tried. More costs more.
-constexpr float kFarthestShiftM = 32;
+// The largest shift of a quick search, or with a turn, and the turns of a thorough one. More costs more.
+constexpr float kUsualShiftM = 32;
 constexpr std::array<float, 11> kTurnsDeg{0, 4, -4, 8, -8, 12, -12, 16, -16, 20, -20};
 // A move that takes the sightings less far than this is alignment's business.
 constexpr float kLeastMoveM = 1;
@@ -28,8 +28,9 @@ constexpr float kLaidShare = 0.7F;
 // root of n: so it takes three. Two will do to be lenient, as with a report whose sigma covers the move.
 constexpr float kClearly = 1.65F;
 constexpr float kLeniently = 1.3F;
-// A shift of this length adds 1 to that variance, since there are more long ones to fit by chance.
+// A shift of this length among so many objects adds 1 to that variance, since more could fit by chance.
 constexpr float kChanceShiftM = 12;
+constexpr float kChanceObjects = 20;
 constexpr float kPoorSigmaM = 1;
 constexpr float kOwnedSigmas = 3;
 // Of the gains but the greatest, since one object alone may be a lie. Less takes noise for a misfit in a yard
@@ -137,8 +138,7 @@ class Search {
   }
 
   std::optional<Misfit> run() {
-    for (const float turn_deg :
-         std::span(kTurnsDeg).first(effort_ == Effort::kShifts ? 1 : kTurnsDeg.size())) {
+    for (const float turn_deg : std::span(kTurnsDeg).first(effort_.thorough ? kTurnsDeg.size() : 1)) {
       const Vec2 turn = direction_of(turn_deg);
       for (const Sighting& anchor : first(kAnchors)) {
         for (const Look* object : targets_.all())
@@ -154,7 +154,10 @@ class Search {
   }
 
   void consider(Move move) {
-    if (norm_squared(move.shift) > square(kFarthestShiftM) || fitted_.size() == kMostFitted) return;
+    if (norm_squared(move.shift) >
+            square(effort_.thorough && move.turn.x == 0 ? kLookRangeM : kUsualShiftM) ||
+        fitted_.size() == kMostFitted)
+      return;
     auto spare = std::ssize(first(kProbes)) * 2 / 5;
     for (const Sighting& probe : first(kProbes)) {
       if (targets_.under(*probe.look, move(probe.place)).look == nullptr && --spare < 0) return;
@@ -228,9 +231,12 @@ class Search {
       moved_m += norm(move(sighting.place) - sighting.place);
     });
     const bool owned = moved_m < owned_m_ * count;
-    const float chance = owned ? 0 : norm_squared(move.shift) / square(kChanceShiftM);
+    const float chance = owned
+                             ? 0
+                             : norm_squared(move.shift) / square(kChanceShiftM) *
+                                   std::min(static_cast<float>(targets_.all().size()) / kChanceObjects, 1.0F);
     const bool better =
-        sum > (owned || effort_ == Effort::kLenient ? kLeniently : kClearly) * std::sqrt(squares + chance) &&
+        sum > (owned || effort_.lenient ? kLeniently : kClearly) * std::sqrt(squares + chance) &&
         sum - greatest > kLeastSum;
     return better && laid >= kLaidShare * count && moved_m >= kLeastMoveM * count ? sum : 0;
   }

@@ -16,8 +16,10 @@ struct Misfit {
 // By its sigma, whatever its profile allows.
 bool owns_to_a_poor_position(const Examination& examination);
 
-// Each tries more than the one before. The last takes a move that is less clearly better.
-enum class Effort : std::uint8_t { kShifts, kTurns, kLenient };
+struct Effort {
+  bool thorough = false;  // Turns and long shifts are tried too, which costs twenty times as much.
+  bool lenient = false;   // A move need be less clearly better.
+};
 
 // The move with which the report fits best, if that is clearly better than none.
 std::optional<Misfit> find_misfit(const Examination& examination, Effort effort);
