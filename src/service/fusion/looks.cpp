@@ -293,7 +293,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.may_be_misplaced = true;
     look.was_own_body = matches.was_listed(slot) && matches.last_vote(slot)->claim.own_body;
   }
-  match_bodies({room_.data(), end});
+  match_bodies({room_.data(), end}, view.standpoint);
   return {room_.data(), end};
 }
 

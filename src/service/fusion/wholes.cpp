@@ -305,6 +305,14 @@ void match_parts(Look& look, std::span<Look> looks) {
   }
 }
 
+// Most of a train is far off or behind something, so one that is missed is looked for where it is nearest.
+void cut_to_nearest_stretch(Figure& train, Vec2 sensor) {
+  const float play_m = (train.size.length - tracker::kLongestVehicleM) / 2;
+  if (play_m <= 0 || train.axis == Vec2{}) return;
+  train.position += train.axis * std::clamp(dot(sensor - train.position, train.axis), -play_m, play_m);
+  train.size.length = tracker::kLongestVehicleM;
+}
+
 bool is_a_whole(const Figure& figure) {
   return tracker::is_group(figure.kind, figure.size) ||
          (size_or_typical(figure.size, figure.kind).length >= kLongestCarM &&
@@ -313,7 +321,7 @@ bool is_a_whole(const Figure& figure) {
 
 }  // namespace
 
-void match_bodies(std::span<Look> looks) {
+void match_bodies(std::span<Look> looks, Vec2 sensor) {
   for (Look& look : looks) {
     if (is_listed(look) && (look.listing == Listing::kOwnBody || is_a_whole(look.claim)))
       match_whole(look, looks);
@@ -323,6 +331,7 @@ void match_bodies(std::span<Look> looks) {
     const bool shorter = claims(look) && look.claim.size.length < seen.size.length - kEmptyM &&
                          !is_small(family_of(apparent_class(seen.kind, seen.size.length)));
     if ((look.listing == Listing::kNone || shorter) && is_a_whole(seen)) match_parts(look, looks);
+    if (look.listing == Listing::kNone && is_borne_out(look)) cut_to_nearest_stretch(look.reference, sensor);
   }
 }
 
