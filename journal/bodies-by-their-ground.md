@@ -27,5 +27,7 @@ The tracker only learnt that a train's stretches may lie a quarter of their leng
 **What no judge can tell apart.** A truck that leaves out a truck within 1.2 m behind it, or crosswise within 1.2 m of its front, sends the reports of one that tows or carries it. So does a car with a van close behind.
 
 **What is left.** The four honest scenes are tractors whose trailer, at 60° or more, passes right beside the sensor. By reading, the judge cuts such a box back to 2 m from the sensor, so the tractor answers for a car behind it.
-As in 0.5.0, a hider of a whole 80 m train is not flagged within 7 s, nor is a box of a car's girth over a bent lorry. A box whose middle lies on a train may reach any way beyond its end. At first any box that touched one could.
+As in 0.5.0, two liars are not flagged within 7 s: one with a box of a car's girth over a bent lorry, and one that hides a whole train with cars nearby. One wide box over two trucks side by side takes 4 to 7.5 s.
+A hider of a 90 m train whose middle was 15 or 35 m along the track went free, since most of it was in a poor view. A missed train is now looked for in its nearest 26 m, which catches both in 2.25 s from 12 m away.
+A box whose middle lies on a train may reach any way beyond its end. At first any box that touched one could.
 On flatland, one more moved car of 68 is late, and one more late truck of 40 is not caught in 10 s. The other generators and the honest accused are unchanged.

@@ -112,6 +112,14 @@ def test_a_car_cannot_hide_a_truck_that_follows_it_closely(tmp_path):
     assert Street(vehicles, [truck], SECONDS).replay(tmp_path).caught().keys() == {"liar"}
 
 
+def test_a_hider_of_a_whole_train_in_a_clear_view_is_caught(tmp_path):
+    train = Box("truck", (15, 0), size=(90, 2.9, 4))
+    witnesses = cars((-18, -15), (9, 14), (20, -13), (2, 18))
+    vehicles = [Car("liar", (0, -12), tells=swapping([train])), *witnesses]
+    caught = Street(vehicles, [train], SECONDS).replay(tmp_path).caught()
+    assert caught.keys() == {"liar"} and caught["liar"] <= SINCE + 3
+
+
 def test_a_train_is_not_stretched_over_an_empty_road(tmp_path):
     real, told = Box("truck", (-40, 0), size=(30, 2.9, 4)), Box("truck", (-5, 0), size=(100, 2.9, 4))
     liar = Car("liar", (3, 17), tells=swapping([real], told))

@@ -4,6 +4,7 @@ import math
 import random
 
 import pytest
+from open_bug import with_control
 from sketch import START, Sketch, Thing, Vehicle, lying
 
 SINCE = 2
@@ -46,6 +47,15 @@ def test_it_has_no_weight_until_it_is_back_and_nobody_is_accused(tmp_path, names
     assert not log.flags and not log.caught()
     assert not has_weight(log, "v0", SINCE + 2.5, 7) and has_weight(log, "v0", 8)
     assert all(has_weight(log, f"v{index}", 5, 5.3) for index in range(2, 6))
+
+
+@with_control("Q6: only the ends of an even lane differ, as they would for two lies")
+def test_one_that_is_a_car_out_in_a_single_lane_is_not_flagged(tmp_path, trigger):
+    beside = [Vehicle(f"w{index}", place) for index, place in enumerate([(-20, 25), (0, -25), (20, 25)])]
+    vehicles = [Vehicle("v0", (0, 0), fields={"range": 24}), *beside]
+    sketch = Sketch(vehicles, [Thing("car", (7.5 * row, 0)) for row in (-3, -2, -1, 1, 2, 3)], seconds=9)
+    error = {"east": 7.5} if trigger else {"north": 5}
+    assert not replay_with_an_error(tmp_path, sketch, {"v0"}, **error).flags
 
 
 def with_a_hider(sketch):
