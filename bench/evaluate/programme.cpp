@@ -68,6 +68,7 @@ Cell cell_of(const Row& row, bool calibrated, const Sizes& sizes) {
     order.thinned_share = sizes.thinned_share;
     order.slow_share = sizes.slow_share;
     order.roadside = sizes.roadside;
+    order.weather = sizes.weather;
     order.true_objects = false;
     return order;
   };

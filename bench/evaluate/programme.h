@@ -18,6 +18,7 @@ struct Sizes {
   float thinned_share = 0;
   float slow_share = 0;
   int roadside = 0;
+  Weather weather;
   std::filesystem::path kitti;  // A checkout of AB3DMOT. With none, there are no cells of real errors.
   std::vector<int> fit_sequences{0, 2, 4, 6, 8, 10, 12, 14, 16, 17, 18, 20};
   std::vector<int> test_sequences{1, 3, 5, 7, 9, 11, 13, 15, 19};

@@ -5,6 +5,7 @@
 #include <memory>
 
 #include "city/city.h"
+#include "evaluate/weather.h"
 #include "model/report.h"
 #include "model/truth.h"
 
@@ -28,6 +29,7 @@ struct Order {
   float slow_share = 0;      // They send at 1 to 5 Hz.
   int roadside = 0;          // Fixed sensors.
   bool true_objects = true;  // False lets a generator leave them out of the truth.
+  Weather weather;           // A trial applies it, so it is no part of the key.
 
   // A file name that no other order has.
   std::string key() const;

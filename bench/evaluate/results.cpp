@@ -86,10 +86,10 @@ std::string lies_text(const Outcome& lies) {
   return text + counts_text("honest accused among the liars", count_by(lies, &Accusation::cause)) +
          fmt::format(
              "  error fused {:.2f} m, single {:.2f} m; covered verified {:.1f}%; surplus {:.1f}%; "
-             "real refuted {:.2f}%; ids kept {:.2f}%\n",
+             "real refuted {:.2f}%, people {:.3f}%; ids kept {:.2f}%\n",
              accuracy.fused.root_mean_square(), accuracy.single.root_mean_square(),
              percent(accuracy.covered_verified), percent(accuracy.surplus), percent(accuracy.real_refuted),
-             percent(accuracy.id_kept));
+             percent(accuracy.people_refuted), percent(accuracy.id_kept));
 }
 
 std::string cases_text(const Outcome& outcome, std::size_t most_listed) {

@@ -26,8 +26,10 @@ class Trial {
 
   void play(TruthFrame truth, std::vector<RecordedReport>& reports) {
     if (!start_) start_ = truth.time;
+    const auto second = static_cast<float>(seconds(truth.time - *start_));
     checker_.add(std::move(truth));
-    for (const RecordedReport& report : reports) {
+    for (RecordedReport& report : reports) {
+      order_.weather.apply(city_.plane(), second, report);
       makes_.try_emplace(report.vehicle, report.make);
       if (order_.true_objects) checker_.add(report);
     }

@@ -81,6 +81,7 @@ void Accuracy::merge(const Accuracy& other) {
   verified_lone.merge(other.verified_lone);
   surplus.merge(other.surplus);
   real_refuted.merge(other.real_refuted);
+  people_refuted.merge(other.people_refuted);
   reported_shown.merge(other.reported_shown);
   reports_examined.merge(other.reports_examined);
   colluders_phantoms_verified += other.colluders_phantoms_verified;

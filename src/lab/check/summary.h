@@ -110,6 +110,7 @@ struct Accuracy {
   Share verified_lone;     // Of verified objects: those that only one vehicle has reported of late.
   Share surplus;  // Of objects not refuted: second copies and ghosts, which are no true object's nearest.
   Share real_refuted;      // Of true objects shown: those shown only as refuted.
+  Share people_refuted;    // The same of pedestrians.
   Share reported_shown;    // Of reported objects.
   Share reports_examined;  // Of the recording's reports: those whose objects were looked for.
   std::uint64_t colluders_phantoms_verified = 0;
@@ -118,7 +119,7 @@ struct Accuracy {
   void merge(const Accuracy& other);
   void fields(auto& io) {
     io(fused, single, id_kept, covered_verified, verified_unreal, verified_lone, surplus, real_refuted,
-       reported_shown, reports_examined, colluders_phantoms_verified);
+       people_refuted, reported_shown, reports_examined, colluders_phantoms_verified);
   }
 };
 

@@ -129,16 +129,20 @@ void TruthCheck::score_object(const Scene& scene, const SceneObjects& shown, con
   const Vec2 place = real != nullptr ? objects_->position_of(*real, scene.time) : Vec2{};
   const SceneObject* best =
       real != nullptr ? shown.nearest(place, scene.time, kMatchGateM, is_standing) : nullptr;
+  const auto count_refuted = [&](bool refuted) {
+    accuracy.real_refuted.add(refuted);
+    if (real->kind == ObjectClass::kPedestrian) accuracy.people_refuted.add(refuted);
+  };
   if (!is_standing(object)) {
     // If it is of another class, it is a ghost beside something unreported.
-    if (real != nullptr && best == nullptr && real->kind == object.kind) accuracy.real_refuted.add(true);
+    if (real != nullptr && best == nullptr && real->kind == object.kind) count_refuted(true);
     return;
   }
   accuracy.surplus.add(best != &object);
   if (real == nullptr) return;
   if (best == &object) {
     accuracy.fused.add(norm_squared(place - object.position));
-    accuracy.real_refuted.add(false);
+    count_refuted(false);
   }
   if (!is_verified(object) || shown.nearest(place, scene.time, kMatchGateM, is_verified) != &object) return;
   Fate& fate = fates_[real->id];
