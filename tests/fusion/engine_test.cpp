@@ -127,6 +127,10 @@ TEST_F(EngineTest, APhantomFlashedOnceASecondIsCaught) {
 
 TEST_F(EngineTest, AnAccompliceHasNoVeto) {
   drivers["d"].place = {4, -32};
+  // Against two, the deniers must be seen to detect people so far off, on that side.
+  for (const Vec2 place : {Vec2{-10, -26}, Vec2{10, -27}, Vec2{-3, -7}})
+    things.push_back({ObjectClass::kPedestrian, place});
+  run(1s);
   invent_pedestrian("liar");
   invent_pedestrian("a");
   EXPECT_THAT(time_to_catch(), in_time());
@@ -438,8 +442,18 @@ TEST(ViewCodec, KeepsATrainsLengthToATenthAndNeverShortensIt) {
 
 TEST(EngineWithBuildings, ATruckBehindAWallMayBeMissed) {
   Junction junction({{{{{-13, -9}, {-11, -9}, {-11, -1}, {-13, -1}}}}});
-  junction.liar().tamper = [&](Report& report, int) { junction.hide(report, kTruck); };
+  junction.liar().tamper = [](Report& report, int) {
+    std::erase_if(report.objects, [](const Detection& seen) {
+      return seen.offset.y > -0.4F * seen.offset.x && seen.offset.y < 1.2F * seen.offset.x;
+    });
+  };
   EXPECT_EQ(junction.time_to_catch(), std::nullopt);
+}
+
+TEST(EngineWithBuildings, ButNotByOneThatSeesThroughTheWallOnBothSidesOfIt) {
+  Junction junction({{{{{-13, -9}, {-11, -9}, {-11, -1}, {-13, -1}}}}});
+  junction.liar().tamper = [&](Report& report, int) { junction.hide(report, kTruck); };
+  EXPECT_NE(junction.time_to_catch(), std::nullopt);
 }
 
 }  // namespace

@@ -6,6 +6,12 @@
 namespace harborline::fusion {
 namespace {
 
+void forgive(trust::Dossier& dossier) {
+  const trust::Dossier old = std::exchange(dossier, trust::Dossier());
+  dossier.bearings = old.bearings;
+  dossier.judged = old.judged;
+}
+
 constexpr Vec2 kTruck = Junction::kTruck;
 constexpr Vec2 kEmptyPlace = Junction::kEmptyPlace;
 
@@ -44,7 +50,7 @@ class AlteredTruck : public testing::TestWithParam<Alteration>, protected Juncti
   // The liar claims to be far more precise than the others, and is never down-weighted.
   void lie() {
     liar().tamper = [this](Report& report, int) {
-      liar().dossier = {.bearings = liar().dossier.bearings, .judged = liar().dossier.judged};
+      forgive(liar().dossier);
       at(report, kTruck).sigma_m = 0;
       GetParam().apply(at(report, kTruck));
     };
@@ -102,7 +108,7 @@ class RobustnessTest : public testing::Test, protected Junction {
 
 TEST_F(RobustnessTest, AVehicleThatCreepsOutOfPlaceDragsNobodyWithIt) {
   liar().tamper = [this](Report& report, int round) {
-    liar().dossier = {.bearings = liar().dossier.bearings, .judged = liar().dossier.judged};
+    forgive(liar().dossier);
     report.position = city.plane().to_lat_lon(liar().place + Vec2{0, 0.01F * static_cast<float>(round - 10)});
     report.sigma_m = 0;
     for (Detection& object : report.objects) object.sigma_m = 0;

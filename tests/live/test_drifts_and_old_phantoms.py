@@ -4,7 +4,6 @@ import math
 import random
 
 import pytest
-from open_bug import open_bug
 from sketch import START, Sketch, Thing, Vehicle, ring
 
 STOP_S = 8
@@ -144,7 +143,7 @@ class Arriving(Vehicle):
         ("pedestrian", 2, 28),
         ("cyclist", 2, 15),
         ("cyclist", 5, 22),
-        pytest.param("car", 2, 33, marks=open_bug("GJ4: the phantom is old before its run is strong")),
+        ("car", 2, 33),
     ],
 )
 def test_a_phantom_that_was_listed_before_its_witnesses_came(tmp_path, kind, count, radius):

@@ -3,7 +3,6 @@
 import math
 
 import pytest
-from open_bug import open_bug
 from sketch import START, Sketch, Thing, Vehicle, lying, ring
 
 
@@ -33,7 +32,6 @@ def test_three_that_invent_a_wide_ring_of_trucks_get_no_honest_vehicle_flagged(t
     assert caught_among(tmp_path, 7, 3, "truck", 10, 18.8, 36) <= {"v0", "v1", "v2"}
 
 
-@open_bug("EH4: a vote past a box that may be real is no evidence")
 def test_three_that_invent_eight_cars_are_caught_by_five_honest_vehicles(tmp_path):
     assert caught_among(tmp_path, 8, 3, "car", 8, 10.5, 30) == {"v0", "v1", "v2"}
 

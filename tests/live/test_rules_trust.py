@@ -60,7 +60,10 @@ def test_an_even_split_blames_nobody_and_decides_nothing(tmp_path, kind, each_si
 @pytest.mark.parametrize("kind, status", [("hidden", "verified"), ("phantom", "refuted")])
 @pytest.mark.parametrize("liars, honest", [(1, 3), (2, 3), (2, 5)])
 def test_outnumbered_liars_are_caught_and_the_scene_stays_right(tmp_path, kind, status, liars, honest):
-    log = gathering(kind, liars, honest, seconds=8).replay(tmp_path)
+    sketch = gathering(kind, liars, honest, seconds=8)
+    # Against several, the deniers must be seen to detect people: see test_visibility.py.
+    sketch.things += [Thing("pedestrian", one.place) for one in ring(3, radius=32)] * (liars > 1)
+    log = sketch.replay(tmp_path)
     assert_caught(log, *[f"v{index}" for index in range(liars)])
     assert statuses(log, TRUCK, 2) == {status}
 

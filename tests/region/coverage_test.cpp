@@ -111,6 +111,9 @@ TEST(LastWord, OfAnAccompliceThatTurnsUpNowAndThenShieldsNoLiar) {
   Gathering street(2, Sending::kWhole);
   street.cars.resize(4);
   street.cars[1].is_heard = [&] { return street.round % 90 >= 40 && street.round % 90 < 44; };
+  // Without these, the accomplice might be a second lidar that shows the deniers to be cameras at night.
+  for (const float bearing : {20.0F, 140.0F, 260.0F})
+    street.things.push_back({ObjectClass::kPedestrian, kPlace + direction_of(bearing) * 24});
   street.play(4s);
   street.cars[0].tamper = street.cars[1].tamper = [](std::vector<Cast::Thing>& seen) {
     seen.push_back({ObjectClass::kPedestrian, kPlace});

@@ -28,6 +28,13 @@ struct Crossing : Cast {
       };
     }
   }
+  // Several liars are caught only by deniers that are seen to detect such things, so far off and on that
+  // side.
+  void show_sight() {
+    for (const Vec2 place : {Vec2{-26, -4}, Vec2{-27, 14}, Vec2{-22, 24}})
+      things.push_back({ObjectClass::kPedestrian, place});
+    play(3s);
+  }
   bool was_verified() const {
     return std::ranges::any_of(sites[0].scenes, [](const SceneRecord& record) {
       return object_at(record, kPlace).value_or(SceneObject{}).status == Status::kVerified;
@@ -196,6 +203,7 @@ TEST(HearingTest, ThreeLiarsAreCaughtByFiveDeniers) {
     for (const ObjectClass kind : {ObjectClass::kPedestrian, ObjectClass::kCar, ObjectClass::kTruck}) {
       Crossing street(east_m, every, 40ms, 0);
       street.phantom = kind;
+      street.show_sight();
       street.lie(true);
       street.play((every - 1) * 100ms + 3s);
       for (const Cast::Car& liar : std::span(street.cars).first(3))
@@ -316,6 +324,7 @@ TEST(HearingTest, ATakeoverSavesNoLiarWhoseAccomplicesAreCaughtFirst) {
     for (int rounds = 5; rounds < 30; rounds += 2) {
       Crossing street(-3, every, 0ms, 0);
       street.phantom = ObjectClass::kCar;
+      street.show_sight();
       street.lie(true, 2);
       street.play(200ms);
       street.lie(true);

@@ -409,7 +409,8 @@ TEST_P(Successor, LetsNoNewcomerInALaneTakeTheBeliefsOfThoseBehindIt) {
   street.send(0, "passer", report);
   watch_lane(street, 3, second);
   const auto is_believed_in_place = [&](const SceneObject& object) {
-    return object.existence > 0.9F && object.position.x < -300 + 14 * (second + kTrucksInLane);
+    return object.kind == ObjectClass::kTruck && object.existence > 0.9F &&
+           object.position.x < -300 + 14 * (second + kTrucksInLane);
   };
   EXPECT_EQ(std::ranges::count_if(street.sites[0].answers.back().second.objects, is_believed_in_place),
             kTrucksInLane);

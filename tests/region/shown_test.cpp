@@ -46,7 +46,11 @@ TEST_F(ShownTest, APhantomThatFirstShowedForAnOvertakenReportIsStillRefuted) {
   send(0, "x", report_at({-12, 0}));
   wait(100ms);
   for (int report = 0; report < 15; ++report) {
-    send(0, "x", report_of({-12, 0}, phantom));
+    // It sees its nearest deniers, so there is no wall between them.
+    Report lie = report_of({-12, 0}, phantom);
+    for (const float north : {-6.0F, 6.0F})
+      lie.objects.push_back(report_of({-12, 0}, {-25, north}).objects[0]);
+    send(0, "x", lie);
     gather(-40, 100ms);
   }
   EXPECT_TRUE(std::ranges::any_of(sites[0].scenes.back().scene.objects, [&](const SceneObject& object) {

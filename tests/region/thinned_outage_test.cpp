@@ -81,6 +81,9 @@ TEST_F(ThinnedDropouts, DelayNoCatchOfThreeColluders) {
     cars[seat].is_heard = [this, seat] { return (round + 5 * seat) % 30 >= 5; };
   for (const float north : {-6.0F, 0.0F, 6.0F})
     cars.push_back({std::to_string(north), kPlace + Vec2{-24, north}});
+  // The deniers must be seen to detect people.
+  for (const float north : {-21.0F, 21.0F})
+    things.push_back({ObjectClass::kPedestrian, kPlace + Vec2{3, north}});
   play(6s);
   for (Car& liar : std::span(cars).last(3))
     liar.tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, kPlace}); };

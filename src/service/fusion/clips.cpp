@@ -130,7 +130,8 @@ std::vector<Testimony> testimonies(const tracker::Tracker& tracker, const tracke
     const tracker::Vote* vote = sighting != voter.sightings.end() ? &*sighting
                                 : miss != voter.misses.end()      ? &*miss
                                                                   : nullptr;
-    if (vote == nullptr || vote->standing < tracker::Standing::kWitness) continue;
+    if (vote == nullptr || vote->standing < tracker::Standing::kWitness || (!vote->seen && vote->nats == 0))
+      continue;
     (vote->seen == (kind != FlagKind::kPhantom) ? against : along)
         .push_back({voter.sender.vehicle, voter.standpoint, vote->seen});
     if (against.size() == kMaxTestimonies) break;

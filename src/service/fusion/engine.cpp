@@ -3,6 +3,7 @@
 #include "base/codec.h"
 #include "fusion/layouts.h"
 #include "fusion/listers.h"
+#include "fusion/regard.h"
 #include "fusion/view_codec.h"
 #include "tracker/saved_tracks.h"
 #include "tracker/scene.h"
@@ -119,6 +120,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   };
   examination.among_decks = trust::is_among_decks(city_.levels(), examination);
   examination.layouts = [this] { return layouts_near(tracker_, last_view_); };
+  examination.regard = [&](const trust::Look& look) { return regard_of(tracker_, view, look, now); };
   examination.clutter = &held.clutter;
   held.clips.lapse_unnamed_refutations(dossier.pairs);
   trust::Verdict verdict = judge_.judge(examination, dossier);

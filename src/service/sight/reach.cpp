@@ -13,11 +13,10 @@ constexpr float kBehindDeg = 125;
 
 // Of a precedent. Faster follows fog sooner, and lets a liar shed its range.
 constexpr float kFadeMps = 2;
+constexpr float kConfirmedFadeMps = 0.5F;
 constexpr float kLongestClaimM = 80;  // That is remembered, so that any fades, and can be stored.
 constexpr float kFadeDegPerS = 4;
-constexpr float kFadePerS = 0.1F;
 constexpr float kRoomFadePerS = 0.0005F;
-constexpr float kFullListShare = 0.5F;
 // No sender has room for fewer objects.
 constexpr float kShortestFullList = 10;
 // Sensors that see far ahead and far behind may leave a wider gap than this to each side.
@@ -39,6 +38,8 @@ constexpr float kWidestBlindM = 16;
 constexpr float kShownAfterS = 1;
 constexpr float kInwardFadeMps = 0.02F;
 constexpr float kInwardMarginM = 0.2F;
+
+constexpr float kLapseSteps = 4;  // In a metre and in a second.
 
 struct SecondGreatest {
   float first = 0;
@@ -82,6 +83,27 @@ bool is_belied(const Reach& reach, std::span<const Listed> listed) {
 }
 
 }  // namespace
+
+std::string packed(const Lapses& lapses) {
+  std::string bytes;
+  for (std::size_t kind = 0; kind < lapses.size(); ++kind) {
+    if (lapses[kind].left_s <= 0) continue;
+    for (const float value : {static_cast<float>(kind), lapses[kind].from_m * kLapseSteps,
+                              std::ceil(lapses[kind].left_s * kLapseSteps)})
+      bytes.push_back(static_cast<char>(static_cast<std::uint8_t>(std::min(value, 255.0F))));
+  }
+  return bytes;
+}
+
+Lapses lapses_in(std::string_view bytes) {
+  Lapses lapses;
+  for (; bytes.size() >= 3; bytes.remove_prefix(3)) {
+    const auto at = [&](std::size_t index) { return static_cast<std::uint8_t>(bytes[index]); };
+    if (at(0) < lapses.size())
+      lapses[at(0)] = {static_cast<float>(at(1)) / kLapseSteps, static_cast<float>(at(2)) / kLapseSteps};
+  }
+  return lapses;
+}
 
 float Reach::inside_deg(Vec2 offset) const {
   return half_fov_deg >= 180 ? 180 : half_fov_deg - degrees_off(ahead, offset);
@@ -136,14 +158,11 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
   }
   reach.range_m = std::max({report.range_m, profile.min_range_m, std::sqrt(confirmed.second)});
   reach.listed_m = std::max(std::sqrt(farthest.second), profile.min_range_m);
-  precedent.confirmed_m = std::max(precedent.confirmed_m - kFadeMps * step_s, std::sqrt(confirmed.second));
-  precedent.listed = std::max(precedent.listed * (1 - kFadePerS * step_s), static_cast<float>(listed.size()));
-  precedent.longest =
-      std::max({precedent.longest * (1 - kRoomFadePerS * step_s), precedent.listed, kShortestFullList});
+  precedent.confirmed_m =
+      std::max(precedent.confirmed_m - kConfirmedFadeMps * step_s, std::sqrt(confirmed.second));
+  precedent.longest = std::max({precedent.longest * (1 - kRoomFadePerS * step_s),
+                                static_cast<float>(listed.size()), kShortestFullList});
   reach.room = static_cast<int>(std::lround(precedent.longest) - std::ssize(listed));
-  // A list that is far shorter than its sender's others was not cut for want of room.
-  if (static_cast<float>(listed.size()) < kFullListShare * precedent.listed)
-    reach.listed_m = std::max(reach.listed_m, precedent.confirmed_m);
   if (reach.half_fov_deg >= 180 || (ahead && widest.second <= reach.half_fov_deg + kSeenPastDeg))
     return reach;
 

@@ -3,6 +3,7 @@
 
 #include <optional>
 #include <span>
+#include <string>
 
 #include "model/report.h"
 #include "sight/bearing.h"
@@ -39,11 +40,22 @@ struct Reach {
   bool is_shown(Vec2 offset, std::span<const Listed> listed) const;
 };
 
+// It has lately lacked a known object so far off, and has seen nothing like it beyond.
+struct Lapse {
+  float from_m = 0;
+  float left_s = 0;  // Of reports, for which that is remembered.
+};
+inline constexpr std::size_t kLapseKinds = 6;  // One for each family, for fog, and for one side alone.
+using Lapses = std::array<Lapse, kLapseKinds>;
+
+// For storing. Each is rounded to the nearer and the longer.
+std::string packed(const Lapses& lapses);
+Lapses lapses_in(std::string_view bytes);
+
 // What a vehicle has lately shown that it can do. They fade as it reports.
 struct Precedent {
   float confirmed_m = 0;  // How far it has seen what others see.
-  float listed = 0;       // The length of its list.
-  float longest = 0;      // The same, fading far more slowly, since the room in a list hardly changes.
+  float longest = 0;      // Of its lists. Zero until it has been judged.
   // The range and the half field that it has claimed.
   float claimed_m = 0;
   float claimed_half_deg = 0;
@@ -51,6 +63,7 @@ struct Precedent {
   // lower.
   float inward_large_m = 0;
   float inward_m = 0;
+  Lapses lapses{};
 };
 
 // What the report claims, widened to the enrolled profile and to all that the vehicle goes on seeing. `ahead`

@@ -190,7 +190,10 @@ void weigh_existence(Tracks& tracks, float rounds) {
     // A new track's first commit counts a whole round, however soon it comes.
     const float share = (belief.is_committed ? rounds : 1) / kTrustSteps;
     const float affirmed = static_cast<float>(track.tally.ballot.seen_trust) * share;
-    const float denied = static_cast<float>(track.tally.ballot.covered_trust) * share;
+    // Votes that only count heads disprove nothing, but a claim that they outnumber earns no belief.
+    const Ballot& ballot = track.tally.ballot;
+    const int undecided = ballot.seen >= 3 && ballot.missed >= ballot.seen ? ballot.seen_trust : 0;
+    const float denied = static_cast<float>(std::max(ballot.covered_trust, undecided)) * share;
     // Each round of votes fades the older ones by its own weight.
     const float kept = kExistenceMemory / (kExistenceMemory + affirmed + denied);
     belief.working = {(belief.working.affirmed + affirmed) * kept, (belief.working.denied + denied) * kept};

@@ -121,6 +121,7 @@ struct Ballot {
     naming[raw(family_of(vote.claim.kind))] += sign * (vote.claim.kind != ObjectClass::kUnknown);
   }
   void count(const Vote& vote, int trust, int sign) {
+    if (vote.nats == 0) return;  // It could not see so far.
     missed += sign;
     covered += sign * vote.covered;
     missed_trust += sign * trust;

@@ -6,7 +6,6 @@
 #include "trust/occluders.h"
 #include "trust/pose.h"
 #include "trust/sides.h"
-#include "trust/votes.h"
 
 namespace harborline::trust {
 namespace {
@@ -74,6 +73,8 @@ float refusal_of(const Look& look) {
   const Ballot& others = look.others;
   if (others.seen >= 2) return refusal_of_several(look);
   if (others.missed <= others.seen || look.since_witnessed_s < kCorroboratedS) return 0;
+  // Votes that only count heads are no evidence.
+  if (others.surest_nats == 0 && others.miss_nats <= kSharedNats * others.missed) return 0;
   // With the vehicle itself, as many may see it as miss it.
   if (!is_refuted(others) || others.missed == others.seen + 1) return kLoneRefusal;
   const Figure& figure = claims(look) ? look.claim : look.reference;
@@ -188,7 +189,6 @@ float apartness(std::span<const Look> looks, const Look& look, const Figure& fig
 const Findings& Finder::find(const Examination& examination, const MakeModel& model, const Rates& rates,
                              bool sampling, Dossier& dossier) {
   survey_.run(examination, model, rates, sampling, dossier);
-  weigh_votes(examination);
   Tallies* tallies = sampling ? &dossier.tallies : nullptr;
   findings_.against.clear();
   findings_.agreeing = 0;

@@ -50,6 +50,7 @@ class Finder {
   const Findings& find(const Examination& examination, const MakeModel& model, const Rates& rates,
                        bool sampling, Dossier& dossier);
   const Survey& survey() const { return survey_; }
+  void end_round() { survey_.end_round(); }
 
  private:
   void find_moves(const Examination& examination, const Rates& rates, std::span<const Pair> pairs);

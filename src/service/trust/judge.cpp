@@ -104,6 +104,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
     update_bearings(examination, findings.against, scales, dossier);
+    finder_.survey().weigh_votes(examination);  // Last, since that is about its say against others alone.
     verdict.lost = dossier.bearings.lost();
     if (verdict.lost) return carry_pairs(examination, scales, dossier);
     // A vehicle that answers for no miss has no say and earns nothing, though its claims are judged.

@@ -37,7 +37,10 @@ class Judge {
   // Fills in the looks' votes, and updates the dossier and its version, but not its alignment or time.
   Verdict judge(const Examination& examination, Dossier& dossier);
   // Call it about every 100 ms.
-  void end_round() { census_.end_round(); }
+  void end_round() {
+    census_.end_round();
+    finder_.end_round();
+  }
 
  private:
   const SensorModel& model_;

@@ -163,6 +163,13 @@ inline const Unheard kNobody;
 // The places of all that one vehicle lists.
 using Layout = std::vector<Vec2>;
 
+// What an object that is a witness itself says of the judged vehicle.
+enum class Regard : std::uint8_t {
+  kNone,    // It lists it, or is no independent witness.
+  kOmits,   // It doesn't list it, and may not be looking that way.
+  kMisses,  // It misses it in a view that it claims to have.
+};
+
 struct ClutterMemory;
 struct StandingViews;
 class StandingWalls;
@@ -192,6 +199,7 @@ struct Examination {
   std::function<std::vector<Lister>(const Look&)> listers{};
   // What each other group nearby lists, with weight or without. It is slow too.
   std::function<std::vector<Layout>()> layouts{};
+  std::function<Regard(const Look&)> regard{};
   ClutterMemory* clutter = nullptr;  // From its last reports, if any are kept.
   bool among_decks = false;          // What the report lacks or adds may all be on a level above or below it.
 };

@@ -30,16 +30,15 @@ inline constexpr float kSlowSenderLeadS = 0.2F;
 inline constexpr float kSlowestStepS = 1;  // The same for a sender that is always so slow, or may be.
 
 // Sight.
-inline constexpr float kJudgedRangeM = 50.2F;        // Nobody answers for what is farther off.
-inline constexpr float kRangeMarginM = 1;            // Nor for the very edge of a range or a field of view,
-inline constexpr float kFieldMarginDeg = 4;          // where an error of pose decides what is seen.
-inline constexpr float kMastM = 0.1F;                // Of the sensor above the roof.
-inline constexpr float kLeastVoteNats = 1.2F;        // A less surprising miss casts no vote.
-inline constexpr float kCoveredNats = 3.5F;          // From here, a miss counts among a scene's witnesses.
-inline constexpr float kMostNats = 10;               // No view is surer than this.
-inline constexpr float kFarM = 38;                   // From here, misses are counted apart.
-inline constexpr float kSmallFarM = 25;              // The same for pedestrians and riders.
-inline constexpr float kSharedShadowCosine = 0.97F;  // Two misses on bearings this near share one vote.
+inline constexpr float kJudgedRangeM = 50.2F;  // Nobody answers for what is farther off.
+inline constexpr float kRangeMarginM = 1;      // Nor for the very edge of a range or a field of view,
+inline constexpr float kFieldMarginDeg = 4;    // where an error of pose decides what is seen.
+inline constexpr float kMastM = 0.1F;          // Of the sensor above the roof.
+inline constexpr float kLeastVoteNats = 1.2F;  // A less surprising miss casts no vote.
+inline constexpr float kCoveredNats = 3.5F;    // From here, a miss counts among a scene's witnesses.
+inline constexpr float kMostNats = 10;         // No view is surer than this.
+inline constexpr float kFarM = 38;             // From here, misses are counted apart.
+inline constexpr float kSmallFarM = 25;        // The same for pedestrians and riders.
 inline constexpr float kRuleHolds[]{
     0.015F, 0.3F};  // The excess of misses from which a rule of occlusion counts, and in full.
 inline constexpr int kManyWitnesses =

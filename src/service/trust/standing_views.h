@@ -28,6 +28,7 @@ struct StandingView {
   ObjectId object{};
   float left_s = 0;
   bool hidden = false;  // Next to nothing of the object shows.
+  bool open = false;    // Nothing known is in the way.
   float vote_nats = 0;
   Miss miss;
 };

@@ -5,27 +5,31 @@
 #include <vector>
 
 #include "city/city.h"
+#include "sight/shadows.h"
+#include "trust/look.h"
 
 namespace harborline::trust {
 
 class StandingWalls {
  public:
-  // All that come within `range_m` of the place, and some farther ones. The range must not change.
-  std::span<const Wall> near(const City& city, Vec2 place, float range_m, Levels on) {
-    if (!from_ || norm_squared(*from_ - place) > kStandM * kStandM || on != on_) {
-      from_ = place;
-      on_ = on;
-      walls_.clear();
-      city.walls_near(place, range_m + kStandM, walls_, on);
-    }
-    return walls_;
-  }
+  // Adds those on the vehicle's level to the shadows, less what it shows that it sees through: the map may
+  // have a building that is gone.
+  void add_to(sight::Shadows& shadows, const City& city, const Examination& examination, Levels on);
   void expect() const { hint_items(walls_); }
 
  private:
-  // The map is searched again once the vehicle has gone this far. More shades more far walls.
-  static constexpr float kStandM = 6;
+  // A confirmed object that the vehicle lists well behind a wall.
+  struct Opening {
+    ObjectId object{};
+    Vec2 sensor, offset, margin;  // The last reaches from the object's centre to its left.
+    float listed_s = 0;
+    float unlisted_s = 0;
+  };
 
+  void find_openings(const Examination& examination);
+
+  std::vector<Opening> openings_;
+  float unsearched_s_ = 0;
   std::vector<Wall> walls_;
   std::optional<Vec2> from_;
   Levels on_ = kGround;

@@ -166,10 +166,10 @@ std::optional<Dossier> read(const pb::Dossier& in) {
                   .slow_sum = numbers.from_zero(in.slow_sum()),
                   .bearings = {.recovery_s = numbers.from_zero(in.recovery_s()),
                                .lost_s = numbers.from_zero(in.lost_s())},
-                  .precedent = {numbers.from_zero(in.confirmed_m()), numbers.from_zero(in.listed()),
-                                numbers.from_zero(in.longest_list()), numbers.from_zero(in.claimed_m()),
-                                numbers.from_zero(in.claimed_half_deg()),
-                                numbers.from_zero(in.inward_large_m()), numbers.from_zero(in.inward_m())},
+                  .precedent = {numbers.from_zero(in.confirmed_m()), numbers.from_zero(in.longest_list()),
+                                numbers.from_zero(in.claimed_m()), numbers.from_zero(in.claimed_half_deg()),
+                                numbers.from_zero(in.inward_large_m()), numbers.from_zero(in.inward_m()),
+                                sight::lapses_in(in.lapses())},
                   .judged = schema::time_of(in.judged_us()),
                   .counted_beyond = schema::duration_of(in.counted_beyond_us()),
                   .unsampled_s = numbers.from_zero(in.unsampled_s())};
@@ -270,7 +270,6 @@ Bytes stored(const Dossier& dossier) {
   out.set_history(dossier.history);
   out.set_behind(dossier.behind);
   out.set_confirmed_m(dossier.precedent.confirmed_m);
-  out.set_listed(dossier.precedent.listed);
   out.set_longest_list(dossier.precedent.longest);
   out.set_last_list(dossier.last_list.places);
   out.set_last_list_age_s(dossier.last_list.age_s);
@@ -279,6 +278,7 @@ Bytes stored(const Dossier& dossier) {
   out.set_claimed_half_deg(dossier.precedent.claimed_half_deg);
   out.set_inward_large_m(dossier.precedent.inward_large_m);
   out.set_inward_m(dossier.precedent.inward_m);
+  out.set_lapses(sight::packed(dossier.precedent.lapses));
 
   Bytes bytes(kMark.size() + out.ByteSizeLong());
   out.SerializeWithCachedSizesToArray(std::ranges::copy(kMark, bytes.data()).out);

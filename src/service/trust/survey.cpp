@@ -13,6 +13,8 @@ namespace {
 
 // From this far inside a list, its end explains no miss.
 constexpr float kListEdgeM = 2;
+// Nor does it if the vehicle has lately seen so many times as far.
+constexpr float kShrunkTimes = 1.5F;
 // An object may show on both sides of a blind sector that is no wider.
 constexpr float kWidestSpannedDeg = 60;
 
@@ -173,8 +175,7 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   }
   StandingWalls unkept;
   StandingWalls& walls = examination.walls != nullptr ? *examination.walls : unkept;
-  for (const Wall& wall : walls.near(city_, examination.position, kJudgedRangeM, decks_.own()))
-    shadows_.add_wall(wall.from - examination.position, wall.to - examination.position, wall.height_m);
+  walls.add_to(shadows_, city_, examination, decks_.own());
   shadows_.project();
 }
 
@@ -212,8 +213,9 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   view[kSpanDeg] = exposure.span_deg;
   view[kRangeM] = range_m;
   view[kInsideRangeM] = std::min(reach_.range_m - range_m, 10.0F);
-  // A short list is no excuse for missing what witnesses see, but it is no evidence against anything else.
-  const bool uncut = uncut_ && is_witnessed(examination.looks[index].others);
+  // Where several are disputed, only its own sightings show how far it sees.
+  const Ballot& others = examination.looks[index].others;
+  const bool uncut = uncut_ && (others.seen < 2 || is_witnessed(others));
   view[kInsideListM] = std::clamp(reach_.listed_m - range_m, uncut ? kListEdgeM : -10.0F, 10.0F);
   view[kInsideFieldDeg] = std::min(inside_deg, 45.0F);
   // A list may have been cut short only if it ends before the object.
@@ -246,37 +248,13 @@ void Survey::vote(Look& look, std::size_t index, const StandingView& view) {
   in_view_ += view.vote_nats > 0 ? 1 : 0;
 }
 
-bool Survey::is_in_the_open(const Examination& examination, std::size_t index) {
-  const StandingView* standing = standing_view(examination.looks[index]);
-  if (standing != nullptr && standing->hidden) return false;
-  const auto family = family_of(examination.looks[index].reference);
-  sight::View view;
-  return family && view_of(examination, index, *family, view) && view[sight::kExpected] >= 0.9F &&
-         view[sight::kInsideListM] > 0 && (!is_small(*family) || view[sight::kRangeM] < kSmallFarM);
-}
-
-bool Survey::shares_a_shadow(const Examination& examination, std::size_t index) {
-  const Vec2 way = examination.looks[index].reference.position - examination.position;
-  for (Unlisted& other : unlisted_) {
-    const float ahead = dot(way, other.offset);
-    if (ahead * std::abs(ahead) <
-            square(kSharedShadowCosine) * norm_squared(way) * norm_squared(other.offset) ||
-        other.look == index)
-      continue;
-    if (!other.in_the_open) other.in_the_open = is_in_the_open(examination, other.look);
-    if (*other.in_the_open) return true;
-  }
-  return false;
-}
-
-// These two lists are made without branches, since no processor could predict them from look to look.
+// The list is made without branches, since no processor could predict them from look to look.
 void Survey::choose_looks(const Examination& examination, bool sampling, const Dossier& dossier) {
   const std::span<const Look> looks = examination.looks;
   const NearPairs near_pairs(dossier.pairs);
   const Vec2 sensor = examination.position;
-  unlisted_.resize(looks.size());
   chosen_.resize(looks.size());
-  Unlisted* unlisted = unlisted_.data();
+  int beyond_the_list = 0;
   std::uint32_t* chosen = chosen_.data();
   const float most_m2 = square(std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM) + 0.01F);
   for (std::uint32_t index = 0; index < looks.size(); ++index) {
@@ -286,21 +264,18 @@ void Survey::choose_looks(const Examination& examination, bool sampling, const D
     const Vec2 offset = look.reference.position - sensor;
     const bool in_range = norm_squared(offset) <= most_m2;
     const bool sure = look.others.sure >= 2;
-    *unlisted = {offset, index};
-    unlisted += in_range & missed & sure;
+    beyond_the_list += in_range & missed & sure & (norm_squared(offset) > square(reach_.listed_m));
     *chosen = index;
     chosen += in_range &
               ((missed & (matters(look) | ((look.others.seen > 0) & near_pairs(look.reference.position)))) |
                (sampling & sure));
   }
-  unlisted_.resize(unlisted - unlisted_.data());
   chosen_.resize(chosen - chosen_.data());
-  const auto is_beyond_the_list = [&](const Unlisted& other) {
-    return norm_squared(other.offset) > square(reach_.listed_m);
-  };
-  // A sensor that lacks much of what lies beyond its list may not see so far just now.
-  uncut_ = std::ranges::count_if(unlisted_, is_beyond_the_list) <=
-           std::min<std::ptrdiff_t>(reach_.room, std::ssize(listed_) / 2);
+  // A sensor that lacks much of what lies beyond its list may never have seen so far.
+  const int listed = static_cast<int>(listed_.size());
+  const bool uncut = reach_.room > 0 && beyond_the_list <= std::min(reach_.room, listed / 2);
+  const bool shrunk = reach_.room >= listed && dossier.precedent.confirmed_m > kShrunkTimes * reach_.listed_m;
+  uncut_ = uncut || shrunk;
 }
 
 void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
@@ -315,6 +290,8 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   in_view_ = static_cast<std::uint32_t>(listed_.size());
   misses_.assign(examination.looks.size(), {});
   chosen_.clear();
+  samples_.clear();
+  visibility_.open(examination);
   if (blinding_.blinded || blinding_.overlapped) return;
   // A flood of reports, or a stopped clock, makes no view stand for more of them.
   unkept_.views.clear();
@@ -338,6 +315,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     if (missed && is_small(family) && clutter_.excuses(examination, look, dossier.pairs)) continue;
     const StandingView* standing = standing_view(look);
     if (standing != nullptr && (standing->hidden || !sampled)) {
+      if (standing->open) visibility_.note_lack(examination, look);
       vote(look, index, *standing);
       continue;
     }
@@ -350,20 +328,29 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const bool undecided =
         look.yet_to_speak > 0 && look.others.seen <= look.others.missed + look.yet_to_speak;
     if (sampled && pure && !look.may_stand && !undecided && !is_refuted(look.others))
-      dossier.tallies[rate].add(counts ? 1 : 0, 1, kRateTraits[rate].memory);
+      samples_.push_back({&look, rate, counts});
     if (sampled && observer_ != nullptr) observer_->sample(examination, look, view);
     if (!missed) continue;
     const float nats = std::min(sight::odds_nats(model.forest, view), kMostNats);
+    const bool open = std::min(view[sight::kExpected], view[sight::kDoubtful]) >= 0.9F;
+    if (open) visibility_.note_lack(examination, look);
     if (nats < kLeastVoteNats) {
-      let_stand(look, family, {});
+      let_stand(look, family, {.open = open});
       continue;
     }
     const Miss miss = miss_of(view, exposure_.tallest_m, nats);
-    const bool shared = nats >= kCoveredNats && shares_a_shadow(examination, index);
     const float unknown_nats = lone && nats >= kCoveredNats ? kClutterNats : 0;
-    const StandingView seen{.vote_nats = known ? nats / (shared ? 2.0F : 1.0F) : unknown_nats, .miss = miss};
+    const StandingView seen{.open = open, .vote_nats = known ? nats : unknown_nats, .miss = miss};
     let_stand(look, family, seen);
     vote(look, index, seen);
+  }
+  visibility_.close(examination, dossier);
+  for (const auto& [look, rate, counts] : samples_) {
+    if (!counts || !visibility_.is_out_of_sight(*look))
+      dossier.tallies[rate].add(counts ? 1 : 0, 1, kRateTraits[rate].memory);
+  }
+  for (const std::size_t index : chosen_) {
+    if (misses_[index].nats > 0 && visibility_.excuses(examination.looks[index])) misses_[index] = {};
   }
 }
 

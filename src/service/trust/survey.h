@@ -9,6 +9,7 @@
 #include "trust/observer.h"
 #include "trust/sensor_model.h"
 #include "trust/standing_views.h"
+#include "trust/visibility.h"
 
 namespace harborline::trust {
 
@@ -44,6 +45,8 @@ class Survey {
   // the vote counts a head and is no evidence. Call it last, so that it is never held against the vehicle.
   void vote_past_denied_boxes(const Examination& examination, const MakeModel& model, const Rates& rates,
                               std::span<const Pair> pairs);
+  void weigh_votes(const Examination& examination) const { visibility_.weigh_votes(examination.looks); }
+  void end_round() { visibility_.end_round(); }
 
   const sight::Reach& reach() const { return reach_; }
   std::uint32_t in_view() const { return in_view_; }
@@ -56,20 +59,11 @@ class Survey {
   bool entangled() const { return blinding_.entangled; }
 
  private:
-  // An object in range that two others are sure of, and the vehicle didn't list.
-  struct Unlisted {
-    Vec2 offset;
-    std::uint32_t look = 0;
-    std::optional<bool> in_the_open;
-  };
-
   void cast_shadows(const Examination& examination, Dossier& dossier);
   void choose_looks(const Examination& examination, bool sampling, const Dossier& dossier);
-  bool is_in_the_open(const Examination& examination, std::size_t index);
   const StandingView* standing_view(const Look& look);
   void let_stand(const Look& look, Family family, StandingView view);
   void vote(Look& look, std::size_t index, const StandingView& view);
-  bool shares_a_shadow(const Examination& examination, std::size_t index);
   // False if the vehicle can't be expected to see the object at all.
   bool view_of(const Examination& examination, std::size_t index, Family family, sight::View& view);
 
@@ -79,12 +73,13 @@ class Survey {
   sight::BlindCircle blind_;
   float sensor_m_ = 0;
   float body_m_ = 0;
-  bool uncut_ = false;  // Its list had room for all that witnesses see beyond its end.
+  bool uncut_ = false;  // The end of its list explains no miss.
   sight::Optics optics_;
   sight::Exposure exposure_;  // Of the last view.
   // Shared by a thread's regions, so that it stays in the cache. It holds for one report.
   static inline thread_local sight::Shadows shadows_;
   Decks decks_;
+  Visibility visibility_;
   Blinding blinding_;
   LoneClutter clutter_;
   std::vector<std::uint32_t> holders_;  // The looks whose boxes hold the sensor.
@@ -94,7 +89,8 @@ class Survey {
   StandingViews unkept_;                           // For a report that comes with none.
   std::vector<std::optional<std::size_t>> twins_;  // By look: its largest box, if it has one.
   std::vector<Miss> misses_;
-  std::vector<Unlisted> unlisted_;
+  std::vector<std::tuple<const Look*, Rate, bool>>
+      samples_;                        // Of each kind of view, and whether it was missed.
   std::vector<std::uint32_t> chosen_;  // The looks in range whose misses matter, or that may be sampled.
 };
 

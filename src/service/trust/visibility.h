@@ -1,0 +1,78 @@
+// To deny, a witness must be able to see. This is the account of what a vehicle, its make and its neighbours
+// are seen to detect, by class, range and side. It rests on what they list and lack of known objects: those
+// that two others see, and connected vehicles that lack them in turn. So no one liar can fake it.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "trust/dossier.h"
+#include "trust/look.h"
+
+namespace harborline::trust {
+
+// One for each region. The calls from open() on are about one report. Only a vehicle's own lapses are stored,
+// in its dossier, since each vehicle's next report restores the rest.
+class Visibility {
+ public:
+  void open(const Examination& examination);
+  // The report lacks the object, with nothing known in the way.
+  void note_lack(const Examination& examination, const Look& look);
+  void close(const Examination& examination, Dossier& dossier);
+
+  // Whether others show fog or a wall there, so that a miss says nothing of the sensor.
+  bool is_out_of_sight(const Look& look) const;
+  // Whether others explain the vehicle's miss. Its own lapses never do.
+  bool excuses(const Look& look) const;
+  // Leaves each vote only as much say as the vehicle can be believed to have.
+  void weigh_votes(std::span<Look> looks) const;
+
+  void end_round();
+
+ private:
+  // A range is kept for each family, for all of them at once, and for some sides only.
+  static constexpr std::size_t kFog = kFamilyCount;
+  static constexpr std::size_t kPatches = kFog + 1;
+  using Ranges = std::array<float, sight::kLapseKinds>;
+
+  // A known object that the report lists or lacks.
+  struct Mark {
+    Vec2 offset;
+    float range_m = 0;
+    float near_m = 0;  // A sensor may reach only its near end.
+    Family family{};
+    ObjectId object{};
+    Regard regard{};
+  };
+  // What a group's last report showed, and its neighbours'.
+  struct Voice {
+    Vec2 place;
+    MakeId make{};
+    bool on_trial = false;
+    std::uint64_t heard_until = 0;  // A round, like the next.
+    std::uint64_t polled_until = 0;
+    float claimed_m = 0;
+    Ranges seen_m{}, lost_m{}, horizon_m{};
+    float dark_m = 0;  // From which another of its make lacks people, and none lists any.
+  };
+  enum class Side : std::uint8_t { kBlocked, kUnknown, kShown, kSeenPast };
+
+  Mark mark_of(const Look& look) const;
+  bool counts_for(const Identity& sender, GroupId group, const Voice& voice) const;
+  void poll(const Identity& sender, Voice& own) const;
+  bool is_beyond(const Mark& mark, const Ranges& limits_m, float seen_share) const;
+  bool is_in_fog(const Mark& mark) const;
+  // An excuse rests on others' word alone.
+  Side side_of(const Mark& mark, bool as_excuse) const;
+
+  absl::flat_hash_map<GroupId, Voice> voices_;
+  std::uint64_t round_ = 0;
+  Vec2 sensor_;
+  float dark_m_ = 0;
+  bool foggy_ = false;  // By the poll.
+  std::vector<Mark> listed_, lacked_;
+  Ranges seen_m_{};     // To its farthest confirmed sighting of that family or a smaller one.
+  Ranges own_m_{};      // Up to which its own lapses leave it a say.
+  Ranges horizon_m_{};  // Up to which others see.
+};
+
+}  // namespace harborline::trust
