@@ -72,7 +72,7 @@ void Replica::plan(Leading& leading) {
   std::vector<Peer> peers = leading.peers;
   // Only for one that would do better, or a region would be passed round among slow disks.
   if (slow && !context_.retiring)
-    std::erase_if(peers, [this](const Peer& peer) { return !peer.is_dependable(context_.now); });
+    std::erase_if(peers, [this](const Peer& peer) { return !peer.is_quick(context_.now); });
   const bool must_go = slow || context_.retiring;
   const auto successor = choose_successor(context_.self, must_go, peers, preferred_, context_.now);
   // A successor would have to mark its scenes for a whole lease again.

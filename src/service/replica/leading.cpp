@@ -234,6 +234,7 @@ void Replica::ask(Leading& leading, Peer& peer, bool with_changes) {
     peer.asked_at = context_.now;
     const auto kilobytes = static_cast<int>(append.ByteSizeLong() / 1000);
     peer.late_at = context_.now + std::min(late_after(leading), kLatest) + kilobytes * kLatePerKilobyte;
+    peer.slow_at = context_.now + kLate + kilobytes * kLatePerKilobyte;
     peer.slowest_transfer = kilobytes * kSlowestPerKilobyte;
     peer.serial = ++leading.serial;
     peer.offered = with_changes ? version() : std::nullopt;

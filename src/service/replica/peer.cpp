@@ -24,6 +24,7 @@ void Peer::answered(std::optional<Version> held, Instant now) {
     steady_since = now;
   }
   if (is_late(now)) late_until = now + kLateMemory;
+  if (now >= slow_at) slow_until = now + kLateMemory;
   if (fitness != Fitness::kSlowDisk) last_well = now;
   reached_at = std::max(reached_at, *asked_at);
   if (offered) answered_in = now - *asked_at;
@@ -42,6 +43,10 @@ bool Peer::is_late(Instant now) const { return asked_at && now >= late_at; }
 
 bool Peer::is_dependable(Instant now) const {
   return recovery == Recovery::kRecovered && fitness == Fitness::kFit && !is_late(now) && now >= late_until;
+}
+
+bool Peer::is_quick(Instant now) const {
+  return is_dependable(now) && now >= slow_until && !(asked_at && now >= slow_at);
 }
 
 bool Peer::is_answering(Instant now) const {

@@ -32,7 +32,9 @@ struct Peer {
   Instant polled_at{-1h};
   Instant reached_at{-1h};    // When the latest Append or poll that it has answered was sent.
   Instant confirmed_at{-1h};  // The same for a poll, if it had recovered.
-  Instant late_at;
+  Instant late_at;            // Later where its fellows are slow too.
+  Instant slow_at;            // The same, whatever they do.
+  Instant slow_until;
   Instant remind_at;
   Instant refresh_at;  // When it is next asked, if it is a standby.
   Instant late_until;
@@ -59,6 +61,8 @@ struct Peer {
   bool is_late(Instant now) const;
   // A commit can count on it, with no standby in its place.
   bool is_dependable(Instant now) const;
+  // It is dependable, and not only beside others that are as slow.
+  bool is_quick(Instant now) const;
   bool is_answering(Instant now) const;
   bool is_steady(Instant now) const;
   bool is_lost(Instant now) const;
