@@ -91,14 +91,18 @@ def usual_bandwidth(folder, traffic, nodes, since_s):
             return (backhaul.carried_bits() - before) / (traffic.seconds - since_s)
 
 
+@pytest.mark.parametrize("follows_traffic", [True, False], ids=["growing", "fixed"])
 @pytest.mark.parametrize(
     "nodes, columns, vehicles, outage_s",
     [(8, 2, 120, 2), pytest.param(24, 3, 400, 30, marks=SLOW)],
 )
-def test_scenes_are_fresh_again_soon_after_an_outage(tmp_path, nodes, columns, vehicles, outage_s):
+def test_scenes_are_fresh_again_soon_after_an_outage(
+    tmp_path, request, nodes, columns, vehicles, outage_s, follows_traffic
+):
     back_s = OUT_AT_S + outage_s
     traffic = traffic_of(tmp_path, columns, vehicles, back_s + HEALS_WITHIN_S + WATCHED_S)
-    usual_when_watched = usual_bandwidth(tmp_path / "calm", traffic, nodes, back_s + HEALS_WITHIN_S)
+    watched_from_s = back_s + HEALS_WITHIN_S
+    usual = usual_bandwidth(tmp_path / "calm", traffic, nodes, watched_from_s) if follows_traffic else None
     with cluster_behind_a_backhaul(tmp_path, traffic.city, nodes) as (cluster, backhaul):
         with Trial(cluster, traffic) as trial:
             trial.at(3)
@@ -110,7 +114,8 @@ def test_scenes_are_fresh_again_soon_after_an_outage(tmp_path, nodes, columns, v
             trial.at(back_s)
             backhaul.limit(bandwidth)
             trial.at(back_s + HEALS_WITHIN_S)
-            backhaul.limit(HEADROOM * usual_when_watched)
+            if follows_traffic:
+                backhaul.limit(HEADROOM * usual)
     trial.assert_safe()
 
     def fresh_share(since_s, until_s):
@@ -122,5 +127,8 @@ def test_scenes_are_fresh_again_soon_after_an_outage(tmp_path, nodes, columns, v
     assert fresh_share(OUT_AT_S + 0.5, back_s - 0.5) == 0, "the backhaul was not out"
     recovering = range(back_s, back_s + HEALS_WITHIN_S)
     assert max(fresh_share(second, second + 1) for second in recovering) >= 0.99, "it needed more bandwidth"
-    assert fresh_share(back_s + HEALS_WITHIN_S, traffic.seconds) >= 0.99
     trial.assert_healed_within(traffic.seconds)
+    if not follows_traffic:
+        reason = "scenes dip after an outage in some runs, where the bandwidth stays as it was"
+        request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
+    assert fresh_share(watched_from_s, traffic.seconds) >= 0.99
