@@ -1,5 +1,6 @@
 #include "v2x/cpm_report.h"
 
+#include "base/its_time.h"
 #include "v2x/bits.h"
 #include "v2x/cpm_detection.h"
 #include "v2x/places.h"
@@ -7,8 +8,6 @@
 namespace harborline::v2x {
 namespace {
 
-// 2004 began at this Unix time. TAI has since counted five leap seconds that Unix time has not.
-constexpr WallTime kEpoch{1072915200s - 5s};
 // In two dimensions, 95% of errors are within this many standard deviations.
 constexpr float kSigmasInEllipse = 2.448F;
 constexpr int kLeastPercentSeen = 50;
@@ -42,7 +41,7 @@ cpm::Shape shape_of(const Report& report, Vec2 centre, cpm::Dictionary dictionar
 }  // namespace
 
 WallTime time_of(const cpm::Payload& payload) {
-  return kEpoch + std::chrono::milliseconds(payload.management.time.value);
+  return kItsEpoch + std::chrono::milliseconds(payload.management.time.value);
 }
 
 void CpmReader::read_outlook(const cpm::Payload& payload, const Outfit& outfit, Vec2 centre, Report& report) {
@@ -117,8 +116,9 @@ std::vector<cpm::Message> cpms_of(const Report& report, const Outfit& outfit, st
   const LatLon reference = displaced(report.position, centre * -1);
   const cpm::Length bound = rounded(100 * kSigmasInEllipse * report.sigma_m, 1, 4094);
   cpm::Message first{.station = station_id};
-  first.payload.management = {std::chrono::round<std::chrono::milliseconds>(report.measured - kEpoch).count(),
-                              {in_steps(reference.lat), in_steps(reference.lon), bound, bound}};
+  first.payload.management = {
+      std::chrono::round<std::chrono::milliseconds>(report.measured - kItsEpoch).count(),
+      {in_steps(reference.lat), in_steps(reference.lon), bound, bound}};
   const cpm::Angle heading{report.heading() ? in_tenths(report.heading_deg) : cpm::AngleValue{3601}};
   first.payload.containers = {outfit.station == Station::kRoadside
                                   ? cpm::Container{cpm::FromRoadside{}}

@@ -1,0 +1,68 @@
+#include "geonet/verifier.h"
+
+#include <algorithm>
+
+#include "base/contains.h"
+
+namespace harborline::geonet {
+namespace {
+
+bool may_issue(const Certificate& issuer, const Certificate& subject) {
+  const auto is_granted = [&](Service service) { return contains(issuer.issues, service); };
+  return issuer.issues_all || (!subject.issues_all && std::ranges::all_of(subject.issues, is_granted) &&
+                               std::ranges::all_of(subject.services, is_granted));
+}
+
+}  // namespace
+
+Verifier::Verifier(std::span<const Certificate> roots, std::span<const Certificate> authorities,
+                   std::size_t remembered)
+    : remembered_(remembered) {
+  for (const Certificate& root : roots)
+    issuers_.emplace(root.id, Trusted{root, Key::of_point(root.curve, root.point)});
+  std::vector<Certificate> left(authorities.begin(), authorities.end());
+  const auto is_learnt = [&](const Certificate& one) { return learn(one, issuers_) == Verdict::kValid; };
+  while (!left.empty()) {
+    if (std::erase_if(left, is_learnt) > 0) continue;
+    throw Error("no root bears out the authority {}: {}", text_of(left.front().id),
+                kVerdictNames[static_cast<std::size_t>(learn(left.front(), issuers_))]);
+  }
+}
+
+Verdict Verifier::learn(Certificate certificate, ById& into) const {
+  const auto found = certificate.issuer ? issuers_.find(*certificate.issuer) : issuers_.end();
+  if (found == issuers_.end()) return Verdict::kUnknownIssuer;
+  const auto& [issuer, issuers_key] = found->second;
+  if (!issuers_key.verifies(certificate.to_be_signed, issuer.hash, certificate.signature))
+    return Verdict::kBadSignature;
+  if (!may_issue(issuer, certificate)) return Verdict::kNotPermitted;
+  certificate.start = std::max(certificate.start, issuer.start);
+  certificate.end = std::min(certificate.end, issuer.end);
+  try {
+    into.emplace(certificate.id, Trusted{certificate, Key::of_point(certificate.curve, certificate.point)});
+    return Verdict::kValid;
+  } catch (const Error&) {
+    return Verdict::kBadSignature;
+  }
+}
+
+Verdict Verifier::verify(const Seal& seal, WallTime now) {
+  if (!recent_.contains(seal.signer)) {
+    auto known = earlier_.extract(seal.signer);
+    if (recent_.size() >= remembered_) earlier_ = std::exchange(recent_, {});
+    if (known) {
+      recent_.insert(std::move(known));
+    } else if (!seal.certificate) {
+      return Verdict::kCertificateNotSeen;
+    } else if (const Verdict verdict = learn(*seal.certificate, recent_); verdict != Verdict::kValid) {
+      return verdict;
+    }
+  }
+  const auto& [signer, key] = recent_.at(seal.signer);
+  if (!signer.is_valid_at(now) || !signer.is_valid_at(seal.made)) return Verdict::kOutOfDate;
+  const bool is_perception = seal.service == Service::kCpm || seal.service == Service::kSdsm;
+  if (!is_perception || !contains(signer.services, seal.service)) return Verdict::kNotPermitted;
+  return key.verifies(seal.covered, signer.hash, seal.signature) ? Verdict::kValid : Verdict::kBadSignature;
+}
+
+}  // namespace harborline::geonet
