@@ -245,8 +245,8 @@ TEST_F(StoreTest, SetsAnotherNodesDataAsideAndStartsBlank) {
 
 TEST_F(StoreTest, LeavesDataOfALaterFormatAloneAndDoesNotStart) {
   commit({write_of(0, {1}, {})});
-  const auto checksum = static_cast<std::int64_t>(XXH3_64bits_withSeed(kOwner.data(), kOwner.size(), 5));
-  tamper(fmt::format("UPDATE label SET format = 5, checksum = {}", checksum).c_str());
+  const auto checksum = static_cast<std::int64_t>(XXH3_64bits_withSeed(kOwner.data(), kOwner.size(), 6));
+  tamper(fmt::format("UPDATE label SET format = 6, checksum = {}", checksum).c_str());
   EXPECT_THROW(DiskThread(folder, kOwner), Error);
   EXPECT_THROW(contents_of(folder), LaterFormat);
 }
@@ -264,7 +264,7 @@ TEST_F(StoreTest, TakesOverTheThirdFormatWholeAndLabelsItSoThatItsReleaseRefuses
   const Database database(folder / "replicas.db");
   Statement row(database, "SELECT format FROM label");
   ASSERT_TRUE(row.next_row());
-  EXPECT_EQ(row.number(0), 4);
+  EXPECT_EQ(row.number(0), 5);
 }
 
 TEST_F(StoreTest, TakesAMissingOrEmptyLabelBesideRecordsForDamageAndLeavesThemAlone) {

@@ -7,7 +7,7 @@
 namespace harborline::node {
 namespace {
 
-constexpr std::int64_t kFormat = 4;
+constexpr std::int64_t kFormat = 5;
 constexpr std::int64_t kFormatWithWorkingFiles = 3;
 constexpr const char* kLabelName = "replicas.db";
 
@@ -86,7 +86,7 @@ Database open_in_current_format(const std::filesystem::path& folder, const wire:
       const std::vector<replica::DiskWrite> writes = read_released_store(database, *format);
       keep_log_of_undone_upgrade(folder, owner);
       RecordLog::create(folder, writes);
-    } else {
+    } else if (*format == kFormatWithWorkingFiles) {
       log_working_files(folder);
     }
     database.execute("BEGIN; DROP TABLE IF EXISTS replica; DROP TABLE IF EXISTS entry; DELETE FROM label");
