@@ -129,10 +129,7 @@ def test_a_mixed_cluster_refuses_to_link_and_says_why(cluster):
     upgrade(cluster)
 
 
-def test_a_release_leaves_migrated_data_alone(cluster, released, request):
-    if released == RELEASED.get("0.5.0"):
-        reason = "the formats still have 0.5.0's numbers, so it runs on data whose new fields it drops"
-        request.applymarker(pytest.mark.xfail(strict=True, raises=subprocess.TimeoutExpired, reason=reason))
+def test_a_release_leaves_migrated_data_alone(cluster, released):
     cluster.run("down")
     upgrade(cluster)
     cluster.run("down")
