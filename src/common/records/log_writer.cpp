@@ -34,6 +34,16 @@ void put(const SceneObject& object, const Plane& plane, const LocalChart& chart,
   json.raw("}");
 }
 
+LocalChart chart_of(const Scene& scene, const Plane& plane) {
+  return {plane, scene.objects.empty() ? Vec2{} : scene.objects.front().position};
+}
+
+void put_objects(const Scene& scene, const Plane& plane, const LocalChart& chart, JsonText& json) {
+  json.raw(R"(,"objects":[)");
+  for (const SceneObject& object : scene.objects) put(object, plane, chart, json);
+  json.raw("]");
+}
+
 // Trust is not rounded, which could carry it across the threshold.
 void put(const std::optional<Stamp>& stamp, JsonText& json) {
   if (stamp) {
@@ -52,19 +62,24 @@ void LogFormat::append(const Record& record, std::string& out) const {
   std::visit([&](const auto& body) { append(body, out); }, record);
 }
 
+[[gnu::flatten]] void append_objects(const Scene& scene, const Plane& plane, std::string& out) {
+  out.reserve(out.size() + scene.objects.size() * kUsualItemBytes);
+  JsonText json(out);
+  put_objects(scene, plane, chart_of(scene, plane), json);
+}
+
 [[gnu::flatten]] void LogFormat::append(const SceneRecord& record, std::string& out) const {
   const Scene& scene = record.scene;
   const Plane& plane = city.plane();
-  const LocalChart chart(plane, scene.objects.empty() ? Vec2{} : scene.objects.front().position);
+  const LocalChart chart = chart_of(scene, plane);
   out.reserve(out.size() + (scene.objects.size() + record.vehicles.size()) * kUsualItemBytes);
   JsonText json(out);
   json.text(R"({"type":"scene","segment":)", city.segment(scene.segment).name);
   json.integer(R"(,"frame":)", raw(scene.frame)).time(R"(,"t":)", scene.time + time_shift);
   json.boolean(R"(,"stale":)", record.stale).boolean(R"(,"degraded":)", scene.degraded);
   if (scene.truncated) json.raw(R"(,"truncated":true)");
-  json.raw(R"(,"objects":[)");
-  for (const SceneObject& object : scene.objects) put(object, plane, chart, json);
-  json.raw(R"(],"vehicles":[)");
+  put_objects(scene, plane, chart, json);
+  json.raw(R"(,"vehicles":[)");
   const VehicleNames::Lookup lookup(names);
   for (const Contributor& contributor : record.vehicles) {
     json.item().text(R"({"vehicle":)", lookup.name_of(contributor.vehicle));

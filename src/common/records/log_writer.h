@@ -8,6 +8,9 @@
 
 namespace harborline::records {
 
+// Appends a comma and the member `objects`, as a scene's record has it.
+void append_objects(const Scene& scene, const Plane& plane, std::string& out);
+
 // Turns records into lines. Safe across threads.
 struct LogFormat {
   City city;

@@ -34,8 +34,10 @@ struct RateRange {
   void fields(auto& io) { io(least_mantissa, least_exponent, most_mantissa, most_exponent); }
 };
 
+using Time = Int<0, 4398046511103>;  // Milliseconds of TAI since 2004.
+
 struct Management {
-  Int<0, 4398046511103> time;  // Milliseconds of TAI since 2004.
+  Time time;
   ReferencePosition position;
   std::optional<Segmentation> segment;
   std::optional<RateRange> rates;
@@ -125,10 +127,14 @@ struct Containers : std::vector<Container> {
 };
 
 struct Payload {
+  // Far enough on to leave later editions their own additions.
+  static constexpr std::size_t kPlaceOfOurAddition = 31;
+
   Management management;
   Containers containers;
+  std::optional<Bytes> scene_label;  // Only a CPM that tells one of our scenes has it.
 
-  void fields(auto& io) { io.extensible(management, containers); }
+  void fields(auto& io) { io.extended(kPlaceOfOurAddition, scene_label, management, containers); }
 };
 
 struct Message {

@@ -11,7 +11,6 @@ namespace {
 // In two dimensions, 95% of errors are within this many standard deviations.
 constexpr float kSigmasInEllipse = 2.448F;
 constexpr int kLeastPercentSeen = 50;
-constexpr std::size_t kObjectsInASegment = 200;
 
 template <class Content>
 void for_each(const cpm::Payload& payload, const auto& act) {
@@ -90,6 +89,7 @@ bool CpmReader::is_hearsay(const cpm::Object& object) const {
 }
 
 Report CpmReader::report_of(const cpm::Payload& payload, const Outfit& outfit) {
+  if (payload.scene_label) refuse("its list is fused from others' messages");
   const cpm::ReferencePosition& reference = payload.management.position;
   Report report = outfit.blank_report();
   report.measured = time_of(payload);
@@ -111,37 +111,47 @@ Report CpmReader::report_of(const cpm::Payload& payload, const Outfit& outfit) {
   return report;
 }
 
+cpm::Time cpm_time_of(WallTime time) {
+  return std::chrono::round<std::chrono::milliseconds>(time - kItsEpoch).count();
+}
+
+std::vector<cpm::Message> with_objects(const cpm::Message& head, std::span<const cpm::Object> objects) {
+  const int count = static_cast<int>(objects.size() + kObjectsInASegment - 1) / kObjectsInASegment;
+  std::vector<cpm::Message> messages(std::max(count, 1), head);
+  const auto perceived = static_cast<int>(std::min<std::size_t>(objects.size(), cpm::Byte::kMost));
+  for (int number = 1; number <= count; ++number) {
+    const auto listed = objects.first(std::min(objects.size(), kObjectsInASegment));
+    objects = objects.subspan(listed.size());
+    cpm::Payload& payload = messages[number - 1].payload;
+    payload.containers.push_back({cpm::Objects{perceived, {listed.begin(), listed.end()}}});
+    if (count > 1) payload.management.segment = {count, number};
+  }
+  return messages;
+}
+
 std::vector<cpm::Message> cpms_of(const Report& report, const Outfit& outfit, std::uint32_t station_id) {
   const Vec2 centre = centre_from_reference(report, outfit);
   const LatLon reference = displaced(report.position, centre * -1);
   const cpm::Length bound = rounded(100 * kSigmasInEllipse * report.sigma_m, 1, 4094);
-  cpm::Message first{.station = station_id};
-  first.payload.management = {
-      std::chrono::round<std::chrono::milliseconds>(report.measured - kItsEpoch).count(),
-      {in_steps(reference.lat), in_steps(reference.lon), bound, bound}};
+  cpm::Message head{.station = station_id};
+  head.payload.management = {cpm_time_of(report.measured),
+                             {in_steps(reference.lat), in_steps(reference.lon), bound, bound}};
   const cpm::Angle heading{report.heading() ? in_tenths(report.heading_deg) : cpm::AngleValue{3601}};
-  first.payload.containers = {outfit.station == Station::kRoadside
-                                  ? cpm::Container{cpm::FromRoadside{}}
-                                  : cpm::Container{cpm::FromVehicle{heading}}};
-  const int count = static_cast<int>(report.objects.size() + kObjectsInASegment - 1) / kObjectsInASegment;
-  std::vector<cpm::Message> messages(std::max(count, 1), first);
   cpm::Sensors sensors(1);
   sensors.front().type = cpm::Sensor::kOwnSensorsFused;
   sensors.front().shape = shape_of(report, centre, dictionary_of(outfit.format));
-  messages.front().payload.containers.push_back({std::move(sensors)});
-
-  std::span<const Detection> left = report.objects;
-  for (int number = 1; number <= count; ++number) {
-    cpm::Objects objects{static_cast<int>(std::min<std::size_t>(report.objects.size(), cpm::Byte::kMost))};
-    for (Detection detection : left.first(std::min(left.size(), kObjectsInASegment))) {
-      detection.offset += centre;
-      objects.listed.push_back(cpm_object_of(detection));
-    }
-    left = left.subspan(objects.listed.size());
-    cpm::Payload& payload = messages[number - 1].payload;
-    payload.containers.push_back({std::move(objects)});
-    if (count > 1) payload.management.segment = {count, number};
+  head.payload.containers = {outfit.station == Station::kRoadside
+                                 ? cpm::Container{cpm::FromRoadside{}}
+                                 : cpm::Container{cpm::FromVehicle{heading}}};
+  std::vector<cpm::Object> objects;
+  objects.reserve(report.objects.size());
+  for (Detection detection : report.objects) {
+    detection.offset += centre;
+    objects.push_back(cpm_object_of(detection));
   }
+  std::vector<cpm::Message> messages = with_objects(head, objects);
+  cpm::Containers& first = messages.front().payload.containers;
+  first.insert(first.begin() + 1, cpm::Container{std::move(sensors)});
   return messages;
 }
 

@@ -15,6 +15,7 @@ constexpr cpm::Dictionary dictionary_of(Format format) {
 }
 
 WallTime time_of(const cpm::Payload& payload);
+cpm::Time cpm_time_of(WallTime time);
 
 // Reads one sender's CPMs. Only about one a second describes its sensors, so it remembers those.
 class CpmReader {
@@ -31,7 +32,12 @@ class CpmReader {
   std::bitset<256> relaying_;  // The ids of its sensors that are others' messages.
 };
 
-// One message, or segments of 200 objects, since that is the most that common stacks can read.
+// The most that common stacks can read.
+inline constexpr std::size_t kObjectsInASegment = 200;
+inline constexpr std::size_t kMaxObjectsInAList = 8 * kObjectsInASegment;
+
+// One message, or several segments that each repeat the head.
+std::vector<cpm::Message> with_objects(const cpm::Message& head, std::span<const cpm::Object> objects);
 std::vector<cpm::Message> cpms_of(const Report& report, const Outfit& outfit, std::uint32_t station_id);
 
 }  // namespace harborline::v2x

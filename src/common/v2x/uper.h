@@ -44,7 +44,13 @@ class Decoder {
   [[gnu::always_inline]] void extensible(auto&... members) {
     const bool is_extended = bits_.take(1) != 0;
     (*this)(members...);
-    if (is_extended) skip_additions();
+    if (is_extended) take_addition(SIZE_MAX);
+  }
+  // Also keeps one of its additions, counted from 0.
+  void extended(std::size_t place, std::optional<Bytes>& addition, auto&... members) {
+    const bool is_extended = bits_.take(1) != 0;
+    (*this)(members...);
+    if (is_extended) addition = take_addition(place);
   }
   template <class T>
   [[gnu::always_inline]] void whole(T& value, std::int64_t least, std::int64_t most) {
@@ -77,10 +83,20 @@ class Decoder {
   [[gnu::always_inline]] bool is_beyond(Bounds kind) {
     return kind == Bounds::kExtensible && bits_.take(1) != 0;
   }
-  void skip_additions() {
+  // Skips the others.
+  std::optional<Bytes> take_addition(std::size_t wanted) {
     std::size_t present = 0;
-    for (std::size_t left = bits_.take_small() + 1; left > 0; --left) present += bits_.take(1);
-    for (; present > 0; --present) bits_.take_octets();
+    std::optional<std::size_t> rank;
+    for (std::size_t place = 0, count = bits_.take_small() + 1; place < count; ++place) {
+      if (bits_.take(1) == 0) continue;
+      if (place == wanted) rank = present;
+      ++present;
+    }
+    std::optional<Bytes> found;
+    for (std::size_t each = 0; each < present; ++each) {
+      if (Bytes octets = bits_.take_octets(); each == rank) found = std::move(octets);
+    }
+    return found;
   }
 
   template <class T>
@@ -162,6 +178,14 @@ class Encoder {
   void extensible(const auto&... members) {
     bits_.put(0, 1);
     (*this)(members...);
+  }
+  void extended(std::size_t place, const std::optional<Bytes>& addition, const auto&... members) {
+    write(addition.has_value());
+    (*this)(members...);
+    if (!addition) return;
+    bits_.put_small(place);
+    bits_.put(1, static_cast<int>(place) + 1);
+    write(addition);
   }
   void whole(std::int64_t value, std::int64_t least, std::int64_t most) {
     if (value < least || value > most) refuse("a number is outside its range");

@@ -1,0 +1,1 @@
+harborline_library(broadcast hl_client hl_v2x)

@@ -1,0 +1,141 @@
+#include "broadcast/forms.h"
+
+#include <bitset>
+#include <map>
+
+#include "base/error.h"
+#include "base/text_hash.h"
+#include "records/json_text.h"
+#include "records/log_writer.h"
+#include "v2x/cpm_detection.h"
+#include "v2x/cpm_report.h"
+#include "v2x/places.h"
+#include "v2x/uper.h"
+
+namespace harborline::broadcast {
+namespace {
+
+namespace cpm = v2x::cpm;
+
+// A CPM reaches 1,310 m along each axis, so a longer segment is told in squares, each by a station of its
+// own.
+constexpr float kSquareM = 2000;
+// An object's perception quality is this or more just if it is verified.
+constexpr int kLeastVerifiedQuality = 8;
+
+using Ids = std::bitset<1 << 16>;
+
+Bytes json_of(const Bulletin& bulletin) {
+  const Scene& scene = bulletin.scene;
+  std::string text;
+  records::JsonText(text)
+      .text(R"({"type":"scene","segment":)", bulletin.segment)
+      .integer(R"(,"frame":)", raw(scene.frame))
+      .time(R"(,"t":)", scene.time)
+      .time(R"(,"late_after":)", bulletin.late_after)
+      .boolean(R"(,"truncated":)", scene.truncated);
+  records::append_objects(scene, bulletin.plane, text);
+  text += '}';
+  return {text.begin(), text.end()};
+}
+
+cpm::Object cpm_object_of(const SceneObject& object, Vec2 reference, float north_deg, Ids& taken) {
+  auto id = static_cast<std::uint16_t>(raw(object.id));
+  while (taken.test(id)) ++id;
+  taken.set(id);
+  cpm::Object told = v2x::cpm_object_of({.id = id,
+                                         .kind = object.kind,
+                                         .offset = turned_clockwise(object.position - reference, -north_deg),
+                                         .velocity = turned_clockwise(object.velocity, -north_deg),
+                                         .heading_deg = object.heading_deg - north_deg,
+                                         .size = object.size,
+                                         .sigma_m = object.sigma_m});
+  if (object.sigma_m == 0)
+    told.position.x.confidence = told.position.y.confidence = told.position.x.confidence.kMost;
+  // A quality of 0 would say that nothing is there.
+  told.quality = object.status == Status::kVerified
+                     ? kLeastVerifiedQuality + v2x::rounded(7 * object.existence, 0, 7)
+                     : v2x::rounded(7 * object.existence, 1, 7);
+  return told;
+}
+
+cpm::Message head_of(const Bulletin& bulletin, Vec2 reference, std::size_t list) {
+  const LatLon place = bulletin.plane.to_lat_lon(reference);
+  const Vec2 square = (reference - bulletin.centre) * (1 / kSquareM);
+  const std::string station =
+      fmt::format("{} {} {} {}", std::lround(square.x), std::lround(square.y), list, bulletin.segment);
+  cpm::Message head{.station = static_cast<std::uint32_t>(text_hash("station", station))};
+  head.payload.management = {v2x::cpm_time_of(bulletin.scene.time),
+                             {v2x::in_steps(place.lat), v2x::in_steps(place.lon), 1, 1}};
+  head.payload.containers = {
+      {cpm::FromRoadside{}},
+      {cpm::Sensors{{.type = cpm::Sensor::kOthersMessagesFused, .is_shadowed = false}}}};
+  return head;
+}
+
+std::vector<cpm::Message> cpms_of(const Bulletin& bulletin) {
+  std::map<std::pair<float, float>, std::vector<const SceneObject*>> squares{{{0, 0}, {}}};
+  for (const SceneObject& object : bulletin.scene.objects) {
+    // A receiver would brake for it.
+    if (object.status == Status::kRefuted) continue;
+    const Vec2 steps = (object.position - bulletin.centre) * (1 / kSquareM);
+    squares[{std::round(steps.x), std::round(steps.y)}].push_back(&object);
+  }
+  std::vector<cpm::Message> messages;
+  Ids taken;
+  for (const auto& [square, within] : squares) {
+    const Vec2 reference = bulletin.centre + Vec2{square.first, square.second} * kSquareM;
+    const float north_deg = bulletin.plane.north_heading_deg(reference);
+    std::vector<cpm::Object> objects;
+    objects.reserve(within.size());
+    for (const SceneObject* object : within)
+      objects.push_back(cpm_object_of(*object, reference, north_deg, taken));
+    std::span<const cpm::Object> left = objects;
+    for (std::size_t list = 0; list == 0 || !left.empty(); ++list) {
+      const std::size_t count = std::min(left.size(), v2x::kMaxObjectsInAList);
+      std::ranges::move(v2x::with_objects(head_of(bulletin, reference, list), left.first(count)),
+                        std::back_inserter(messages));
+      left = left.subspan(count);
+    }
+  }
+  return messages;
+}
+
+}  // namespace
+
+std::optional<Bulletin> bulletin_of(const client::Delivered& delivered, const Plane& plane, Vec2 centre,
+                                    Now now) {
+  const auto& [setting, frame] = *delivered.held;
+  if (delivered.freshness.stale(now.mono + kLeastTimeLeft) || frame.head.degraded) return std::nullopt;
+  const WallTime late_after = std::chrono::floor<std::chrono::milliseconds>(
+      now.wall + (delivered.freshness.due + kDeadline - now.mono));
+  return Bulletin{setting.segment_name, plane, wire::scene_of(frame), late_after, centre};
+}
+
+std::vector<Bytes> messages_of(const Bulletin& bulletin, Form form) {
+  if (form == Form::kJson) return {json_of(bulletin)};
+  const cpm::Dictionary dictionary =
+      form == Form::kCpm211 ? cpm::Dictionary::kCdd211 : cpm::Dictionary::kCdd241;
+  std::vector<cpm::Message> messages = cpms_of(bulletin);
+  SceneLabel label{.frame = static_cast<std::int64_t>(raw(bulletin.scene.frame)),
+                   .late_after = v2x::cpm_time_of(bulletin.late_after),
+                   .truncated = bulletin.scene.truncated,
+                   .count = static_cast<int>(messages.size()),
+                   .segment = {bulletin.segment.begin(), bulletin.segment.end()}};
+  std::vector<Bytes> encoded;
+  for (cpm::Message& message : messages) {
+    label.number = static_cast<int>(encoded.size()) + 1;
+    message.payload.scene_label = v2x::Encoder<std::monostate>::encode(label, {});
+    encoded.push_back(cpm::encode(message, dictionary));
+  }
+  return encoded;
+}
+
+SceneLabel label_of(const cpm::Message& message) {
+  if (!message.payload.scene_label) throw Error("it tells no scene");
+  SceneLabel label;
+  v2x::Decoder<std::monostate>::decode(*message.payload.scene_label, {}, label);
+  return label;
+}
+
+}  // namespace harborline::broadcast

@@ -1,0 +1,1 @@
+harborline_test(broadcast hl_broadcast)
