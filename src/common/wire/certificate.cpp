@@ -7,6 +7,8 @@
 namespace harborline::wire {
 namespace {
 
+constexpr std::string_view kGatewayPurpose = "harborline gateway certificate 1";
+
 std::string_view purpose_of(const Certificate& certificate) {
   return certificate.is_version_2() ? "harborline vehicle certificate 2" : "harborline vehicle certificate 1";
 }
@@ -27,7 +29,13 @@ Certificate certify(const SigningKey& authority, const Identity& identity, const
   return certificate;
 }
 
+Signature certify_gateway(const SigningKey& authority, const PublicKey& key) {
+  return authority.sign(kGatewayPurpose, key);
+}
+
 bool verify(const PublicKey& authority, const Certificate& certificate) {
+  if (certificate.is_gateways)
+    return verify(authority, kGatewayPurpose, certificate.key, certificate.signature);
   return verify(authority, purpose_of(certificate), signed_part(certificate), certificate.signature);
 }
 

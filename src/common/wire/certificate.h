@@ -10,6 +10,9 @@ struct Certificate {
   Identity identity;
   PublicKey key{};
   Signature signature{};
+  // The signature then covers the key alone. The gateway names the sender, and the cluster file says whether
+  // it may, and who that is.
+  bool is_gateways = false;
 
   // Version 2 adds the sensor's fields. It is used only where they say something, so that every other
   // certificate still suits a client that knows version 1 alone.
@@ -21,6 +24,7 @@ struct Certificate {
 };
 
 Certificate certify(const SigningKey& authority, const Identity& identity, const PublicKey& key);
+Signature certify_gateway(const SigningKey& authority, const PublicKey& key);
 bool verify(const PublicKey& authority, const Certificate& certificate);
 
 // A hash of every field, which costs a hundredth of a check of the signature.

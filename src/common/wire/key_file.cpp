@@ -9,8 +9,8 @@
 namespace harborline::wire {
 namespace {
 
-// Room for thousands of seeds.
-constexpr std::size_t kMaxFileBytes = 1 << 20;
+// Room for a gateway with a hundred thousand vehicles, and the city's roads.
+constexpr std::size_t kMaxFileBytes = 64 << 20;
 
 using Checksum = std::array<std::uint8_t, crypto_generichash_BYTES_MIN>;
 

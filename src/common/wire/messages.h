@@ -68,6 +68,8 @@ struct Request {
   bool wants_borne_out = false;
   Duration echo_delay{};  // The client had had the acknowledged scene for at least this long by then.
   NodeId newest_node{};   // The highest that the client has heard of.
+  // It is answered with the frame's head and no objects, marked truncated. That is enough to echo.
+  bool declines_objects = false;
 
   static constexpr int kHighestNodeTold = 15;
   static constexpr Duration kEchoStep = 10ms;
@@ -103,7 +105,7 @@ struct Request {
                                            wants_city << 3 | (echoed ? steps : newest) << 4);
     io(sequence, sent, route_digest, flags);
     bool echoes = echoed.has_value();
-    flag_byte(io, echoes, wants_borne_out);
+    flag_byte(io, echoes, wants_borne_out, declines_objects);
     echoed = echoes ? std::optional(echoed.value_or(Acknowledged{})) : std::nullopt;
     if (echoed) io(*echoed);
     if constexpr (std::is_same_v<decltype(io), Reader&>) {

@@ -1,0 +1,28 @@
+#include "roster/gateway_key.h"
+
+#include "wire/key_file.h"
+
+namespace harborline::roster {
+namespace {
+
+constexpr std::string_view kKind = "gateway";
+
+}  // namespace
+
+wire::Credentials GatewayKey::credentials_of(VehicleId sender) const {
+  wire::Credentials credentials{secret, {{.vehicle = sender}, key, signature, true}, seeds};
+  // Or all of a gateway's senders would ask one node first.
+  std::ranges::rotate(credentials.seeds,
+                      credentials.seeds.begin() + static_cast<std::ptrdiff_t>(raw(sender) % seeds.size()));
+  return credentials;
+}
+
+void write_gateway_key(const std::filesystem::path& path, const GatewayKey& key) {
+  wire::write_key_file(path, kKind, key);
+}
+
+GatewayKey read_gateway_key(const std::filesystem::path& path) {
+  return wire::read_key_file<GatewayKey>(path, kKind);
+}
+
+}  // namespace harborline::roster
