@@ -19,6 +19,7 @@ set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_NAME harborline)
 set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_SECTION net)
 set(CPACK_DEBIAN_UNSPECIFIED_DESCRIPTION "The node, the operator's commands and the console.")
 set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_DEPENDS "libjs-leaflet, systemd | systemd-standalone-sysusers")
+set(CPACK_DEBIAN_UNSPECIFIED_PACKAGE_SUGGESTS "mosquitto, mosquitto-clients")
 file(GLOB CPACK_DEBIAN_UNSPECIFIED_PACKAGE_CONTROL_EXTRA debian/*)
 
 set(CPACK_DEBIAN_CLIENT_PACKAGE_NAME harborline-client)

@@ -44,6 +44,9 @@ struct Report {
   float range_m = 80;
   float fov_deg = 360;
   std::vector<Detection> objects;
+  // A gateway's word that it may have lost the reports just before this one. A sender's own counts for
+  // nothing.
+  bool follows_loss = false;
 
   std::optional<float> heading() const {
     return is_heading(heading_deg) ? std::optional(heading_deg) : std::nullopt;
@@ -52,7 +55,7 @@ struct Report {
     return speed_mps == kUnknownSpeedMps ? std::nullopt : std::optional(speed_mps);
   }
   void fields(auto& io) {
-    io(measured, position, heading_deg, speed_mps, sigma_m, size, range_m, fov_deg, objects);
+    io(measured, position, heading_deg, speed_mps, sigma_m, size, range_m, fov_deg, objects, follows_loss);
   }
 };
 

@@ -1,5 +1,4 @@
 find_package(pugixml REQUIRED)
-find_package(tomlplusplus REQUIRED)
 
-harborline_library(sim hl_city hl_records pugixml::pugixml tomlplusplus::tomlplusplus Threads::Threads)
+harborline_library(sim hl_city hl_records pugixml::pugixml hl_settings Threads::Threads)
 target_compile_options(hl_sim PRIVATE -fopenmp-simd)

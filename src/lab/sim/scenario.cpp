@@ -1,8 +1,8 @@
 #include "sim/scenario.h"
 
 #include "base/wide_text.h"
+#include "settings/toml_section.h"
 #include "sim/street_plan.h"
-#include "sim/toml_section.h"
 
 namespace harborline::sim {
 namespace {
@@ -24,14 +24,6 @@ constexpr std::array<std::string_view, 5> kCues{"any", "turn_lane", "first_sight
                                                 "connected_target"};
 constexpr std::array<std::string_view, 3> kCasts{"anyone", "hot_spot", "weavers"};
 constexpr std::array<std::string_view, 3> kTwins{"none", "after_silence", "alongside"};
-
-toml::table parse(std::string_view text, const std::string& source) {
-  try {
-    return toml::parse(text, source);
-  } catch (const toml::parse_error& error) {
-    throw Error("{}:{}: {}", source, error.source().begin.line, error.description());
-  }
-}
 
 void read_class(TomlSection& section, std::string_view key, ObjectClass& kind) {
   std::array<std::string_view, kObjectClassCount> names;
@@ -200,7 +192,7 @@ void read_document(const toml::table& document, const Path& folder, int bases_le
 
 void read_file(const Path& file, int bases_left, Scenario& scenario) {
   InputFile input(file);
-  const toml::table document = parse(read_text(input, kMaxFileBytes), input.name());
+  const toml::table document = parse_toml(read_text(input, kMaxFileBytes), input.name());
   if (document.empty()) throw Error("{}: the scenario is empty", input.name());
   read_document(document, file.parent_path(), bases_left, scenario);
 }
@@ -232,7 +224,7 @@ Scenario load_scenario(const Path& file, const std::vector<std::string>& overrid
   Scenario scenario;
   read_file(file, kMaxBases, scenario);
   for (const std::string& line : overrides)
-    read_document(parse(line, fmt::format("\"{}\"", line)), {}, kMaxBases, scenario);
+    read_document(parse_toml(line, fmt::format("\"{}\"", line)), {}, kMaxBases, scenario);
   if (const auto fault = fault_in(scenario)) throw Error("{}: {}", file.string(), *fault);
   return scenario;
 }

@@ -168,7 +168,8 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
       .wants_uncertainty = options_.wants_uncertainty,
       .wants_city = options_.memory != nullptr && !city_,
       .wants_borne_out = options_.wants_borne_out,
-      .echo_delay = pending.base ? wire::Request::told_exactly(now - pending.base_arrived) : Duration{}};
+      .echo_delay = pending.base ? wire::Request::told_exactly(now - pending.base_arrived) : Duration{},
+      .declines_objects = options_.declines_objects};
   if (pending.base) head.acknowledged = {pending.base->frame.head.segment, pending.base->frame.head.number};
   if (head.resent) {
     sealer_.drop_ticket(to.node);

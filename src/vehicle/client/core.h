@@ -41,6 +41,7 @@ struct CoreOptions {
   bool wants_held = false;
   bool wants_uncertainty = false;
   bool wants_borne_out = false;
+  bool declines_objects = false;  // Its scenes are then empty, and good only for their frames and times.
   FrameMemory* memory = nullptr;
   // An earlier run may have delivered frames of which nothing is known. Each segment then starts with a scene
   // that is not degraded.

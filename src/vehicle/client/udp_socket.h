@@ -25,6 +25,7 @@ class UdpSocket {
   bool receive(const std::function<void(ByteView)>& on_datagram);
   // Until there is something to receive. Another thread may send meanwhile.
   void await_input(Duration timeout) const;
+  int descriptor() const { return descriptor_; }
 
  private:
   static constexpr std::size_t kBatch = 32;

@@ -1,8 +1,9 @@
-#include "sim/toml_section.h"
+#include "settings/toml_section.h"
 
 #include <absl/strings/match.h>
+#include <unistd.h>
 
-namespace harborline::sim {
+namespace harborline {
 namespace {
 
 bool same_word(std::string_view one, std::string_view other) {
@@ -10,6 +11,14 @@ bool same_word(std::string_view one, std::string_view other) {
 }
 
 }  // namespace
+
+toml::table parse_toml(std::string_view text, const std::string& source) {
+  try {
+    return toml::parse(text, source);
+  } catch (const toml::parse_error& error) {
+    throw Error("{}:{}: {}", source, error.source().begin.line, error.description());
+  }
+}
 
 void TomlSection::flag(std::string_view key, bool& value) {
   const toml::node* node = find(key);
@@ -24,6 +33,16 @@ void TomlSection::text(std::string_view key, std::string& value) {
 std::vector<std::string> TomlSection::texts(std::string_view key) {
   std::vector<std::string> values;
   for (const toml::node* node : items_of(find(key))) values.push_back(as_text(*node, key));
+  return values;
+}
+
+void TomlSection::file(std::string_view key, std::filesystem::path& value) {
+  if (const toml::node* node = find(key)) value = as_file(*node, key);
+}
+
+std::vector<std::filesystem::path> TomlSection::files(std::string_view key) {
+  std::vector<std::filesystem::path> values;
+  for (const toml::node* node : items_of(find(key))) values.push_back(as_file(*node, key));
   return values;
 }
 
@@ -53,6 +72,7 @@ void TomlSection::refuse_unread() const {
     if (read_.contains(&node)) continue;
     refuse(node, fmt::format("unknown key \"{}\": expected one of {}", name.str(), fmt::join(known_, ", ")));
   }
+  require(missing_.empty(), fmt::format("{} is missing", missing_));
 }
 
 std::size_t TomlSection::index_among(const toml::node& node, std::string_view key,
@@ -74,9 +94,17 @@ std::string TomlSection::as_text(const toml::node& node, std::string_view key) {
   return node.as_string()->get();
 }
 
-void TomlSection::refuse(const toml::node& node, std::string_view cause) {
-  const toml::source_region& source = node.source();
-  throw Error("{}:{}: {}", source.path ? *source.path : "the scenario", source.begin.line, cause);
+std::filesystem::path TomlSection::as_file(const toml::node& node, std::string_view key) {
+  const auto& source = node.source().path;
+  auto path = std::filesystem::path(source ? *source : "").parent_path() / as_text(node, key);
+  if (access(path.c_str(), R_OK) != 0)
+    refuse(node, fmt::format("{}: {}: {}", key, path.string(), std::strerror(errno)));
+  return path;
 }
 
-}  // namespace harborline::sim
+void TomlSection::refuse(const toml::node& node, std::string_view cause) {
+  const toml::source_region& source = node.source();
+  throw Error("{}:{}: {}", source.path ? *source.path : "the file", source.begin.line, cause);
+}
+
+}  // namespace harborline

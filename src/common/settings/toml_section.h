@@ -2,20 +2,24 @@
 
 #include <toml++/toml.h>
 
+#include <filesystem>
 #include <set>
 #include <span>
 #include <string>
 
 #include "base/error.h"
 
-namespace harborline::sim {
+namespace harborline {
+
+// Throws Error, naming the source and the line.
+toml::table parse_toml(std::string_view text, const std::string& source);
 
 // Reads one TOML table. An absent key leaves its value alone, letter case doesn't matter, and every fault
 // is an Error that names the file and line.
 class TomlSection {
  public:
   // Hands the table to `read`, and then refuses any key that it didn't ask for: a misspelt one would
-  // silently change an experiment.
+  // pass unnoticed.
   static void read_all(const toml::table& table, auto&& read) {
     TomlSection section(table);
     read(section);
@@ -42,6 +46,9 @@ class TomlSection {
   void flag(std::string_view key, bool& value);
   void text(std::string_view key, std::string& value);
   std::vector<std::string> texts(std::string_view key);
+  // Files that must be readable. A relative name starts from the TOML file's folder.
+  void file(std::string_view key, std::filesystem::path& value);
+  std::vector<std::filesystem::path> files(std::string_view key);
 
   void table(std::string_view key, auto&& read) {
     if (const toml::node* node = find(key)) read_all(as_table(*node, key), read);
@@ -55,6 +62,10 @@ class TomlSection {
 
   void require(bool holds, std::string_view cause) const {
     if (!holds) refuse(table_, cause);
+  }
+  // A key that is missing is named only after any unknown one, which may be its misspelling.
+  void demand(std::string_view key, bool is_given) {
+    if (!is_given) missing_ = key;
   }
 
  private:
@@ -77,11 +88,13 @@ class TomlSection {
                                  std::span<const std::string_view> names);
   static const toml::table& as_table(const toml::node& node, std::string_view key);
   static std::string as_text(const toml::node& node, std::string_view key);
+  static std::filesystem::path as_file(const toml::node& node, std::string_view key);
   [[noreturn]] static void refuse(const toml::node& node, std::string_view cause);
 
   const toml::table& table_;
   std::set<const toml::node*> read_;
   std::vector<std::string_view> known_;
+  std::string_view missing_;
 };
 
-}  // namespace harborline::sim
+}  // namespace harborline

@@ -1,0 +1,126 @@
+#include "mqtt/connection.h"
+
+#include <mqtt_protocol.h>
+
+namespace harborline::mqtt {
+namespace {
+
+// A broker that stalls still has its kernel take what is sent, and would pass it all on late. So it is asked
+// for an answer this often, and is sent nothing while one is overdue. A shorter wait leaves less in a stalled
+// broker's hands, and shuts out a distant one.
+constexpr Duration kProbeEvery = 20ms;
+constexpr Duration kProbeOverdue = kDeadline;
+constexpr const char* kProbeTopic = "harborline/never-subscribed";
+// For any answer. Shorter finds a dead broker sooner, and gives up on a busy one.
+constexpr Duration kPatience = 3s;
+constexpr int kKeepAliveS = 5;  // The library's least.
+constexpr int kMessagesInABatch = 256;
+
+Connection& connection_of(void* context) { return *static_cast<Connection*>(context); }
+const char* or_null(const std::string& text) { return text.empty() ? nullptr : text.c_str(); }
+
+}  // namespace
+
+Connection::Connection(const Broker& broker, const SessionOptions& options)
+    : options_(options), client_(mosquitto_new(or_null(options.client_id), true, this), mosquitto_destroy) {
+  if (!client_) check(MOSQ_ERR_ERRNO);
+  check(mosquitto_int_option(client_.get(), MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5));
+  check(mosquitto_int_option(client_.get(), MOSQ_OPT_TCP_NODELAY, 1));
+  check(mosquitto_username_pw_set(client_.get(), or_null(broker.username), or_null(broker.password)));
+  set_handlers();
+  if (broker.uses_tls) secure(broker);
+  check(
+      mosquitto_connect_async(client_.get(), broker.address.host.c_str(), broker.address.port, kKeepAliveS));
+}
+
+void Connection::secure(const Broker& broker) {
+  constexpr const char* kSystemAuthorities = "/etc/ssl/certs";
+  const auto no_passphrase = [](char*, int, int, void*) { return 0; };
+  check(mosquitto_tls_set(
+      client_.get(), or_null(broker.ca_file.native()), broker.ca_file.empty() ? kSystemAuthorities : nullptr,
+      or_null(broker.certificate_file.native()), or_null(broker.key_file.native()), no_passphrase));
+}
+
+void Connection::set_handlers() {
+  mosquitto* const client = client_.get();
+  mosquitto_connect_callback_set(
+      client, [](mosquitto*, void* self, int reason) { connection_of(self).on_connect(reason); });
+  mosquitto_subscribe_callback_set(client, [](mosquitto*, void* self, int, int count, const int* reasons) {
+    connection_of(self).on_subscribe({reasons, static_cast<std::size_t>(count)});
+  });
+  mosquitto_unsubscribe_callback_set(
+      client, [](mosquitto*, void* self, int) { connection_of(self).unanswered_since_.reset(); });
+  mosquitto_message_callback_set(client, [](mosquitto*, void* self, const mosquitto_message* message) {
+    ++connection_of(self).messages_;
+    const ByteView bytes(static_cast<const std::uint8_t*>(message->payload), message->payloadlen);
+    if (const auto& handler = connection_of(self).options_.on_message) handler(message->topic, bytes);
+  });
+  mosquitto_log_callback_set(client, [](mosquitto*, void* self, int level, const char* line) {
+    if (level == MOSQ_LOG_ERR && connection_of(self).detail_.empty()) connection_of(self).detail_ = line;
+  });
+}
+
+void Connection::on_connect(int reason) {
+  if (reason != MQTT_RC_SUCCESS) {
+    refusal_ = fmt::format("it refused the connection: {}", mosquitto_reason_string(reason));
+    return;
+  }
+  if (options_.topics.empty()) return on_subscribe({});
+  std::vector<std::string> topics = options_.topics;
+  std::vector<char*> names;
+  names.reserve(topics.size());
+  bool is_shared = false;  // The standard forbids those to leave out the client's own messages.
+  for (std::string& topic : topics) {
+    names.push_back(topic.data());
+    is_shared |= topic.starts_with("$share/");
+  }
+  mosquitto_subscribe_multiple(client_.get(), nullptr, static_cast<int>(names.size()), names.data(), 0,
+                               MQTT_SUB_OPT_SEND_RETAIN_NEVER | (is_shared ? 0 : MQTT_SUB_OPT_NO_LOCAL),
+                               nullptr);
+}
+
+void Connection::on_subscribe(std::span<const int> reasons) {
+  for (std::size_t index = 0; index < std::min(reasons.size(), options_.topics.size()); ++index) {
+    if (reasons[index] < MQTT_RC_UNSPECIFIED) continue;
+    refusal_ = fmt::format("it refused the topic \"{}\": {}", options_.topics[index],
+                           mosquitto_reason_string(reasons[index]));
+    return;
+  }
+  is_up_ = true;
+  unanswered_since_.reset();
+  // With a handler, the library formats a line for every message.
+  mosquitto_log_callback_set(client_.get(), nullptr);
+  if (options_.on_subscribed) options_.on_subscribed();
+}
+
+void Connection::check(int result) const {
+  if (!refusal_.empty()) throw Error("{}", refusal_);
+  if (result != MOSQ_ERR_SUCCESS) throw Error("{}", detail_.empty() ? mosquitto_strerror(result) : detail_);
+}
+
+int Connection::exchange() {
+  messages_ = 0;
+  // The library reads one packet at a time, and doesn't say whether there was one.
+  for (int reads = 0; reads <= messages_ && reads < kMessagesInABatch; ++reads)
+    check(mosquitto_loop_read(client_.get(), 1));
+  if (wants_to_write()) check(mosquitto_loop_write(client_.get(), 1));
+  check(mosquitto_loop_misc(client_.get()));
+  if (unanswered_since_ && BootClock::now() - *unanswered_since_ > kPatience)
+    throw Error("it does not answer");
+  return messages_;
+}
+
+bool Connection::is_keeping_up(Instant now) const {
+  return is_up_ && !wants_to_write() && now - unanswered_since_.value_or(now) < kProbeOverdue;
+}
+
+void Connection::publish(const std::string& topic, ByteView message, Instant now) {
+  check(mosquitto_publish(client_.get(), nullptr, topic.c_str(), static_cast<int>(message.size()),
+                          message.data(), 0, false));
+  if (unanswered_since_ || now < probe_at_) return;
+  check(mosquitto_unsubscribe(client_.get(), nullptr, kProbeTopic));
+  unanswered_since_ = now;
+  probe_at_ = now + kProbeEvery;
+}
+
+}  // namespace harborline::mqtt

@@ -1,0 +1,45 @@
+// One attempt to reach a broker, for as long as it lasts. It never blocks, but to look up the broker's name.
+#pragma once
+
+#include <mosquitto.h>
+
+#include <optional>
+
+#include "mqtt/session.h"
+
+namespace harborline::mqtt {
+
+// Any call may throw Error, with its cause, and that ends the connection.
+class Connection {
+ public:
+  Connection(const Broker& broker, const SessionOptions& options);
+  Connection(const Connection&) = delete;
+  Connection& operator=(const Connection&) = delete;
+
+  int descriptor() const { return mosquitto_socket(client_.get()); }
+  bool wants_to_write() const { return mosquitto_want_write(client_.get()); }
+  // Reads and writes what it can. Returns how many messages came.
+  int exchange();
+  bool is_up() const { return is_up_; }
+  // Nothing waits to be written, and the broker has lately shown that it reads.
+  bool is_keeping_up(Instant now) const;
+  void publish(const std::string& topic, ByteView message, Instant now);
+
+ private:
+  void secure(const Broker& broker);
+  void set_handlers();
+  void on_connect(int reason);
+  void on_subscribe(std::span<const int> reasons);
+  void check(int result) const;
+
+  const SessionOptions& options_;
+  bool is_up_ = false;
+  int messages_ = 0;
+  std::optional<Instant> unanswered_since_ = BootClock::now();
+  Instant probe_at_;
+  std::string refusal_;
+  std::string detail_;  // The library's own account of a failure.
+  std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
+};
+
+}  // namespace harborline::mqtt
