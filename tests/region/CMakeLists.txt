@@ -1,1 +1,1 @@
-harborline_test(region hl_region)
+harborline_test(region hl_region hl_released)

@@ -1,9 +1,10 @@
-// A region takes over a state in the positional layouts of 0.3.0.
+// A region takes over a state that was converted from the positional layouts of 0.3.0.
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
 #include "base/error.h"
 #include "region/keys.h"
+#include "released/values.h"
 #include "tests/region/street.h"
 
 namespace harborline::region {
@@ -33,7 +34,15 @@ class Upgrade : public testing::Test, protected Street {
   void store_home(RegionId holder, const Bytes& parked) {
     sites.at(home).committed[{Table::kHome, raw(liar)}] = packed(kOne, std::uint64_t{5}, holder, parked);
   }
+  void convert() {
+    for (Site& site : sites) {
+      replica::StoredReplica replica{.state = site.committed};
+      released::convert_values(replica, nullptr);
+      site.committed = replica.state;
+    }
+  }
   void expect_held_flag_after_two_takeovers() {
+    convert();
     for (int takeover = 0; takeover < 2; ++takeover) {
       fail_over(0);
       fail_over(1);
@@ -70,9 +79,9 @@ TEST_F(Upgrade, ADossierOnItsWayKeepsItsFlag) {
   expect_held_flag_after_two_takeovers();
 }
 
-TEST_F(Upgrade, AValueThatCannotBeReadStopsTheRegion) {
+TEST_F(Upgrade, AValueThatCannotBeReadStopsTheMigration) {
   sites[0].committed[{Table::kHome, raw(liar)}] = {kOne, 0};
-  EXPECT_THROW(fail_over(0), Error);
+  EXPECT_THROW(convert(), Error);
 }
 
 }  // namespace

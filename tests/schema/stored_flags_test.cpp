@@ -44,33 +44,6 @@ TEST(StoredFlags, AnEventKeepsEveryField) {
   EXPECT_EQ(read_flag_event(kKey, stored(event)), event);
 }
 
-TEST(StoredFlags, AReleasedFlagIsReadWithItsEvidenceAndIsHeld) {
-  const std::tuple truck{ObjectClass::kTruck, Vec2{1, 2}, Size{10, 2.5F, 3}};
-  const std::tuple sample{Duration{300ms},
-                          Vec2{5, 6},
-                          false,
-                          std::optional(truck),
-                          std::vector{std::tuple{VehicleId{7}, Vec2{8, 9}, true}},
-                          11.F,
-                          0.5F,
-                          0.25F};
-  const Bytes bytes =
-      encode(std::tuple{kLiar, std::uint32_t{2}, WallTime{5s}, FlagKind::kHidden, ObjectClass::kTruck,
-                        Vec2{3, 4}, std::vector{VehicleId{7}}, std::vector{sample}});
-  const FlagEvidence evidence = read_flag(kKey, bytes).value();
-  EXPECT_EQ(evidence.flag.hold, HoldCause::kUpgrade);
-  EXPECT_EQ(evidence.flag.serial, 2);
-  EXPECT_EQ(evidence.samples.at(0).reference.value().size.length, 10);
-  EXPECT_EQ(evidence.samples.at(0).trust, 0.25F);
-}
-
-TEST(StoredFlags, AReleasedClearanceClearsEveryEarlierFlag) {
-  const Bytes bytes =
-      encode(std::tuple{kLiar, std::uint32_t{2}, WallTime{5s}, std::string("ann"), std::string("mud")});
-  EXPECT_EQ(read_flag_event(kKey, bytes),
-            (FlagEvent{kLiar, 2, WallTime{5s}, "ann", "mud", FlagEventKind::kCleared}));
-}
-
 TEST(StoredFlags, AValueAboutAnotherVehicleOrNoneIsRefused) {
   EXPECT_FALSE(read_flag(kKey, stored(FlagEvidence{{VehicleId{1}}})));
   EXPECT_FALSE(read_flag(kKey, {}));

@@ -1,7 +1,6 @@
 #include "schema/stored_flags.h"
 
 #include "schema/records.h"
-#include "schema/released_flags.h"
 
 namespace harborline::schema {
 
@@ -9,14 +8,12 @@ Bytes stored(const FlagEvidence& evidence) { return serialize(to_message(evidenc
 Bytes stored(const FlagEvent& event) { return serialize(to_message(event)); }
 
 std::optional<FlagEvidence> read_flag(const Key& key, ByteView value) {
-  if (auto old = read_released_flag(value); old && raw(old->flag.vehicle) == key.id) return old;
   const auto message = parse<pb::FlagEvidence>(value);
   if (!message || message->flag().vehicle() != key.id) return std::nullopt;
   return from_message(*message);
 }
 
 std::optional<FlagEvent> read_flag_event(const Key& key, ByteView value) {
-  if (auto old = read_released_clearance(value); old && raw(old->vehicle) == key.id) return old;
   const auto message = parse<pb::FlagEvent>(value);
   if (!message || message->vehicle() != key.id) return std::nullopt;
   return from_message(*message);

@@ -1,5 +1,4 @@
-// Flags and their later events as values of a region's state. The readers also take those of 0.3.0 and
-// earlier.
+// Flags and their later events as values of a region's state.
 #pragma once
 
 #include "base/state.h"

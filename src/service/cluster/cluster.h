@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/endpoint.h"
+#include "base/format.h"
 #include "city/city.h"
 #include "cluster/enrolment.h"
 #include "cluster/placement.h"
@@ -89,6 +90,10 @@ struct Cluster {
   std::map<MakeId, std::string> trial_makes;
   std::map<GroupId, std::string> trial_groups;
   std::vector<Act> history;  // Oldest first.
+  // The one in force. It never falls.
+  Format format = spoken_formats().newest;
+  // The file that it was read from. The fields there that this program does not know are signed again.
+  std::shared_ptr<const Bytes> origin;
 
   // Brings `placement` in line with the city and the active nodes, moving as little as it can.
   void place_regions();

@@ -2,6 +2,7 @@
 
 #include "city/plan_codec.h"
 #include "cluster/cluster.pb.h"
+#include "cluster/unknown_fields.h"
 #include "schema/message.h"
 #include "trust/sensor_model_file.h"
 
@@ -93,7 +94,7 @@ void write(VehicleId vehicle, const std::optional<wire::PublicKey>& key, pb::Veh
 
 }  // namespace
 
-Bytes encode_content(const Cluster& cluster) {
+Bytes encode_content(const Cluster& cluster, ByteView earlier) {
   pb::Cluster message;
   message.set_version(cluster.version);
   message.set_map_generation(cluster.map_generation);
@@ -123,6 +124,8 @@ Bytes encode_content(const Cluster& cluster) {
   for (const auto& [id, name] : cluster.trial_makes) message.add_trial_makes(name);
   for (const auto& [id, name] : cluster.trial_groups) message.add_trial_groups(name);
   for (const Act& act : cluster.history) write(act, *message.add_history());
+  message.set_format(raw(cluster.format));
+  if (const auto parsed = schema::parse<pb::Cluster>(earlier)) keep_unknown_fields(*parsed, message);
   return schema::serialize(message);
 }
 
@@ -156,6 +159,8 @@ std::optional<Content> decode_content(ByteView bytes) {
   for (const std::string& name : message.trial_makes()) cluster.trial_makes[make_id(name)] = name;
   for (const std::string& name : message.trial_groups()) cluster.trial_groups[group_id(name, {})] = name;
   for (const pb::Act& entry : message.history()) cluster.history.push_back(read(entry));
+  cluster.format =
+      static_cast<Format>(std::clamp<std::uint32_t>(message.format(), raw(kFirstFormat), UINT8_MAX));
   return Content{std::move(cluster), from_message(message.plan()), message.sensor_model_json()};
 }
 

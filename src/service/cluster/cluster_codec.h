@@ -12,10 +12,9 @@ struct Content {
   std::string sensor_model_json;
 };
 
-Bytes encode_content(const Cluster& cluster);
+// The fields of `earlier` content that this program does not know stay with whatever they were part of.
+Bytes encode_content(const Cluster& cluster, ByteView earlier = {});
 std::optional<Content> decode_content(ByteView bytes);
-// Format 1, which releases up to 0.3.0 wrote.
-std::optional<Content> decode_released_content(ByteView bytes);
 
 // A part of the history, by itself.
 Bytes encode_acts(std::span<const Act> acts);

@@ -12,6 +12,7 @@
 #include "cluster/cluster_codec.h"
 #include "cluster/revocations.h"
 #include "cluster/succession.h"
+#include "released/cluster_file.h"
 #include "trust/sensor_model_file.h"
 #include "wire/dismissal.h"
 
@@ -21,9 +22,10 @@ namespace {
 using Address = decltype(Endpoint::address);
 
 constexpr std::array<char, 8> kMagic{'H', 'B', 'C', 'L', 'U', 'S', 'T', 'R'};
-constexpr std::uint32_t kFormat = 2;
-constexpr std::uint32_t kReleasedFormat = 1;
+constexpr std::uint32_t kPositionalFormat = 1;
 constexpr std::uint32_t kJoinedFormat = 3;
+// Its content is that of format 2, but every program that reads it keeps the fields that it does not know.
+constexpr std::uint32_t kFormat = 4;
 // While DNS is down each batch waits out one time-out. More at once take more threads.
 constexpr std::size_t kLookupsAtOnce = 128;
 
@@ -35,7 +37,9 @@ struct Envelope {
   Bytes content;
 
   // So that the signature covers the format too.
-  std::string_view purpose() const { return format == kReleasedFormat ? "cluster file" : "cluster file 2"; }
+  std::string purpose() const {
+    return format == kPositionalFormat ? "cluster file" : fmt::format("cluster file {}", format);
+  }
   void fields(auto& io) { io(magic, format, signature, content); }
 };
 
@@ -54,17 +58,15 @@ std::vector<Envelope> parts_of(ByteView bytes) {
   Reader start(bytes);
   start(file.magic, file.format);
   if (start.ok() && file.magic == kMagic) {
-    if (file.format < kReleasedFormat || file.format > kJoinedFormat)
-      throw Error("a cluster file of format {}, and this program reads up to {}", file.format, kJoinedFormat);
+    if (file.format < kPositionalFormat || file.format > kFormat)
+      throw Error("a cluster file of format {}, and this program reads up to {}", file.format, kFormat);
     if (file.format == kJoinedFormat) {
       file = decode<Joined>(bytes).value_or(Joined{});
     } else if (auto envelope = decode<Envelope>(bytes)) {
       file.parts.push_back(std::move(*envelope));
     }
   }
-  const auto is_known = [](const Envelope& part) {
-    return part.magic == kMagic && (part.format == kFormat || part.format == kReleasedFormat);
-  };
+  const auto is_known = [](const Envelope& part) { return part.magic == kMagic && part.format <= kFormat; };
   if (file.parts.empty() || !std::ranges::all_of(file.parts, is_known))
     throw Error("not a cluster file, or cut short");
   return std::move(file.parts);
@@ -74,7 +76,7 @@ Content content_of(const Envelope& envelope, const wire::PublicKey& authority) {
   if (!wire::verify(authority, envelope.purpose(), envelope.content, envelope.signature))
     throw Error("damaged, or signed by another cluster's authority");
   auto content =
-      (envelope.format == kReleasedFormat ? decode_released_content : decode_content)(envelope.content);
+      (envelope.format == kPositionalFormat ? released::decode_cluster : decode_content)(envelope.content);
   if (!content) throw Error("signed, but written by another version of harborline");
   return std::move(*content);
 }
@@ -143,7 +145,9 @@ Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority) {
     node.succession = succession ? wire::sign(authority, *succession) : wire::Signature{};
   }
   for (auto& [key, signature] : cluster.dismissals) signature = wire::dismiss(authority, key).signature;
-  Envelope envelope{.content = encode_content(cluster)};
+  Envelope origin = cluster.origin ? std::move(parts_of(*cluster.origin).front()) : Envelope{};
+  if (origin.format == kPositionalFormat) origin.content.clear();
+  Envelope envelope{.content = encode_content(cluster, origin.content)};
   envelope.signature = authority.sign(envelope.purpose(), envelope.content);
   return encode(envelope);
 }
@@ -167,7 +171,8 @@ ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cl
   give_known_addresses(*cluster, previous);
   Edition edition{cluster->version};
   crypto_generichash(edition.digest.data(), edition.digest.size(), bytes.data(), bytes.size(), nullptr, 0);
-  return {std::make_shared<const Bytes>(std::move(bytes)), std::move(cluster), edition};
+  cluster->origin = std::make_shared<const Bytes>(std::move(bytes));
+  return {cluster->origin, cluster, edition};
 }
 
 ClusterFile join(const ClusterFile& own, const ClusterFile& other) {

@@ -90,7 +90,7 @@ class Node {
         key_(folder_.key().secret),
         file_(keeper.newest()),
         self_(listing_of(*file_.cluster, key_)),
-        disk_(std::in_place, folder_.data_path(), self_.key),
+        disk_(std::in_place, folder_.data_path(), self_.key, file_.cluster->city.get()),
         sessions_(io_, file_, session_handlers()) {
     listen(options.threads > 0 ? options.threads
                                : default_lanes(*file_.cluster, self_.id, available_cores()));

@@ -29,7 +29,7 @@ std::vector<FlagOutcome> outcomes_in(const std::string& packed) {
   return decode<std::vector<FlagOutcome>>(schema::bytes_in(packed)).value_or(std::vector<FlagOutcome>{});
 }
 
-// The setting holds a flag only while it is on, and 0.4.0 stored it in a way that may mean the same.
+// The setting holds a flag only while it is on, and kOldSetting may mean the same.
 bool is_lasting_hold(const FlagOutcome& outcome) {
   constexpr std::array kPassing{HoldCause::kNone, HoldCause::kSetting, HoldCause::kOldSetting};
   return outcome.kind == FlagEventKind::kConfirmed ||

@@ -4,12 +4,14 @@
 
 #include "base/error.h"
 #include "base/wide_text.h"
+#include "released/sensor_model.h"
 #include "sight/view.h"
+#include "trust/model_fields.h"
 
 namespace harborline::trust {
 namespace {
 
-using Json = nlohmann::json;
+using namespace model_fields;
 using sight::Tree;
 using Features = std::span<const sight::FeatureTraits>;
 
@@ -17,64 +19,6 @@ constexpr int kFormat = 2;
 constexpr std::size_t kMaxFileBytes = 32 << 20;
 constexpr int kMaxNesting = 16;
 constexpr std::size_t kMaxTrees = 400;  // Each costs every missed look some nanoseconds.
-
-struct Bounds {
-  float low;
-  float high;
-};
-constexpr Bounds kRate{1e-5F, 100};
-constexpr Bounds kSeconds{0.3F, 600};
-constexpr Bounds kNats{-50, 50};
-
-// One JSON object, every key of which must be used.
-class Fields {
- public:
-  Fields(const Json& object, std::string path) : object_(object), path_(std::move(path)) {
-    if (!object.is_object()) throw Error("{} must be an object", path_.empty() ? "the model" : path_);
-  }
-
-  const Json* find(std::string_view key) {
-    known_.emplace_back(key);
-    const auto found = object_.find(key);
-    return found == object_.end() ? nullptr : &*found;
-  }
-  std::string path(std::string_view key) const { return fmt::format("{}/{}", path_, key); }
-
-  void number(std::string_view key, Bounds bounds, float& value) {
-    if (const Json* given = find(key)) value = number_of(*given, path(key), bounds);
-  }
-  void object(std::string_view key, auto read) {
-    const Json* given = find(key);
-    if (given == nullptr) return;
-    Fields inner(*given, path(key));
-    read(inner);
-    inner.finish();
-  }
-  void numbers(std::string_view key, const auto& names, Bounds bounds, auto& values) {
-    object(key, [&](Fields& inner) {
-      for (std::size_t index = 0; index < names.size(); ++index)
-        inner.number(names[index], bounds, values[index]);
-    });
-  }
-  void finish() const {
-    for (const auto& item : object_.items()) {
-      if (std::ranges::find(known_, item.key()) == known_.end())
-        throw Error("{} is not a field of a sensor model. Those allowed there are {}", path(item.key()),
-                    fmt::join(known_, ", "));
-    }
-  }
-
-  static float number_of(const Json& given, std::string_view path, Bounds bounds) {
-    if (!given.is_number() || given.get<float>() < bounds.low || given.get<float>() > bounds.high)
-      throw Error("{} must be a number from {} to {}", path, bounds.low, bounds.high);
-    return given.get<float>();
-  }
-
- private:
-  const Json& object_;
-  std::string path_;
-  std::vector<std::string> known_;
-};
 
 // A tree is a leaf's value, or [feature, threshold, the tree below it, the tree from it up].
 void read_tree(const Json& json, Features features, std::size_t node, Tree& tree) {
@@ -155,51 +99,6 @@ MakeModel read_make(Fields fields, MakeModel model) {
   return model;
 }
 
-// Format 1 has one model for every make. Each of its values scales today's by as much as it did its own
-// default.
-MakeModel read_format_1(Fields& fields, MakeModel model) {
-  constexpr ByFamily<float> kMissLimitsS{2.75F, 6, 2.7F, 2};
-  constexpr ByFamily<float> kGhostLimitsS{2.4F, 2.6F, 2.8F, 2.8F};
-  const auto ratio = [](Fields& from, std::string_view key, Bounds bounds, float usual) {
-    float value = usual;
-    from.number(key, bounds, value);
-    return value / usual;
-  };
-  const auto nearest_band = [](Fields& from, std::string_view key, Bounds bounds) -> std::optional<float> {
-    const Json* list = from.find(key);
-    if (list == nullptr || (list->is_array() && list->empty())) return std::nullopt;
-    if (!list->is_array()) throw Error("{} must be a list", from.path(key));
-    for (const Json& value : *list) Fields::number_of(value, from.path(key), bounds);
-    return list->front().get<float>();
-  };
-  const auto scale = [&](Lie lie, std::size_t family, float by) {
-    float& limit_s = model.limits_s[raw(lie)][family];
-    limit_s = std::clamp(limit_s * by, kSeconds.low, kSeconds.high);
-  };
-  const float moved = ratio(fields, "moved_limit_s", kSeconds, 1.8F);
-  const float mislabelled = ratio(fields, "mislabel_limit_s", kSeconds, 2.5F);
-  for (const auto& [rate, key, usual] : {std::tuple(kPlaceVariance, "position_sigma_m", 0.33F),
-                                         std::tuple(kSizeVariance, "size_sigma", 0.075F)}) {
-    const float sigmas = ratio(fields, key, {0.01F, 10}, usual);
-    for (Rates* rates : {&model.usual, &model.least})
-      (*rates)[rate] = std::clamp((*rates)[rate] * sigmas * sigmas, kRate.low, kRate.high);
-  }
-  ratio(fields, "ghost_recurrence", kRate, 1);
-  for (std::size_t family = 0; family < kFamilyCount; ++family) {
-    scale(Lie::kMoved, family, moved);
-    scale(Lie::kResized, family, mislabelled);
-    scale(Lie::kReclassified, family, mislabelled);
-    fields.object(kFamilyNames[family], [&](Fields& inner) {
-      nearest_band(inner, "miss_rate", kRate);
-      scale(Lie::kHidden, family,
-            nearest_band(inner, "miss_limit_s", kSeconds).value_or(kMissLimitsS[family]) /
-                kMissLimitsS[family]);
-      scale(Lie::kPhantom, family, ratio(inner, "ghost_limit_s", kSeconds, kGhostLimitsS[family]));
-    });
-  }
-  return model;
-}
-
 SensorModel read_model(const Json& json, const MakeModel& defaults) {
   Fields fields(json, "");
   const Json* format = fields.find("format");
@@ -207,7 +106,8 @@ SensorModel read_model(const Json& json, const MakeModel& defaults) {
     throw Error("not a sensor model: \"format\" must be 1 or {}", kFormat);
   std::vector<MakeModel> makes;
   if (*format == 1) {
-    if (MakeModel make = read_format_1(fields, defaults); make != defaults) makes.push_back(std::move(make));
+    if (MakeModel make = released::read_model_of_format_1(fields, defaults); make != defaults)
+      makes.push_back(std::move(make));
   } else if (const Json* list = fields.find("makes")) {
     if (!list->is_array()) throw Error("/makes must be a list");
     for (const Json& make : *list)

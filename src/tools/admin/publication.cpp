@@ -170,7 +170,7 @@ void Publication::list_vehicles() {
   }
   const cluster::Issuer issuer(authority_, before_.cluster);
   for (const auto& [id, enrolment] : draft_.vehicles) {
-    // Only the authority can tell whether a key that 0.3.0 revoked is still the vehicle's latest.
+    // Only the authority can tell whether a key that is listed as revoked is still the vehicle's latest.
     const auto revoked = draft_.revoked_keys.lower_bound({id, {}});
     if (revoked != draft_.revoked_keys.end() && revoked->first == id &&
         draft_.is_revoked(id, issuer.key_of(enrolment).public_key()))

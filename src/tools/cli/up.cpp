@@ -3,6 +3,7 @@
 #include "base/counted.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
+#include "released/sensor_model.h"
 
 namespace harborline::cli {
 namespace {
@@ -64,7 +65,7 @@ void require_same(const cluster::Directory& directory, const FoundingOptions& fo
     return has_model(directory, cluster, trust::read_sensor_model(founding.sensor_model, defaults));
   };
   if (!founding.sensor_model.empty() && !is_stored_with(trust::built_in_model()) &&
-      !is_stored_with(trust::built_in_model_of_0_4_0())) {
+      !is_stored_with(released::earlier_built_in_model())) {
     differs(has_act([](const cluster::Act& act) { return act.detail.starts_with("sensor model"); }),
             "another sensor model", "publish --sensor-model");
   }

@@ -9,15 +9,15 @@ namespace {
 
 using trust::Firmness;
 
-// The dossier and the ledger each know things that the other may not. 0.4.0 kept confirmations only as
-// events, and merging two copies of a dossier holds a flag with no event, which no operator can then have
+// The dossier and the ledger each know things that the other may not. A confirmation may be only an
+// event, and merging two copies of a dossier holds a flag with no event, which no operator can then have
 // seen.
 Firmness firmness_to_accept(const trust::OpenFlag& flag, const LedgerFlag* listed, bool ledger_is_whole) {
   const Firmness own = trust::firmness_of(flag);
   if (listed != nullptr && listed->state == FlagState::kConfirmed) return Firmness::kConfirmed;
   if (listed == nullptr || !ledger_is_whole || own == Firmness::kConfirmed) return own;
   if (listed->state != FlagState::kOpen) return std::min(own, Firmness::kHeld);
-  // An operator's act that is missing from the ledger is one that 0.4.0 dropped.
+  // An operator's act that is missing from the ledger was dropped with no record of its outcome.
   return flag.hold == HoldCause::kOperator && own == Firmness::kPerhapsConfirmed ? own : Firmness::kOpen;
 }
 

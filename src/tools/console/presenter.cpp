@@ -78,7 +78,7 @@ Json outcomes_of(FlagEventKind kind, const std::vector<Outcome>& outcomes) {
       {"outcomes", std::move(list)}};
 }
 
-// A record without a group, such as a flag of 0.3.0, has those of today's enrolment.
+// A record without a group has those of today's enrolment.
 Json Presenter::make_and_group(VehicleId vehicle, MakeId make, GroupId group) {
   const bool is_recorded = group != GroupId{};
   const auto enrolment = is_recorded ? cluster::Enrolment{.group = enrolled_.group(group, vehicle),

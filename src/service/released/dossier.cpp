@@ -1,9 +1,17 @@
-#include "trust/released_dossier.h"
+#include "released/dossier.h"
 
 #include "base/codec.h"
+#include "schema/message.h"
+#include "trust/dossier.h"
+#include "trust/dossier.pb.h"
 
-namespace harborline::trust {
+namespace harborline::released {
 namespace {
+
+using namespace trust;
+
+// No positional dossier begins so: its first field is a number in its shortest form, and this is a long zero.
+constexpr std::string_view kMark{"\x80\x00", 2};
 
 // The evidence that convicted a pair, and the slow sum.
 constexpr float kPairNats = 12;
@@ -67,9 +75,7 @@ Pair pair_of(const ReleasedPair& old, std::uint32_t serial) {
           .serial = old.tier == kFlaggedTier ? serial : 0};
 }
 
-}  // namespace
-
-std::optional<Dossier> read_released_dossier(ByteView bytes) {
+std::optional<Dossier> read_positional(ByteView bytes) {
   auto old = decode<ReleasedDossier>(bytes);
   if (!old || old->flags > old->flags_raised || old->trust < 0 || old->trust > 1 ||
       std::min({old->agreed, old->disagreed, old->slow_sum}) < 0)
@@ -98,4 +104,41 @@ std::optional<Dossier> read_released_dossier(ByteView bytes) {
   return dossier;
 }
 
-}  // namespace harborline::trust
+// 0.4.0 had other numbers in the places of a pair's `agreed_s` and `piece`, and kept fewer cues of a run of
+// misses. Those are taken to be as in the open, so that no evidence is lost. False if nothing is to change.
+bool convert_pairs(google::protobuf::RepeatedField<std::int32_t>& column) {
+  constexpr int kHasBeta = 1 << 12;
+  constexpr int kHasHeights = 1 << 14;
+  constexpr std::size_t kAgreed = 6, kLength = 7, kPiece = 12, kNumbers = 13, kCuesOfAMiss = 14;
+  constexpr float kCueSteps = 200;
+  if (column.empty() || (column[0] & kHasBeta) != 0) return false;
+  std::vector<std::int32_t> converted;
+  for (std::span<const std::int32_t> rest(column.data(), column.size()); !rest.empty();) {
+    if (rest.size() < kNumbers) return false;
+    const std::size_t cues = rest[kLength] == 0 ? 0 : (rest[0] & 7) == raw(Lie::kHidden) ? kCuesOfAMiss : 1;
+    if (rest.size() < kNumbers + cues) return false;
+    const auto old = rest.first(kNumbers + cues);
+    const auto pair = converted.insert(converted.end(), old.begin(), old.end());
+    pair[0] |= kHasBeta | kHasHeights;
+    pair[kAgreed] = pair[kPiece] = 0;
+    for (std::size_t cue = cues; cues == kCuesOfAMiss && cue < kCueCount; ++cue)
+      converted.push_back(static_cast<std::int32_t>(std::lround(open_view(0).at(cue) * kCueSteps)));
+    rest = rest.subspan(old.size());
+  }
+  column.Assign(converted.begin(), converted.end());
+  return true;
+}
+
+}  // namespace
+
+void convert_dossier(std::string& stored) {
+  if (!stored.starts_with(kMark)) {
+    if (const auto old = read_positional(schema::bytes_in(stored)))
+      stored = schema::field_of(trust::stored(*old));
+  } else if (auto message = schema::parse<pb::Dossier>(schema::bytes_in(stored).subspan(kMark.size()));
+             message && convert_pairs(*message->mutable_pairs())) {
+    stored = std::string(kMark) + message->SerializeAsString();
+  }
+}
+
+}  // namespace harborline::released

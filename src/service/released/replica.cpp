@@ -1,8 +1,9 @@
-#include "replica/released_layouts.h"
+#include "released/replica.h"
 
 #include "base/codec.h"
+#include "replica/messages.h"
 
-namespace harborline::replica {
+namespace harborline::released {
 namespace {
 
 struct ReleasedHeader {
@@ -16,16 +17,17 @@ struct ReleasedHeader {
   void fields(auto& io) { io(format, promise, version, generation, seats, leaving_and_joining); }
 };
 
-struct ReleasedVouch : VouchRecord {
+struct ReleasedVouch : replica::VouchRecord {
   void fields(auto& io) { io(time, by, reason, disk, epoch, sequence, given_up); }
 };
 
 }  // namespace
 
-std::optional<pb::Header> read_released_header(ByteView bytes) {
+// It begins with a byte that no protobuf message can.
+void convert_header(Bytes& bytes) {
   const auto old = decode<ReleasedHeader>(bytes);
-  if (!old || old->format != 1) return std::nullopt;
-  Membership membership{{old->generation}};
+  if (!old || old->format != 1) return;
+  replica::Membership membership{{old->generation}};
   for (const auto& [node, since] : old->seats) membership.roster.nodes.push_back(node);
   if (old->leaving_and_joining) {
     const auto [leaving, joining] = *old->leaving_and_joining;
@@ -33,13 +35,16 @@ std::optional<pb::Header> read_released_header(ByteView bytes) {
     std::erase(membership.next, leaving);
     if (joining) membership.next.push_back(*joining);
   }
-  pb::Header header;
+  replica::pb::Header header;
   header.set_promise(raw(old->promise));
-  if (old->version) write({old->version->first, old->version->second}, *header.mutable_version());
+  if (old->version) replica::write({old->version->first, old->version->second}, *header.mutable_version());
   write(membership, *header.mutable_membership());
-  return header;
+  bytes = schema::serialize(header);
 }
 
-std::optional<VouchRecord> read_released_vouch(ByteView bytes) { return decode<ReleasedVouch>(bytes); }
+void convert_vouch(Bytes& bytes) {
+  if (replica::read_vouch(bytes)) return;
+  if (const auto old = decode<ReleasedVouch>(bytes)) bytes = replica::stored(*old);
+}
 
-}  // namespace harborline::replica
+}  // namespace harborline::released

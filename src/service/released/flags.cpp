@@ -1,8 +1,8 @@
-#include "schema/released_flags.h"
+#include "released/flags.h"
 
 #include "base/codec.h"
 
-namespace harborline::schema {
+namespace harborline::released {
 namespace {
 
 // These layouts are frozen.
@@ -49,7 +49,7 @@ EvidenceSample upgraded(const ReleasedSample& old) {
 
 }  // namespace
 
-std::optional<FlagEvidence> read_released_flag(ByteView value) {
+std::optional<FlagEvidence> read_flag(ByteView value) {
   FlagEvidence evidence{.flag = {.hold = HoldCause::kUpgrade}};
   FlagRecord& flag = evidence.flag;
   std::vector<ReleasedSample> samples;
@@ -61,7 +61,7 @@ std::optional<FlagEvidence> read_released_flag(ByteView value) {
   return evidence;
 }
 
-std::optional<FlagEvent> read_released_clearance(ByteView value) {
+std::optional<FlagEvent> read_clearance(ByteView value) {
   FlagEvent event{.kind = FlagEventKind::kCleared};
   Reader reader(value);
   reader(event.vehicle, event.serial, event.time, event.by, event.reason);
@@ -69,4 +69,4 @@ std::optional<FlagEvent> read_released_clearance(ByteView value) {
   return event;
 }
 
-}  // namespace harborline::schema
+}  // namespace harborline::released

@@ -2,10 +2,10 @@
 
 #include "base/state.h"
 
-namespace harborline::custody {
+namespace harborline::released {
 
 // Rewrites the custody tables that 0.3.0 and earlier stored. The dossiers in them stay as they are.
 // Throws Error if a value can't be read.
-void convert_released(const State& state, Changes& out);
+void convert_custody(const State& state, Changes& out);
 
-}  // namespace harborline::custody
+}  // namespace harborline::released

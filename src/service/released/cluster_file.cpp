@@ -1,11 +1,12 @@
 // Reads the positional content of a cluster file of format 1. These layouts are frozen.
+#include "released/cluster_file.h"
+
 #include <nlohmann/json.hpp>
 
 #include "base/codec.h"
 #include "base/contains.h"
-#include "cluster/cluster_codec.h"
 
-namespace harborline::cluster {
+namespace harborline::released {
 namespace {
 
 using Key = std::array<std::uint8_t, 32>;
@@ -113,10 +114,10 @@ CityPlan plan_of(const ReleasedPlan& released) {
 
 }  // namespace
 
-std::optional<Content> decode_released_content(ByteView bytes) {
+std::optional<cluster::Content> decode_cluster(ByteView bytes) {
   const auto released = decode<ReleasedContent>(bytes);
   if (!released) return std::nullopt;
-  Cluster cluster{.version = released->version, .map_generation = released->map_generation};
+  cluster::Cluster cluster{.version = released->version, .map_generation = released->map_generation};
   for (const ReleasedNode& node : released->nodes) {
     cluster.nodes.push_back({.id = node.id,
                              .name = node.name,
@@ -124,12 +125,12 @@ std::optional<Content> decode_released_content(ByteView bytes) {
                              .key = node.key,
                              .host = node.host,
                              .metrics_port = node.metrics_port,
-                             .standing = static_cast<Standing>(node.standing)});
+                             .standing = static_cast<cluster::Standing>(node.standing)});
   }
   for (const auto& [name, key] : released->operators) cluster.operators.push_back({name, key});
   cluster.revoked_keys.insert(released->revoked.begin(), released->revoked.end());
   cluster.placement = released->placement;
-  return Content{std::move(cluster), plan_of(released->plan), json_of(released->model)};
+  return cluster::Content{std::move(cluster), plan_of(released->plan), json_of(released->model)};
 }
 
-}  // namespace harborline::cluster
+}  // namespace harborline::released

@@ -1,13 +1,15 @@
 // The positional layouts of 0.3.0 and earlier. They are frozen.
-#include "custody/released_values.h"
+#include "released/custody.h"
 
 #include "base/codec.h"
 #include "base/error.h"
 #include "custody/custody.pb.h"
 #include "schema/message.h"
 
-namespace harborline::custody {
+namespace harborline::released {
 namespace {
+
+namespace pb = custody::pb;
 
 constexpr std::uint8_t kVersionByte = 1;
 constexpr std::uint16_t kParked = 0xFFFF;
@@ -22,7 +24,7 @@ std::tuple<Fields...> read(const Key& key, ByteView value) {
 
 }  // namespace
 
-void convert_released(const State& state, Changes& out) {
+void convert_custody(const State& state, Changes& out) {
   for (const auto& [key, value] : state) {
     if (key.table == Table::kHeld) {
       pb::Holding holding;
@@ -53,4 +55,4 @@ void convert_released(const State& state, Changes& out) {
   }
 }
 
-}  // namespace harborline::custody
+}  // namespace harborline::released

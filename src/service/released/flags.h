@@ -4,10 +4,10 @@
 #include "base/bytes.h"
 #include "model/evidence.h"
 
-namespace harborline::schema {
+namespace harborline::released {
 
 // Those versions held every flag, and so the flag is held.
-std::optional<FlagEvidence> read_released_flag(ByteView value);
-std::optional<FlagEvent> read_released_clearance(ByteView value);
+std::optional<FlagEvidence> read_flag(ByteView value);
+std::optional<FlagEvent> read_clearance(ByteView value);
 
-}  // namespace harborline::schema
+}  // namespace harborline::released

@@ -1,0 +1,1 @@
+harborline_test(released hl_released)
