@@ -8,8 +8,9 @@
 
 #include "base/codec.h"
 #include "node/disk_thread.h"
-#include "node/released_store.h"
 #include "node/store.pb.h"
+#include "released/store.h"
+#include "released/values.h"
 #include "replica/messages.h"
 #include "tests/cluster/sample.h"
 
@@ -51,6 +52,14 @@ class StoreTest : public testing::Test {
     for (auto& [region, header, state, lost] : Store(path, owner).take_replicas())
       contents[region] = {header, state};
     return contents;
+  }
+
+  static void convert(Contents& contents) {
+    for (auto& [region, stored] : contents) {
+      replica::StoredReplica replica{region, stored.first, stored.second};
+      released::convert_values(replica, nullptr);
+      stored = {replica.header, replica.state};
+    }
   }
 
   // Returns its owner.
@@ -199,7 +208,7 @@ TEST_F(StoreTest, PassesOverAWorkingFileThatIsNewerThanTheLog) {
     working.set_header(schema::field_of(Bytes{serial}));
     const Bytes value{serial};
     replica::write(kWorking, &value, *working.mutable_values());
-    DataFile(folder / name).write_at(0, wrap(working));
+    DataFile(folder / name).write_at(0, wrap(working, kFirstFormat));
   };
   write_file("working-r1.0", 3, logged.header);
   write_file("working-r1.1", 4, Bytes{4});
@@ -222,11 +231,12 @@ TEST_F(StoreTest, NoticesDamageToAReleasedFormatBeforeItMigratesIt) {
 TEST_F(StoreTest, MigratesTheSecondFormatWholeThoughAnEarlierAttemptLeftALog) {
   const wire::PublicKey owner = copy_released("format-2");
   Contents stored;
-  for (const replica::DiskWrite& write : read_released_store(Database(folder / "replicas.db"), 2)) {
+  for (const replica::DiskWrite& write : released::read_database(Database(folder / "replicas.db"), 2)) {
     stored[write.region].first = write.header;
     apply_changes(*write.changes, stored[write.region].second);
   }
   ASSERT_EQ(stored.size(), 6);
+  convert(stored);
   RecordLog::create(folder, {{write_of(9, {1}, {})}});
   for (int start = 0; start < 2; ++start) EXPECT_EQ(contents_of(folder, owner), stored);
 }
@@ -256,8 +266,12 @@ TEST_F(StoreTest, TakesOverTheThirdFormatWholeAndLabelsItSoThatItsReleaseRefuses
   const std::map<RegionId, replica::StoredReplica> logged = RecordLog(folder).replicas();
   const Contents opened = contents_of(folder, owner);
   ASSERT_EQ(opened.size(), 6);
-  for (const auto& [region, replica] : logged)
+  for (auto [region, replica] : logged) {
+    const std::size_t values = replica.state.size();
+    released::convert_values(replica, nullptr);
+    EXPECT_EQ(replica.state.size(), values);
     EXPECT_TRUE(std::ranges::includes(opened.at(region).second, replica.state));
+  }
   EXPECT_TRUE(opened.at(RegionId{1}).second.contains({Table::kWorking, 2}));
   EXPECT_EQ(contents_of(folder, owner), opened);
 
@@ -347,6 +361,7 @@ TEST_F(StoreTest, MigratesTheFirstFormatWhole) {
     }
   }
   ASSERT_EQ(stored.size(), 6);
+  convert(stored);
   EXPECT_EQ(contents_of(folder, owner), stored);
 
   Store(folder, owner).commit({{write_of(0, {1}, {{kFirst, Bytes{2}}})}});

@@ -85,20 +85,22 @@ bool has_revocations_of(const Cluster& cluster, const Cluster& other) {
   const auto is_let_in = [&](const Node& node) {
     return node.is_revoked() && cluster.node_with(node.key) != nullptr;
   };
-  return std::ranges::includes(revoking_acts(cluster), revoking_acts(other)) &&
+  return cluster.format >= other.format &&
+         std::ranges::includes(revoking_acts(cluster), revoking_acts(other)) &&
          std::ranges::includes(cluster.revoked_keys, other.revoked_keys) &&
          std::ranges::none_of(other.nodes, is_let_in) &&
          std::ranges::all_of(other.nodes, [&](const Node& node) { return knows(cluster, node); });
 }
 
 void take_revocations(Cluster& cluster, const Cluster& other) {
+  cluster.format = std::max(cluster.format, other.format);  // A raised format shuts out older programs.
   take_sole_keys(cluster, other);
   cluster.revoked_keys.insert(other.revoked_keys.begin(), other.revoked_keys.end());
   for (const auto& [key, signature] : other.dismissals) {
     if (!other.displaced.contains(key) && cluster.displaced.erase(key) > 0) cluster.dismissals.erase(key);
     cluster.dismissals.emplace(key, signature);
   }
-  // A file that 0.4.0 signed has no dismissals, but it marks its revoked nodes and names its revoked
+  // A file of format 2 may have no dismissals, but it marks its revoked nodes and names its revoked
   // operators.
   for (const Node& node : other.nodes) {
     if (node.is_revoked()) cluster.dismissals.try_emplace(node.key);

@@ -1,7 +1,5 @@
-// A file of checksummed protobuf messages, with failures as exceptions.
+// A file of a store, with failures as exceptions.
 #pragma once
-
-#include <google/protobuf/message_lite.h>
 
 #include <filesystem>
 
@@ -17,11 +15,6 @@ class Unreadable : public Error {
 };
 
 std::uint64_t hash_of(ByteView bytes, std::uint64_t seed = 0);
-
-// A checksum, a length, and the message.
-Bytes wrap(const google::protobuf::MessageLite& message);
-// Reads what `wrap` wrote, and returns its size. 0 if `bytes` don't begin with all of that, undamaged.
-std::size_t unwrap(ByteView bytes, google::protobuf::MessageLite& message);
 
 class DataFile {
  public:

@@ -26,10 +26,10 @@ std::size_t bytes_in(const replica::DiskWrite& write) {
 
 }  // namespace
 
-DiskThread::DiskThread(std::filesystem::path folder, const wire::PublicKey& owner)
+DiskThread::DiskThread(std::filesystem::path folder, const wire::PublicKey& owner, const City* map)
     : folder_(std::move(folder)) {
   try {
-    open(owner);
+    open(owner, map);
   } catch (const LaterFormat& error) {
     throw Error("{}: {}", folder_.string(), error.what());
   } catch (const std::runtime_error& error) {
@@ -37,9 +37,9 @@ DiskThread::DiskThread(std::filesystem::path folder, const wire::PublicKey& owne
   }
 }
 
-void DiskThread::open(const wire::PublicKey& owner) {
+void DiskThread::open(const wire::PublicKey& owner, const City* map) {
   try {
-    read_store(owner);
+    read_store(owner, map);
   } catch (const Corruption& damage) {
     const std::filesystem::path aside = Store::set_aside(folder_);
     spdlog::error("the store can't be used: {}. It is now in {}, and this node recovers from its peers",
@@ -50,10 +50,10 @@ void DiskThread::open(const wire::PublicKey& owner) {
 }
 
 // A file that still can't be read, on a disk that works, is damaged.
-void DiskThread::read_store(const wire::PublicKey& owner) {
+void DiskThread::read_store(const wire::PublicKey& owner, const City* map) {
   for (bool disk_works = false; !store_; disk_works = true) {
     try {
-      store_.emplace(folder_, owner);
+      store_.emplace(folder_, owner, map);
     } catch (const Unreadable& error) {
       if (disk_works) throw Corruption("{}", error.what());
       if (!probe()) throw;
@@ -123,6 +123,7 @@ bool DiskThread::commit_next(const std::stop_token& stop) {
   lock.unlock();
 
   const Instant began = read_clocks().mono;
+  store_->use_format(format_);
   store_->commit(batch.writes);
 
   lock.lock();

@@ -30,11 +30,13 @@ class DiskThread {
   };
 
   // Reads the store. One that is damaged is set aside. On a disk that doesn't work it counts as failed.
-  DiskThread(std::filesystem::path folder, const wire::PublicKey& owner);
+  DiskThread(std::filesystem::path folder, const wire::PublicKey& owner, const City* map = nullptr);
 
   std::vector<replica::StoredReplica> take_replicas();
   void start(Handlers handlers);
   void submit(std::size_t lane, std::vector<replica::DiskWrite> writes);
+  // For every write that is submitted after this.
+  void use_format(Format format) { format_ = format; }
   // Gives up on a sync that hangs. Call it once a second.
   void watch();
   DiskCounters counters() const;
@@ -46,8 +48,8 @@ class DiskThread {
     std::size_t bytes = 0;
   };
 
-  void open(const wire::PublicKey& owner);
-  void read_store(const wire::PublicKey& owner);
+  void open(const wire::PublicKey& owner, const City* map);
+  void read_store(const wire::PublicKey& owner, const City* map);
   void run(const std::stop_token& stop);
   bool commit_next(const std::stop_token& stop);
   bool probe() const;
@@ -57,6 +59,7 @@ class DiskThread {
   std::optional<Store> store_;
   std::string unreadable_;  // Why there is no store.
   Handlers handlers_;
+  std::atomic<Format> format_{};
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;

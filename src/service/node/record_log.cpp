@@ -80,7 +80,8 @@ void RecordLog::create(const std::filesystem::path& folder, std::span<const repl
   sync_path(folder);
 }
 
-RecordLog::RecordLog(const std::filesystem::path& folder) : RecordLog(folder, Empty{}) {
+RecordLog::RecordLog(const std::filesystem::path& folder, Format format) : RecordLog(folder, Empty{}) {
+  use_format(format);
   const std::map<std::uint64_t, Found> found = read_entries();
   if (found.empty()) throw Corruption("its log is gone");
   const Found& newest = found.rbegin()->second;
@@ -103,7 +104,8 @@ RecordLog::RecordLog(const std::filesystem::path& folder) : RecordLog(folder, Em
     }
   }
   // The kernel need not drop its cache when it is asked to. Only this entry's sync can have failed.
-  files_.at(file_).write_at(newest.begin, wrap(newest.entry));
+  const Bytes written = files_.at(file_).read_all();
+  files_.at(file_).write_at(newest.begin, ByteView(written).first(newest.end).subspan(newest.begin));
   for (const DataFile& file : files_) file.sync_and_uncache();
   if (first_in_file_ == oldest_needed_) return;
   for (const auto& [region, replica] : replicas_) to_copy_.insert(region);
@@ -141,7 +143,7 @@ void RecordLog::write_entry(pb::LogEntry& entry, std::uint64_t oldest_needed) {
   entry.set_serial(next_serial_++);
   entry.set_oldest_needed(oldest_needed);
   entry.mutable_file_bytes()->Assign(file_bytes_.begin(), file_bytes_.end());
-  Bytes bytes = wrap(entry);
+  Bytes bytes = wrap(entry, format_);
   bytes.resize(whole_pages(bytes.size()));
   files_.at(file_).write_at(end_, bytes);
   files_.at(file_).sync();

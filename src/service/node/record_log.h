@@ -5,6 +5,7 @@
 #include <span>
 
 #include "node/data_file.h"
+#include "node/entry_layout.h"
 #include "replica/disk.h"
 
 namespace harborline::node {
@@ -23,11 +24,14 @@ class RecordLog {
   // Replaces any log in the folder with one of a single entry.
   static void create(const std::filesystem::path& folder, std::span<const replica::DiskWrite> writes);
   // Throws Corruption unless both files have their length, and every entry but the very last is whole.
-  explicit RecordLog(const std::filesystem::path& folder);
+  explicit RecordLog(const std::filesystem::path& folder, Format format = spoken_formats().oldest);
 
   const std::map<RegionId, replica::StoredReplica>& replicas() const { return replicas_; }
   // All or none.
   void append(std::span<const replica::DiskWrite> writes);
+  // For the entries that follow.
+  void use_format(Format format) { format_ = format; }
+  Format format() const { return format_; }
 
  private:
   struct Empty {};
@@ -44,6 +48,7 @@ class RecordLog {
   std::array<DataFile, 2> files_;
   std::array<std::size_t, 2> file_bytes_{};
   std::map<RegionId, replica::StoredReplica> replicas_;
+  Format format_ = spoken_formats().oldest;
   std::size_t file_ = 0;
   std::size_t end_ = 0;
   std::size_t limit_ = 0;

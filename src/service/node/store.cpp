@@ -2,13 +2,11 @@
 
 #include "base/replace_file.h"
 #include "base/time.h"
-#include "node/released_store.h"
+#include "released/store.h"
 
 namespace harborline::node {
 namespace {
 
-constexpr std::int64_t kFormat = 5;
-constexpr std::int64_t kFormatWithWorkingFiles = 3;
 constexpr const char* kLabelName = "replicas.db";
 
 // Locking comes first, or SQLite makes a shared-memory file.
@@ -33,18 +31,47 @@ std::optional<std::int64_t> read_format(const Database& database, const wire::Pu
   if (!row.next_row()) return std::nullopt;
   const std::int64_t format = row.number(0);
   if (row.number(2) != checksum_of(row.bytes(1), format)) throw Corruption("its label is damaged");
-  if (format > kFormat)
-    throw LaterFormat("the data is of format {}, and this program reads up to {}", format, kFormat);
+  if (format > raw(spoken_formats().newest))
+    throw LaterFormat("the data is of format {}, and this program reads up to {}", format,
+                      raw(spoken_formats().newest));
   if (!std::ranges::equal(row.bytes(1), owner)) throw Corruption("it is another node's");
   return format;
 }
 
-void log_working_files(const std::filesystem::path& folder) {
-  RecordLog log(folder);
-  std::vector<replica::DiskWrite> writes;
-  for (const auto& [region, replica] : log.replicas()) writes.push_back(read_working_files(folder, replica));
-  log.append(writes);
+void write_label(Database& database, const wire::PublicKey& owner, Format format) {
+  const std::int64_t number = raw(format);
+  database.execute("BEGIN; DROP TABLE IF EXISTS replica; DROP TABLE IF EXISTS entry; DELETE FROM label");
+  Statement(database, "INSERT INTO label VALUES(?, ?, ?)")
+      .run(number, ByteView(owner), checksum_of(owner, number));
+  database.execute("COMMIT");
 }
+
+// The label changes last, so a crash leaves an older format whole.
+Database open_label(const std::filesystem::path& folder, const wire::PublicKey& owner, const City* map) {
+  if (std::filesystem::create_directories(folder)) {
+    std::filesystem::permissions(folder, std::filesystem::perms::owner_all);
+    sync_path(folder / "..");
+  }
+  // SQLite takes the file to be on disk already, which one just copied here may not be.
+  if (std::filesystem::exists(folder / kLabelName)) sync_path(folder / kLabelName);
+  Database database(folder / kLabelName);
+  database.execute(kSetUp);
+  if (const std::optional<std::int64_t> format = read_format(database, owner); !format) {
+    if (RecordLog::count_commits(folder) > 0) throw Corruption("its label is missing");
+    RecordLog::create(folder, {});
+    write_label(database, owner, spoken_formats().oldest);
+  } else if (*format < raw(spoken_formats().oldest)) {
+    released::migrate_store(database, folder, owner, *format, map);
+    write_label(database, owner, spoken_formats().oldest);
+    database.execute("VACUUM");
+    released::remove_migrated_files(folder);
+  }
+  database.execute("PRAGMA wal_checkpoint(TRUNCATE)");
+  sync_path(folder);
+  return database;
+}
+
+}  // namespace
 
 std::vector<std::filesystem::path> files_named(const std::filesystem::path& folder, std::string_view prefix) {
   std::vector<std::filesystem::path> files(std::filesystem::directory_iterator(folder), {});
@@ -56,54 +83,11 @@ std::filesystem::path dated(const std::filesystem::path& folder, std::string_vie
   return folder / fmt::format("{}-{:.3f}", kind, unix_seconds(read_clocks().wall));
 }
 
-// A database of format 1 or 2 is a whole store. A log beside it that has more than a conversion's one commit
-// is from an upgrade that was undone by putting the database back.
-void keep_log_of_undone_upgrade(const std::filesystem::path& folder, const wire::PublicKey& owner) {
-  if (RecordLog::count_commits(folder) <= 1) return;
-  const std::filesystem::path aside = dated(folder, "superseded");
-  const Store labelled(aside, owner);
-  for (const std::filesystem::path& file : files_named(folder, "record.")) {
-    std::filesystem::copy(file, aside, std::filesystem::copy_options::overwrite_existing);
-    sync_path(aside / file.filename());
-  }
-}
-
-// The label changes last, so a crash leaves an older format whole.
-Database open_in_current_format(const std::filesystem::path& folder, const wire::PublicKey& owner) {
-  if (std::filesystem::create_directories(folder)) {
-    std::filesystem::permissions(folder, std::filesystem::perms::owner_all);
-    sync_path(folder / "..");
-  }
-  // SQLite takes the file to be on disk already, which one just copied here may not be.
-  if (std::filesystem::exists(folder / kLabelName)) sync_path(folder / kLabelName);
-  Database database(folder / kLabelName);
-  database.execute(kSetUp);
-  if (const std::optional<std::int64_t> format = read_format(database, owner); format != kFormat) {
-    if (!format) {
-      if (RecordLog::count_commits(folder) > 0) throw Corruption("its label is missing");
-      RecordLog::create(folder, {});
-    } else if (*format < kFormatWithWorkingFiles) {
-      const std::vector<replica::DiskWrite> writes = read_released_store(database, *format);
-      keep_log_of_undone_upgrade(folder, owner);
-      RecordLog::create(folder, writes);
-    } else if (*format == kFormatWithWorkingFiles) {
-      log_working_files(folder);
-    }
-    database.execute("BEGIN; DROP TABLE IF EXISTS replica; DROP TABLE IF EXISTS entry; DELETE FROM label");
-    Statement(database, "INSERT INTO label VALUES(?, ?, ?)")
-        .run(kFormat, ByteView(owner), checksum_of(owner, kFormat));
-    database.execute(format ? "COMMIT; VACUUM" : "COMMIT");
-    for (const std::filesystem::path& file : files_named(folder, "working-")) std::filesystem::remove(file);
-  }
-  database.execute("PRAGMA wal_checkpoint(TRUNCATE)");
-  sync_path(folder);
-  return database;
-}
-
-}  // namespace
-
-Store::Store(const std::filesystem::path& folder, const wire::PublicKey& owner)
-    : folder_(folder), owner_(owner), label_(open_in_current_format(folder, owner)), log_(folder) {
+Store::Store(const std::filesystem::path& folder, const wire::PublicKey& owner, const City* map)
+    : folder_(folder),
+      owner_(owner),
+      label_(open_label(folder, owner, map)),
+      log_(folder, static_cast<Format>(read_format(label_, owner).value_or(0))) {
   for (const auto& [region, replica] : log_.replicas()) loaded_.push_back(replica);
 }
 
@@ -114,6 +98,14 @@ void Store::commit(std::span<const replica::DiskWrite> writes) {
   }
   if (!superseded.empty()) Store(dated(folder_, "superseded"), owner_).log_.append(superseded);
   log_.append(writes);
+}
+
+// The label changes first, so that no program takes entries that it can't read for damage.
+void Store::use_format(Format format) {
+  if (format <= log_.format()) return;
+  write_label(label_, owner_, format);
+  label_.execute("PRAGMA wal_checkpoint(TRUNCATE)");
+  log_.use_format(format);
 }
 
 std::filesystem::path Store::set_aside(const std::filesystem::path& folder) {

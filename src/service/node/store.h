@@ -1,5 +1,6 @@
 #pragma once
 
+#include "city/city.h"
 #include "node/database.h"
 #include "node/record_log.h"
 #include "wire/keys.h"
@@ -11,19 +12,26 @@ class LaterFormat : public Error {
   using Error::Error;
 };
 
+std::vector<std::filesystem::path> files_named(const std::filesystem::path& folder, std::string_view prefix);
+// The name for a new folder inside this one.
+std::filesystem::path dated(const std::filesystem::path& folder, std::string_view kind);
+
 // A node's replicas: a log of all their state. The label, which says whose they are and in what format, is in
 // SQLite, where every release looks for it.
 class Store {
  public:
   // Opens the store in `folder`, or makes an empty one, and reads it whole. Throws Corruption if it is
-  // damaged or another node's, LaterFormat if a later version wrote it, and Error if the disk fails.
-  Store(const std::filesystem::path& folder, const wire::PublicKey& owner);
+  // damaged or another node's, LaterFormat if a later version wrote it, and Error if the disk fails. An
+  // earlier release's is migrated, with the cluster's `map`.
+  Store(const std::filesystem::path& folder, const wire::PublicKey& owner, const City* map = nullptr);
 
   // What it held when it was opened.
   std::vector<replica::StoredReplica> take_replicas() { return std::move(loaded_); }
   // All or none, as a rule with one sync. After it throws, the store must be opened afresh. Copies
   // that the writes supersede go first to a store of their own, in a new folder inside this one.
   void commit(std::span<const replica::DiskWrite> writes);
+  // Writes in this format from now on, unless it does in a later one already.
+  void use_format(Format format);
 
   // Moves a closed store's files into a new folder inside `folder`, and returns that.
   static std::filesystem::path set_aside(const std::filesystem::path& folder);

@@ -2,9 +2,9 @@
 #include "region/region.h"
 
 #include "base/error.h"
+#include "region/format.h"
 #include "region/frame_number.h"
 #include "region/keys.h"
-#include "region/released_state.h"
 #include "schema/message.h"
 #include "tracker/saved_tracks.h"
 
@@ -43,7 +43,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
       post_(setup.epoch, outlet),
       neighbours_(setup.city, setup.id, post_, std::bind_front(&Region::standing_stamp, this), now.mono),
       framer_(setup.city.segments_of(setup.id), setup.epoch, counters),
-      upgrade_(upgrade(committed, setup.city, setup.id)),
+      upgrade_(mark_format(committed, setup.id)),
       lacks_commits_(committed.contains({Table::kLoss})),
       commit_sent_(commit_sent),
       led_at_(commit_sent),

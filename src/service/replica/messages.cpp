@@ -1,7 +1,6 @@
 #include "replica/messages.h"
 
 #include "base/contains.h"
-#include "replica/released_layouts.h"
 
 namespace harborline::replica {
 namespace {
@@ -106,13 +105,12 @@ Bytes stored(const VouchRecord& record) {
 
 std::optional<VouchRecord> read_vouch(ByteView value) {
   const auto message = schema::parse<pb::Vouch>(value);
-  return message && message->has_version() ? read(*message) : read_released_vouch(value);
+  return message && message->has_version() ? std::optional(read(*message)) : std::nullopt;
 }
 
-// A released header begins with a byte that no protobuf message can.
 std::optional<pb::Header> read_header(ByteView bytes) {
   auto header = schema::parse<pb::Header>(bytes);
-  return header && header->has_membership() ? header : read_released_header(bytes);
+  return header && header->has_membership() ? header : std::nullopt;
 }
 
 }  // namespace harborline::replica

@@ -1,4 +1,5 @@
 harborline_library(trust hl_sight hl_city hl_schema absl::btree)
+target_sources(hl_trust PRIVATE ../released/sensor_model.cpp)
 target_link_libraries(hl_trust PRIVATE nlohmann_json::nlohmann_json)
 
 foreach(name view_forest large_run_forest small_run_forest)

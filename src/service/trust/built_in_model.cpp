@@ -22,19 +22,6 @@ const MakeModel& built_in_model() {
   return kModel;
 }
 
-MakeModel built_in_model_of_0_4_0() {
-  MakeModel model = built_in_model();
-  model.limits_s = {{{2.7F, 4, 2.7F, 2.3F},
-                     {2.55F, 2.8F, 2.8F, 3.5F},
-                     {4, 4, 2.25F, 2.6F},
-                     {6, 6, 2.9F, 2.9F},
-                     {3.2F, 3.2F, 2.8F, 2.8F},
-                     {2.8F, 2.8F, 2.6F, 2.6F},
-                     {8, 8, 8, 8}}};
-  model.usual[kLongGhosts] = model.least[kLongGhosts] = 0.007F;
-  return model;
-}
-
 const sight::Forest& run_forest(Family family) {
   static const sight::Forest kLarge = parse_forest(
 #include "large_run_forest.inc"

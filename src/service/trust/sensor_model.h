@@ -28,8 +28,6 @@ struct MakeModel {
 };
 
 const MakeModel& built_in_model();
-// Release 0.4.0's, with which it filled the gaps of every model that it stored.
-MakeModel built_in_model_of_0_4_0();
 
 // The service always uses two tiers. Benchmarks compare the others with it.
 enum class Method : std::uint8_t { kTwoTiers, kScreenAlone, kBroadAlone };

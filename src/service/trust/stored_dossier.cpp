@@ -3,13 +3,12 @@
 #include <utility>
 
 #include "schema/message.h"
+#include "trust/dossier.h"
 #include "trust/dossier.pb.h"
-#include "trust/released_dossier.h"
 
 namespace harborline::trust {
 namespace {
 
-// No released dossier begins so: its first field is a number in its shortest form, and this is a long zero.
 constexpr std::array<std::uint8_t, 2> kMark{0x80, 0x00};
 
 // A byte holds a float's exponent and three bits more, from 2^-20 to 2^11, to within 6%.
@@ -42,19 +41,15 @@ constexpr std::array<std::pair<float Pair::*, Rounding>, 7> kPairNumbers{
      {&Pair::strength, Rounding::kUp},
      {&Pair::piece, Rounding::kUp}}};
 
-// Release 0.4.0 has no such bit, and other numbers in the places of `agreed_s` and `piece`.
-constexpr int kHasBeta = 1 << 12;
+constexpr int kLayoutBits = 1 << 12 | 1 << 14;
 // Two more numbers follow, which only a fault leaves above zero.
 constexpr int kInDoubt = 1 << 13;
-
-// Release 0.4.0 has no such bit, and its runs of misses keep only the cues up to kLeastEvidence.
-constexpr int kHasHeights = 1 << 14;
 constexpr int kRelisted = 1 << 15;
 constexpr int kHasPeak = 1 << 16;
 
 // A run that has ended has none.
-std::size_t cues_of(const Pair& pair, std::size_t of_a_miss = kCueCount) {
-  return pair.length_s == 0 ? 0 : pair.lie == Lie::kHidden ? of_a_miss : 1;
+std::size_t cues_of(const Pair& pair) {
+  return pair.length_s == 0 ? 0 : pair.lie == Lie::kHidden ? kCueCount : 1;
 }
 
 using Column = google::protobuf::RepeatedField<std::int32_t>;
@@ -66,7 +61,7 @@ void write(const Pair& pair, Vec2 vehicle, Column& out) {
   };
   const bool in_doubt = pair.doubted_s > 0 || pair.adrift_m > 0;
   out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 | (pair.sudden ? 1 : 0) << 9 |
-          (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11 | kHasBeta | kHasHeights |
+          (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11 | kLayoutBits |
           (in_doubt ? kInDoubt : 0) | (pair.relisted ? kRelisted : 0) | (pair.peak > 0 ? kHasPeak : 0));
   out.Add(static_cast<std::int32_t>(pair.serial));
   put(pair.position.x - vehicle.x, kStepsPerM);
@@ -125,13 +120,9 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
     pair.adrift_m = numbers.from_zero(get(kStepsPerM));
   }
   if ((kinds & kHasPeak) != 0) pair.peak = numbers.from_zero(get(kStepsPerUnit));
-  if ((kinds & kHasBeta) == 0) pair.agreed_s = pair.piece = 0;
   for (const auto& [number, rounding] : kPairNumbers) numbers.require(pair.*number >= 0);
   pair.limit_s = std::max(pair.limit_s, kReportS);
-  // What was not kept is taken to be as in the open, so that no evidence is lost.
-  if (cues_of(pair) > 1) pair.cues = open_view(0);
-  const std::size_t cues = cues_of(pair, (kinds & kHasHeights) != 0 ? kCueCount : kLeastEvidence + 1);
-  for (float& cue : std::span(pair.cues).first(cues)) cue = numbers.from_zero(get(kCueSteps));
+  for (float& cue : std::span(pair.cues).first(cues_of(pair))) cue = numbers.from_zero(get(kCueSteps));
   return pair;
 }
 
@@ -287,7 +278,7 @@ Bytes stored(const Dossier& dossier) {
 
 std::optional<Dossier> read_dossier(ByteView bytes) {
   if (bytes.size() < kMark.size() || !std::ranges::equal(bytes.first(kMark.size()), kMark))
-    return read_released_dossier(bytes);
+    return std::nullopt;
   const auto message = schema::parse<pb::Dossier>(bytes.subspan(kMark.size()));
   return message ? read(*message) : std::nullopt;
 }
