@@ -36,8 +36,10 @@ Tracker::Tracker(RegionId region, std::size_t regions, RollCall& roll)
 void Tracker::begin(const View& view, const Recall& recall, Instant now) {
   voters_.prepare_for(view.sender.vehicle, recall, now);
   voter_ = &voters_.enter(view.sender, now);
-  if (views_to_date_ > 0 && some_are_misdated_ && now < dating_until_)
-    views_to_date_ -= date_restored_tracks(view, tracks_, now) >= kViewsToDate;
+  if (views_to_date_ == 0 || !some_are_misdated_ || now >= dating_until_) return;
+  views_to_date_ -= date_restored_tracks(view, tracks_, now) >= kViewsToDate;
+  // Otherwise any stray sighting in its lane could take a track that nobody has yet reported.
+  for (const Slot slot : tracks_.in_id_order()) tracks_[slot].misdated &= views_to_date_ > 0;
 }
 
 Fit Tracker::locate(View& view, bool searching, Instant now, const Recall& recall) {

@@ -299,6 +299,14 @@ void Tracks::merge(Slot one, Slot other) {
   kept.seen = std::max(kept.seen, tracks_[other].seen);
   kept.rounds_to_show = std::max(kept.rounds_to_show, tracks_[other].rounds_to_show);
   leave(other);
+  // In a crowd one round gives a newborn twin as much evidence as any track has, but no scene may use it yet.
+  if (const Track& ended = tracks_[other]; ended.rounds_corroborated > 0 && is_believed(ended) &&
+                                           ended.belief.committed > kVerifiedAbove &&
+                                           kept.belief.committed <= kVerifiedAbove) {
+    kept.belief = ended.belief;
+    leave(one);
+    enter(one, ended.id);
+  }
   release(other);
 }
 
