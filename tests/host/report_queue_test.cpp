@@ -118,6 +118,16 @@ TEST_F(StandingQueue, IsCutShortAndVehiclesTakeTurns) {
   EXPECT_THAT(served_at(400ms), testing::ElementsAre(2, 1)) << "3 is too old even for a newcomer";
 }
 
+TEST_F(StandingQueue, NamesOverloadForEachReportThatGetsNoTurn) {
+  add(3, 290ms);
+  EXPECT_EQ(add(1, 385ms), Refusal::kOverloaded) << "served a report ago, while a newcomer waits";
+  EXPECT_EQ(queue.take(kStart + 400ms).dropped, Refusal::kOverloaded) << "too old even for a newcomer";
+  add(2, 390ms);
+  add(2, 395ms);
+  EXPECT_FALSE(queue.take(kStart + 400ms).dropped) << "served three reports ago";
+  EXPECT_EQ(queue.take(kStart + 400ms).dropped, Refusal::kOverloaded) << "it has just had its turn";
+}
+
 TEST_F(StandingQueue, RefusesUnopenedWhatTheBacklogOutranks) {
   add(2, 380ms);
   EXPECT_TRUE(queue.refuses(VehicleId{1}, {}, 0ms, kStart + 400ms));
