@@ -71,6 +71,19 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not answer"
 
+      - alert: HarborlineNodeUnhealthy
+        expr: harborline_healthy == 0
+        for: 2m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} is unhealthy, and its /health says why"
+
+      - alert: HarborlineLaneHung
+        expr: max_over_time(harborline_lanes_stuck[10m]) > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "A lane of {{ $labels.instance }} has hung. If that lasted 20 s, the node has restarted"
+
       - alert: HarborlineDiskFailed
         expr: harborline_disk_failed == 1 or harborline_store_set_aside == 1
         labels: {severity: ticket}

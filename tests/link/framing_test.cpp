@@ -75,10 +75,10 @@ struct Shaken {
 Shaken shake(const wire::SecretKey& caller, const wire::SecretKey& node,
              const wire::SecretKey& node_ephemeral) {
   const Hello hello{.caller = sample_key(0).public_key(), .ephemeral = sample_key(10).public_key()};
-  return {
-      agree_as_caller(caller, sample_key(10), hello, sample_key(1).public_key(), node_ephemeral.public_key())
-          .value(),
-      agree_as_node(node, node_ephemeral, hello).value()};
+  return {agree_as_caller(caller, sample_key(10), hello, sample_key(1).public_key(),
+                          node_ephemeral.public_key(), spoken_formats())
+              .value(),
+          agree_as_node(node, node_ephemeral, hello).value()};
 }
 
 TEST(Handshake, GivesEachDirectionItsOwnKey) {

@@ -98,3 +98,17 @@ tests:
       - expr: count by (instance) (ALERTS{alertname="HarborlineBackhaulShort", alertstate="firing"})
         eval_time: 19m
         exp_samples: [{labels: '{instance="dropping"}', value: 1}]
+
+  - name: a hung lane raises a ticket though its node restarts at once, and so does a node that stays unhealthy
+    interval: 15s
+    input_series:
+      - {series: 'harborline_regions_led{instance="hung"}', values: 1x40}
+      - {series: 'harborline_lanes_stuck{instance="hung"}', values: 0x4 1 0x35}
+      - {series: 'harborline_healthy{instance="hung"}', values: 1x4 0 1x35}
+      - {series: 'harborline_healthy{instance="ailing"}', values: 0x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="HarborlineLaneHung", instance="hung"}', value: 1}
+          - {labels: '{alertname="HarborlineNodeUnhealthy", instance="ailing"}', value: 1}

@@ -95,7 +95,7 @@ def test_a_revoked_node_is_told_and_stops_for_good(tmp_path, city, away):
         eventually(lambda: cluster.processes["n3"].poll() is not None, timeout=10)
         assert stored(cluster, "n3") == founding
     again = harborline("node", "--dir", cluster.machine("n3"), check=False, timeout=10)
-    assert again.returncode == 2 and "revoked" in again.stderr
+    assert again.returncode == 3 and "revoked" in again.stderr
 
 
 def test_a_drained_node_that_was_down_learns_of_a_revocation_by_itself(tmp_path, city):

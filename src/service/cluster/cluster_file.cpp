@@ -175,6 +175,15 @@ ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cl
   return {cluster->origin, cluster, edition};
 }
 
+std::optional<std::string> fault_in_format(const Cluster& cluster) {
+  const Formats spoken = spoken_formats();
+  if (spoken.has(cluster.format)) return std::nullopt;
+  return fmt::format("format {} is in force in this cluster, and this program speaks {}: {}",
+                     to_string(cluster.format), to_string(spoken),
+                     cluster.format > spoken.newest ? "install a later release"
+                                                    : "finish the upgrade to an earlier release first");
+}
+
 ClusterFile join(const ClusterFile& own, const ClusterFile& other) {
   if (own.edition == other.edition) return own;
   const auto& [earlier, later] = std::minmax(

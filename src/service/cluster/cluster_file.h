@@ -44,6 +44,9 @@ bool is_dismissal(const wire::Signature& dismissal, const wire::PublicKey& key,
 // city. Throws Error.
 ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cluster* previous = nullptr);
 
+// Why this program can't take part in the cluster, if it can't.
+std::optional<std::string> fault_in_format(const Cluster& cluster);
+
 // The later of two files, with the revocations of both. Either order gives the same bytes, so all who pass
 // files to each other end with one.
 ClusterFile join(const ClusterFile& own, const ClusterFile& other);

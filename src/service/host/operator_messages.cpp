@@ -108,6 +108,8 @@ void put(const StatusReply& status, operators::Status* out) {
   put_ids(status.serving, out->mutable_serving());
   out->set_clock_offset_us(status.clock_offset.count());
   out->set_software(status.software);
+  out->set_oldest_format(raw(status.formats.oldest));
+  out->set_newest_format(raw(status.formats.newest));
   out->set_disk_failure(status.disk_failure);
   out->set_uptime_us(status.uptime.count());
   for (const Instant start : status.starts) out->add_starts_us(start.time_since_epoch().count());
@@ -136,6 +138,8 @@ StatusReply status_in(const operators::Status& message) {
                      .uptime = schema::duration_of(message.uptime_us()),
                      .recent_reports = message.recent_reports(),
                      .recent_null_trust = message.recent_null_trust()};
+  status.formats = {static_cast<Format>(message.oldest_format()),
+                    static_cast<Format>(message.newest_format())};
   for (const operators::Replica& replica : message.replicas()) status.replicas.push_back(replica_in(replica));
   for (const std::int64_t start : message.starts_us()) status.starts.emplace_back(Duration{start});
   for (const operators::Heard& heard : message.heard())
@@ -239,6 +243,8 @@ std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request&
       return subscription_in(message.subscribe());
     case operators::Request::kAskStatus:
       return AskStatus{};
+    case operators::Request::kRestartNode:
+      return RestartNode{};
     case operators::Request::kAskFlags:
       return question_in(message.ask_flags());
     case operators::Request::kAskEvidence:
@@ -303,6 +309,7 @@ Bytes serialize_request(const OperatorRequest& request) {
   std::visit(Overloaded{
                  [&](const Subscribe& wanted) { put(wanted, out.mutable_subscribe()); },
                  [&](const AskStatus&) { out.mutable_ask_status(); },
+                 [&](const RestartNode&) { out.mutable_restart_node(); },
                  [&](const AskFlags& question) { put(question, out.mutable_ask_flags()); },
                  [&](const AskEvidence& ask) {
                    put({.region = ask.region,

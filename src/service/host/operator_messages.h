@@ -6,6 +6,7 @@
 #include <variant>
 
 #include "base/bytes.h"
+#include "base/format.h"
 #include "model/evidence.h"
 #include "model/flag_outcome.h"
 #include "model/report.h"
@@ -68,12 +69,17 @@ struct Vouch {
   Bytes signature;
 };
 
+// The node hands over its regions and exits, for its supervisor to start it again.
+struct RestartNode {};
+
 // Why an order may not give this reason, if it may not.
 std::optional<std::string> fault_in_reason(const std::string& reason);
 
 struct OperatorRequest {
   std::uint64_t id = 0;
-  std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags, HoldFlag, Vouch> body;
+  std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags, HoldFlag, Vouch,
+               RestartNode>
+      body;
 };
 
 // Someone knew of a later state than a region had, so disks have lost records.
@@ -97,6 +103,7 @@ struct StatusReply {
   std::uint64_t recent_null_trust = 0;   // Those of them that had no weight.
   std::vector<Rollback> rollbacks;
   std::vector<Instant> starts;  // Of each lane, by its own clock. They tell this run of the node from others.
+  Formats formats;              // Those that its program speaks.
 };
 
 struct RegionFlags {

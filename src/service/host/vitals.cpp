@@ -17,6 +17,7 @@ void Vitals::count(std::uint64_t reports, std::uint64_t null_trust, Instant now)
 
 void Vitals::describe(StatusReply& status, Instant now) const {
   status.software = software_version();
+  status.formats = spoken_formats();
   status.disk_failure = disk_failure_;
   status.uptime = uptime(now);
   status.starts = {started_};

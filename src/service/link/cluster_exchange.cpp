@@ -50,6 +50,7 @@ void dismiss(Connection& connection, const wire::PublicKey& key, const cluster::
 }
 
 void ClusterExchange::announce(Connection& connection, bool stored) const {
+  connection.use_format(own_.cluster->format);
   send_now(connection, MessageKind::kHaveCluster, Announcement{own_.edition, stored});
 }
 

@@ -35,6 +35,7 @@ class ClusterExchange {
   ClusterExchange(asio::io_context& io, const cluster::ClusterFile& own, Handlers handlers)
       : own_(own), handlers_(std::move(handlers)), timer_(io), send_timer_(io) {}
 
+  // It also puts the file's format in force on the connection.
   void announce(Connection& connection, bool stored = false) const;
   // Takes any message but a payload.
   void hear(Connection& connection, const Message& message);

@@ -16,10 +16,18 @@ constexpr std::size_t kMostUnsentBytes = 16 << 10;
 Connection::Connection(Socket socket, const Agreement& agreement, const Tolerance& tolerance,
                        Handlers handlers)
     : socket_(std::move(socket)),
+      formats_(agreement.formats),
       sealer_(agreement.send_key),
       opener_(agreement.receive_key),
       tolerance_(tolerance),
-      handlers_(std::move(handlers)) {}
+      handlers_(std::move(handlers)) {
+  use_format(formats_.oldest);
+}
+
+void Connection::use_format(Format in_force) {
+  sealer_.use_format(std::clamp(in_force, formats_.oldest, formats_.newest));
+  carries_payloads_ = in_force <= formats_.newest;
+}
 
 void Connection::start() {
   tune(socket_, tolerance_.patience);
@@ -43,16 +51,19 @@ void Connection::read() {
 void Connection::deliver(const Message& message) {
   if (!socket_.is_open() || parting_) return;
   used_ = true;
+  const auto pass_on = [this](const Message& whole) {
+    if (carries_payloads_ || whole.kind != MessageKind::kPayload) handlers_.on_message(*this, whole);
+  };
   if (message.kind == MessageKind::kGoodbye) {
     heard_goodbye_ = true;
     say_goodbye();
-  } else if (!joiner_.add(message, [this](const Message& whole) { handlers_.on_message(*this, whole); })) {
+  } else if (!joiner_.add(message, pass_on)) {
     abort("its message has no end");
   }
 }
 
 bool Connection::send(const Message& message, host::Delivery delivery) {
-  if (!can_send()) return false;
+  if (!can_send() || (!carries_payloads_ && message.kind == MessageKind::kPayload)) return false;
   const std::size_t backlog_bytes = tolerance_.ranks ? outbox_.fleeting_bytes() : sealer_.backlog_bytes();
   if (delivery == host::Delivery::kFleeting && socket_full_ &&
       backlog_bytes > tolerance_.fleeting_backlog_bytes)

@@ -35,6 +35,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Connection(Socket socket, const Agreement& agreement, const Tolerance& tolerance, Handlers handlers);
 
   void start();
+  // It sends in the format in force. With a peer that can't speak that, it takes the nearest that both do,
+  // and carries no payloads: the peer can then only learn from the cluster file that it must stop.
+  void use_format(Format in_force);
   // Queues the message until the next flush. False if it was dropped.
   bool send(const Message& message, host::Delivery delivery = host::Delivery::kOrdered);
   void flush();
@@ -62,6 +65,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void report_closed(std::string cause);
 
   Socket socket_;
+  Formats formats_;
+  bool carries_payloads_ = true;
   Sealer sealer_;
   Opener opener_;
   Outbox outbox_;

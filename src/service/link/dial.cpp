@@ -51,7 +51,9 @@ void Dial::connect_again() {
 void Dial::greet() {
   after(kWelcomeTimeout, [this] { fail("it is paused or overloaded"); });
   ephemeral_ = {wire::random_seed()};
-  hello_ = {.caller = caller_.key.public_key(), .lane = caller_.lane, .ephemeral = ephemeral_.public_key()};
+  hello_ = {.caller = caller_.key.public_key(),
+            .lane = static_cast<std::uint8_t>(caller_.lane),
+            .ephemeral = ephemeral_.public_key()};
   asio::error_code write_error;  // A new socket has room for the whole handshake, so no write blocks.
   asio::write(socket_, asio::buffer(encode(hello_)), write_error);
   if (write_error) return fail(write_error.message());
@@ -69,7 +71,8 @@ void Dial::prove() {
   Reader reader(welcome_);
   reader(welcome);
   const wire::PublicKey& key = handlers_.takes_heir(welcome.succession) ? welcome.succession.key : node_->key;
-  const auto agreement = agree_as_caller(caller_.key, ephemeral_, hello_, key, welcome.ephemeral);
+  const auto agreement =
+      agree_as_caller(caller_.key, ephemeral_, hello_, key, welcome.ephemeral, welcome.formats);
   if (!reader.ok() || !agreement || !agreement->is_proved_by(welcome.proof))
     return fail("what answers at its address does not hold its key");
   asio::error_code error;

@@ -1,6 +1,8 @@
 #include "link/framing.h"
 
-#include "base/codec.h"
+#include <utility>
+
+#include "link/message_layout.h"
 
 namespace harborline::link {
 namespace {
@@ -17,15 +19,17 @@ constexpr std::size_t kKeptBufferBytes = 256 << 10;
 
 }  // namespace
 
+void Sealer::use_format(Format format) {
+  if (std::exchange(format_, format) != format) seal_batch();
+}
+
 void Sealer::add(const Message& message) {
   Writer writer(buffer_);
   if (!open_batch_) {
     open_batch_ = buffer_.size();
-    writer(BatchSize{});
+    writer(BatchSize{}, raw(format_));
   }
-  writer(message.kind, message.region);
-  writer.varint(message.body.size());
-  writer.append(message.body.data(), message.body.size());
+  write_message(message, format_, writer);
   if (buffer_.size() - *open_batch_ >= kFullBatchBytes) seal_batch();
 }
 
@@ -80,10 +84,11 @@ bool Opener::received(std::size_t bytes, const std::function<void(const Message&
 bool Opener::open_batch(std::span<std::uint8_t> sealed, const std::function<void(const Message&)>& deliver) {
   if (!cipher_.open(sealed)) return false;
   Reader reader(sealed.first(sealed.size() - Cipher::kTagBytes));
+  Format format{};
+  reader(format);
+  if (!spoken_formats().has(format)) return false;
   while (!reader.rest().empty()) {
-    Message message;
-    reader(message.kind, message.region);
-    message.body = reader.take(reader.varint());
+    const Message message = read_message(format, reader);
     if (reader.ok()) deliver(message);
   }
   return reader.ok();

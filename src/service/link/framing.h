@@ -1,12 +1,12 @@
 // A link's byte stream, with no I/O. Messages are gathered into batches, and each batch is sealed once:
 //
-//   batch    = size:u32  sealed(message...)  tag
-//   message  = kind:u8  region:u16  size:LEB128  body
+//   batch    = size:u32  sealed(format:u8  message...)  tag
 #pragma once
 
 #include <functional>
 #include <optional>
 
+#include "base/format.h"
 #include "base/ids.h"
 #include "link/cipher.h"
 
@@ -41,6 +41,8 @@ class Sealer {
  public:
   explicit Sealer(const SessionKey& key) : cipher_(key) {}
 
+  // For the messages that are added from now on.
+  void use_format(Format format);
   void add(const Message& message);
   // Seals what has been added, and returns all that is not yet sent.
   ByteView unsent();
@@ -51,6 +53,7 @@ class Sealer {
   void seal_batch();
 
   Cipher cipher_;
+  Format format_ = spoken_formats().oldest;
   Bytes buffer_;
   std::size_t sent_bytes_ = 0;
   std::optional<std::size_t> open_batch_;  // Where it starts in the buffer.

@@ -60,17 +60,17 @@ void Listener::receive(Socket socket) {
 void Listener::welcome(const std::shared_ptr<Visitor>& visitor) {
   const Hello hello = *decode<Hello>(visitor->hello);
   const wire::SecretKey ephemeral{wire::random_seed()};
-  const bool listed = handlers_.is_listed(hello.caller);
-  const bool same_release = hello.protocol == Hello::kProtocol;
-  if (listed && !same_release) handlers_.on_other_release(hello);
-  const auto agreement = listed && same_release ? agree_as_node(key_, ephemeral, hello) : std::nullopt;
+  const bool listed = hello.magic == Hello::kMagic && handlers_.is_listed(hello.caller);
+  const auto agreement = listed ? agree_as_node(key_, ephemeral, hello) : std::nullopt;
   if (!agreement) {
+    if (listed && hello.formats != spoken_formats()) handlers_.on_other_release(hello);
     handlers_.on_refused();
     return dismiss(visitor);
   }
   visitor->admitted.hello = hello;
   visitor->admitted.agreement = *agreement;
-  Bytes greeting = encode(Welcome{ephemeral.public_key(), agreement->own_proof, handlers_.succession()});
+  Bytes greeting =
+      encode(Welcome{ephemeral.public_key(), agreement->own_proof, spoken_formats(), handlers_.succession()});
   greeting.resize(Welcome::kBytes);
   asio::error_code ignored;  // The read that follows fails too.
   asio::write(visitor->admitted.socket, asio::buffer(greeting), ignored);

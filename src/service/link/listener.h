@@ -22,7 +22,7 @@ class Listener {
     std::function<bool(const wire::PublicKey&)> is_listed;
     std::function<void(Admitted)> on_admitted;
     std::function<void()> on_refused;
-    // Before on_refused, for a caller that names a listed key and speaks another version of the protocol.
+    // Before on_refused, for a caller that names a listed key and speaks none of this program's formats.
     std::function<void(const Hello&)> on_other_release = [](const Hello&) {};
     // Blank for a node that replaced none.
     std::function<wire::Succession()> succession = [] { return wire::Succession{}; };

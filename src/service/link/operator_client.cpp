@@ -109,6 +109,7 @@ class OperatorClient::Worker final : public Mesh::Events {
   }
 
   bool is_shut_out() {
+    if (cluster::fault_in_format(*cluster())) return true;
     const auto refuses = [](const auto& failure) { return failure.second == kKeyRefused; };
     return on_own_thread(
         [&] { return revoked_ || (mesh_.link_count() == 0 && std::ranges::any_of(failures_, refuses)); });
@@ -281,6 +282,8 @@ class OperatorClient::Worker final : public Mesh::Events {
     } catch (const Error& error) {
       fmt::print(stderr, "The nodes' newer cluster file is used, but not kept: {}\n", error.what());
     }
+    if (const auto fault = cluster::fault_in_format(*joined.cluster); fault && on_feed_)
+      fmt::print(stderr, "The feed has ended, since {}\n", *fault);
     use(cluster::resolve_hosts(joined));
   }
 
@@ -312,6 +315,7 @@ OperatorClient::OperatorClient(const cluster::Directory& directory, std::vector<
     : directory_(directory.root()), worker_(std::make_unique<Worker>(directory, std::move(only))) {
   allow_many_sockets();
   worker_->greet();
+  if (const auto fault = cluster::fault_in_format(*cluster())) throw Error("{}", *fault);
 }
 
 OperatorClient::~OperatorClient() = default;

@@ -170,8 +170,8 @@ void add_zones(const NodeSnapshot& node, Page& page) {
 
 std::string metrics_text(const NodeSnapshot& node) {
   Page page;
-  // A sum that lacks a lane would look like a counter that was reset.
-  if (node.stuck_lanes == 0) add_lane_metrics(node, page);
+  add_lane_metrics(node, page);
+  page.scalar("lanes_stuck", "Lanes that did not answer within a second.", node.stuck_lanes);
   page.scalar("healthy", "1 if the health endpoint finds nothing wrong.", ailments_of(node).empty() ? 1 : 0);
   page.scalar("cluster_version", "The version of the cluster file in use.", node.cluster->version);
   add_versions(*node.cluster, page);

@@ -25,7 +25,7 @@ struct LaneSnapshot {
 
 struct NodeSnapshot {
   std::vector<LaneSnapshot> lanes;
-  std::size_t stuck_lanes = 0;  // They gave no snapshot in time.
+  std::size_t stuck_lanes = 0;  // They gave no snapshot in time, and `lanes` has their last.
   DiskCounters disk;
   std::shared_ptr<const cluster::Cluster> cluster;
   std::filesystem::space_info disk_space{};  // Every figure is the largest number if it is not known.

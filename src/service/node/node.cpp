@@ -6,6 +6,7 @@
 
 #include <asio/signal_set.hpp>
 
+#include "base/contains.h"
 #include "base/cores.h"
 #include "base/replace_file.h"
 #include "cluster/succession.h"
@@ -14,6 +15,7 @@
 #include "node/lane.h"
 #include "node/monitor.h"
 #include "node/process_lock.h"
+#include "node/watchdog.h"
 #include "region/neighbours.h"
 
 namespace harborline::node {
@@ -48,7 +50,10 @@ enum class Ending : std::uint8_t { kStopped, kDiskMended, kRevoked };
 
 const cluster::Node& listing_of(const cluster::Cluster& cluster, const wire::SecretKey& key) {
   const cluster::Node* self = cluster.node_with(key.public_key());
-  if (self == nullptr) throw Error("this node's key is revoked, or newer than the cluster file here");
+  if (cluster.dismissals.contains(key.public_key()) ||
+      (self == nullptr && contains(cluster.nodes, key.public_key(), &cluster::Node::key)))
+    throw StaysDown("this node's key is revoked");
+  if (self == nullptr) throw Error("this node's key is newer than the cluster file here");
   if (!self->is_resolved()) throw Error("this node's host name, {}, does not resolve", self->host);
   return *self;
 }
@@ -94,9 +99,11 @@ class Node {
         sessions_(io_, file_, session_handlers()) {
     listen(options.threads > 0 ? options.threads
                                : default_lanes(*file_.cluster, self_.id, available_cores()));
+    disk_->use_format(file_.cluster->format);
     disk_->start(disk_handlers());
     for (const auto& lane : lanes_) lane->start();
     monitor_.emplace(options.metrics_address, self_.metrics_port, [this] { return snapshot(); });
+    watchdog_.emplace(lanes_);
     spdlog::info("serving at {} with {} lanes, on version {} of the cluster file", to_string(self_.endpoint),
                  lanes_.size(), file_.cluster->version);
   }
@@ -112,6 +119,7 @@ class Node {
     signals_.async_wait([this](asio::error_code, int signal) { signal == SIGTERM ? retire() : io_.stop(); });
     keeper_.on_stored([this] { asio::post(io_, [this] { sessions_.announce(); }); });
     every(1s, [this] { disk_->watch(); });
+    every(1s, [this] { watchdog_->watch(); });
     every(kStayInTouchInterval, [this] { lanes_.front()->stay_in_touch(); });
     // Counting from its own id keeps the nodes from all calling on the same peers at once.
     every(kIdleLinkInterval / kIdleLinkTurns, [this, turn = std::size_t{raw(self_.id)}]() mutable {
@@ -193,16 +201,18 @@ class Node {
     next_complaint_[hello.caller] = now + kComplaintInterval;
     const cluster::Node* node = file_.cluster->node_with(hello.caller);
     spdlog::error(
-        "refused {}: it runs another release, whose links are of version {} and not {}. Stop every node, and "
-        "start them all with one release",
-        node != nullptr ? node->name : "an operator's command", hello.protocol.back(),
-        link::Hello::kProtocol.back());
+        "refused {}: it runs another release, which speaks no format of {}. Stop every node, and start them "
+        "all with one release",
+        node != nullptr ? node->name : "an operator's command", to_string(spoken_formats()));
   }
 
   Sessions::Handlers session_handlers() {
     const auto on_request = [this](host::SessionId session, const std::string& name,
                                    const host::OperatorRequest& request) {
       with_each_host([=](host::Host& host, Now now) { host.on_request(session, name, request, now); });
+      if (!std::holds_alternative<host::RestartNode>(request.body)) return;
+      spdlog::info("{} has asked for a restart", name);
+      retire();
     };
     const auto on_closed = [this](host::SessionId session) {
       with_each_host([session](host::Host& host, Now) { host.on_session_closed(session); });
@@ -255,6 +265,13 @@ class Node {
 
   void use(cluster::ClusterFile file) {
     if (file.cluster->node_with(self_.key) == nullptr) return stop_for_good();
+    if (cluster::fault_in_format(*file.cluster)) {
+      keeper_.keep(std::move(file));
+      return io_.stop();
+    }
+    if (file.cluster->format != file_.cluster->format)
+      spdlog::info("format {} is now in force", to_string(file.cluster->format));
+    disk_->use_format(file.cluster->format);
     for (const cluster::Node& node : file.cluster->nodes) {
       const cluster::Node* known = file_.cluster->find(node.id);
       if (known != nullptr && known->is_resolved() && node.is_resolved() && known->endpoint != node.endpoint)
@@ -275,8 +292,8 @@ class Node {
   }
 
   void retire() {
+    if (std::exchange(retiring_, true)) return;
     spdlog::info("handing over, and then stopping");
-    retiring_ = true;
     with_each_host([](host::Host& host, Now now) { host.retire(now); });
     signals_.async_wait([this](asio::error_code, int) { io_.stop(); });
     every(10ms, [this, stop_at = read_clocks().mono + kHandoverTimeout]() mutable {
@@ -300,21 +317,29 @@ class Node {
   }
 
   // On the monitor's threads.
-  NodeSnapshot snapshot() const {
+  NodeSnapshot snapshot() {
     std::error_code unknown;
     NodeSnapshot node{.disk = disk_->counters(),
                       .cluster = monitored_cluster_,
                       .disk_space = std::filesystem::space(folder_.data_path(), unknown),
                       .links_refused = links_refused_,
                       .replies_dropped = sessions_.replies_dropped()};
-    for (const auto& lane : lanes_) {
-      std::future<LaneSnapshot> taken = lane->snapshot();
-      if (taken.wait_for(kSnapshotTimeout) == std::future_status::ready) {
-        node.lanes.push_back(taken.get());
+    std::vector<std::future<LaneSnapshot>> taken;
+    std::ranges::transform(lanes_, std::back_inserter(taken), &Lane::snapshot);
+    const auto deadline = std::chrono::steady_clock::now() + kSnapshotTimeout;
+    for (const auto& lane : taken) lane.wait_until(deadline);
+    // A stuck lane keeps its last figures, since a sum without it would look like a counter that was reset.
+    const std::scoped_lock lock(snapshots_mutex_);
+    last_snapshots_.resize(lanes_.size());
+    for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
+      if (taken[lane].wait_until(deadline) == std::future_status::ready) {
+        last_snapshots_[lane] = taken[lane].get();
       } else {
+        last_snapshots_[lane].host.regions_led = last_snapshots_[lane].host.regions_degraded = 0;
         ++node.stuck_lanes;
       }
     }
+    node.lanes = last_snapshots_;
     return node;
   }
 
@@ -334,7 +359,10 @@ class Node {
   Sessions sessions_;
   std::optional<link::Listener> listener_;
   std::vector<std::unique_ptr<Lane>> lanes_;
+  std::mutex snapshots_mutex_;
+  std::vector<LaneSnapshot> last_snapshots_;
   std::optional<Monitor> monitor_;
+  std::optional<Watchdog> watchdog_;
   std::map<wire::PublicKey, Instant> next_complaint_;
   link::HostLookups hosts_{io_, file_, [this](cluster::ClusterFile file) { use(std::move(file)); }};
   bool retiring_ = false;
@@ -374,14 +402,15 @@ bool is_local(const cluster::Node& node) {
   return node.host == "localhost" || asio::ip::make_address(node.host, not_an_address).is_loopback();
 }
 
-void run_node(const cluster::Directory& directory, const Options& options) {
+void run_node(const cluster::Directory& directory, const Options& options) try {
   const cluster::NodeFolder folder =
       options.name.empty() ? only_folder_in(directory) : directory.node(options.name);
   if (!std::filesystem::exists(folder.key_path()))
     throw Error("{}: no such node: it has no key", folder.root().string());
   // A mark for each key, since a node that replaces this one may be given the same folder.
   const std::filesystem::path mark = folder.revoked_path(folder.key().secret.public_key());
-  if (std::filesystem::exists(mark)) throw Error("{}: this node's key is revoked", folder.root().string());
+  if (std::filesystem::exists(mark))
+    throw StaysDown("{}: this node's key is revoked", folder.root().string());
   const BackgroundLog log(folder.name());
   const ProcessLock lock(folder);
   // They may have been copied here a moment ago, and without them the node can't return from a power cut.
@@ -391,11 +420,21 @@ void run_node(const cluster::Directory& directory, const Options& options) {
   link::allow_many_sockets();
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is one more way for a disk to be full.
   Keeper keeper(directory, folder);
+  const auto require_format = [&keeper] {
+    if (const auto fault = cluster::fault_in_format(*keeper.newest().cluster)) throw StaysDown("{}", *fault);
+  };
+  require_format();
   Ending ending{};
   while ((ending = Node(keeper, folder, options).run()) == Ending::kDiskMended)
     spdlog::info("the disk works again: starting afresh");
-  if (ending == Ending::kRevoked) replace_file(mark, {}, Readers::kAll);
+  if (ending == Ending::kRevoked) {
+    replace_file(mark, {}, Readers::kAll);
+    throw StaysDown("this node's key is revoked");
+  }
+  require_format();
   spdlog::info("stopped");
+} catch (const LaterFormat& error) {
+  throw StaysDown("{}", error.what());
 }
 
 }  // namespace harborline::node

@@ -1,10 +1,17 @@
 #pragma once
 
+#include "base/error.h"
 #include "cluster/directory.h"
 
 namespace harborline::node {
 
 inline constexpr std::size_t kMaxLanes = 64;
+
+// Starting the node again is of no use: its key is revoked, or its program can't speak the format in force.
+class StaysDown : public Error {
+ public:
+  using Error::Error;
+};
 
 struct Options {
   std::string name;         // Empty if the directory has only one node's folder.
@@ -18,7 +25,7 @@ std::size_t default_lanes(const cluster::Cluster& cluster, NodeId node, std::siz
 bool is_local(const cluster::Node& node);
 
 // Runs a node, logging to standard error. SIGTERM hands over its leaderships and then stops it, and SIGINT
-// stops it at once. Throws Error if it can't start.
+// stops it at once. Throws StaysDown, or Error if it can't start.
 void run_node(const cluster::Directory& directory, const Options& options);
 
 }  // namespace harborline::node

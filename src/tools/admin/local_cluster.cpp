@@ -91,11 +91,6 @@ std::size_t replicas_catching_up(const Survey& survey) {
   return count;
 }
 
-void await_settled(link::OperatorClient& client, Duration timeout, std::string_view otherwise) {
-  const Survey survey = survey_until(client, timeout, &Survey::is_settled);
-  if (!survey.is_settled()) throw Error("{}\n{}", otherwise, troubles_text(survey));
-}
-
 }  // namespace
 
 Survey bring_up(const cluster::Directory& directory, const StartOptions& options) {
@@ -127,17 +122,6 @@ Survey bring_up(const cluster::Directory& directory, const StartOptions& options
 std::size_t bring_down(const cluster::Directory& directory) {
   // By folder, so that it works with a damaged cluster file, and on revoked nodes.
   return stop_nodes(directory.node_folders(), Stop::kAtOnce);
-}
-
-void restart_node(const cluster::Directory& directory, const std::string& name, const StartOptions& options) {
-  link::OperatorClient client(directory);
-  const cluster::Node node = client.cluster()->named(name);
-  if (!node::is_local(node)) throw Error("{} is on another machine: restart it there", name);
-  await_settled(client, options.timeout,
-                fmt::format("{} was left running, since the cluster is not whole.", name));
-  stop_nodes({directory.node(name)}, Stop::kAfterHandover);
-  bring_up(directory, options);
-  await_settled(client, options.timeout, fmt::format("{} is not back in service.", name));
 }
 
 }  // namespace harborline::admin

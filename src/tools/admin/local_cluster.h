@@ -17,8 +17,4 @@ Survey bring_up(const cluster::Directory& directory, const StartOptions& options
 // Returns how many nodes were running.
 std::size_t bring_down(const cluster::Directory& directory);
 
-// Has the node hand over its regions and start again, on this program. It first waits until the rest can do
-// without the node, and returns once the node is back in service.
-void restart_node(const cluster::Directory& directory, const std::string& name, const StartOptions& options);
-
 }  // namespace harborline::admin

@@ -47,6 +47,7 @@ Json node_json(const Survey& survey, const NodeView& view) {
   }
   if (!view.status->disk_failure.empty()) json["cause"] = view.status->disk_failure;
   json.update({{"software", view.status->software},
+               {"formats", {raw(view.status->formats.oldest), raw(view.status->formats.newest)}},
                {"null_trust", null_trust_json({&view, 1})},
                {"leads", view.status->serving.size()},
                {"replicas", view.status->replicas.size()},
@@ -60,7 +61,7 @@ std::string percent_text(const Json& share) {
 }
 
 std::string nodes_table(const Survey& survey) {
-  std::vector<Row> rows{{"node", "address", "state", "software", "leads", "replicas", "null trust",
+  std::vector<Row> rows{{"node", "address", "state", "software", "formats", "leads", "replicas", "null trust",
                          "cluster file", "clock offset"}};
   const bool has_zones = !survey.cluster->zones().empty();
   if (has_zones) rows.front().emplace_back("zone");
@@ -68,7 +69,7 @@ std::string nodes_table(const Survey& survey) {
     Row row{view.node.name, address_of(view.node, view.node.endpoint.port), std::string(view.state())};
     if (const auto& status = view.status) {
       row.insert(row.end(),
-                 {status->software, std::to_string(status->serving.size()),
+                 {status->software, to_string(status->formats), std::to_string(status->serving.size()),
                   std::to_string(status->replicas.size()), percent_text(null_trust_json({&view, 1})),
                   std::to_string(status->cluster_version), fmt::format("{} ms", status->clock_offset / 1ms)});
     }
@@ -77,6 +78,17 @@ std::string nodes_table(const Survey& survey) {
     rows.push_back(std::move(row));
   }
   return columns(std::move(rows));
+}
+
+std::string format_text(const Survey& survey) {
+  const Format format = survey.cluster->format;
+  const std::size_t able = std::ranges::count_if(survey.nodes, [&](const NodeView& view) {
+    return view.status && view.status->formats.newest > format;
+  });
+  if (able == 0) return fmt::format("Format {} is in force.\n", to_string(format));
+  return fmt::format("Format {} is in force, and {} of {} nodes speak a later one.{}\n", to_string(format),
+                     able, survey.nodes.size(),
+                     able == survey.nodes.size() ? " `harborline upgrade` raises it." : "");
 }
 
 std::string makes_table(const cluster::Cluster& cluster) {
@@ -207,6 +219,7 @@ std::string status_text(const Survey& survey) {
       "{} of {} regions are served, and {} of {} nodes answer. The cluster file is at version {}.\n",
       survey.regions_served(), survey.regions.size(), answering, survey.nodes.size(),
       survey.cluster->version);
+  text += format_text(survey);
   if (const Json share = null_trust_json(survey.nodes); !share.is_null())
     text += fmt::format("In the last minute, {} of reports had null trust.\n", percent_text(share));
   text += fmt::format("\n{}\n{}", nodes_table(survey), makes_table(*survey.cluster));
@@ -224,6 +237,7 @@ std::string status_json(const Survey& survey) {
             {"nodes", Json::array()},         {"cluster_version", cluster.version},
             {"settled", survey.is_settled()}, {"null_trust", null_trust_json(survey.nodes)},
             {"makes", makes_json(cluster)},   {"zones", zones_json(survey)}};
+  json["format"] = raw(cluster.format);
   for (const Segment& segment : cluster.city->segments()) {
     if (segment.retired()) continue;
     Json entry{{"segment", segment.name}, {"region", region_name(segment.region)}};

@@ -4,6 +4,9 @@
 namespace harborline::cli {
 namespace {
 
+// The exit status after which a supervisor should not start the node again.
+constexpr int kStaysDown = 3;
+
 struct Options {
   std::filesystem::path directory;
   node::Options node;
@@ -17,7 +20,12 @@ Action declare(CLI::App& app) {
   app.add_option("--metrics-address", options->node.metrics_address, "Where to serve /metrics and /health")
       ->capture_default_str();
   return [options] {
-    node::run_node(cluster::Directory(options->directory), options->node);
+    try {
+      node::run_node(cluster::Directory(options->directory), options->node);
+    } catch (const node::StaysDown& cause) {
+      fmt::print(stderr, "harborline: {}\n", cause.what());
+      return kStaysDown;
+    }
     return 0;
   };
 }

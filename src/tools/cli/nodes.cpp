@@ -1,5 +1,6 @@
 #include "admin/membership.h"
 #include "admin/nodes_file.h"
+#include "admin/upgrade.h"
 #include "base/counted.h"
 #include "cli/command.h"
 #include "cli/outcome.h"
@@ -21,19 +22,10 @@ struct Options {
 };
 
 int restart(Options& options) {
-  const cluster::Directory directory(options.directory);
-  if (options.names.empty()) {
-    const auto cluster = directory.cluster_file().cluster;
-    for (const cluster::Node& node : cluster->nodes) {
-      if (!node.is_revoked()) options.names.push_back(node.name);
-    }
-  }
-  for (const std::string& name : options.names) {
-    fmt::print(stderr, "restarting {}\n", name);
-    admin::restart_node(directory, name, options.start);
-  }
-  options.outcome["restarted"] = options.names;
-  options.outcome.say(fmt::format("Restarted {}.", counted(options.names.size(), "node")));
+  const auto names =
+      admin::restart_nodes(cluster::Directory(options.directory), options.names, options.zone, options.start);
+  options.outcome["restarted"] = names;
+  options.outcome.say(fmt::format("Restarted {}.", counted(names.size(), "node")));
   return options.outcome.print();
 }
 
@@ -106,8 +98,9 @@ Action declare(CLI::App& app) {
   replace->add_option("address", options->address, "HOST[:PORT] (default: the old node's)");
   replace->add_option("--zone", options->zone, "Its zone (default: the old node's)");
   replace->add_flag("--force", options->force, "Even if a region then stops until you vouch");
-  CLI::App* rolling = verb("restart", "Restart this machine's nodes one at a time, with no break in service");
-  rolling->add_option("names", options->names, "The nodes (default: all)");
+  CLI::App* rolling = verb("restart", "Restart nodes zone by zone, with no break in service");
+  CLI::Option* names = rolling->add_option("names", options->names, "The nodes (default: all)");
+  rolling->add_option("--zone", options->zone, "Only this zone's nodes")->excludes(names);
   add_start_options(*rolling, options->start);
   return [options, &app, rolling] {
     return rolling->parsed() ? restart(*options)
