@@ -83,6 +83,7 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                                      HoldCause::kOperator, order.serial},
                            order.seen, now);
                  },
+                 [&](const RestartNode&) { feed_.reply(asker, Done{"restarting"}); },
                  [&](const Vouch& order) { vouch(asker, operator_name, order, now); },
              },
              request.body);

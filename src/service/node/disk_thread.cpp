@@ -31,7 +31,7 @@ DiskThread::DiskThread(std::filesystem::path folder, const wire::PublicKey& owne
   try {
     open(owner, map);
   } catch (const LaterFormat& error) {
-    throw Error("{}: {}", folder_.string(), error.what());
+    throw LaterFormat("{}: {}", folder_.string(), error.what());
   } catch (const std::runtime_error& error) {
     unreadable_ = error.what();
   }
