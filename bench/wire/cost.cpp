@@ -34,8 +34,8 @@ void measure(std::size_t objects) {
   const wire::Credentials credentials = samples::credentials("v1");
   const wire::Contact node = samples::contact(0);
   client::Sealer vehicle(credentials.key, credentials.certificate, wire::random_number);
-  wire::Gateway gateway(node.node, samples::key(0), samples::authority().public_key(), samples::as_certified,
-                        wire::random_number);
+  wire::Responder responder(node.node, samples::key(0), samples::authority().public_key(),
+                            samples::as_certified, wire::random_number);
   wire::SceneEncoder encoder("quay-1", Plane(samples::kOrigin));
   samples::Street street(objects, 1);
   const Report report = samples::report(40);
@@ -58,12 +58,12 @@ void measure(std::size_t objects) {
       vehicle.seal(node, RegionId{}, message, up);
     });
     open.time([&] {
-      invariant(std::holds_alternative<const wire::Request*>(gateway.open(up, {}, Instant{frame * 100ms})),
+      invariant(std::holds_alternative<const wire::Request*>(responder.open(up, {}, Instant{frame * 100ms})),
                 "the report is accepted");
     });
     quantise.time([&] { encoder.push(scene); });
     delta.time([&] { encoded = encoder.encode(head.acknowledged); });
-    seal.time([&] { gateway.seal(vehicle.vehicle(), {.scene = encoded}, down); });
+    seal.time([&] { responder.seal(vehicle.vehicle(), {.scene = encoded}, down); });
     receive.time([&] {
       wire::for_each_datagram(down, [&](ByteView datagram) {
         const auto opened = vehicle.open(datagram);

@@ -74,8 +74,8 @@ TEST_F(ClientCore, ASlowSenderTellsHowLongItHasHadTheSceneThatItEchoes) {
 }
 
 TEST_F(ClientCore, FallbacksKnowTheVehicleBeforeTheyAreNeeded) {
-  EXPECT_EQ(rig_.nodes[1].gateway->known_senders(), 1);
-  EXPECT_EQ(rig_.nodes[2].gateway->known_senders(), 1);
+  EXPECT_EQ(rig_.nodes[1].responder->known_senders(), 1);
+  EXPECT_EQ(rig_.nodes[2].responder->known_senders(), 1);
 }
 
 TEST_F(ClientCore, OnlyTheFirstReportWaitsForADeadLeader) {
@@ -89,7 +89,7 @@ TEST_F(ClientCore, OnlyTheFirstReportWaitsForADeadLeader) {
 TEST_F(ClientCore, StopsAskingFallbacksOnceTheLeaderAnswersAgain) {
   rig_.nodes[0].alive = false;
   rig_.drive();
-  rig_.nodes[0] = {.gateway = std::move(rig_.nodes[0].gateway), .delay = 9ms};
+  rig_.nodes[0] = {.responder = std::move(rig_.nodes[0].responder), .delay = 9ms};
   rig_.drive(5);
   EXPECT_THAT(requests(), ElementsAre(5, 2, 0, 0));
 }

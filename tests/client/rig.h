@@ -1,4 +1,4 @@
-// One vehicle's core, and scripted nodes behind real gateways, on a simulated radio and clock.
+// One vehicle's core, and scripted nodes behind real responders, on a simulated radio and clock.
 #pragma once
 
 #include <map>
@@ -12,7 +12,7 @@ namespace harborline::client {
 class Rig final : Driver {
  public:
   struct Node {
-    std::unique_ptr<wire::Gateway> gateway;
+    std::unique_ptr<wire::Responder> responder;
     bool alive = true;
     Duration delay = 5ms;
     bool degraded = false;
@@ -34,9 +34,9 @@ class Rig final : Driver {
   }
 
   void restart(std::uint8_t node) {
-    nodes.at(node).gateway =
-        std::make_unique<wire::Gateway>(NodeId{node}, samples::key(node), samples::authority().public_key(),
-                                        samples::as_certified, std::ref(random_));
+    nodes.at(node).responder =
+        std::make_unique<wire::Responder>(NodeId{node}, samples::key(node), samples::authority().public_key(),
+                                          samples::as_certified, std::ref(random_));
   }
   void route_to(std::initializer_list<std::uint8_t> members) {
     steering_ = {RegionId{4}, steering_.digest + 1};
@@ -92,7 +92,7 @@ class Rig final : Driver {
 
   void serve(Node& node, ByteView datagram) {
     if (!node.alive) return;
-    const auto opened = node.gateway->open(datagram, {}, now);
+    const auto opened = node.responder->open(datagram, {}, now);
     const auto* request = std::get_if<const wire::Request*>(&opened);
     if (node.succession && std::holds_alternative<Refusal>(opened)) {
       fly(wire::datagram_of({core.run(), samples::authority().public_key(), *node.succession}),
@@ -118,7 +118,7 @@ class Rig final : Driver {
     encoder.push(scene);
     if (!node.refusal) answer.scene = encoder.encode(node.stuck_at ? std::nullopt : request.acknowledged);
     Bytes datagrams;
-    node.gateway->seal(request.sender.vehicle, answer, datagrams);
+    node.responder->seal(request.sender.vehicle, answer, datagrams);
     wire::for_each_datagram(datagrams, [&](ByteView datagram) {
       last_answer.assign(datagram.begin(), datagram.end());
       fly(datagram, [this](ByteView landed) { core.on_datagram(landed, now); });

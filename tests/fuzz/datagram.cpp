@@ -32,10 +32,10 @@ Bytes sealed(const wire::Header& header, ByteView message, bool up) {
 }
 
 void to_node(ByteView input) {
-  wire::Gateway gateway(NodeId{}, samples::key(0), samples::authority().public_key(), samples::as_certified,
-                        [] { return 0; });
+  wire::Responder responder(NodeId{}, samples::key(0), samples::authority().public_key(),
+                            samples::as_certified, [] { return 0; });
   const auto open = [&](ByteView datagram) {
-    const auto opened = gateway.open(datagram, {}, {});
+    const auto opened = responder.open(datagram, {}, {});
     if (const auto* request = std::get_if<const wire::Request*>(&opened))
       invariant(!fault_in((*request)->report) && (*request)->sender.vehicle == vehicle_id("v1"),
                 "a request is sound");

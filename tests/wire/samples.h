@@ -4,7 +4,7 @@
 #include <random>
 
 #include "wire/credentials.h"
-#include "wire/gateway.h"
+#include "wire/responder.h"
 
 namespace harborline::samples {
 

@@ -16,7 +16,7 @@ constexpr std::size_t kMostDismissalsAtOnce = 3 * wire::Dismissals::kMost;
 
 Door::Door(Context& context, const wire::SecretKey& key)
     : context_(context),
-      gateway_(
+      responder_(
           context.self, key, context.cluster->authority,
           [&context](const wire::Certificate& certificate) {
             return context.cluster->holder_of(certificate);
@@ -39,8 +39,8 @@ void Door::follow_cluster() {
   for (const auto& [key, signature] : context_.cluster->dismissals) {
     if (signature != wire::Signature{}) dismissals_.push_back({key, signature});
   }
-  gateway_.set_dismissals_mark(wire::mark_of_dismissals(dismissals_.size()));
-  gateway_.revocations_changed();
+  responder_.set_dismissals_mark(wire::mark_of_dismissals(dismissals_.size()));
+  responder_.revocations_changed();
 }
 
 // A vehicle must also be steered again when a member's name comes to mean another address.
@@ -94,7 +94,7 @@ void Door::tell_of_dismissals(const Endpoint& to, std::optional<std::uint16_t> k
   if (!known || *known >= all.size()) return;
   const std::size_t first = context_.driver.random() % all.size();
   const std::size_t count = std::min(all.size(), kMostDismissalsAtOnce);
-  wire::Dismissals page{gateway_.sender_run(), context_.cluster->authority};
+  wire::Dismissals page{responder_.sender_run(), context_.cluster->authority};
   for (std::size_t told = 1; told <= count; ++told) {
     page.list.push_back(all[(first + told) % all.size()]);
     if (told < count && page.list.size() < wire::Dismissals::kMost) continue;
@@ -138,13 +138,13 @@ std::optional<wire::Acknowledged> Door::latest_frame(SegmentId segment) const {
 }
 
 void Door::sweep(Instant now) {
-  gateway_.sweep(now);
+  responder_.sweep(now);
   std::erase_if(frames_, [now](const auto& entry) { return now - entry.second.used > kKeepFramesFor; });
 }
 
 void Door::seal_and_send(VehicleId vehicle, const Endpoint& endpoint, const wire::Answer& answer) {
   datagrams_.clear();
-  gateway_.seal(vehicle, answer, datagrams_);
+  responder_.seal(vehicle, answer, datagrams_);
   if (!datagrams_.empty()) context_.driver.send_datagrams(endpoint, datagrams_);
 }
 

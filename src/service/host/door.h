@@ -2,7 +2,7 @@
 
 #include "host/router.h"
 #include "wire/dismissal.h"
-#include "wire/gateway.h"
+#include "wire/responder.h"
 #include "wire/scene_codec.h"
 
 namespace harborline::host {
@@ -12,7 +12,7 @@ class Door {
  public:
   Door(Context& context, const wire::SecretKey& key);
 
-  wire::Gateway& gateway() { return gateway_; }
+  wire::Responder& responder() { return responder_; }
   // The cluster file has changed, or an address in it.
   void follow_cluster();
 
@@ -47,7 +47,7 @@ class Door {
   void seal_and_send(VehicleId vehicle, const Endpoint& endpoint, const wire::Answer& answer);
 
   Context& context_;
-  wire::Gateway gateway_;
+  wire::Responder responder_;
   std::map<SegmentId, Recent> frames_;
   std::vector<wire::Dismissal> dismissals_;     // Those that are signed.
   std::vector<std::uint32_t> address_digests_;  // By node.

@@ -18,7 +18,7 @@ struct Incomplete {
 
 // A node's end of the vehicles' protocol: certificates, shared keys, replays, rate limits and fragments. No
 // I/O.
-class Gateway {
+class Responder {
  public:
   using Opened = std::variant<const Request*, Incomplete, Refusal>;
   // Who a certificate's holder is today, or nothing if it is revoked.
@@ -26,9 +26,9 @@ class Gateway {
   // Whether the signed cluster file lists a certificate, which then needs no check of its own.
   using IsListed = std::function<bool(const Certificate&)>;
 
-  Gateway(NodeId self, const SecretKey& key, const PublicKey& authority, HolderOf holder_of, Random random,
-          IsListed is_listed = {});
-  ~Gateway();
+  Responder(NodeId self, const SecretKey& key, const PublicKey& authority, HolderOf holder_of, Random random,
+            IsListed is_listed = {});
+  ~Responder();
 
   // The request is valid until the next call. A refusal here is to be counted, and never answered.
   Opened open(ByteView datagram, const Endpoint& from, Instant now);

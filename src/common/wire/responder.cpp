@@ -1,4 +1,4 @@
-#include "wire/gateway.h"
+#include "wire/responder.h"
 
 #include <absl/container/inlined_vector.h>
 
@@ -23,7 +23,7 @@ constexpr std::size_t kMaxRunsPerSender = 8;
 }  // namespace
 
 // One life of a client. A restart is a new run with counters of its own, so it is never locked out.
-struct Gateway::Run {
+struct Responder::Run {
   RunId id{};
   Ticket ticket{};
   ReplayWindow window;
@@ -34,7 +34,7 @@ struct Gateway::Run {
   Instant last_ticketed = Instant::min();  // A replay can't move it, so replays can't crowd out a live run.
 };
 
-struct Gateway::Sender {
+struct Responder::Sender {
   Certificate certificate;
   Identity identity;
   SharedKeys keys;
@@ -44,8 +44,8 @@ struct Gateway::Sender {
   Reassembler reassembler;
 };
 
-Gateway::Gateway(NodeId self, const SecretKey& key, const PublicKey& authority, HolderOf holder_of,
-                 Random random, IsListed is_listed)
+Responder::Responder(NodeId self, const SecretKey& key, const PublicKey& authority, HolderOf holder_of,
+                     Random random, IsListed is_listed)
     : self_(self),
       key_(key),
       public_key_(key.public_key()),
@@ -55,9 +55,9 @@ Gateway::Gateway(NodeId self, const SecretKey& key, const PublicKey& authority, 
       is_listed_(std::move(is_listed)),
       counter_(static_cast<std::uint32_t>(random_())) {}
 
-Gateway::~Gateway() = default;
+Responder::~Responder() = default;
 
-Gateway::Opened Gateway::open(ByteView datagram, const Endpoint& from, Instant now) {
+Responder::Opened Responder::open(ByteView datagram, const Endpoint& from, Instant now) {
   const std::optional<Sealed> sealed = parse_datagram(datagram);
   if (!sealed) return Refusal::kMalformed;
   if (const auto* header = std::get_if<TicketedHeader>(&sealed->header))
@@ -67,7 +67,7 @@ Gateway::Opened Gateway::open(ByteView datagram, const Endpoint& from, Instant n
   return Refusal::kMalformed;
 }
 
-std::optional<VehicleId> Gateway::claimed_sender(ByteView datagram) const {
+std::optional<VehicleId> Responder::claimed_sender(ByteView datagram) const {
   const std::optional<Sealed> sealed = parse_datagram(datagram);
   if (!sealed) return std::nullopt;
   if (const auto* header = std::get_if<CertifiedHeader>(&sealed->header))
@@ -77,7 +77,7 @@ std::optional<VehicleId> Gateway::claimed_sender(ByteView datagram) const {
   return known == tickets_.end() ? std::nullopt : std::optional(known->second->identity.vehicle);
 }
 
-Gateway::Opened Gateway::open_ticketed(const TicketedHeader& header, const Sealed& sealed, Instant now) {
+Responder::Opened Responder::open_ticketed(const TicketedHeader& header, const Sealed& sealed, Instant now) {
   const auto known = tickets_.find(header.ticket);
   if (known == tickets_.end()) return Refusal::kUnauthenticated;
   Sender& sender = *known->second;
@@ -90,8 +90,8 @@ Gateway::Opened Gateway::open_ticketed(const TicketedHeader& header, const Seale
   return accept(sender, run, *piece, header.region, now);
 }
 
-Gateway::Opened Gateway::open_certified(const CertifiedHeader& header, const Sealed& sealed,
-                                        const Endpoint& from, Instant now) {
+Responder::Opened Responder::open_certified(const CertifiedHeader& header, const Sealed& sealed,
+                                            const Endpoint& from, Instant now) {
   const auto admitted = admit(header.certificate, sealed, from, now);
   if (const auto* refusal = std::get_if<Refusal>(&admitted)) return *refusal;
   Sender& sender = *std::get<Sender*>(admitted);
@@ -102,8 +102,9 @@ Gateway::Opened Gateway::open_certified(const CertifiedHeader& header, const Sea
   return accept(sender, run, *piece, header.region, now);
 }
 
-std::variant<Gateway::Sender*, Refusal> Gateway::admit(const Certificate& certificate, const Sealed& sealed,
-                                                       const Endpoint& from, Instant now) {
+std::variant<Responder::Sender*, Refusal> Responder::admit(const Certificate& certificate,
+                                                           const Sealed& sealed, const Endpoint& from,
+                                                           Instant now) {
   const VehicleId vehicle = certificate.identity.vehicle;
   const auto known = senders_.find(vehicle);
   Sender* sender = known == senders_.end() ? nullptr : known->second.get();
@@ -139,7 +140,7 @@ std::variant<Gateway::Sender*, Refusal> Gateway::admit(const Certificate& certif
   return sender;
 }
 
-Gateway::Run& Gateway::run_of(Sender& sender, RunId id) {
+Responder::Run& Responder::run_of(Sender& sender, RunId id) {
   if (const auto run = std::ranges::find(sender.runs, id, &Run::id); run != sender.runs.end()) return *run;
   if (sender.runs.size() == kMaxRunsPerSender) {
     const auto idlest = std::ranges::min_element(sender.runs, {}, &Run::last_ticketed);
@@ -151,7 +152,8 @@ Gateway::Run& Gateway::run_of(Sender& sender, RunId id) {
   return run;
 }
 
-Gateway::Opened Gateway::accept(Sender& sender, Run& run, const Piece& piece, RegionId region, Instant now) {
+Responder::Opened Responder::accept(Sender& sender, Run& run, const Piece& piece, RegionId region,
+                                    Instant now) {
   sender.last_heard = now;
   sender.allowance.charge(now);
   if (piece.count > kMaxReportPieces) return Refusal::kMalformed;
@@ -174,7 +176,7 @@ Gateway::Opened Gateway::accept(Sender& sender, Run& run, const Piece& piece, Re
   return &request_;
 }
 
-void Gateway::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
+void Responder::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
   const auto known = senders_.find(vehicle);
   if (known == senders_.end() || known->second->runs.empty()) return;
   const Sender& sender = *known->second;
@@ -196,7 +198,7 @@ void Gateway::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
   seal_message(AnswerHeader{self_, run.id}, answer_, sender.keys.send, counter_, random_, out);
 }
 
-void Gateway::revocations_changed() {
+void Responder::revocations_changed() {
   forget_if([&](Sender& sender) {
     const std::optional<Identity> holder = holder_of_(sender.certificate);
     if (holder) sender.identity = *holder;
@@ -204,14 +206,14 @@ void Gateway::revocations_changed() {
   });
 }
 
-void Gateway::sweep(Instant now) {
+void Responder::sweep(Instant now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepEvery;
   checks_.forget_old(now);
   forget_if([&](const Sender& sender) { return now - sender.last_heard > kForgetAfter; });
 }
 
-void Gateway::forget_if(const std::function<bool(Sender&)>& condition) {
+void Responder::forget_if(const std::function<bool(Sender&)>& condition) {
   absl::erase_if(senders_, [&](const auto& entry) {
     if (!condition(*entry.second)) return false;
     for (const Run& run : entry.second->runs) tickets_.erase(run.ticket);

@@ -1,4 +1,4 @@
-#include "wire/gateway.h"
+#include "wire/responder.h"
 
 #include <gtest/gtest.h>
 
@@ -20,9 +20,9 @@ Datagrams split(ByteView joined) {
   return datagrams;
 }
 
-class GatewayTest : public testing::Test {
+class ResponderTest : public testing::Test {
  protected:
-  Gateway start_node(std::uint8_t node = 0) {
+  Responder start_node(std::uint8_t node = 0) {
     return {NodeId{node},
             samples::key(node),
             samples::authority().public_key(),
@@ -49,7 +49,7 @@ class GatewayTest : public testing::Test {
   }
   Datagrams answer(const Answer& content) {
     Bytes sealed;
-    gateway_.seal(vehicle_.vehicle(), content, sealed);
+    responder_.seal(vehicle_.vehicle(), content, sealed);
     return split(sealed);
   }
   void get_ticket() {
@@ -65,10 +65,10 @@ class GatewayTest : public testing::Test {
   }
 
   std::string_view outcome(ByteView datagram, std::uint16_t port = 1) {
-    return outcome_at(gateway_, datagram, port);
+    return outcome_at(responder_, datagram, port);
   }
-  std::string_view outcome_at(Gateway& gateway, ByteView datagram, std::uint16_t port = 1) {
-    const Gateway::Opened opened = gateway.open(datagram, {.port = port}, now_);
+  std::string_view outcome_at(Responder& responder, ByteView datagram, std::uint16_t port = 1) {
+    const Responder::Opened opened = responder.open(datagram, {.port = port}, now_);
     if (const auto* refusal = std::get_if<Refusal>(&opened)) return name_of(*refusal);
     if (std::holds_alternative<Incomplete>(opened)) return "incomplete";
     last_ = *std::get<const Request*>(opened);
@@ -81,12 +81,12 @@ class GatewayTest : public testing::Test {
   Instant now_{1h};
   std::uint32_t sequence_ = 0;
   const Contact node_ = samples::contact(0);
-  Gateway gateway_ = start_node();
+  Responder responder_ = start_node();
   client::Sealer vehicle_ = start_vehicle(samples::credentials("v1"));
   Request last_;
 };
 
-TEST_F(GatewayTest, FortyEightFullObjectsAndACertificateFitOneDatagram) {
+TEST_F(ResponderTest, FortyEightFullObjectsAndACertificateFitOneDatagram) {
   const Datagrams datagrams = request(vehicle_, 48);
   ASSERT_EQ(datagrams.size(), 1);
   EXPECT_EQ(outcome(datagrams[0]), "accepted");
@@ -96,7 +96,7 @@ TEST_F(GatewayTest, FortyEightFullObjectsAndACertificateFitOneDatagram) {
   EXPECT_EQ(last_.report.objects.size(), 48);
 }
 
-TEST_F(GatewayTest, TheRegionHintIsInTheClearWithAndWithoutATicket) {
+TEST_F(ResponderTest, TheRegionHintIsInTheClearWithAndWithoutATicket) {
   const auto hint = [&] {
     return decode<RegionId>(ByteView(request(vehicle_).at(0)).subspan(kRegionHintOffset, 2));
   };
@@ -105,7 +105,7 @@ TEST_F(GatewayTest, TheRegionHintIsInTheClearWithAndWithoutATicket) {
   EXPECT_EQ(hint(), kRegion);
 }
 
-TEST_F(GatewayTest, JoinsTwoLargestReportsWhosePiecesArriveShuffled) {
+TEST_F(ResponderTest, JoinsTwoLargestReportsWhosePiecesArriveShuffled) {
   Datagrams pieces = request(vehicle_, kMaxDetections);
   std::ranges::move(request(vehicle_, kMaxDetections), std::back_inserter(pieces));
   std::ranges::shuffle(pieces, random_);
@@ -114,7 +114,7 @@ TEST_F(GatewayTest, JoinsTwoLargestReportsWhosePiecesArriveShuffled) {
   EXPECT_EQ(last_.report.objects.size(), kMaxDetections);
 }
 
-TEST_F(GatewayTest, ALongAnswerIsSplitIntoFullDatagramsAndJoinedInAnyOrder) {
+TEST_F(ResponderTest, ALongAnswerIsSplitIntoFullDatagramsAndJoinedInAnyOrder) {
   get_ticket();
   Bytes scene(5000);
   std::ranges::generate(scene, std::ref(random_));
@@ -125,12 +125,12 @@ TEST_F(GatewayTest, ALongAnswerIsSplitIntoFullDatagramsAndJoinedInAnyOrder) {
       std::ranges::equal(vehicle_.open(pieces[2]).value_or(client::Sealer::Opened{}).answer.scene, scene));
 }
 
-TEST_F(GatewayTest, AnAnswerOfOver255DatagramsIsNotSent) {
+TEST_F(ResponderTest, AnAnswerOfOver255DatagramsIsNotSent) {
   get_ticket();
   EXPECT_TRUE(answer({.sequence = sequence_, .scene = Bytes(256 * kMaxDatagramBytes)}).empty());
 }
 
-TEST_F(GatewayTest, NoChangedByteIsAccepted) {
+TEST_F(ResponderTest, NoChangedByteIsAccepted) {
   for (int ticketed = 0; ticketed < 2; ++ticketed) {
     const Bytes genuine = request(vehicle_).at(0);
     for (std::size_t index = 0; index < genuine.size(); ++index) {
@@ -144,32 +144,32 @@ TEST_F(GatewayTest, NoChangedByteIsAccepted) {
   }
 }
 
-TEST_F(GatewayTest, AVehicleCannotChangeItsOwnGroup) {
+TEST_F(ResponderTest, AVehicleCannotChangeItsOwnGroup) {
   get_ticket();
   Credentials altered = samples::credentials("v1");
   altered.certificate.identity.group = group_id("another", "v1");
   client::Sealer liar = start_vehicle(altered);
-  Gateway stranger = start_node();
+  Responder stranger = start_node();
   EXPECT_EQ(outcome_at(stranger, request(liar).at(0)), "unauthenticated");
   outcome(request(liar).at(0));
   EXPECT_EQ(last_.sender.group, group_id("fleet", "v1"));
 }
 
-TEST_F(GatewayTest, ACertificateWithoutItsKeyIsRefusedAndLeavesNoTrace) {
+TEST_F(ResponderTest, ACertificateWithoutItsKeyIsRefusedAndLeavesNoTrace) {
   Credentials stolen = samples::credentials("v1");
   stolen.key = samples::key(77);
   client::Sealer thief = start_vehicle(stolen);
   EXPECT_EQ(outcome(request(thief).at(0)), "unauthenticated");
-  EXPECT_EQ(gateway_.known_senders(), 0);
+  EXPECT_EQ(responder_.known_senders(), 0);
   EXPECT_TRUE(answer({}).empty());
 }
 
-TEST_F(GatewayTest, ADatagramForOneNodeIsRefusedByAnother) {
-  Gateway other = start_node(1);
+TEST_F(ResponderTest, ADatagramForOneNodeIsRefusedByAnother) {
+  Responder other = start_node(1);
   EXPECT_EQ(outcome_at(other, request(vehicle_).at(0)), "unauthenticated");
 }
 
-TEST_F(GatewayTest, ReplaysAreRefusedHoweverOldAndReorderingIsNot) {
+TEST_F(ResponderTest, ReplaysAreRefusedHoweverOldAndReorderingIsNot) {
   Datagrams sent;
   while (sent.size() < 100) sent.push_back(request(vehicle_).at(0));
   for (std::size_t index = 0; index < sent.size(); ++index, now_ += 100ms)
@@ -177,16 +177,16 @@ TEST_F(GatewayTest, ReplaysAreRefusedHoweverOldAndReorderingIsNot) {
   for (const Bytes& datagram : sent) EXPECT_EQ(outcome(datagram), "repeated");
 }
 
-TEST_F(GatewayTest, ANodeThatHasForgottenARunRefusesItsTicketedReplays) {
+TEST_F(ResponderTest, ANodeThatHasForgottenARunRefusesItsTicketedReplays) {
   get_ticket();
   const Bytes recorded = request(vehicle_).at(0);
-  Gateway restarted = start_node();
+  Responder restarted = start_node();
   vehicle_.drop_ticket(node_.node);
   EXPECT_EQ(outcome_at(restarted, request(vehicle_).at(0)), "accepted");
   EXPECT_EQ(outcome_at(restarted, recorded), "unauthenticated");
 }
 
-TEST_F(GatewayTest, ARestartedClientIsServedAtOnceAndItsOldRunStaysSpent) {
+TEST_F(ResponderTest, ARestartedClientIsServedAtOnceAndItsOldRunStaysSpent) {
   const Bytes recorded = request(vehicle_).at(0);
   outcome(recorded);
   client::Sealer restarted = start_vehicle(samples::credentials("v1"));
@@ -196,7 +196,7 @@ TEST_F(GatewayTest, ARestartedClientIsServedAtOnceAndItsOldRunStaysSpent) {
   EXPECT_FALSE(restarted.open(answer({sequence_}).at(0)));
 }
 
-TEST_F(GatewayTest, ReplayedOpeningsOfOldRunsDoNotDisplaceTheLiveOne) {
+TEST_F(ResponderTest, ReplayedOpeningsOfOldRunsDoNotDisplaceTheLiveOne) {
   get_ticket();
   outcome(request(vehicle_).at(0));
   for (std::uint32_t run = 1; run < 30; ++run, now_ += 50ms) {
@@ -207,17 +207,17 @@ TEST_F(GatewayTest, ReplayedOpeningsOfOldRunsDoNotDisplaceTheLiveOne) {
   EXPECT_TRUE(vehicle_.open(answer({sequence_}).at(0)));
 }
 
-TEST_F(GatewayTest, RevocationShutsOutAKnownSender) {
+TEST_F(ResponderTest, RevocationShutsOutAKnownSender) {
   get_ticket();
   revoked_ = vehicle_.vehicle();
-  gateway_.revocations_changed();
+  responder_.revocations_changed();
   EXPECT_EQ(outcome(request(vehicle_).at(0)), "unauthenticated");
   vehicle_.drop_ticket(node_.node);
   EXPECT_EQ(outcome(request(vehicle_).at(0)), "revoked");
   EXPECT_TRUE(answer({sequence_}).empty());
 }
 
-TEST_F(GatewayTest, ANewKeyKeepsTheIdentity) {
+TEST_F(ResponderTest, ANewKeyKeepsTheIdentity) {
   get_ticket();
   client::Sealer rekeyed =
       start_vehicle(make_credentials(samples::authority(), last_.sender, samples::key(50), {}));
@@ -226,7 +226,7 @@ TEST_F(GatewayTest, ANewKeyKeepsTheIdentity) {
   EXPECT_EQ(outcome(request(vehicle_).at(0)), "unauthenticated");
 }
 
-TEST_F(GatewayTest, TheLargestReportsPassAtFiftyASecond) {
+TEST_F(ResponderTest, TheLargestReportsPassAtFiftyASecond) {
   for (int count = 0; count < 500; ++count, now_ += 20ms) {
     std::string_view last;
     for (const Bytes& piece : request(vehicle_, kMaxDetections)) last = outcome(piece);
@@ -234,7 +234,7 @@ TEST_F(GatewayTest, TheLargestReportsPassAtFiftyASecond) {
   }
 }
 
-TEST_F(GatewayTest, AFlooderIsCutToItsRateAndOthersAreNot) {
+TEST_F(ResponderTest, AFlooderIsCutToItsRateAndOthersAreNot) {
   client::Sealer honest = start_vehicle(samples::credentials("v2"));
   int accepted = 0;
   for (int count = 0; count < 2000; ++count, now_ += 500us) {
@@ -244,29 +244,29 @@ TEST_F(GatewayTest, AFlooderIsCutToItsRateAndOthersAreNot) {
     }
   }
   EXPECT_LE(accepted, 101);
-  EXPECT_EQ(gateway_.certificates_checked(), 2);
+  EXPECT_EQ(responder_.certificates_checked(), 2);
   now_ += 100ms;
   EXPECT_EQ(outcome(request(vehicle_).at(0)), "accepted");
 }
 
-TEST_F(GatewayTest, ForgeriesFromOneAddressCostFewChecksAndDoNotKeepANewcomerOut) {
+TEST_F(ResponderTest, ForgeriesFromOneAddressCostFewChecksAndDoNotKeepANewcomerOut) {
   const Bytes forged = forgery();
   for (int count = 0; count < 2000; ++count, now_ += 500us)
     EXPECT_EQ(outcome(forged, 666), "unauthenticated");
-  EXPECT_LE(gateway_.certificates_checked(), 10);
+  EXPECT_LE(responder_.certificates_checked(), 10);
   EXPECT_EQ(outcome(request(vehicle_).at(0)), "accepted");
 }
 
-TEST_F(GatewayTest, ForgeriesFromManyAddressesCostBoundedChecksAndKnownVehiclesGoOn) {
+TEST_F(ResponderTest, ForgeriesFromManyAddressesCostBoundedChecksAndKnownVehiclesGoOn) {
   get_ticket();
   vehicle_.drop_ticket(node_.node);
   const Bytes forged = forgery();
   for (std::uint16_t port = 0; port < 5000; ++port, now_ += 10us) outcome(forged, port);
-  EXPECT_LE(gateway_.certificates_checked(), 102);
+  EXPECT_LE(responder_.certificates_checked(), 102);
   EXPECT_EQ(outcome(request(vehicle_).at(0)), "accepted");
 }
 
-TEST_F(GatewayTest, ForgeriesFromManyPortsOfOneAddressKeepNoNewcomerOut) {
+TEST_F(ResponderTest, ForgeriesFromManyPortsOfOneAddressKeepNoNewcomerOut) {
   const Bytes forged = forgery();
   int newcomers = 0;
   const auto flood = [&](Duration span, std::uint16_t ports, const Endpoint& honest) {
@@ -275,17 +275,17 @@ TEST_F(GatewayTest, ForgeriesFromManyPortsOfOneAddressKeepNoNewcomerOut) {
       if (honest.port == 0 || count % 250 != 0) continue;
       client::Sealer newcomer = start_vehicle(samples::credentials(std::to_string(++newcomers)));
       EXPECT_TRUE(
-          std::holds_alternative<const Request*>(gateway_.open(request(newcomer).at(0), honest, now_)));
+          std::holds_alternative<const Request*>(responder_.open(request(newcomer).at(0), honest, now_)));
     }
   };
   const Endpoint elsewhere{{0xFD, 1}, 1};
   flood(4s, 500, elsewhere);
   flood(1s, 500, {.port = 1});  // Behind the forger's own NAT.
   flood(1s, 60'000, elsewhere);
-  EXPECT_LT(gateway_.certificates_checked() - newcomers, 6 * 500);
+  EXPECT_LT(responder_.certificates_checked() - newcomers, 6 * 500);
 }
 
-TEST_F(GatewayTest, NoFloodFromItsOwnAddressDelaysAListedNewcomer) {
+TEST_F(ResponderTest, NoFloodFromItsOwnAddressDelaysAListedNewcomer) {
   const Bytes forged = forgery();
   std::uint16_t port = 1000;
   for (int newcomers = 0; newcomers < 50; ++newcomers) {
@@ -298,10 +298,10 @@ TEST_F(GatewayTest, NoFloodFromItsOwnAddressDelaysAListedNewcomer) {
     client::Sealer newcomer = start_vehicle(issued);
     EXPECT_EQ(outcome(request(newcomer).at(0), ++port), "accepted");
   }
-  EXPECT_LE(gateway_.certificates_checked(), 50 + 220);
+  EXPECT_LE(responder_.certificates_checked(), 50 + 220);
 }
 
-TEST_F(GatewayTest, ListingAdmitsNoAlteredOrRevokedCertificate) {
+TEST_F(ResponderTest, ListingAdmitsNoAlteredOrRevokedCertificate) {
   Credentials issued = samples::credentials("v1");
   listed_.insert(fingerprint_of(issued.certificate));
   issued.certificate.identity.thinned = true;
@@ -311,15 +311,15 @@ TEST_F(GatewayTest, ListingAdmitsNoAlteredOrRevokedCertificate) {
   EXPECT_EQ(outcome(request(vehicle_).at(0)), "revoked");
 }
 
-TEST_F(GatewayTest, ForgeriesFromEverNewAddressesCostBoundedChecks) {
+TEST_F(ResponderTest, ForgeriesFromEverNewAddressesCostBoundedChecks) {
   const Bytes forged = forgery();
   for (std::uint16_t count = 0; count < 10'000; ++count, now_ += 100us)
-    gateway_.open(forged,
-                  {{0xFD, static_cast<std::uint8_t>(count), static_cast<std::uint8_t>(count >> 8)}, 1}, now_);
-  EXPECT_LE(gateway_.certificates_checked(), 1050);
+    responder_.open(
+        forged, {{0xFD, static_cast<std::uint8_t>(count), static_cast<std::uint8_t>(count >> 8)}, 1}, now_);
+  EXPECT_LE(responder_.certificates_checked(), 1050);
 }
 
-TEST_F(GatewayTest, TheSensorsFieldsAreCertified) {
+TEST_F(ResponderTest, TheSensorsFieldsAreCertified) {
   const Identity identity{vehicle_id("pole"), GroupId{1}, {}, make_id("acme"), Station::kRoadside, true};
   const Credentials issued = make_credentials(samples::authority(), identity, samples::key(50), {});
   for (const auto& alter :
@@ -339,29 +339,29 @@ TEST_F(GatewayTest, TheSensorsFieldsAreCertified) {
   EXPECT_EQ(encode(last_.sender), encode(identity));
 }
 
-TEST_F(GatewayTest, AnIntroductionAsksForNoAnswerAndPaysForTheCheckAhead) {
+TEST_F(ResponderTest, AnIntroductionAsksForNoAnswerAndPaysForTheCheckAhead) {
   Bytes introduction;
   vehicle_.seal(node_, kRegion, {}, introduction);
   EXPECT_EQ(outcome(introduction), "incomplete");
   EXPECT_EQ(outcome(request(vehicle_).at(0)), "accepted");
-  EXPECT_EQ(gateway_.certificates_checked(), 1);
+  EXPECT_EQ(responder_.certificates_checked(), 1);
 }
 
-TEST_F(GatewayTest, NoiseOfAnyLengthIsRefused) {
+TEST_F(ResponderTest, NoiseOfAnyLengthIsRefused) {
   for (std::size_t size = 0; size < kMaxDatagramBytes + 10; ++size) {
     Bytes noise(size);
     std::ranges::generate(noise, std::ref(random_));
     if (size > 0) noise[0] = CertifiedHeader::kType + size % 3;
-    EXPECT_TRUE(std::holds_alternative<Refusal>(gateway_.open(noise, {}, now_)));
+    EXPECT_TRUE(std::holds_alternative<Refusal>(responder_.open(noise, {}, now_)));
   }
 }
 
-TEST_F(GatewayTest, IdleSendersAreForgotten) {
+TEST_F(ResponderTest, IdleSendersAreForgotten) {
   get_ticket();
-  gateway_.sweep(now_ + 1min);
-  EXPECT_EQ(gateway_.known_senders(), 1);
-  gateway_.sweep(now_ + 10min);
-  EXPECT_EQ(gateway_.known_senders(), 0);
+  responder_.sweep(now_ + 1min);
+  EXPECT_EQ(responder_.known_senders(), 1);
+  responder_.sweep(now_ + 10min);
+  EXPECT_EQ(responder_.known_senders(), 0);
 }
 
 }  // namespace
