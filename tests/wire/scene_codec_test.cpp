@@ -25,6 +25,17 @@ class SceneCodec : public testing::Test {
   SceneEncoder encoder_{"quay-1", Plane(samples::kOrigin)};
 };
 
+TEST_F(SceneCodec, AHeadAloneNamesTheLatestFrameAndNeverPassesForAnEmptyStreet) {
+  Scene scene = samples::Street(30, 1).scene();
+  for (const FrameNumber frame : {FrameNumber{7}, FrameNumber{8}}) {
+    scene.frame = frame;
+    encoder_.push(scene);
+    const Frame bare = decode_scene(encoder_.encode_head(), nullptr).value_or(HeldFrame{}).frame;
+    EXPECT_EQ(bare.head.number, frame);
+    EXPECT_TRUE(bare.ids.empty() && bare.head.truncated);
+  }
+}
+
 TEST_F(SceneCodec, SigmasReachOnlyThoseWhoAskThroughAFrontToo) {
   Scene scene = samples::Street(30, 1).scene();
   for (SceneObject& object : scene.objects) object.sigma_m = 0.34F;

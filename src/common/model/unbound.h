@@ -12,6 +12,8 @@ inline constexpr std::uint64_t kListenerIds = 0xFFFF'FFFF'8000'0000;
 constexpr bool is_unbound(VehicleId sender) { return raw(sender) >= kUnboundIds; }
 // An unbound sender that is no object and lists none. It only asks for the scene at a place.
 constexpr bool is_listener(VehicleId sender) { return raw(sender) >= kListenerIds; }
+// Any other unbound sender. Anyone with a radio can be any number of these.
+constexpr bool is_stranger(VehicleId sender) { return is_unbound(sender) && !is_listener(sender); }
 
 // Each takes the number's low 31 bits.
 constexpr VehicleId unbound_id(std::uint64_t number) {

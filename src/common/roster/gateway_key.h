@@ -13,7 +13,7 @@ struct Member {
   v2x::Outfit outfit;
   bool thinned = false;
   // The operator has declared that what comes on these is this vehicle's: whatever has one of its station
-  // ids or, if it has none, everything. Port 0 stands for any.
+  // ids or, if it has none, everything. A topic stands for those under it too, and port 0 for any.
   std::vector<std::string> topics;
   std::vector<Endpoint> addresses;
   std::vector<std::uint32_t> station_ids;

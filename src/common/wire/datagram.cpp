@@ -2,6 +2,8 @@
 
 #include <sodium.h>
 
+#include <map>
+
 namespace harborline::wire {
 namespace {
 
@@ -13,7 +15,9 @@ constexpr std::size_t kSealBytes = kNonceBytes + kPieceHeaderBytes + kTagBytes;
 void write_header(const Header& header, Bytes& out) {
   Writer writer(out);
   const auto* certified = std::get_if<CertifiedHeader>(&header);
-  if (certified != nullptr && certified->certificate.is_version_2()) {
+  if (certified != nullptr && certified->certificate.is_gateways) {
+    writer(CertifiedHeader::kGatewaysType, *certified);
+  } else if (certified != nullptr && certified->certificate.is_version_2()) {
     writer(CertifiedHeader::kVersion2Type, *certified);
     Certificate(certified->certificate).sensor_fields(writer);
   } else {
@@ -41,6 +45,24 @@ std::optional<SharedKeys> agree_as_node(const SecretKey& key, const PublicKey& o
   return keys;
 }
 
+std::optional<SharedKeys> agree_as_sender(const SecretKey& key, const Certificate& own,
+                                          const PublicKey& node) {
+  if (!own.is_gateways) return agree_as_vehicle(key, own.key, node);
+  thread_local std::map<std::pair<Seed, PublicKey>, std::optional<SharedKeys>> agreed;
+  std::optional<SharedKeys>& keys = agreed[{key.bytes, node}];
+  if (!keys) keys = agree_as_vehicle(key, own.key, node);
+  return keys ? std::optional(keys_of_sender(*keys, own.identity.vehicle)) : std::nullopt;
+}
+
+SharedKeys keys_of_sender(const SharedKeys& gateways, VehicleId sender) {
+  const auto derived = [&](const CipherKey& from) {
+    CipherKey key{};
+    crypto_kdf_derive_from_key(key.data(), key.size(), raw(sender), "hlsender", from.data());
+    return key;
+  };
+  return {derived(gateways.receive), derived(gateways.send)};
+}
+
 std::optional<Sealed> parse_datagram(ByteView datagram) {
   if (datagram.size() > kMaxDatagramBytes) return std::nullopt;
   Reader reader(datagram);
@@ -54,6 +76,10 @@ std::optional<Sealed> parse_datagram(ByteView datagram) {
     case CertifiedHeader::kVersion2Type:
       reader(sealed.header.emplace<CertifiedHeader>());
       std::get<CertifiedHeader>(sealed.header).certificate.sensor_fields(reader);
+      break;
+    case CertifiedHeader::kGatewaysType:
+      reader(sealed.header.emplace<CertifiedHeader>());
+      std::get<CertifiedHeader>(sealed.header).certificate.is_gateways = true;
       break;
     case TicketedHeader::kType:
       reader(sealed.header.emplace<TicketedHeader>());

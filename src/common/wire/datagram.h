@@ -27,6 +27,7 @@ enum class Ticket : std::uint64_t {
 struct CertifiedHeader {
   static constexpr std::uint8_t kType = 0x10;          // The protocol's version, then the kind of datagram.
   static constexpr std::uint8_t kVersion2Type = 0x13;  // The certificate's sensor fields follow it.
+  static constexpr std::uint8_t kGatewaysType = 0x16;
   RegionId region{};
   RunId run{};
   Certificate certificate;
@@ -64,6 +65,12 @@ struct SharedKeys {
 // Empty if the other's key is degenerate.
 std::optional<SharedKeys> agree_as_vehicle(const SecretKey& key, const PublicKey& own, const PublicKey& node);
 std::optional<SharedKeys> agree_as_node(const SecretKey& key, const PublicKey& own, const PublicKey& vehicle);
+
+// The same for the certificate's sender. A gateway has thousands, so each thread remembers its agreements.
+std::optional<SharedKeys> agree_as_sender(const SecretKey& key, const Certificate& own,
+                                          const PublicKey& node);
+// From a gateway's keys. Each sender has its own, since random nonces are safe only for so many datagrams.
+SharedKeys keys_of_sender(const SharedKeys& gateways, VehicleId sender);
 
 struct Piece {
   std::uint32_t counter = 0;  // Rises by one with each datagram of a sender.

@@ -1,7 +1,6 @@
 #include "wire/responder.h"
 
-#include <absl/container/inlined_vector.h>
-
+#include "model/unbound.h"
 #include "wire/reassembler.h"
 #include "wire/report_codec.h"
 
@@ -20,6 +19,12 @@ constexpr Duration kSweepEvery = 10s;
 constexpr std::size_t kMaxSenders = 100'000;
 constexpr std::size_t kMaxRunsPerSender = 8;
 
+// Anyone can be any number of unbound senders, so a gateway's share one allowance of datagrams. More shows
+// more of them, and takes more of a lane from the vehicles that have weight.
+constexpr Rate kUnboundRate{.per_second = 2000, .burst = 400};
+// With that rate and the sweeps, this bounds how many are remembered.
+constexpr Duration kForgetUnboundAfter = 2s;
+
 }  // namespace
 
 // One life of a client. A restart is a new run with counters of its own, so it is never locked out.
@@ -34,12 +39,22 @@ struct Responder::Run {
   Instant last_ticketed = Instant::min();  // A replay can't move it, so replays can't crowd out a live run.
 };
 
+struct Responder::Gateway {
+  std::optional<SharedKeys> keys;
+  Allowance<kUnboundRate> unbound;
+};
+
 struct Responder::Sender {
+  bool is_spent(Instant now) const {
+    return allowance.spent(now) || (ration != nullptr && ration->spent(now));
+  }
+
   Certificate certificate;
   Identity identity;
   SharedKeys keys;
   Instant last_heard;
   Allowance<kSenderRate> allowance;
+  Allowance<kUnboundRate>* ration = nullptr;
   absl::InlinedVector<Run, 1> runs;
   Reassembler reassembler;
 };
@@ -81,7 +96,7 @@ Responder::Opened Responder::open_ticketed(const TicketedHeader& header, const S
   const auto known = tickets_.find(header.ticket);
   if (known == tickets_.end()) return Refusal::kUnauthenticated;
   Sender& sender = *known->second;
-  if (sender.allowance.spent(now)) return Refusal::kTooFrequent;
+  if (sender.is_spent(now)) return Refusal::kTooFrequent;
   const std::optional<Piece> piece = open_piece(sealed, sender.keys.receive, buffer_);
   if (!piece) return Refusal::kUnauthenticated;
   Run& run = *std::ranges::find(sender.runs, header.ticket, &Run::ticket);
@@ -105,20 +120,21 @@ Responder::Opened Responder::open_certified(const CertifiedHeader& header, const
 std::variant<Responder::Sender*, Refusal> Responder::admit(const Certificate& certificate,
                                                            const Sealed& sealed, const Endpoint& from,
                                                            Instant now) {
-  const VehicleId vehicle = certificate.identity.vehicle;
-  const auto known = senders_.find(vehicle);
-  Sender* sender = known == senders_.end() ? nullptr : known->second.get();
-  if (sender != nullptr && sender->allowance.spent(now)) return Refusal::kTooFrequent;
+  Sender* sender = find(certificate);
+  if (sender != nullptr && sender->is_spent(now)) return Refusal::kTooFrequent;
   // The identity that counts is the stored one, and only the stored key's owner can seal for it.
-  if (sender != nullptr && sender->certificate.signature == certificate.signature) return sender;
+  if (sender != nullptr &&
+      (certificate.is_gateways || sender->certificate.signature == certificate.signature))
+    return sender;
   const std::optional<Identity> holder = holder_of_(certificate);
   if (!holder) return Refusal::kRevoked;
+  if (certificate.is_gateways) return admit_carried(certificate, *holder, sealed, now);
 
   // A listed certificate costs one key agreement however often it is copied, so it needs no budget, and no
   // forger can spend what its owner needs.
   const bool is_listed_newcomer = sender == nullptr && is_listed_ && is_listed_(certificate);
   if (!is_listed_newcomer && !checks_.allows(from, now)) return Refusal::kUnauthenticated;
-  if (sender == nullptr && senders_.size() == kMaxSenders) return Refusal::kOverloaded;
+  if (sender == nullptr && senders_.size() - unbound_senders_ >= kMaxSenders) return Refusal::kOverloaded;
   ++certificates_checked_;
   const auto keys = is_listed_newcomer || verify(authority_, certificate)
                         ? agree_as_node(key_, public_key_, certificate.key)
@@ -129,7 +145,7 @@ std::variant<Responder::Sender*, Refusal> Responder::admit(const Certificate& ce
     return Refusal::kUnauthenticated;
   }
   if (sender == nullptr) {
-    sender = senders_.emplace(vehicle, std::make_unique<Sender>()).first->second.get();
+    sender = senders_[certificate.identity.vehicle].emplace_back(std::make_unique<Sender>()).get();
   } else {
     checks_.charge(from, now);  // Else swapping between two good certificates would buy endless checks.
   }
@@ -138,6 +154,43 @@ std::variant<Responder::Sender*, Refusal> Responder::admit(const Certificate& ce
   sender->keys = *keys;
   sender->last_heard = now;
   return sender;
+}
+
+// The signed cluster file lists the gateway's key, so proof of that is all it takes, at the cost of a
+// datagram.
+std::variant<Responder::Sender*, Refusal> Responder::admit_carried(const Certificate& certificate,
+                                                                   const Identity& holder,
+                                                                   const Sealed& sealed, Instant now) {
+  std::unique_ptr<Gateway>& gateway = gateways_[certificate.key];
+  if (!gateway) {
+    ++certificates_checked_;
+    gateway = std::make_unique<Gateway>(Gateway{agree_as_node(key_, public_key_, certificate.key)});
+  }
+  const std::optional<SharedKeys>& agreed = gateway->keys;
+  if (!agreed) return Refusal::kUnauthenticated;
+  Sender sender{.certificate = certificate,
+                .identity = holder,
+                .keys = keys_of_sender(*agreed, holder.vehicle),
+                .last_heard = now,
+                .ration = is_stranger(holder.vehicle) ? &gateway->unbound : nullptr};
+  const bool takes_room = is_unbound(holder.vehicle) && !senders_.contains(holder.vehicle);
+  // Half of the room is kept for listeners.
+  const std::size_t room = is_listener(holder.vehicle) ? kMaxSenders : kMaxSenders / 2;
+  if (sender.is_spent(now) || (takes_room && unbound_senders_ >= room)) return Refusal::kTooFrequent;
+  if (!open_piece(sealed, sender.keys.receive, buffer_)) return Refusal::kUnauthenticated;
+  unbound_senders_ += takes_room ? 1 : 0;
+  return senders_[holder.vehicle].emplace_back(std::make_unique<Sender>(std::move(sender))).get();
+}
+
+Responder::Sender* Responder::find(const Certificate& certificate) {
+  const auto known = senders_.find(certificate.identity.vehicle);
+  if (known == senders_.end()) return nullptr;
+  for (const std::unique_ptr<Sender>& sender : known->second) {
+    const Certificate& own = sender->certificate;
+    if (own.is_gateways == certificate.is_gateways && (!own.is_gateways || own.key == certificate.key))
+      return sender.get();
+  }
+  return nullptr;
 }
 
 Responder::Run& Responder::run_of(Sender& sender, RunId id) {
@@ -156,6 +209,7 @@ Responder::Opened Responder::accept(Sender& sender, Run& run, const Piece& piece
                                     Instant now) {
   sender.last_heard = now;
   sender.allowance.charge(now);
+  if (sender.ration != nullptr) sender.ration->charge(now);
   if (piece.count > kMaxReportPieces) return Refusal::kMalformed;
   const std::optional<ByteView> message = sender.reassembler.add(raw(run.id), piece, joined_);
   sender_run_ = run.id;
@@ -167,6 +221,9 @@ Responder::Opened Responder::accept(Sender& sender, Run& run, const Piece& piece
   request_.head_fields(reader);
   if (!read_report(reader.rest(), request_.report)) return Refusal::kMalformed;
   request_.sender = sender.identity;
+  // Nothing is enrolled of a stranger, so its gateway shows by a length that it is a vehicle.
+  if (is_unbound(sender.identity.vehicle) && request_.report.size.length == 0)
+    request_.sender.station = Station::kRoadside;
   sender_key_ = sender.certificate.key;
   request_.region = region;
   run.last_sequence = request_.sequence;
@@ -178,13 +235,22 @@ Responder::Opened Responder::accept(Sender& sender, Run& run, const Piece& piece
 
 void Responder::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
   const auto known = senders_.find(vehicle);
-  if (known == senders_.end() || known->second->runs.empty()) return;
-  const Sender& sender = *known->second;
+  if (known == senders_.end()) return;
   // Runs start their sequences at random, so the one that asked is the one whose sequence is near.
-  const Run& run = *std::ranges::min_element(sender.runs, {}, [&](const Run& candidate) -> std::int64_t {
+  const auto distance = [&](const Run& candidate) -> std::int64_t {
     if (!candidate.last_sequence) return INT64_MAX;
     return std::abs(std::int64_t{static_cast<std::int32_t>(*candidate.last_sequence - answer.sequence)});
-  });
+  };
+  const Sender* asker = nullptr;
+  const Run* nearest = nullptr;
+  for (const std::unique_ptr<Sender>& sender : known->second) {
+    for (const Run& run : sender->runs) {
+      if (nearest == nullptr || distance(run) < distance(*nearest))
+        std::tie(asker, nearest) = std::pair(sender.get(), &run);
+    }
+  }
+  if (nearest == nullptr) return;
+  const Run& run = *nearest;
   answer_.clear();
   Writer writer(answer_);
   writer(run.ticket);
@@ -195,7 +261,7 @@ void Responder::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
   if (run.wants_city) head.city = decode<CityId>(ByteView(authority_).first(sizeof(CityId)));
   head.head_fields(writer);
   writer.append(answer.scene.data(), answer.scene.size());
-  seal_message(AnswerHeader{self_, run.id}, answer_, sender.keys.send, counter_, random_, out);
+  seal_message(AnswerHeader{self_, run.id}, answer_, asker->keys.send, counter_, random_, out);
 }
 
 void Responder::revocations_changed() {
@@ -210,15 +276,22 @@ void Responder::sweep(Instant now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepEvery;
   checks_.forget_old(now);
-  forget_if([&](const Sender& sender) { return now - sender.last_heard > kForgetAfter; });
+  forget_if([&](const Sender& sender) {
+    return now - sender.last_heard > (sender.ration != nullptr ? kForgetUnboundAfter : kForgetAfter);
+  });
 }
 
 void Responder::forget_if(const std::function<bool(Sender&)>& condition) {
-  absl::erase_if(senders_, [&](const auto& entry) {
-    if (!condition(*entry.second)) return false;
-    for (const Run& run : entry.second->runs) tickets_.erase(run.ticket);
+  const auto forgets = [&](const std::unique_ptr<Sender>& sender) {
+    if (!condition(*sender)) return false;
+    for (const Run& run : sender->runs) tickets_.erase(run.ticket);
     return true;
-  });
+  };
+  for (auto& [vehicle, senders] : senders_)
+    senders.erase(std::remove_if(senders.begin(), senders.end(), forgets), senders.end());
+  absl::erase_if(senders_, [](const auto& entry) { return entry.second.empty(); });
+  unbound_senders_ =
+      std::ranges::count_if(senders_, [](const auto& entry) { return is_unbound(entry.first); });
 }
 
 }  // namespace harborline::wire

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <memory>
 
@@ -54,12 +55,16 @@ class Responder {
  private:
   struct Run;
   struct Sender;
+  struct Gateway;
 
   Opened open_certified(const CertifiedHeader& header, const Sealed& sealed, const Endpoint& from,
                         Instant now);
   Opened open_ticketed(const TicketedHeader& header, const Sealed& sealed, Instant now);
   std::variant<Sender*, Refusal> admit(const Certificate& certificate, const Sealed& sealed,
                                        const Endpoint& from, Instant now);
+  std::variant<Sender*, Refusal> admit_carried(const Certificate& certificate, const Identity& holder,
+                                               const Sealed& sealed, Instant now);
+  Sender* find(const Certificate& certificate);
   Run& run_of(Sender& sender, RunId id);
   Opened accept(Sender& sender, Run& run, const Piece& piece, RegionId region, Instant now);
   void forget_if(const std::function<bool(Sender&)>& condition);
@@ -72,8 +77,11 @@ class Responder {
   Random random_;
   IsListed is_listed_;
 
-  absl::flat_hash_map<VehicleId, std::unique_ptr<Sender>> senders_;
+  // A vehicle is one sender by its own key, and one more for each gateway that carries it.
+  absl::flat_hash_map<VehicleId, absl::InlinedVector<std::unique_ptr<Sender>, 1>> senders_;
+  absl::flat_hash_map<PublicKey, std::unique_ptr<Gateway>> gateways_;
   absl::flat_hash_map<Ticket, Sender*> tickets_;
+  std::size_t unbound_senders_ = 0;
   CheckBudget checks_;
   std::uint64_t certificates_checked_ = 0;
   std::uint32_t counter_;

@@ -103,6 +103,7 @@ Frame SceneEncoder::make_room(WallTime time) {
     frames_.pop_front();
   }
   encodings_used_ = 0;
+  head_.clear();
   return frame;
 }
 
@@ -138,6 +139,17 @@ ByteView SceneEncoder::encode(const std::optional<Acknowledged>& acknowledged, b
   extended_.assign(shared.begin(), shared.end());
   write_borne_out(frames_.back().borne_out, extended_);
   return extended_;
+}
+
+ByteView SceneEncoder::encode_head() {
+  invariant(!frames_.empty(), "a scene is pushed before it is encoded");
+  if (!head_.empty()) return head_;
+  Frame bare;
+  const FrameHead& head = frames_.back().head;
+  quantise_scene({head.segment, head.number, head.time, head.degraded, true}, bare);
+  Writer{head_}(bare.head, Basis{setting_});
+  write_delta(kEmptyFrame, bare, head_, SIZE_MAX);
+  return head_;
 }
 
 std::optional<HeldFrame> decode_scene(ByteView bytes, const HeldFrame* base) {

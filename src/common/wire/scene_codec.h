@@ -25,6 +25,8 @@ class SceneEncoder {
   // until the next push, or with `with_borne_out`, until the next call.
   ByteView encode(const std::optional<Acknowledged>& acknowledged, bool with_sigmas = false,
                   bool with_borne_out = false);
+  // The latest frame with no objects, and so marked truncated. Valid until the next push.
+  ByteView encode_head();
 
  private:
   struct Encoding {
@@ -44,6 +46,7 @@ class SceneEncoder {
   std::vector<Encoding> encodings_;
   std::size_t encodings_used_ = 0;  // The rest are kept for their memory.
   Bytes extended_;
+  Bytes head_;  // Empty until it is asked for.
 };
 
 // A frame as a client holds it.

@@ -177,7 +177,14 @@ Issuer::Issuer(const wire::SigningKey& authority, const std::shared_ptr<const Cl
 }
 
 wire::SecretKey Issuer::key_of(const Enrolment& enrolment) const {
-  const Bytes subject = encode(std::tuple{std::string("vehicle key"), enrolment.name, enrolment.key_number});
+  return key_for(encode(std::tuple{std::string("vehicle key"), enrolment.name, enrolment.key_number}));
+}
+
+wire::SecretKey Issuer::key_of_gateway(const Gateway& gateway) const {
+  return key_for(encode(std::tuple{std::string("gateway key"), gateway.name, gateway.key_number}));
+}
+
+wire::SecretKey Issuer::key_for(ByteView subject) const {
   const wire::Seed secret = authority_.seed();
   wire::SecretKey key;
   crypto_generichash(key.bytes.data(), key.bytes.size(), subject.data(), subject.size(), secret.data(),
@@ -185,16 +192,20 @@ wire::SecretKey Issuer::key_of(const Enrolment& enrolment) const {
   return key;
 }
 
-wire::Credentials Issuer::credentials_of(const Enrolment& enrolment) const {
+std::vector<wire::Contact> Issuer::seeds_from(std::uint64_t number) const {
   if (contacts_.empty()) throw Error("no node's host name resolves from here, so vehicles could reach none");
-  const Identity identity = enrolment.identity();
   const std::size_t count = std::min(kSeeds, contacts_.size());
-  const std::size_t first = raw(identity.vehicle) % contacts_.size();
+  const std::size_t first = number % contacts_.size();
   std::vector<wire::Contact> seeds;
   for (std::size_t seed = 0; seed < count; ++seed)
     seeds.push_back(contacts_[(first + seed * contacts_.size() / count) % contacts_.size()]);
   spread(seeds.front().node, std::span(seeds).subspan(1), layout_, &wire::Contact::node);
-  return wire::make_credentials(authority_, identity, key_of(enrolment), std::move(seeds));
+  return seeds;
+}
+
+wire::Credentials Issuer::credentials_of(const Enrolment& enrolment) const {
+  const Identity identity = enrolment.identity();
+  return wire::make_credentials(authority_, identity, key_of(enrolment), seeds_from(raw(identity.vehicle)));
 }
 
 }  // namespace harborline::cluster

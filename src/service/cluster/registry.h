@@ -63,10 +63,14 @@ class Issuer {
   Issuer(const wire::SigningKey& authority, const std::shared_ptr<const Cluster>& cluster);
 
   wire::SecretKey key_of(const Enrolment& enrolment) const;
-  // Its seeds are a few active nodes, which differ from vehicle to vehicle. Throws Error if none resolves.
+  wire::SecretKey key_of_gateway(const Gateway& gateway) const;
+  // A few active nodes, which differ with the number. Throws Error if none resolves.
+  std::vector<wire::Contact> seeds_from(std::uint64_t number) const;
   wire::Credentials credentials_of(const Enrolment& enrolment) const;
 
  private:
+  wire::SecretKey key_for(ByteView subject) const;
+
   wire::SigningKey authority_;
   Layout layout_;
   std::vector<wire::Contact> contacts_;  // Zone by zone, so that every few of them take in each zone.

@@ -10,8 +10,9 @@ namespace {
 using Acts = std::set<Act>;
 
 Acts revoking_acts(const Cluster& cluster) {
-  constexpr std::array<std::string_view, 5> kKinds{kRekey, kVehicleRevoked, kOperatorRevoked, kNodeRevoked,
-                                                   kNodeReplaced};
+  constexpr std::array<std::string_view, 7> kKinds{kRekey,          kVehicleRevoked, kOperatorRevoked,
+                                                   kNodeRevoked,    kNodeReplaced,   kGatewayRevoked,
+                                                   kGatewayNarrowed};
   Acts acts;
   for (const Act& act : cluster.history) {
     if (contains(kKinds, act.kind)) acts.insert(act);
@@ -38,6 +39,19 @@ void take_sole_keys(Cluster& cluster, const Cluster& other) {
     // A rekeying also says which group and profile the new key has.
     if (const auto listed = other.vehicles.find(vehicle); other_knew_all && listed != other.vehicles.end())
       cluster.vehicles[vehicle] = listed->second;
+  }
+}
+
+void take_gateways(Cluster& cluster, const Cluster& other) {
+  for (const auto& [key, gateway] : other.gateways) {
+    if (gateway.is_revoked) cluster.gateways[key] = gateway;
+  }
+  const Acts known = revoking_acts(cluster);
+  for (const Act& act : other.history) {
+    if (act.kind != kGatewayNarrowed || known.contains(act)) continue;
+    for (auto& [key, gateway] : cluster.gateways) {
+      if (gateway.name == act.subject) gateway.vehicles.erase(vehicle_id(act.detail));
+    }
   }
 }
 
@@ -95,6 +109,7 @@ bool has_revocations_of(const Cluster& cluster, const Cluster& other) {
 void take_revocations(Cluster& cluster, const Cluster& other) {
   cluster.format = std::max(cluster.format, other.format);  // A raised format shuts out older programs.
   take_sole_keys(cluster, other);
+  take_gateways(cluster, other);
   cluster.revoked_keys.insert(other.revoked_keys.begin(), other.revoked_keys.end());
   for (const auto& [key, signature] : other.dismissals) {
     if (!other.displaced.contains(key) && cluster.displaced.erase(key) > 0) cluster.dismissals.erase(key);

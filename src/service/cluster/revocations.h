@@ -13,6 +13,9 @@ inline constexpr const char* kNodeRestored = "node_restored";
 inline constexpr const char* kRekey = "rekey";
 inline constexpr const char* kVehicleRevoked = "vehicle_revoked";
 inline constexpr const char* kOperatorRevoked = "operator_revoked";
+inline constexpr const char* kGatewayRevoked = "gateway_revoked";
+inline constexpr const char* kGatewayNarrowed =
+    "gateway_narrowed";  // Its detail is the vehicle that it lost.
 inline constexpr const char* kNodeRevoked = "node_revoked";
 inline constexpr const char* kNodeReplaced = "node_replaced";
 

@@ -1,6 +1,7 @@
 #include "host/answerer.h"
 
 #include "base/contains.h"
+#include "model/unbound.h"
 #include "region/frame_number.h"
 #include "schema/message.h"
 
@@ -15,7 +16,10 @@ constexpr Duration kReintroduceFor = 300ms;
 std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Request& request,
                                         const Caller& caller, Now now) {
   const WallTime arrival = now.wall - (now.mono - caller.arrived);
-  const Testimony testimony = testimony_of(request.sent, request.report.measured, arrival);
+  const bool is_bound = !is_unbound(request.sender.vehicle);
+  // Of an unbound sender's two dates, only its gateway's says anything.
+  const Testimony testimony =
+      testimony_of(request.sent, is_bound ? request.report.measured : request.sent, arrival);
   const Observation observed = observe_time(region, request, testimony, caller.arrived, now);
   const region::Ticket ticket{++tickets_issued_};
   const region::Waiter waiter{ticket, caller.arrived, caller.hurried};
@@ -25,8 +29,8 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
   const auto* accepted = std::get_if<region::Accepted>(&reception);
   // A recording keeps the late ones too, since they show what is wrong with a vehicle's clock. An unserved
   // one has been fused.
-  if (accepted != nullptr ||
-      contains(std::array{Refusal::kLate, Refusal::kUnserved}, std::get<Refusal>(reception)))
+  if (is_bound && (accepted != nullptr ||
+                   contains(std::array{Refusal::kLate, Refusal::kUnserved}, std::get<Refusal>(reception))))
     services_.feed.tap(id_, request.sender, request.report, arrival);
   if (caller.unanswered) return std::nullopt;
   const Pending pending{request.sender.vehicle,
@@ -38,10 +42,11 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                         accepted != nullptr ? accepted->held : std::nullopt,
                         request.wants_uncertainty,
                         request.wants_borne_out,
+                        request.declines_objects,
                         observed.disputes_time};
   if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
-    crowd_.count(pending.vehicle);
+    if (is_bound) crowd_.count(pending.vehicle);
     pending_[ticket] = pending;
   } else {
     const Refusal refusal = std::get<Refusal>(reception);
@@ -64,7 +69,7 @@ Answerer::Observation Answerer::observe_time(const region::Region& region, const
   const auto after = std::max(cut ? std::optional(*cut + request.echo_delay) : std::nullopt,
                               services_.clock.challenged_at(request.route_digest));
   const bool votes = testimony.weight == Testimony::Weight::kVote && !request.sender.on_trial &&
-                     !region.is_down_weighted(request.sender.vehicle);
+                     !is_unbound(request.sender.vehicle) && !region.is_down_weighted(request.sender.vehicle);
   const auto proven_after = testimony.weight == Testimony::Weight::kHint ? std::nullopt : after;
   const Duration younger =
       services_.clock.observe(votes ? std::optional(request.sender.group) : std::nullopt, testimony.sent,
@@ -100,9 +105,13 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
       auto& recipient = add_recipient(answers, pending.vehicle, caller.path.endpoint, answer);
       recipient.set_wants_uncertainty(pending.wants_uncertainty);
       recipient.set_wants_borne_out(pending.wants_borne_out);
+      recipient.set_declines_objects(pending.declines_objects);
       if (pending.acknowledged) recipient.set_acknowledged(schema::field_of(encode(*pending.acknowledged)));
     } else {
-      answer.scene = encoder.encode(pending.acknowledged, pending.wants_uncertainty, pending.wants_borne_out);
+      answer.scene =
+          pending.declines_objects
+              ? encoder.encode_head()
+              : encoder.encode(pending.acknowledged, pending.wants_uncertainty, pending.wants_borne_out);
       services_.door.answer(pending.vehicle, caller.path, answer);
     }
   }

@@ -51,6 +51,7 @@ class Answerer {
     std::optional<bool> flag_held;
     bool wants_uncertainty = false;
     bool wants_borne_out = false;
+    bool declines_objects = false;
     bool disputes_time = false;
   };
 

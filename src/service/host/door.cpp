@@ -116,10 +116,14 @@ bool Door::pass_on(const peer::Answers& answers, Instant now) {
   if (frames != nullptr && !frames->push_encoded(scene)) return false;
   for (const peer::Answers::Recipient& to : answers.recipients()) {
     wire::Answer answer = answer_in(to);
-    answer.scene = frames != nullptr
-                       ? frames->encode(decode<wire::Acknowledged>(schema::bytes_in(to.acknowledged())),
-                                        to.wants_uncertainty(), to.wants_borne_out())
-                       : scene;
+    if (frames == nullptr) {
+      answer.scene = scene;
+    } else if (to.declines_objects()) {
+      answer.scene = frames->encode_head();
+    } else {
+      answer.scene = frames->encode(decode<wire::Acknowledged>(schema::bytes_in(to.acknowledged())),
+                                    to.wants_uncertainty(), to.wants_borne_out());
+    }
     if (const auto endpoint = decode<Endpoint>(schema::bytes_in(to.endpoint())))
       seal_and_send(VehicleId{to.vehicle()}, *endpoint, answer);
   }

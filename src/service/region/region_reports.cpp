@@ -1,4 +1,5 @@
 // A report's path through a region: from its vehicle, or as a view from a neighbour.
+#include "model/unbound.h"
 #include "region/region.h"
 #include "schema/records.h"
 
@@ -15,6 +16,7 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
                          Now now) {
   wake(now.mono);
   heed_shedding(now.mono);
+  if (is_unbound(sender.vehicle)) return accept_unbound(sender, report, waiter, now);
   // All of this has left the cache since the vehicle's last report. Asked for together, the waits overlap.
   Held* held = holdings_.find(sender.vehicle);
   admission_.expect(sender.vehicle);
@@ -91,6 +93,32 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   return Accepted{next, stamp ? std::optional(stamp->held) : std::nullopt};
 }
 
+// It reaches no dossier, track, roll of witnesses or time line, and marks no scene.
+Reception Region::accept_unbound(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
+                                 Now now) {
+  const auto refuse = [this](Refusal cause) {
+    count_refusal(cause);
+    return cause;
+  };
+  const Vec2 position = setup_.city.plane().to_plane(report.position);
+  const auto serving = setup_.city.serving_segment(position, setup_.id);
+  if (!serving) return refuse(Refusal::kOffMap);
+  if (const RegionId region = setup_.city.segment(*serving).region; region != setup_.id)
+    return Elsewhere{region};
+  if (is_stranger(sender.vehicle)) {
+    const Duration age = std::max(now.wall - report.measured, Duration{});
+    if (age > kOldestReport) return refuse(Refusal::kLate);
+    const fusion::Arrival arrival{sender, report, position, now.mono - age};
+    const bool whole = engine_.hear_rumours(arrival, now.mono);
+    neighbours_.share(engine_, arrival, {report.measured}, std::nullopt, true);
+    note_rumours(arrival.measured, now.mono);
+    if (!whole) return refuse(Refusal::kTooFrequent);
+  }
+  last_unbound_ = now.mono;
+  if (waiter) framer_.await(*serving, *waiter);
+  return Accepted{setup_.id};
+}
+
 // One that is known to be down-weighted would have no vote anyway.
 bool Region::lacks_dossier(VehicleId vehicle, const Held* held) const {
   if (held != nullptr) return !held->is_believed() && !held->dossier.stamp().down_weighted();
@@ -126,7 +154,10 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
   const VehicleId vehicle = arrival.sender.vehicle;
   const bool judging = held != nullptr && held->is_believed() && held->synced && trusted(now.mono);
   const auto weight = judging ? stamps_.usable(vehicle) : std::nullopt;
-  const Candidate candidate{name_of(arrival.report), now.mono - arrival.measured, weight.has_value(),
+  // Two gateways may fill in what one message lacks differently, so there the date alone names it.
+  const ReportName name =
+      arrival.sender.carried ? ReportName{arrival.report.measured} : name_of(arrival.report);
+  const Candidate candidate{name, now.mono - arrival.measured, weight.has_value(),
                             held != nullptr ? std::optional(held->dossier.judged) : std::nullopt};
   check_restored_age(arrival.report.measured, now.mono);
   const Verdict verdict = admission_.visitor(vehicle).admit(candidate, now.mono);
@@ -194,6 +225,11 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
   for (const pb::View& view : batch.views()) {
     const Duration age = std::clamp<Duration>(schema::duration_of(view.age_us()), {}, kIdleAfter);
     const Instant measured = departure.likeliest - age;
+    if (const VehicleId sender{view.vehicle()}; is_unbound(sender)) {
+      engine_.hear_rumours(sender, schema::bytes_in(view.sightings()), measured, now.mono);
+      note_rumours(measured, now.mono);
+      continue;
+    }
     // Two confirmed clocks may differ a little for good, and neither is far wrong.
     if (view.age_is_guessed()) time_line_.note(date_of(view), measured, false, now.mono);
     follow_time_line(date_of(view), measured, view.age_is_guessed(), now);
@@ -300,6 +336,12 @@ void Region::follow_time_line(WallTime date, Instant measured, bool age_is_guess
     time_line_.note(date, measured, false, now.mono);
     engine_.retime(later);
   }
+}
+
+void Region::note_rumours(Instant measured, Instant now) {
+  newest_measured_ = std::max(newest_measured_, measured);
+  last_unbound_ = now;
+  framer_.note_input();
 }
 
 void Region::note_input(Instant measured, Instant now) {

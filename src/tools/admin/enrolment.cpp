@@ -7,6 +7,7 @@
 #include "base/progress.h"
 #include "base/replace_file.h"
 #include "cluster/revocations.h"
+#include "model/unbound.h"
 #include "wire/key_file.h"
 
 namespace harborline::admin {
@@ -21,23 +22,6 @@ std::string file_name_of(std::string_view name) {
     text += plain ? std::string(1, letter) : fmt::format("%{:02X}", static_cast<unsigned char>(letter));
   }
   return text + ".key";
-}
-
-// The applications as enrolments. Two spellings of one group would count as independent witnesses, so each
-// group and make takes the first on record, or else the first in the list.
-std::vector<cluster::Enrolment> enrolments_of(std::vector<Application> vehicles,
-                                              cluster::Registry& registry) {
-  FleetSpellings listed;
-  std::vector<cluster::Enrolment> enrolments;
-  for (Application& vehicle : vehicles) {
-    vehicle.name = registry.name_as_enrolled(vehicle.name);
-    const auto known = registry.find(vehicle_id(vehicle.name));
-    cluster::Enrolment& enrolment =
-        enrolments.emplace_back(vehicle.applied_to(known.value_or(cluster::Enrolment{})));
-    enrolment.group = listed.groups.add(registry.group_as_enrolled(enrolment.group));
-    enrolment.make = listed.makes.add(registry.make_as_enrolled(enrolment.make));
-  }
-  return enrolments;
 }
 
 // A cluster's directory has keys of its own with such names.
@@ -73,6 +57,39 @@ std::vector<Issued> issue(Publication& next, const std::vector<cluster::Enrolmen
 }
 
 }  // namespace
+
+// Two spellings of one group would count as independent witnesses, so each
+// group and make takes the first on record, or else the first in the list.
+std::vector<cluster::Enrolment> enrolments_of(std::vector<Application> vehicles,
+                                              cluster::Registry& registry) {
+  FleetSpellings listed;
+  std::vector<cluster::Enrolment> enrolments;
+  for (Application& vehicle : vehicles) {
+    vehicle.name = registry.name_as_enrolled(vehicle.name);
+    if (is_unbound(vehicle_id(vehicle.name)))
+      throw Error("{}\"{}\" hashes to an id that is kept for unbound senders: rename it", vehicle.origin,
+                  vehicle.name);
+    const auto known = registry.find(vehicle_id(vehicle.name));
+    cluster::Enrolment& enrolment =
+        enrolments.emplace_back(vehicle.applied_to(known.value_or(cluster::Enrolment{})));
+    enrolment.group = listed.groups.add(registry.group_as_enrolled(enrolment.group));
+    enrolment.make = listed.makes.add(registry.make_as_enrolled(enrolment.make));
+  }
+  return enrolments;
+}
+
+void require_whole_fleets(const cluster::Cluster& cluster) {
+  for (const auto& [key, gateway] : cluster.gateways) {
+    for (const VehicleId vehicle : gateway.vehicles) {
+      const cluster::Enrolment& enrolment = cluster.vehicles.at(vehicle);
+      if (gateway.group && enrolment.group != *gateway.group)
+        throw Error(
+            "\"{}\" would be of the group \"{}\", and all vehicles of the gateway {} are of \"{}\" unless it "
+            "is --independent",
+            enrolment.name, enrolment.group, gateway.name, *gateway.group);
+    }
+  }
+}
 
 Enrolled enrol(const cluster::Directory& directory, const std::vector<Application>& vehicles,
                const std::filesystem::path& folder) {
@@ -141,6 +158,7 @@ Enrolled rekey(const cluster::Directory& directory, const std::vector<Applicatio
     next.draft().vehicles[id] = enrolment;
     next.note(cluster::kRekey, enrolment.name, description_of(enrolment));
   }
+  require_whole_fleets(next.draft());
   // The new keys are on disk before the old ones are shut out, and wait aside until then.
   next.require_newest();
   const std::filesystem::path aside = folder / ".rekeyed";

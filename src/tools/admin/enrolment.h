@@ -17,6 +17,11 @@ struct Enrolled {
   std::optional<Published> published;
 };
 
+// Each laid over what is on record of its vehicle.
+std::vector<cluster::Enrolment> enrolments_of(std::vector<Application> vehicles, cluster::Registry& registry);
+// Throws Error if a fleet's own gateway has a vehicle of another group.
+void require_whole_fleets(const cluster::Cluster& cluster);
+
 // Writes NAME.key in `folder` for each. A vehicle that is enrolled already gets its credentials again, and
 // may change its make, station and thinning, which the nodes then apply to the credentials that it has.
 Enrolled enrol(const cluster::Directory& directory, const std::vector<Application>& vehicles,

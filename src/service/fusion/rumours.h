@@ -1,0 +1,43 @@
+#pragma once
+
+#include "model/scene.h"
+#include "tracker/tracks.h"
+
+namespace harborline::fusion {
+
+// What unbound senders list and no track shows. Anyone can be any number of those, so it is kept apart from
+// the tracks, and only laid over finished scenes. It is never saved.
+class Rumours {
+ public:
+  // In a region, and of those, begun by one sender. More shows more of a street that no enrolled vehicle
+  // sees, and lets a forger make every scene larger.
+  static constexpr std::size_t kMost = 256;
+  static constexpr int kMostOfOneSender = 64;
+  // Within this, the regions concerned already listen to each other.
+  static constexpr float kFarthestM = 250;
+
+  // False if a limit left some of it out. Claims that are too far are taken out of the view.
+  bool hear(tracker::View& view, const Area& area, tracker::Tracks& tracks, Instant now);
+  // The objects stay in order of id.
+  void add_to(std::vector<SceneObject>& objects, const Area& area, tracker::Tracks& tracks, Instant now);
+
+ private:
+  struct Rumour {
+    tracker::Claim claim;
+    Instant seen;
+    VehicleId sender{};  // The last to list it.
+    VehicleId begun_by{};
+    std::optional<ObjectId> id;  // From when a scene first shows it.
+
+    Vec2 place_at(Instant time) const;
+    bool has_lapsed(Instant now) const;
+  };
+
+  Rumour* match(const tracker::Claim& claim, const tracker::View& view);
+  bool is_tracked(ObjectClass kind, Vec2 place, Instant time, tracker::Tracks& tracks, Instant now);
+
+  std::vector<Rumour> rumours_;
+  std::vector<tracker::Slot> near_;
+};
+
+}  // namespace harborline::fusion

@@ -1,0 +1,29 @@
+// Binding pseudonyms to enrolled vehicles. Each call checks everything before it changes anything.
+#pragma once
+
+#include "admin/publication.h"
+#include "binding/ledger.h"
+#include "binding/pseudonym_list.h"
+
+namespace harborline::binding {
+
+// Throws Error if the cluster has known a later one, unless the risk is accepted that a
+// pseudonym which this one lacks is bound a second time.
+void require_latest(const Ledger& ledger, admin::Publication& next, admin::Risk risk);
+
+// Writes NAME.bindings in the folder.
+std::filesystem::path write_bindings_of(const wire::PublicKey& gateway, const cluster::Cluster& cluster,
+                                        std::span<const roster::Binding> all,
+                                        const wire::SigningKey& authority,
+                                        const std::filesystem::path& folder);
+
+struct Bound {
+  std::uint64_t changes = 0;
+  std::optional<admin::Published> published;
+  Paths files;  // One for each gateway.
+};
+
+Bound bind(const cluster::Directory& directory, const PseudonymList& list,
+           const std::filesystem::path& folder, admin::Risk risk);
+
+}  // namespace harborline::binding

@@ -1,0 +1,69 @@
+#include "binding/ledger.h"
+
+#include "base/replace_file.h"
+
+namespace harborline::binding {
+namespace {
+
+constexpr int kFormat = 1;
+
+std::int64_t stored(auto id) { return static_cast<std::int64_t>(raw(id)); }
+
+node::Database opened(const std::filesystem::path& path) {
+  // It links pseudonyms to vehicles.
+  if (!std::filesystem::exists(path)) replace_file(path, {}, Readers::kOwner);
+  node::Database database(path);
+  database.execute(
+      fmt::format("PRAGMA synchronous = EXTRA; PRAGMA cache_size = -65536; BEGIN IMMEDIATE;"
+                  "CREATE TABLE IF NOT EXISTS head AS SELECT {} AS format, 0 AS entries;"
+                  "CREATE TABLE IF NOT EXISTS bindings (pseudonym INTEGER PRIMARY KEY, vehicle, expires_us);",
+                  kFormat)
+          .c_str());
+  return database;
+}
+
+}  // namespace
+
+Ledger::Ledger(const std::filesystem::path& path) try
+    : database_(opened(path)),
+      write_(database_,
+             "INSERT INTO bindings VALUES (?1, ?2, ?3) "
+             "ON CONFLICT DO UPDATE SET expires_us = ?3 WHERE vehicle = ?2 AND expires_us != ?3"),
+      read_(database_, "SELECT vehicle FROM bindings WHERE pseudonym = ?") {
+  node::Statement head(database_, "SELECT format, entries FROM head");
+  if (!head.next_row() || head.number(0) != kFormat) throw Error("written by a later version of harborline");
+  entries_ = head.number(1);
+} catch (const Error& error) {
+  throw Error("{}: {}", path.string(), error.what());
+}
+
+VehicleId Ledger::enter(const roster::Binding& binding) {
+  write_.run(stored(binding.pseudonym), stored(binding.vehicle), binding.expires.time_since_epoch().count());
+  if (sqlite3_changes(database_.handle()) > 0) {
+    ++entries_;
+    return binding.vehicle;
+  }
+  read_.run(stored(binding.pseudonym));
+  const auto holder = static_cast<VehicleId>(read_.number(0));
+  read_.next_row();
+  return holder;
+}
+
+void Ledger::commit() {
+  node::Statement(database_, "UPDATE head SET entries = ?").run(static_cast<std::int64_t>(entries_));
+  database_.execute("COMMIT; BEGIN IMMEDIATE");
+}
+
+std::vector<roster::Binding> Ledger::in_force(WallTime now) const {
+  node::Statement rows(
+      database_,
+      fmt::format("SELECT * FROM bindings WHERE expires_us > {}", now.time_since_epoch().count()).c_str());
+  std::vector<roster::Binding> bindings;
+  while (rows.next_row()) {
+    bindings.push_back({static_cast<geonet::CertificateId>(rows.number(0)),
+                        static_cast<VehicleId>(rows.number(1)), WallTime{Duration{rows.number(2)}}});
+  }
+  return bindings;
+}
+
+}  // namespace harborline::binding

@@ -1,0 +1,69 @@
+#include "binding/pseudonym_list.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/time/time.h>
+
+#include "admin/table.h"
+#include "base/whole_number.h"
+#include "base/wide_text.h"
+
+namespace harborline::binding {
+namespace {
+
+// About two million pseudonyms.
+constexpr std::size_t kMaxFileBytes = 128 << 20;
+constexpr std::size_t kIdDigits = 16;
+
+geonet::CertificateId pseudonym_in(std::string_view cell) {
+  const std::string_view digits = cell.substr(cell.starts_with("0x") ? 2 : 0);
+  const auto id = whole_number<std::uint64_t>(digits, 16);
+  if (!id || digits.size() != kIdDigits)
+    throw Error("the pseudonym \"{}\" is not 16 hexadecimal digits", cell);
+  return geonet::CertificateId{*id};
+}
+
+WallTime expiry_in(const std::string& cell) {
+  // From 2001 to 2286, which neither milliseconds nor a spreadsheet's count of days is.
+  constexpr double kEarliestS = 1e9;
+  constexpr double kLatestS = 1e10;
+  double unix_s = 0;
+  if (absl::Time time; absl::ParseTime(absl::RFC3339_full, cell, &time, nullptr) ||
+                       absl::ParseTime("%Y-%m-%d", cell, &time, nullptr)) {
+    unix_s = static_cast<double>(absl::ToUnixSeconds(time));
+  } else if (!absl::SimpleAtod(cell, &unix_s)) {
+    unix_s = 0;
+  }
+  if (unix_s >= kEarliestS && unix_s < kLatestS) return from_unix_seconds(unix_s);
+  throw Error("expires is \"{}\", and must be like 2027-03-01, 2027-03-01T12:00:00Z or Unix seconds", cell);
+}
+
+}  // namespace
+
+PseudonymList read_pseudonym_list(const std::filesystem::path& path) {
+  InputFile file(path);
+  PseudonymList list{file.name()};
+  const std::string text = admin::plain_lines(read_text(file, kMaxFileBytes));
+  const char delimiter = text[std::min(text.find_first_of(",;\t"), text.size())];
+  std::vector<admin::TableRow> rows = admin::split_table(text, delimiter, list.source);
+  if (rows.empty()) throw Error("{}: it is empty", list.source);
+  const admin::TableRow& header = rows.front();
+  const auto column = [&](std::string_view name) {
+    if (std::ranges::count(header.cells, name, admin::plain_heading) != 1)
+      throw Error("{}:{}: the header needs one column \"{}\"", list.source, header.line, name);
+    return std::ranges::find(header.cells, name, admin::plain_heading) - header.cells.begin();
+  };
+  const auto vehicle = column("vehicle");
+  const auto pseudonym = column("pseudonym");
+  const auto expires = column("expires");
+  for (auto& [line, cells] : std::span(rows).subspan(1)) {
+    cells.resize(header.cells.size());
+    try {
+      list.rows.push_back({cells[vehicle], pseudonym_in(cells[pseudonym]), expiry_in(cells[expires]), line});
+    } catch (const Error& error) {
+      throw Error("{}:{}: {}", list.source, line, error.what());
+    }
+  }
+  return list;
+}
+
+}  // namespace harborline::binding
