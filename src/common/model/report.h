@@ -91,8 +91,9 @@ struct Identity {
   Station station = Station::kVehicle;
   bool thinned = false;   // It lists an object only as often as ETSI's CPM rules demand.
   bool on_trial = false;  // Not certified: a node sets it from the cluster file.
+  bool carried = false;   // Nor is this: the report came through a gateway.
 
-  void fields(auto& io) { io(vehicle, group, profile, make, station, thinned, on_trial); }
+  void fields(auto& io) { io(vehicle, group, profile, make, station, thinned, on_trial, carried); }
 };
 
 // One line of a recording.

@@ -129,18 +129,4 @@ float Cluster::longest_range_m() const {
   return longest_m;
 }
 
-bool Cluster::is_revoked(VehicleId vehicle, const wire::PublicKey& key) const {
-  const auto sole = sole_keys.find(vehicle);
-  return (sole != sole_keys.end() && sole->second != key) || revoked_keys.contains({vehicle, key});
-}
-
-std::optional<Identity> Cluster::holder_of(const wire::Certificate& certificate) const {
-  const VehicleId vehicle = certificate.identity.vehicle;
-  if (is_revoked(vehicle, certificate.key)) return std::nullopt;
-  const auto listed = vehicles.find(vehicle);
-  Identity identity = listed == vehicles.end() ? certificate.identity : listed->second.identity();
-  identity.on_trial = trial_makes.contains(identity.make) || trial_groups.contains(identity.group);
-  return identity;
-}
-
 }  // namespace harborline::cluster

@@ -11,6 +11,7 @@
 #include "base/format.h"
 #include "city/city.h"
 #include "cluster/enrolment.h"
+#include "cluster/gateway.h"
 #include "cluster/placement.h"
 #include "trust/sensor_model.h"
 #include "wire/certificate.h"
@@ -94,6 +95,8 @@ struct Cluster {
   Format format = spoken_formats().newest;
   // The file that it was read from. The fields there that this program does not know are signed again.
   std::shared_ptr<const Bytes> origin;
+  std::map<wire::PublicKey, Gateway> gateways;  // Revoked ones stay, so that no rival file brings one back.
+  std::uint64_t ledger_entries = 0;  // Of the authority's ledger of pseudonyms, so that an old copy shows.
 
   // Brings `placement` in line with the city and the active nodes, moving as little as it can.
   void place_regions();

@@ -67,6 +67,22 @@ Enrolment read(const pb::Enrolment& entry) {
           .key_number = entry.key_number()};
 }
 
+void write(const wire::PublicKey& key, const Gateway& gateway, pb::Gateway& entry) {
+  entry.set_name(gateway.name);
+  entry.set_key(field_of(key));
+  entry.set_key_number(gateway.key_number);
+  if (gateway.group) entry.set_group(*gateway.group);
+  for (const VehicleId vehicle : gateway.vehicles) entry.add_vehicles(raw(vehicle));
+  entry.set_is_revoked(gateway.is_revoked);
+}
+
+Gateway read(const pb::Gateway& entry) {
+  Gateway gateway{.name = entry.name(), .key_number = entry.key_number(), .is_revoked = entry.is_revoked()};
+  if (entry.has_group()) gateway.group = entry.group();
+  for (const std::uint64_t vehicle : entry.vehicles()) gateway.vehicles.insert(VehicleId{vehicle});
+  return gateway;
+}
+
 void write(const Act& act, pb::Act& entry) {
   entry.set_version(act.version);
   entry.set_time_us(schema::microseconds_of(act.time));
@@ -120,6 +136,8 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
     entry.set_key(field_of(key));
     entry.set_signature(field_of(signature));
   }
+  for (const auto& [key, gateway] : cluster.gateways) write(key, gateway, *message.add_gateways());
+  message.set_ledger_entries(cluster.ledger_entries);
   message.set_hold_all_flags(cluster.hold_all_flags);
   for (const auto& [id, name] : cluster.trial_makes) message.add_trial_makes(name);
   for (const auto& [id, name] : cluster.trial_groups) message.add_trial_groups(name);
@@ -155,6 +173,8 @@ std::optional<Content> decode_content(ByteView bytes) {
     cluster.shown_revoked.insert(VehicleId{vehicle});
   for (const pb::Dismissal& entry : message.dismissals())
     cluster.dismissals[key_in(entry.key())] = key_in<wire::Signature>(entry.signature());
+  for (const pb::Gateway& entry : message.gateways()) cluster.gateways[key_in(entry.key())] = read(entry);
+  cluster.ledger_entries = message.ledger_entries();
   cluster.hold_all_flags = message.hold_all_flags();
   for (const std::string& name : message.trial_makes()) cluster.trial_makes[make_id(name)] = name;
   for (const std::string& name : message.trial_groups()) cluster.trial_groups[group_id(name, {})] = name;

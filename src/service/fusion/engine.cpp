@@ -169,6 +169,16 @@ bool Engine::show(const Arrival& arrival, Instant now) {
   return has_unvoted;
 }
 
+bool Engine::hear_rumours(const Arrival& arrival, Instant now) {
+  place(arrival, {});
+  return rumours_.hear(last_view_, area_, tracker_.tracks(), now);
+}
+
+void Engine::hear_rumours(VehicleId sender, ByteView view, Instant measured, Instant now) {
+  if (read_view(sender, {}, measured, view, foreign_view))
+    rumours_.hear(foreign_view, area_, tracker_.tracks(), now);
+}
+
 float Engine::last_reach_m() const {
   float farthest = last_view_.misses.empty() ? 0 : square(trust::kLookRangeM);
   for (const tracker::Claim& claim : last_view_.claims)
@@ -284,6 +294,7 @@ bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<Scen
   tracker_.voters().expire(now);
   const bool whole = cut_scene(tracker_.tracks(), city_.scene_area(segment), now, degraded, objects);
   coverage_.qualify(objects);
+  rumours_.add_to(objects, city_.scene_area(segment), tracker_.tracks(), now);
   return whole && !tracker_.overflows(now);
 }
 

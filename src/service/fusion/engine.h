@@ -4,6 +4,7 @@
 #include "fusion/clips.h"
 #include "fusion/coverage.h"
 #include "fusion/looks.h"
+#include "fusion/rumours.h"
 #include "fusion/source.h"
 #include "trust/standing_walls.h"
 
@@ -44,8 +45,11 @@ class Engine {
   // Only makes sure that a report's objects show, at a third of the cost. Its vehicle's last votes stand.
   // True if it keeps alive an object that no report with votes has had of late.
   bool show(const Arrival& arrival, Instant now);
+  // The same for an unbound sender's, which touches no track. False if a limit left some of it out.
+  bool hear_rumours(const Arrival& arrival, Instant now);
+  void hear_rumours(VehicleId sender, ByteView view, Instant measured, Instant now);
 
-  // How far from the vehicle the latest of those three calls says anything.
+  // How far from the vehicle the latest report of those calls says anything.
   float last_reach_m() const;
   // Whether it lists an object that is too far from every road for any scene.
   bool last_lists_off_map() const;
@@ -143,6 +147,7 @@ class Engine {
   trust::Judge judge_;
   absl::flat_hash_map<VehicleId, Source> sources_;
   Upsets upsets_;
+  Rumours rumours_;
   absl::flat_hash_map<VehicleId, Held> held_;
   Instant weighed_;
   std::uint32_t finds_proposed_ = 0;

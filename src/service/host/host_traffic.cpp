@@ -1,6 +1,7 @@
 // Getting each datagram and message to the region that it is for.
 #include "base/contains.h"
 #include "host/host.h"
+#include "model/unbound.h"
 #include "replica/timing.h"
 #include "schema/message.h"
 
@@ -9,6 +10,9 @@ namespace {
 
 // A seed, a follower, a leader whose region the vehicle has left, and the same again. More is a loop.
 constexpr std::uint8_t kMostRelays = 5;
+
+// A stranger's report is taken only by a lane that is less behind than this, so that it takes nobody's turn.
+constexpr Duration kSpareTimeWithin = 2 * region::kFrameGap;
 
 RegionId region_hint(ByteView datagram) {
   Reader reader(datagram);
@@ -47,10 +51,10 @@ bool is_suspect(const region::Region& region, VehicleId vehicle) {
 void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited, Now now) {
   now = clock_.correct(now);
   ++context_.counters.datagrams;
-  const auto claimed = queue_.is_overloaded() ? door_.gateway().claimed_sender(datagram) : std::nullopt;
+  const auto claimed = queue_.is_overloaded() ? door_.responder().claimed_sender(datagram) : std::nullopt;
   if (queue_.refuses(claimed, region_hint(datagram), waited, now.mono))
     return refuse_unopened(datagram, Refusal::kOverloaded);
-  const auto opened = door_.gateway().open(datagram, from, now.mono);
+  const auto opened = door_.responder().open(datagram, from, now.mono);
   if (const auto* refusal = std::get_if<Refusal>(&opened)) {
     if (*refusal == Refusal::kUnauthenticated) door_.give_notice(from, datagram);
     return refuse_unopened(datagram, *refusal);
@@ -65,7 +69,7 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
   PendingReport report{
       request,
       request.region,
-      {{context_.self, context_.lane.address(), from, door_.gateway().sender_key()}, now.mono - waited}};
+      {{context_.self, context_.lane.address(), from, door_.responder().sender_key()}, now.mono - waited}};
   if (door_.has_missed_growth(request)) {
     refuse(region_to_charge(request.region), Refusal::kUnserved);
     return door_.answer(request.sender.vehicle, report.caller.path,
@@ -116,6 +120,10 @@ void Host::direct(PendingReport report, Instant now) {
 void Host::enqueue(PendingReport report, Instant now) {
   report.queued = now;
   const RegionId region = report.region;
+  // No scene is marked for it, as one is for overload.
+  const bool is_behind = !report.caller.from_front && now - report.caller.arrived > kSpareTimeWithin;
+  if (is_stranger(report.request.sender.vehicle) && (is_behind || queue_.is_overloaded()))
+    return refuse(region, Refusal::kTooFrequent);
   if (const auto refusal = queue_.add(std::move(report))) refuse(region, *refusal);
 }
 

@@ -308,7 +308,7 @@ Instant Region::commit_due() const {
 
 Changes Region::prepare_commit(Now now) {
   // From the last proposal, so that input before a long stall is still saved after it.
-  const bool active = !is_idle(proposal_.sent);
+  const bool active = proposal_.sent - last_input_ < kIdleAfter;
   const Instant last_round = proposal_.sent;
   proposal_ = {.sent = now.mono, .is_urgent = sync_now_, .syncs = should_sync(last_round, now.mono)};
   proposal_.has_round = active || (proposal_.syncs && !holdings_.all().empty());

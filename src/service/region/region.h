@@ -127,6 +127,8 @@ class Region {
   };
 
   // region_reports.cpp
+  Reception accept_unbound(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
+                           Now now);
   bool lacks_dossier(VehicleId vehicle, const Held* held) const;
   RegionId region_ahead(const fusion::Arrival& arrival, Instant now) const;
   Outcome fuse(const fusion::Arrival& arrival, Held* held, bool hurried, Now now);
@@ -139,6 +141,7 @@ class Region {
   void renew_vote(RegionId from, const pb::Renewal& renewal, Instant weight_until, Now now);
   std::optional<Stamp> take_stamp(RegionId from, VehicleId vehicle, const Stamp& stamp, Now now);
   void follow_time_line(WallTime date, Instant measured, bool age_is_guessed, Now now);
+  void note_rumours(Instant measured, Instant now);
   void note_input(Instant measured, Instant now);
 
   // region_custody.cpp
@@ -165,7 +168,7 @@ class Region {
   void restore_tracks(const pb::SavedTracks& saved, Now now);
   void check_restored_age(WallTime date, Instant now);
   void check_clock_that_restored(WallTime date, Instant now);
-  bool is_idle(Instant now) const { return now - last_input_ >= kIdleAfter; }
+  bool is_idle(Instant now) const { return now - std::max(last_input_, last_unbound_) >= kIdleAfter; }
   void expect_members(Now now);
   void expect_member(VehicleId vehicle, const Held& held, Now now);
   void heed_shedding(Instant now);
@@ -221,6 +224,7 @@ class Region {
   std::optional<WallTime> inherited_past_;
   Bytes doubted_tracks_;  // As saved, if that clock says they are too old. The first report's date decides.
   Instant last_input_;
+  Instant last_unbound_{-1h};  // Such senders keep frames coming, and give nothing to save.
   TimeLine time_line_;
   Instant newest_measured_;
   Instant attested_{-1h};  // It had no rival for the reports that it accepted before this.

@@ -64,7 +64,7 @@ Sealer::Link* Sealer::find(NodeId node) {
 Sealer::Link* Sealer::link_to(const wire::Contact& contact) {
   Link* link = find(contact.node);
   if (link != nullptr && link->key == contact.key) return link;
-  const auto keys = wire::agree_as_vehicle(key_, certificate_.key, contact.key);
+  const auto keys = wire::agree_as_sender(key_, certificate_, contact.key);
   if (!keys) return nullptr;
   if (link == nullptr) {
     link = links_.size() < kMaxLinks ? &links_.emplace_back()
