@@ -78,6 +78,17 @@ TEST_F(Speaking, WhoAVehicleIsComesFromItsEnrolmentAndNotFromItsGateway) {
   EXPECT_TRUE(last_.sender.thinned && last_.sender.carried);
 }
 
+TEST_F(Speaking, OnlyAGatewayMayPleadALoss) {
+  report_.follows_loss = true;
+  ASSERT_EQ(outcome(samples::credentials("bus")), "accepted");
+  EXPECT_FALSE(last_.report.follows_loss);
+  for (const bool pleads : {true, false}) {
+    report_.follows_loss = pleads;
+    ASSERT_EQ(outcome(city_.credentials_of(bus_)), "accepted");
+    EXPECT_EQ(last_.report.follows_loss, pleads);
+  }
+}
+
 TEST_F(Speaking, ACopiedCertificateIsWorthNothingWithoutItsKey) {
   wire::Credentials copied = city_.credentials_of(unbound_id(1));
   copied.key = samples::key(66);

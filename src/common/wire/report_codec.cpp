@@ -141,8 +141,9 @@ void write_report(const Report& report, Bytes& out) {
   bool speed_unknown = !report.speed();
   bool has_long_sides = false;
   for_each_long_side(report, [&](float /*side*/) { has_long_sides = true; });
-  if (heading_unknown || speed_unknown || has_long_sides)
-    flag_byte(writer, heading_unknown, speed_unknown, has_long_sides);
+  bool follows_loss = report.follows_loss;
+  if (heading_unknown || speed_unknown || has_long_sides || follows_loss)
+    flag_byte(writer, heading_unknown, speed_unknown, has_long_sides, follows_loss);
   if (has_long_sides) for_each_long_side(report, [&](float side) { writer(size_steps(side)); });
 }
 
@@ -160,16 +161,17 @@ void write_report(const Report& report, Bytes& out) {
   report.fov_deg = read_hundredths(reader);
   report.objects.assign(read<std::uint8_t>(reader), {});
   for (Detection& object : report.objects) read_object(reader, object);
+  report.follows_loss = false;
   if (!reader.rest().empty()) {
     bool heading_unknown = false;
     bool speed_unknown = false;
     bool has_long_sides = false;
-    flag_byte(reader, heading_unknown, speed_unknown, has_long_sides);
+    flag_byte(reader, heading_unknown, speed_unknown, has_long_sides, report.follows_loss);
     if (has_long_sides)
       for_each_long_side(report, [&](float& side) { side = read<std::uint16_t>(reader) / kSizeStepsPerM; });
     if (heading_unknown) report.heading_deg = kUnknownHeadingDeg;
     if (speed_unknown) report.speed_mps = kUnknownSpeedMps;
-    if (!heading_unknown && !speed_unknown && !has_long_sides) reader.fail();
+    if (!heading_unknown && !speed_unknown && !has_long_sides && !report.follows_loss) reader.fail();
   }
   return reader.ok() && reader.rest().empty() && !fault_in(report);
 }

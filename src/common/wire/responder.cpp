@@ -221,6 +221,7 @@ Responder::Opened Responder::accept(Sender& sender, Run& run, const Piece& piece
   request_.head_fields(reader);
   if (!read_report(reader.rest(), request_.report)) return Refusal::kMalformed;
   request_.sender = sender.identity;
+  request_.report.follows_loss &= sender.certificate.is_gateways;  // No vehicle writes its own excuse.
   // Nothing is enrolled of a stranger, so its gateway shows by a length that it is a vehicle.
   if (is_unbound(sender.identity.vehicle) && request_.report.size.length == 0)
     request_.sender.station = Station::kRoadside;
