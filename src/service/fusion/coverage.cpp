@@ -192,6 +192,16 @@ std::vector<trust::Figure> Coverage::accounts_of(Vec2 place) const {
   return accounts;
 }
 
+bool Coverage::has_fallen_silent(ObjectId object, bool seen) const {
+  const tracker::Slot slot = tracker_.tracks().find(object);
+  const auto says_so = [&](const tracker::Vote& vote) {
+    return vote.slot == slot && vote.seen == seen && tracker_.tracks().holds(slot, vote.generation);
+  };
+  return std::ranges::any_of(roll_, [&](const auto& entry) {
+    return now_ > entry.second.overdue + kLongestInterval && std::ranges::any_of(entry.second.word, says_so);
+  });
+}
+
 void Coverage::forget_tracks() {
   for (auto& [vehicle, witness] : roll_) {
     witness.word.clear();

@@ -105,6 +105,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   bool could_see(Vec2 place, float within_m, int needed) const override;
   bool could_deny(Vec2 place, float within_m, int needed) const override;
   std::vector<trust::Figure> accounts_of(Vec2 place) const override;
+  bool has_fallen_silent(ObjectId object, bool seen) const override;
 
  private:
   struct Witness {

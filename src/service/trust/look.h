@@ -151,6 +151,8 @@ class Unheard {
   virtual bool could_deny(Vec2 /*place*/, float /*within_m*/, int needed) const { return needed <= 0; }
   // What each of those whose votes have lapsed, or came too late, last listed near the place. It is slow.
   virtual std::vector<Figure> accounts_of(Vec2 /*place*/) const { return {}; }
+  // Whether a last word for the object, or against it, is from one that has missed its next report too.
+  virtual bool has_fallen_silent(ObjectId /*object*/, bool /*seen*/) const { return false; }
 
   // Whether so many could side with a vehicle that is taken to have missed an object, or to have listed one.
   bool could_side(bool with_a_miss, Vec2 place, float within_m, int needed) const {

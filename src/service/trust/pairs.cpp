@@ -298,7 +298,9 @@ class Update {
     if (upheld && late == 0) return false;
     // A miss's margin allows for them already.
     const bool hidden = finding.lie == Lie::kHidden;
-    const int needed = majority_on(finding) - (hidden && finding.pace > 0 ? 0 : late);
+    int needed = majority_on(finding) - (hidden && finding.pace > 0 ? 0 : late);
+    // The silent keep a majority that they had, but a tie ends as it would if one of them had driven off.
+    if (needed == 0 && late > 0 && unheard_.has_fallen_silent(finding.track, !hidden)) needed = 1;
     return unheard_.could_side(hidden, finding.position, 0, needed);
   }
 
