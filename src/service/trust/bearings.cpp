@@ -34,14 +34,17 @@ Misfit whole_difference(std::span<const Look> looks) {
   return misfit;
 }
 
-// Several that share an error may have no findings, and get those flagged who miss what they list.
-bool is_denied(const Look& look) {
-  return claims(look) && look.covering > 0 && look.others.seen > 0 &&
-         look.others.seen <= look.others.missed + 1;
+// Several that share an error may have no findings, and get those flagged who miss what they list. Among
+// decks nobody denies anything, so there it is enough that the report lacks what witnesses see.
+bool is_disputed(const Examination& examination, const Look& look) {
+  if (!claims(look))
+    return examination.among_decks && look.listing == Listing::kNone && look.others.seen >= 2;
+  return look.covering > 0 && look.others.seen > 0 && look.others.seen <= look.others.missed + 1;
 }
 
-float strength_of_disputes(std::span<const Look> looks, std::span<const Finding> findings) {
-  auto strength = static_cast<float>(std::ranges::count_if(looks, is_denied));
+float strength_of_disputes(const Examination& examination, std::span<const Finding> findings) {
+  auto strength = static_cast<float>(std::ranges::count_if(
+      examination.looks, [&](const Look& look) { return is_disputed(examination, look); }));
   for (const Finding& finding : findings) strength += std::min(finding.strength(), 1.0F) * finding.pace;
   return strength;
 }
@@ -60,8 +63,9 @@ std::optional<Misfit> misfit_behind(const Examination& examination, std::span<co
   if (!misfit) return {};
   const auto explains = [&](ObjectId object) { return contains(misfit->explained, object); };
   if (std::ranges::none_of(findings, explains, &Finding::track) &&
-      std::ranges::none_of(examination.looks,
-                           [&](const Look& look) { return is_denied(look) && explains(look.object); }))
+      std::ranges::none_of(examination.looks, [&](const Look& look) {
+        return is_disputed(examination, look) && explains(look.object);
+      }))
     return {};
   return *misfit;
 }
@@ -93,30 +97,31 @@ void update_bearings(const Examination& examination, std::span<const Finding> fi
   const float astray = static_cast<float>(fit.astray) *
                        std::max(scales.rarity(Lie::kPhantom, Family::kCar), kLeastAstrayShare);
   // In a jam, it may just see other cars than the witnesses do. Then some fit, and one at most is disputed.
-  const float strength = strength_of_disputes(examination.looks, findings);
+  const float strength = strength_of_disputes(examination, findings);
   const bool gross =
       astray >= kLeastAstray && astray > static_cast<float>(strength > 1 ? fit.close : 2 * fit.close);
   std::optional<Misfit> misfit;
   if (const bool far_out = gross || bearings.lost(); far_out || owns_to_a_poor_position(examination))
     misfit = find_misfit(examination, {.thorough = far_out});
+  // Traffic on another level is like no move of this one, unless by chance.
   if (!misfit)
-    misfit =
-        gross ? whole_difference(examination.looks) : misfit_behind(examination, findings, strength, dossier);
-  if (examination.among_decks) misfit.reset();
+    misfit = gross && !examination.among_decks ? whole_difference(examination.looks)
+                                               : misfit_behind(examination, findings, strength, dossier);
+  const bool in_doubt = examination.in_doubt || examination.among_decks;
   // A lost vehicle is no witness, so each newcomer would stand alone against a few that came first, unless
   // those without weight counted too.
   const int margin = !misfit ? -1 : examination.layouts ? outnumbered_by(*misfit, examination.layouts()) : 1;
   if (margin >= 0) {
     // In doubt or in a tie, it may be the witnesses that are out. The report loses its weight, and the record
     // stands.
-    if (margin > 0 && !examination.in_doubt) count_lost(bearings.lost() ? step_s : kLossS, dossier);
+    if (margin > 0 && !in_doubt) count_lost(bearings.lost() ? step_s : kLossS, dossier);
     bearings.recovery_s = kRecoveryS;
     return;
   }
   // A report may have too little astray to lose a position by, and too little that fits to find one.
-  const bool fits = misfit || astray <= static_cast<float>(fit.close);
+  const bool fits = misfit || examination.among_decks || astray <= static_cast<float>(fit.close);
   if (fits) bearings.recovery_s = std::max(bearings.recovery_s - scales.heard_s, 0.0F);
-  if (examination.in_doubt) return;
+  if (in_doubt) return;
   if (bearings.lost()) {
     count_lost(step_s, dossier);
   } else if (fits && fit.close >= kLeastAstray) {

@@ -39,6 +39,8 @@ constexpr float kLeastSum = 0.8F;
 constexpr float kUndeniedShare = 0.15F;
 constexpr float kLeastShared = 1;   // A vehicle that shares no more with either side takes none.
 constexpr float kLeastGain = 0.1F;  // Of a sighting that is mended.
+// Of a sighting among decks. More overlooks more errors, and less takes one queue for the one above it.
+constexpr float kMostLoss = 0.5F;
 
 // A turn about the vehicle, and then a shift. Places are relative to the vehicle.
 struct Move {
@@ -123,10 +125,21 @@ float worth_of(const Targets::Hit& hit) {
   return hit.look == nullptr ? 0 : hit.closeness * belief_in(hit.look->others);
 }
 
+// Among decks nothing is denied or missed, so no sighting is believed less for being out of place. What
+// shows that is an object that the report lacks, right under the moved sighting. Chance gives looser fits.
+float gain_among_decks(const Sighting& sighting, const Targets::Hit& hit) {
+  if (hit.look == nullptr) return -kMostLoss;
+  if (hit.look->listing == Listing::kNone) return 2 * square(hit.closeness) - 1;
+  return std::clamp(2 * (square(hit.closeness) - square(sighting.as_it_is.closeness)), -kMostLoss, 0.0F);
+}
+
 class Search {
  public:
   Search(const Examination& examination, Effort effort)
-      : targets_(examination), origin_(examination.position), effort_(effort) {
+      : targets_(examination),
+        origin_(examination.position),
+        effort_(effort),
+        among_decks_(examination.among_decks) {
     if (owns_to_a_poor_position(examination)) owned_m_ = kOwnedSigmas * examination.report.sigma_m;
     for (const Look& look : examination.looks) {
       const Vec2 place = look.claim.position - examination.position;
@@ -204,14 +217,18 @@ class Search {
       Targets::Hit hit = targets_.under(*sighting.look, place);
       if (contains(std::span(taken).first(count), hit.look)) hit = {};
       taken[count++] = hit.look;
-      // What nobody else sees or denies may well be there, so it says less that a move finds it an object.
-      const Ballot& others = sighting.look->others;
-      const float share = owned_m_ == 0 && others.seen == 0 && sighting.as_it_is.look == nullptr
-                              ? std::lerp(1.0F, kUndeniedShare, belief_in(others))
-                              : 1;
-      const float missed = hit.look != nullptr ? std::min(hit.look->miss_nats / kCoveredNats, 1.0F) : 0;
-      visit(sighting, hit.look, (worth_of(hit) * (1 + missed) - worth_of(sighting.as_it_is)) * share);
+      visit(sighting, hit.look, among_decks_ ? gain_among_decks(sighting, hit) : gain_of(sighting, hit));
     }
+  }
+
+  float gain_of(const Sighting& sighting, const Targets::Hit& hit) const {
+    // What nobody else sees or denies may well be there, so it says less that a move finds it an object.
+    const Ballot& others = sighting.look->others;
+    const float share = owned_m_ == 0 && others.seen == 0 && sighting.as_it_is.look == nullptr
+                            ? std::lerp(1.0F, kUndeniedShare, belief_in(others))
+                            : 1;
+    const float missed = hit.look != nullptr ? std::min(hit.look->miss_nats / kCoveredNats, 1.0F) : 0;
+    return (worth_of(hit) * (1 + missed) - worth_of(sighting.as_it_is)) * share;
   }
 
   // Zero unless the report fits clearly better.
@@ -255,6 +272,7 @@ class Search {
   Targets targets_;
   Vec2 origin_;
   Effort effort_;
+  bool among_decks_;
   std::vector<Sighting> sightings_;  // Nearest first.
   float owned_m_ = 0;                // The error of position that the report owns to.
   std::vector<Move> fitted_;
