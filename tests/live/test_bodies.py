@@ -112,6 +112,24 @@ def test_a_car_cannot_hide_a_truck_that_follows_it_closely(tmp_path):
     assert Street(vehicles, [truck], SECONDS).replay(tmp_path).caught().keys() == {"liar"}
 
 
+@pytest.mark.parametrize(("gap", "speed"), [(3, 8), (2, 14)])
+def test_nor_can_a_truck(tmp_path, gap, speed):
+    moving = {"velocity": (speed, 0)}
+    follower = Box("truck", (-10 - gap, 0), **moving)
+    liar = Shaped("liar", (0, 0), box=Box("truck", (0, 0), **moving), tells=swapping([follower]), **moving)
+    caught = Street([liar, *cars(*ROUND, **moving)], [follower], SECONDS).replay(tmp_path).caught()
+    assert caught.keys() == {"liar"} and caught["liar"] <= SINCE + 3
+
+
+@pytest.mark.parametrize(("length", "overlap"), [(45, 0.5), (45, 3), (30, 1), (80, 1)])
+def test_a_phantom_truck_at_the_end_of_a_long_body_is_caught(tmp_path, length, overlap):
+    body, phantom = Box("truck", (22 - length / 2, 0), size=(length, 2.9, 4)), Box("truck", (27 - overlap, 0))
+    liar = Car("liar", (10, -15), tells=swapping([], phantom))
+    witnesses = cars((15, 14), (-15, 14), (28, -12), (36, 13))
+    caught = Street([liar, *witnesses], [body], SECONDS).replay(tmp_path).caught()
+    assert caught.keys() == {"liar"} and caught["liar"] <= SINCE + 3
+
+
 def test_a_hider_of_a_whole_train_in_a_clear_view_is_caught(tmp_path):
     train = Box("truck", (15, 0), size=(90, 2.9, 4))
     witnesses = cars((-18, -15), (9, 14), (20, -13), (2, 18))

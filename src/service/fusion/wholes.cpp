@@ -91,7 +91,9 @@ bool may_be_queueing(const Part& car, const Part& other) {
 
 // Whether an end of the one touches the other, at any angle. Vehicles side by side never do.
 bool is_hitched_to(const Part& one, const Part& other) {
-  const float gap_m = std::clamp(kCoupledHeadwayS * one.speed_mps(), kCouplingM, kLongestCouplingM);
+  // A load is left out of the list, where a box round two vehicles covers both. So only a box may span a gap.
+  const bool is_load = one.look->listing == Listing::kOwnBody || other.look->listing == Listing::kOwnBody;
+  const float gap_m = is_load ? 0 : std::min(kCoupledHeadwayS * one.speed_mps(), kLongestCouplingM);
   return std::ranges::any_of(std::array{-0.5F, 0.5F}, [&](float end) {
     const Vec2 hitch = one.point(end);
     const Vec2 to_other =
@@ -235,6 +237,10 @@ void match_whole(Look& look, std::span<Look> looks) {
   };
   const auto belongs = [&](const Part& part) {
     if (own && (part.look == &look || may_be_load(body, part))) return true;
+    // What one vehicle alone adds to the end of a box is no part of it, and is denied if it is in view.
+    if (part.look->others.seen < 2 && part.look != &look && !part.is_train() &&
+        part.ground.outreaches(whole.ground))
+      return false;
     return holds(whole, part) &&
            (whole.is_group() || part.look->others.seen < 2 || has_girth_of(whole, part) ||
             (part.look != &look && look.others.seen > 0 && holds(seen, part)));
