@@ -30,6 +30,15 @@ TEST_F(Resuming, AHiderThatBeganUnjudgedIsCaught) {
   EXPECT_TRUE(time_to_catch(3100ms));
 }
 
+TEST_F(Resuming, SoIsOneThatBeganInALongSpellWithoutJudgement) {
+  run(3s);
+  things.push_back({ObjectClass::kPedestrian, kEmptyPlace});
+  run_unjudged(3s);
+  hide_a_pedestrian();
+  run_unjudged(6s);
+  EXPECT_TRUE(time_to_catch(3100ms));
+}
+
 TEST_F(Resuming, SoIsOneThatBeganAsANewLeaderCouldNotYetJudge) {
   things.push_back({ObjectClass::kPedestrian, kEmptyPlace});
   run(3s);

@@ -50,13 +50,19 @@ Duration period_of(const Claim& claim) {
 
 float stands_for_s(const Claim& claim) { return relisted_s(claim) + in_seconds(kLate); }
 
+// Whether the track goes on, and the view that was located last has no claim on it.
+bool is_omitted(tracker::Subject subject, const tracker::Tracker& tracker) {
+  return tracker.tracks().holds(subject.slot, subject.generation) &&
+         tracker.matches().claim_on(subject.slot) < 0;
+}
+
 void add_standing_sightings(View& view, tracker::Tracker& tracker) {
   tracker::Associator& matches = tracker.matches();
   const float step_s = in_seconds(view.instant() - tracker.voter().instant);
   if (step_s < 0) return;
   const std::size_t listed = view.claims.size();
   for (const SeenVote& vote : tracker.voter().sightings) {
-    if (matches.last_vote(vote.slot) != &vote || matches.claim_on(vote.slot) >= 0 || vote.claim.own_body ||
+    if (!is_omitted(vote, tracker) || vote.claim.own_body ||
         contains(view.misses, vote.slot, &tracker::Miss::slot))
       continue;
     const float age_s = vote.claim.age_s + step_s;
@@ -97,7 +103,6 @@ void FullList::begin(const View& view, Duration gap) {
   thinned_ = view.sender.thinned;
   date_ = view.measured;
   gap_ = gap;
-  overdue_.clear();
   unknown_.clear();
   if (gap >= 2 * kLongestInterval) {
     first_date_ = date_;
@@ -114,10 +119,7 @@ void FullList::begin(const View& view, Duration gap) {
 }
 
 void FullList::note_lost(const View& view, const tracker::Tracker& tracker) {
-  const tracker::Associator& matches = tracker.matches();
-  std::erase_if(dues_, [&](const Due& due) {
-    return !tracker.tracks().holds(due.slot, due.generation) || matches.claim_on(due.slot) >= 0;
-  });
+  std::erase_if(dues_, [&](const Due& due) { return !is_omitted(due, tracker); });
   const Duration usual = std::exchange(
       usual_gap_,
       std::clamp(std::min(gap_, usual_gap_ + usual_gap_ / kGapGrowth), kShortestInterval, kLongestInterval));
@@ -125,9 +127,7 @@ void FullList::note_lost(const View& view, const tracker::Tracker& tracker) {
 
   const Instant last_date = view.measured - gap_;
   for (const SeenVote& last : tracker.voter().sightings) {
-    if (matches.last_vote(last.slot) != &last || matches.claim_on(last.slot) >= 0 ||
-        contains(dues_, last.slot, &Due::slot))
-      continue;
+    if (!is_omitted(last, tracker) || contains(dues_, last.slot, &Due::slot)) continue;
     const Duration period = std::max(period_of(last.claim), usual);
     dues_.push_back({last, last_date - from_seconds(last.claim.age_s) + period, period});
   }
@@ -143,6 +143,7 @@ void FullList::note_lost(const View& view, const tracker::Tracker& tracker) {
 }
 
 void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) {
+  std::erase_if(dropped_, [&](tracker::Subject one) { return !is_omitted(one, tracker); });
   if (!thinned_) return;
   if (after_drop) after_drop_ = date_;
   note_lost(view, tracker);
@@ -154,7 +155,7 @@ void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) 
       tracker.matches().excuse(due.slot);
       return false;
     }
-    overdue_.push_back(tracker.tracks()[due.slot].id);
+    dropped_.push_back(due);
     return true;
   });
 }
@@ -162,6 +163,12 @@ void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) 
 void FullList::complete_foreign(View& view, tracker::Tracker& tracker) {
   inherited_ = false;
   if (thinned_) add_standing_sightings(view, tracker);
+}
+
+void FullList::note_unjudged(const tracker::Tracker& tracker) {
+  for (const SeenVote& last : tracker.voter().sightings) {
+    if (is_omitted(last, tracker) && dropped_.size() < kMaxClaims) dropped_.push_back(last);
+  }
 }
 
 void FullList::explain(trust::Examination& examination, const tracker::Tracks& tracks,
@@ -176,11 +183,12 @@ void FullList::explain(trust::Examination& examination, const tracker::Tracks& t
   }
   examination.recalled = recall_s_ > 0;
   if (examination.recalled) recall(last, examination.looks, examination.position);
+  for (const auto [slot, generation] : dropped_) {
+    const auto look = std::ranges::find(examination.looks, tracks[slot].id, &Look::object);
+    if (look != examination.looks.end()) look->before = Before::kListed;
+  }
   if (!thinned_) return;
   examination.relisted_s = {kRelistedPersonS, kRelistedPersonS, kRelistedS, kRelistedS};
-  for (Look& look : examination.looks) {
-    if (!claims(look) && contains(overdue_, look.object)) look.before = Before::kListed;
-  }
   if (may_lack_listings()) mark_unknown(examination, tracks, dossier.pairs);
 }
 
@@ -207,6 +215,7 @@ void FullList::record(const trust::Examination& examination, trust::LastList& li
   const bool witnessed = std::ranges::any_of(examination.looks, [](const Look& look) {
     return look.listing != Listing::kNone && look.others.seen >= 2;
   });
+  if (witnessed || !examination.resuming) dropped_.clear();
   // A thinned list's misses show only once they are due.
   if (witnessed && !may_lack_listings())
     recall_s_ = std::max(recall_s_ - std::min(examination.elapsed_s, kReportS), 0.0F);

@@ -22,6 +22,8 @@ class FullList {
   void complete(tracker::View& view, tracker::Tracker& tracker, bool after_drop);
   // Its holder has done that, but knows nothing of what it listed beyond that region's tracked area.
   void complete_foreign(tracker::View& view, tracker::Tracker& tracker);
+  // The view is complete, and nobody will judge it.
+  void note_unjudged(const tracker::Tracker& tracker);
   // Says in the looks what is unknown, and what was listed before. `after_break`, the judge here has not had
   // the report before this one.
   void explain(trust::Examination& examination, const tracker::Tracks& tracks, trust::Dossier& dossier,
@@ -69,7 +71,7 @@ class FullList {
       tracker::kShortestInterval;  // A mean in which each gap weighs as much as it lasts.
   Duration usual_gap_ = tracker::kLongestInterval;
   std::vector<Due> dues_;
-  std::vector<ObjectId> overdue_;  // Of those, by the latest view.
+  std::vector<tracker::Subject> dropped_;  // From the list, in reports that were lost or not judged.
   std::vector<tracker::Subject> unknown_;
   bool inherited_ = false;
   float recall_s_ = 0;  // Left of the witnessed time in which reports are compared with the dossier's list.

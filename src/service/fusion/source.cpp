@@ -130,8 +130,10 @@ void Source::take(tracker::View& view, tracker::Tracker& tracker, const Upsets& 
   if (may_lack_some && 2 * std::max(gap, last_gap_) > 3 * kShortestInterval)
     view.interval = as_interval(std::max(longest_gap(), view.interval));
   list_.complete(view, tracker, may_lack_some && 2 * gap > 3 * kShortestInterval);
-  was_unjudged_ |= std::isinf(elapsed_s);
-  if (std::isinf(elapsed_s)) resumed_ = view.measured;
+  if (!std::isinf(elapsed_s)) return;
+  was_unjudged_ = true;
+  resumed_ = view.measured;
+  list_.note_unjudged(tracker);
 }
 
 void Source::take_foreign(tracker::View& view, tracker::Tracker& tracker, Instant now) {
