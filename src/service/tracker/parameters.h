@@ -178,6 +178,9 @@ inline constexpr Duration kDeniedLifetime = 5s;
 // An object has gone once nobody has listed it for this long, and two witnesses miss it in clear view. Less
 // lets a lapse that all share pass for that.
 inline constexpr Duration kVacatedAfter = 250ms;
+// The same if one vehicle still lists it. Less catches that one sooner, and blames more who keep a view of
+// it.
+inline constexpr Duration kOutlastedAfter = 3s;
 // A track's lifetime during an outage, and for the second time after it.
 inline constexpr Duration kOutageLifetime = 2550ms;
 inline constexpr Duration kTimeToReturn = 500ms;

@@ -58,7 +58,11 @@ void age(Track& track, Instant now, const auto& may_be_outvoted) {
   const Ballot& ballot = track.tally.ballot;
   const bool vacated = !is_small(track.family) && track.tally.reporters == 0 && ballot.covered >= 2 &&
                        now - track.seen > kVacatedAfter;
-  if (long_gone || vacated) track.seen_by_two = kLongAgo;
+  // It has gone too if they have long outweighed the one vehicle that still lists it.
+  const bool outlasted = track.tally.reporters == 1 && ballot.covered >= 2 &&
+                         now - track.seen_by_two > kOutlastedAfter &&
+                         track.belief.working.mean() < kRefutedBelow;
+  if (long_gone || vacated || outlasted) track.seen_by_two = kLongAgo;
   if (long_gone) track.seen_by_three = kLongAgo;
   const int seen = ballot.seen - track.seen_otherwise();
   if (seen >= 2) track.seen_by_two = now;
