@@ -104,6 +104,17 @@ TEST_F(MeshTest, AnswersOverTheCallersConnection) {
   EXPECT_EQ(a->mesh->link_count(), 1);
 }
 
+TEST_F(MeshTest, PassesOnlyTheClusterFileToAPeerThatCannotSpeakItsFormat) {
+  link_up();
+  ++listing.version;
+  listing.format = Format{99};
+  a->mesh->set_cluster(file_of(listing));
+  b->send(0, {1});
+  EXPECT_FALSE(a->send(1, {2}));
+  ASSERT_TRUE(run_until([&] { return !b->files.empty(); }));
+  EXPECT_TRUE(a->heard.empty() && b->heard.empty());
+}
+
 TEST_F(MeshTest, ReportsADeadPeerAndReachesItOnceRestarted) {
   link_up();
   b.reset();

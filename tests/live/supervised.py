@@ -41,7 +41,10 @@ class Supervised(Machines):
                 if self._is_over:
                     return
                 command = [self.installed[node], "node", "--dir", self.machine(node)]
-                process = subprocess.Popen(command, stderr=log, env=environment, cwd=self.machine(node))
+                # In a session of its own, as under systemd. The kernel may share processors by session.
+                process = subprocess.Popen(
+                    command, stderr=log, env=environment, cwd=self.machine(node), start_new_session=True
+                )
                 self.processes[node] = process
             threading.Thread(target=self._supervise, args=(node, process, environment), daemon=True).start()
 

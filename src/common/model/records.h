@@ -58,7 +58,7 @@ enum class HoldCause : std::uint8_t {
   kInterrupted,  // A fault cut its episode short, so its length is not known.
   kHistory,      // The vehicle's flags are unlike an honest vehicle's of its make.
   kOperator,
-  kOldSetting,  // The setting, as 0.4.0 stored it. An operator may have held the flag too.
+  kOldSetting,  // The setting, in a migrated store. An operator may have held the flag too.
   kUpgrade,     // It was stored by a version that held every flag.
   kSetting,     // The cluster holds every flag, for as long as it is set to.
   kLast = kSetting,
@@ -70,7 +70,7 @@ constexpr std::string_view name_of(HoldCause cause) {
   return kNames[raw(cause)];
 }
 
-// Taken from the time at which a flag was raised. Flags that releases up to 0.4.0 raised have none.
+// Taken from the time at which a flag was raised. One from a migrated store may have none.
 enum class FlagMark : std::uint32_t { kNone };
 
 inline FlagMark mark_at(WallTime raised) {

@@ -6,7 +6,7 @@
 
 namespace harborline::host {
 
-// The release that this program was built from, such as "0.4.0".
+// The release that this program was built from.
 std::string_view software_version();
 
 // A peer that was heard this lately is taken to be within reach. Longer sends fewer greetings while an

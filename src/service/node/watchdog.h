@@ -15,6 +15,8 @@ class Watchdog {
   void watch();
 
  private:
+  void ask(std::size_t lane);
+
   const std::vector<std::unique_ptr<Lane>>& lanes_;
   std::vector<std::atomic<int>> unanswered_;  // For each lane.
 };
