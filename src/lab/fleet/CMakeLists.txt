@@ -1,1 +1,1 @@
-harborline_library(fleet hl_check hl_drive hl_sim)
+harborline_library(fleet hl_check hl_drive hl_stations)

@@ -44,6 +44,17 @@ sim::WorldOptions in_city(sim::WorldOptions options, const City& city) {
   return options;
 }
 
+// The fleet's other way to report, through gateways.
+struct Standard {
+  explicit Standard(const Options& options)
+      : speakers(stations::read_kit(options.kit)),
+        transmitter(speakers, options.destinations, options.clients.threads) {}
+
+  stations::Speakers speakers;
+  stations::Transmitter transmitter;
+  std::size_t vehicles = 0;
+};
+
 class Run {
  public:
   Run(const sim::Scenario& scenario, const Options& options)
@@ -56,6 +67,7 @@ class Run {
         clients_(options.clients, directory_.frames_path()),
         garage_(directory_, cluster_, registry_, clients_) {
     if (!options.log.empty()) log_.emplace(options.log, directory_, *cluster_->city, registry_);
+    if (!options.kit.empty()) standard_ = std::make_unique<Standard>(options);
   }
 
   Outcome play() {
@@ -79,8 +91,8 @@ class Run {
     registry_.sync();
     // Shards may each have a copy of the directory, and would publish rival files.
     if (options_.world.shard.count == 1) garage_.publish();
-    effort_.vehicles = garage_.size();
-    effort_.counters = clients_.counters();
+    effort_.vehicles = standard_ ? standard_->vehicles : garage_.size();
+    effort_.counters += clients_.counters();
     effort_.peak_resident_bytes = static_cast<std::uint64_t>(own_usage().ru_maxrss) * 1024;
     // A shard reads only its own part of the feed.
     const bool whole_log = !log_ || options_.world.shard.count > 1 || log_->is_whole();
@@ -110,6 +122,7 @@ class Run {
       std::this_thread::sleep_until(start_ + played + kTruthStep - kLookAhead);
     }
     clients_.wait();
+    if (standard_) effort_.counters = standard_->transmitter.finish();
     effort_.played_s = seconds(read_clocks().mono - start_);
     effort_.cpu_s = own_cpu_s() - cpu_before_s;
     collector = {};
@@ -122,7 +135,9 @@ class Run {
   std::vector<sim::Step> make_opening() {
     std::vector<sim::Step> steps;
     for (sim::Step step; kTruthStep * std::ssize(steps) < kLookAhead && world_.advance(step); step = {}) {
-      for (const RecordedReport& recorded : step.reports) garage_.enrol(recorded);
+      for (const RecordedReport& recorded : step.reports) {
+        if (!standard_) garage_.enrol(recorded);
+      }
       steps.push_back(std::move(step));
     }
     clients_.wait();
@@ -143,12 +158,20 @@ class Run {
   }
 
   void submit(sim::Step& step) {
+    if (standard_) {
+      standard_->speakers.thin(step, cluster_->city->plane());
+      standard_->vehicles += step.truth.joined.size();
+    }
     for (RecordedReport& recorded : step.reports) {
       effort_.objects += recorded.report.objects.size();
-      const VehicleId vehicle = garage_.enrol(recorded);
       recorded.report.measured += shift_;
-      clients_.submit(vehicle, std::move(recorded.report),
-                      start_ + (recorded.arrives - options_.world.start));
+      const Duration elapsed = recorded.arrives - options_.world.start;
+      if (standard_) {
+        standard_->transmitter.submit(std::move(recorded), elapsed, start_ + elapsed);
+      } else {
+        const VehicleId vehicle = garage_.enrol(recorded);
+        clients_.submit(vehicle, std::move(recorded.report), start_ + elapsed);
+      }
     }
     step.truth.time += shift_;
     scorer_.add(std::move(step.truth));
@@ -178,6 +201,7 @@ class Run {
   std::optional<drive::FeedLog> log_;
   client::Fleet clients_;
   drive::Garage garage_;
+  std::unique_ptr<Standard> standard_;
   Instant start_;
   Duration shift_{};  // From the world's time of day to this machine's.
   Effort effort_;

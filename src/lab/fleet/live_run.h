@@ -5,7 +5,7 @@
 
 #include "check/summary.h"
 #include "client/fleet.h"
-#include "sim/world.h"
+#include "stations/transmitter.h"
 
 namespace harborline::fleet {
 
@@ -18,6 +18,8 @@ struct Options {
   bool own_nodes_only = false;    // Reads the feed only from the nodes preferred for the shard's regions.
   bool clocks_right = true;
   std::filesystem::path log;  // If named, with its times shifted to those that `simulate` gives.
+  std::filesystem::path kit;  // If named, the vehicles send standard messages, to the destinations.
+  stations::Destinations destinations;
 };
 
 // What the run cost the generator, which shows whether that was the limit.

@@ -33,11 +33,11 @@ struct Tally {
 
 }  // namespace
 
-std::string record(World& world, const RecordingFiles& files) {
+std::string record(World& world, const RecordingFiles& files, const std::function<void(Step&)>& amend) {
   const City& city = world.city();
   if (!files.city.empty()) write_city(city, files.city);
   std::string line = fmt::format("{} segments in {} regions", city.segments().size(), city.region_count());
-  if (files.reports.empty() && files.truth.empty()) return line;
+  if (files.reports.empty() && files.truth.empty() && !amend) return line;
 
   std::optional<records::ReportWriter> reports;
   std::optional<records::TruthWriter> truth;
@@ -53,6 +53,7 @@ std::string record(World& world, const RecordingFiles& files) {
   Progress progress;
   std::future<void> writing;  // One step is written while the next is made.
   for (Step step; world.advance(step); step = {}) {
+    if (amend) amend(step);
     tally.add(step);
     progress.show("simulated {:.0f} s", tally.elapsed_s());
     if (writing.valid()) writing.get();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "sim/world.h"
 
 namespace harborline::sim {
@@ -11,7 +13,7 @@ struct RecordingFiles {
   std::filesystem::path truth;
 };
 
-// Plays the world to its end, and returns a line that says what it held.
-std::string record(World& world, const RecordingFiles& files);
+// Plays the world to its end, and returns a line that says what it held. `amend` has each step first.
+std::string record(World& world, const RecordingFiles& files, const std::function<void(Step&)>& amend = {});
 
 }  // namespace harborline::sim

@@ -22,6 +22,9 @@ int run(const Arguments& arguments) {
   if (!whole && (!arguments.run.start || arguments.summary.empty())) {
     throw Error("a shard needs --start, the same for all, and --summary, for `check --summaries` to merge");
   }
+  const auto& [udp, brokers] = arguments.run.destinations;
+  if (!arguments.run.kit.empty() && udp.empty() && brokers.empty())
+    throw Error("--kit needs --udp or --mqtt");
   const Paths outputs{arguments.run.log, arguments.summary, arguments.effort};
   require_apart(cluster::Directory(arguments.run.directory).own_files(), outputs);
   const fleet::Outcome outcome = fleet::run(arguments.scenario.load(outputs), arguments.run);
@@ -31,8 +34,31 @@ int run(const Arguments& arguments) {
     write_whole_output(arguments.effort, json_of(outcome.effort).dump() + "\n");
   }
   if (!whole) return 0;
+  if (!arguments.run.kit.empty() && outcome.summary.load.pairs == 0)
+    throw Error(
+        "no vehicle was judged: a gateway must be running, with the kit's senders added and its pseudonyms "
+        "bound");
   fmt::print(arguments.run.log == "-" ? stderr : stdout, "{}", check::verdict_text(outcome.summary));
   return check::breaches_in(outcome.summary).any() || !outcome.whole_log ? 1 : 0;
+}
+
+void add_standard_options(CLI::App& app, fleet::Options& options) {
+  CLI::Option* kit =
+      app.add_option("--kit", options.kit,
+                     "Send standard messages, as the kit that `simulate` wrote in this folder says")
+          ->excludes("--radio-loss", "--radio-round-trip-ms");
+  const auto add = [&](const char* name, std::vector<HostPort>& list, std::uint16_t default_port,
+                       const char* help) {
+    const auto parse = [&list, default_port](const std::vector<std::string>& texts) {
+      for (const std::string& text : texts) {
+        const cluster::Node parts = admin::node_at("destination", text, 0, default_port);
+        list.push_back({parts.host, parts.endpoint.port});
+      }
+    };
+    app.add_option_function<std::vector<std::string>>(name, parse, help)->type_name("HOST:PORT")->needs(kit);
+  };
+  add("--udp", options.destinations.udp, 7500, "To each of these gateways");
+  add("--mqtt", options.destinations.brokers, 1883, "To each of these brokers, on the topic v2x/VEHICLE");
 }
 
 Action declare(CLI::App& app) {
@@ -55,6 +81,7 @@ Action declare(CLI::App& app) {
       ->check(CLI::Range(1, 256))
       ->default_val(2);
   add_client_options(app, options.clients);
+  add_standard_options(app, options);
   app.add_flag("--own-nodes-only", options.own_nodes_only,
                "In a huge cluster: read the feed only from the nodes preferred for this shard's regions");
   app.add_flag("!--wrong-clocks", options.clocks_right,
