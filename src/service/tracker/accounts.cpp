@@ -9,28 +9,74 @@ namespace {
 // velocity pass for longer, and more is later to bear out a true one.
 constexpr float kGivenAfterS = 0.25F;
 constexpr float kProvedAfterS = 0.45F;
+// So many voters' accounts are gathered in every round, however slow they are.
+constexpr std::size_t kFewVoters = 128;
+// Fewer witnesses than this could be overturned by the next few reports.
+constexpr int kManyWitnesses = 6;
+
+std::span<const Subject> sighted_by(const Voter& voter) {
+  return std::span(voter.subjects).first(voter.counted ? voter.sightings.size() : 0);
+}
+
+// Whether it has about as many witnesses as when its accounts were gathered, and nothing is in dispute.
+bool is_settled(const Track& track, int accounts) {
+  const Ballot& ballot = track.tally.ballot;
+  return ballot.seen >= kManyWitnesses && ballot.seen > ballot.missed &&
+         3 * std::abs(track.tally.seen_with_trials() - accounts) <= accounts && !track.rests_on_outvoted &&
+         !track.size_is_outvoted;
+}
 
 }  // namespace
 
-void Accounts::gather(const Voters& voters, const Tracks& tracks, Instant now) {
-  shelves_.assign(tracks.slots(), {});
-  std::uint32_t room = 0;
-  for (const Slot slot : tracks.in_id_order()) {
-    shelves_[slot] = {
-        .first = room, .generation = tracks[slot].generation, .outvoted = is_outvoted(tracks[slot])};
-    room += tracks[slot].tally.reporters;
+bool Accounts::are_most_votes_new(const Voters& voters, Instant now) const {
+  const std::size_t fresh =
+      std::ranges::count_if(voters.all(), [&](const Voter& voter) { return voter.measured > all_gathered_; });
+  return voters.all().size() <= kFewVoters + fresh * 3 / 2 || now - all_gathered_ >= kLongestInterval;
+}
+
+bool Accounts::has_lost_often(const Voter& voter) const {
+  return kLeastLosses <= std::ranges::count_if(sighted_by(voter), [&](Subject one) {
+           return shelves_[one.slot].outvoted && shelves_[one.slot].generation == one.generation;
+         });
+}
+
+// New shelves go after the old, whose room is taken back when all are gathered.
+void Accounts::make_room(const Voters& voters, const Tracks& tracks, Instant now) {
+  if (are_most_votes_new(voters, now)) {
+    all_gathered_ = now;
+    shelves_.clear();
+    used_ = 0;
   }
-  accounts_.resize(room);
+  shelves_.resize(tracks.slots());
+  for (const Slot slot : tracks.in_id_order()) {
+    Shelf& shelf = shelves_[slot];
+    shelf.is_new = shelf.generation != tracks[slot].generation || !is_settled(tracks[slot], shelf.count);
+    shelf.generation = tracks[slot].generation;
+    shelf.outvoted = is_outvoted(tracks[slot]);
+  }
+  for (const Voter& voter : voters.all().first(used_ > 0 ? voters.all().size() : 0)) {
+    if (!has_lost_often(voter)) continue;
+    for (const Subject subject : sighted_by(voter)) shelves_[subject.slot].is_new = true;
+  }
+  for (const Slot slot : tracks.in_id_order()) {
+    Shelf& shelf = shelves_[slot];
+    if (!shelf.is_new) continue;
+    shelf.first = std::exchange(used_, used_ + tracks[slot].tally.reporters);
+    shelf.count = 0;
+  }
+  accounts_.resize(std::max<std::size_t>(accounts_.size(), used_));
+}
+
+void Accounts::gather(const Voters& voters, const Tracks& tracks, Instant now) {
+  make_room(voters, tracks, now);
   const Tracks::Forecast present = tracks.forecast(now);
   for (const Voter& voter : voters.all()) {
-    if (!voter.counted) continue;
     const float ago_s = in_seconds(now - voter.instant);
-    const bool outvoted =
-        kLeastLosses <=
-        std::ranges::count_if(std::span(voter.subjects).first(voter.sightings.size()), [&](Subject one) {
-          return shelves_[one.slot].outvoted && shelves_[one.slot].generation == one.generation;
-        });
-    for (const SeenVote& vote : voter.sightings) {
+    const bool outvoted = has_lost_often(voter);
+    const std::span<const Subject> subjects = sighted_by(voter);
+    for (std::size_t index = 0; index < subjects.size(); ++index) {
+      if (!shelves_[subjects[index].slot].is_new) continue;
+      const SeenVote& vote = voter.sightings[index];
       if (vote.standing < Standing::kWitness || !tracks.holds(vote.slot, vote.generation)) continue;
       const Claim& claim = vote.claim;
       Shelf& shelf = shelves_[vote.slot];

@@ -9,13 +9,15 @@ namespace harborline::tracker {
 
 class Accounts {
  public:
-  // Once a round.
+  // Once a round. That reads every vote, so in a crowd that is heard seldom, a track on which many agree
+  // keeps its accounts until most votes are new.
   void gather(const Voters& voters, const Tracks& tracks, Instant now);
   // As of the last round, so none for a track that has begun since.
   std::span<const Account> of(Slot slot, const Track& track) const {
     if (slot >= shelves_.size() || shelves_[slot].generation != track.generation) return {};
     return {accounts_.data() + shelves_[slot].first, shelves_[slot].count};
   }
+  bool are_new(Slot slot) const { return shelves_[slot].is_new; }
 
  private:
   struct Shelf {
@@ -23,10 +25,17 @@ class Accounts {
     std::uint16_t count = 0;
     std::uint16_t generation = 0;
     bool outvoted = false;
+    bool is_new = false;
   };
+
+  bool are_most_votes_new(const Voters& voters, Instant now) const;
+  bool has_lost_often(const Voter& voter) const;
+  void make_room(const Voters& voters, const Tracks& tracks, Instant now);
 
   std::vector<Shelf> shelves_;  // By slot.
   std::vector<Account> accounts_;
+  std::uint32_t used_ = 0;
+  Instant all_gathered_ = kLongAgo;
 };
 
 }  // namespace harborline::tracker
