@@ -1,5 +1,5 @@
 // Past its capacity a node serves as many reports as at it, and every promise holds.
-#include <gtest/gtest-spi.h>
+#include <gtest/gtest.h>
 
 #include "tests/host/busy_node.h"
 
@@ -72,20 +72,18 @@ TEST_F(Overload, AFullRegionLeavesASmallOneItsWholeService) {
   measure(5s);
   for (const Car& car : cars) {
     EXPECT_TRUE(car.region == RegionId{3} || car.fresh >= 49) << car.index;
-    // The one next to it can't know what the dropped reports had seen.
-    EXPECT_TRUE(car.region != RegionId{0} || car.truncated == 0) << car.index;
+    EXPECT_TRUE(car.region == RegionId{3} || car.truncated == 0) << car.index;
   }
   EXPECT_LT(longest_gap(), 800ms);
 }
 
-// Z11, of the known issues. It passes only for as long as its inner check fails.
-TEST_F(Overload, OpenBugAFullRegionLeavesItsNeighboursScenesWhole) {
+TEST_F(Overload, AFullRegionLeavesItsNeighboursScenesWhole) {
   add_parties(RegionId{2}, 2);
   add_parties(RegionId{3}, 3 * kPartiesAtCapacity);
   run(4s);
   measure(2s);
   ASSERT_GE(cars.front().fresh, 19);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cars.front().truncated, 0), "truncated");
+  EXPECT_EQ(cars.front().truncated, 0);
 }
 
 TEST_F(Overload, SendingFasterBuysNoMoreTurns) {

@@ -52,8 +52,11 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
   now = clock_.correct(now);
   ++context_.counters.datagrams;
   const auto claimed = queue_.is_overloaded() ? door_.responder().claimed_sender(datagram) : std::nullopt;
-  if (queue_.refuses(claimed, region_hint(datagram), waited, now.mono))
-    return refuse_unopened(datagram, Refusal::kOverloaded);
+  if (queue_.refuses(claimed, region_hint(datagram), waited, now.mono)) {
+    if (!count_missed_turn(region_hint(datagram), claimed, Refusal::kOverloaded, now.mono))
+      refuse_unopened(datagram, Refusal::kOverloaded);
+    return;
+  }
   const auto opened = door_.responder().open(datagram, from, now.mono);
   if (const auto* refusal = std::get_if<Refusal>(&opened)) {
     if (*refusal == Refusal::kUnauthenticated) door_.give_notice(from, datagram);
@@ -124,15 +127,23 @@ void Host::enqueue(PendingReport report, Instant now) {
   const bool is_behind = !report.caller.from_front && now - report.caller.arrived > kSpareTimeWithin;
   if (is_stranger(report.request.sender.vehicle) && (is_behind || queue_.is_overloaded()))
     return refuse(region, Refusal::kTooFrequent);
-  if (const auto refusal = queue_.add(std::move(report))) refuse(region, *refusal);
+  const VehicleId vehicle = report.request.sender.vehicle;
+  if (Leadership* leadership = queue_.is_overloaded() ? leadership_of(region) : nullptr)
+    leadership->region().locate(report.request.report, now);
+  const auto refusal = queue_.add(std::move(report));
+  if (refusal && !count_missed_turn(region, vehicle, *refusal, now)) refuse(region, *refusal);
 }
 
 void Host::serve_queue(const Pace& pace, Now now) {
-  queue_.expire(now.mono, [this](RegionId region) { refuse(region, Refusal::kOverloaded); });
+  const auto drop = [&](const PendingReport& report, Refusal cause = Refusal::kOverloaded) {
+    if (!count_missed_turn(report.region, report.request.sender.vehicle, cause, now.mono))
+      refuse(report.region, cause);
+  };
+  queue_.expire(now.mono, std::ref(drop));
   for (int served = 0; served < pace.slice && !queue_.empty();) {
     auto [report, dropped] = queue_.take(now.mono);
     if (dropped) {
-      refuse(report.region, *dropped);
+      drop(report, *dropped);
     } else {
       ++served;
       report.caller.hurried = now.mono - report.queued >= pace.hurry_after;
@@ -180,6 +191,15 @@ void Host::refuse(RegionId region, Refusal cause) {
   if (Leadership* leadership = leadership_of(region)) return leadership->region().count_refusal(cause);
   ++context_.counters.regions.refused[raw(cause)];
   if (cause == Refusal::kOverloaded) relay_.note_shed(region);
+}
+
+// False unless it is one, and its region knows whose scenes could lack the report.
+bool Host::count_missed_turn(RegionId region, std::optional<VehicleId> vehicle, Refusal cause, Instant now) {
+  const bool is_located =
+      cause == Refusal::kOverloaded && vehicle && queue_.is_located(*vehicle, region, now);
+  Leadership* leadership = is_located ? leadership_of(region) : nullptr;
+  if (leadership != nullptr) leadership->region().count_refusal(cause, true);
+  return leadership != nullptr;
 }
 
 void Host::refuse_unopened(ByteView datagram, Refusal cause) {

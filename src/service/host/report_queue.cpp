@@ -62,7 +62,7 @@ void ReportQueue::end_overload_if_calm(Instant now) {
   overloaded_ &= !empty() || now - last_shed_ < kCalmAfter;
 }
 
-void ReportQueue::expire(Instant now, const std::function<void(RegionId)>& on_drop) {
+void ReportQueue::expire(Instant now, const std::function<void(const PendingReport&)>& on_drop) {
   const std::size_t before = turns_.size();
   turns_.expire(now, on_drop);
   if (turns_.size() < before) last_shed_ = now;

@@ -35,11 +35,14 @@ class ReportQueue {
   // Removes the first. There must be one.
   Turn take(Instant now);
   // Removes the reports that have waited too long for a turn.
-  void expire(Instant now, const std::function<void(RegionId)>& on_drop);
+  void expire(Instant now, const std::function<void(const PendingReport&)>& on_drop);
 
   bool is_overloaded() const { return overloaded_; }
   // Whether to drop a datagram unopened, for its age or because of the vehicle that it claims to be from.
   bool refuses(std::optional<VehicleId> claimed, RegionId region, Duration waited, Instant now);
+  bool is_located(VehicleId vehicle, RegionId region, Instant now) const {
+    return turns_.is_located(vehicle, region, now);
+  }
   // The report will be answered by the next frame.
   void note_served(const wire::Request& request, Instant now);
   void set_suspect(VehicleId vehicle, bool is_suspect) { turns_.set_suspect(vehicle, is_suspect); }

@@ -1,6 +1,7 @@
 #include "host/turns.h"
 
 #include "region/rhythm.h"
+#include "region/shedding.h"
 
 namespace harborline::host {
 namespace {
@@ -59,12 +60,22 @@ bool Turns::is_outranked(RegionId region, int rank, Instant now) const {
 
 bool Turns::has_chance(VehicleId vehicle, RegionId region, Instant arrived, Instant now) const {
   const auto found = vehicles_.find(vehicle);
-  return found == vehicles_.end() || is_due_an_extra_turn(found->second, arrived) ||
-         !is_outranked(region, rank_of(found->second.answered, arrived), now);
+  if (found == vehicles_.end()) return true;
+  const Vehicle& known = found->second;
+  const bool has_moved_on = known.sequence && !known.is_located(region, now);
+  return has_moved_on || is_due_an_extra_turn(known, arrived) ||
+         !is_outranked(region, rank_of(known.answered, arrived), now);
+}
+
+bool Turns::is_located(VehicleId vehicle, RegionId region, Instant now) const {
+  const auto found = vehicles_.find(vehicle);
+  return found != vehicles_.end() && found->second.is_located(region, now);
 }
 
 std::optional<Refusal> Turns::add(PendingReport report, Instant now) {
   Vehicle& vehicle = vehicle_of(report);
+  vehicle.located_until = now + region::kLocatedFor;
+  vehicle.region = report.region;
   // No scene lacks anything for the loss of a second copy.
   const std::uint32_t sequence = report.request.sequence;
   if (std::exchange(vehicle.sequence, sequence) == sequence && report.request.resent)
@@ -123,10 +134,10 @@ PendingReport Turns::take() {
   return report;
 }
 
-void Turns::expire(Instant now, const std::function<void(RegionId)>& on_drop) {
+void Turns::expire(Instant now, const std::function<void(const PendingReport&)>& on_drop) {
   const auto drop_old = [&](std::deque<PendingReport>& waiting) {
     for (; !waiting.empty() && wait_of(waiting.front(), now) > kLongestWait; waiting.pop_front(), --size_)
-      on_drop(waiting.front().region);
+      on_drop(waiting.front());
   };
   drop_old(extra_turns_);
   for (auto& [region, line] : lines_) {

@@ -26,13 +26,15 @@ class Turns {
   // Whether a report that arrived then has any chance of a turn. It need not have been opened, since the
   // answer changes nothing.
   bool has_chance(VehicleId vehicle, RegionId region, Instant arrived, Instant now) const;
+  // Whether a report of the vehicle for that region was lately opened, and offered to add().
+  bool is_located(VehicleId vehicle, RegionId region, Instant now) const;
   // Returns why not, if it has none.
   std::optional<Refusal> add(PendingReport report, Instant now);
   std::size_t size() const { return size_; }
   // There must be one.
   PendingReport take();
   // Removes those that have waited too long.
-  void expire(Instant now, const std::function<void(RegionId)>& on_drop);
+  void expire(Instant now, const std::function<void(const PendingReport&)>& on_drop);
 
   // Notes that the report is served or relayed. False if another of its vehicle's has just had the turn.
   bool spend(const PendingReport& report);
@@ -47,8 +49,12 @@ class Turns {
     Instant answered;  // When the report of its last turn arrived.
     Instant judged;    // The same, or its last extra turn.
     Instant heard;
-    std::optional<std::uint32_t> sequence;  // Of its last report that was opened.
+    Instant located_until = Instant::min();  // These three are of its last report that was opened.
+    std::optional<std::uint32_t> sequence;
+    RegionId region{};
     bool is_suspect = false;
+
+    bool is_located(RegionId in, Instant now) const { return in == region && now < located_until; }
   };
 
   // One region's reports, by rank, and then in the order that they came.
