@@ -327,6 +327,11 @@ void Coverage::note_loss(Instant now) {
   await_members(now);
 }
 
+Instant Coverage::note_missed_turn(Instant now) {
+  await_members(now);
+  return turns_until_ = std::max(turns_until_, now + incomplete_for(slowest_listing(now)));
+}
+
 Duration Coverage::slowest_listing(Instant now) const {
   return std::max(listing_, now < relisted_by_ ? recalled_listing_ : Duration{});
 }

@@ -74,6 +74,8 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   void note_rival(Instant now);
   // Reports have been dropped in overload.
   void note_loss(Instant now);
+  // The same, where the neighbours that it concerns are told apart. Returns until when it matters.
+  Instant note_missed_turn(Instant now);
   // A neighbour may have lost the views that it was sent, and its vehicles deny nothing until it has them
   // again.
   void note_lost_views(Instant now);
@@ -91,7 +93,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   // Whether no report of the region's own vehicles is known to have been lost, that still matters.
   bool has_no_gap(Instant now) const { return now >= gap_until_; }
   // The same, and they have told this leader all that they see.
-  bool is_whole(Instant now) const { return now >= std::max(gap_until_, relisted_by_); }
+  bool is_whole(Instant now) const { return now >= std::max({gap_until_, turns_until_, relisted_by_}); }
   bool just_took_over(Instant now) const { return now < took_over_ + kIncompleteFor; }
   Duration slowest_listing(Instant now) const;
   // The region's own witnesses that a fault keeps away, in few enough discs to tell a neighbour.
@@ -181,6 +183,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   Instant rival_until_ = Instant::min();
   Instant took_over_ = tracker::kLongAgo;
   Instant gap_until_ = tracker::kLongAgo;
+  Instant turns_until_ = tracker::kLongAgo;
   Instant relisted_by_ = tracker::kLongAgo;
   Duration listing_{};           // The slowest of those that are heard.
   Duration recalled_listing_{};  // The same before a fault. It holds until `relisted_by_`.

@@ -80,6 +80,7 @@ class Host : private replica::Environment {
   void release_kept(RegionId region, NodeId leader, Instant now);
   void release_to_known_leader(RegionId region, Instant now);
   void refuse(RegionId region, Refusal cause);
+  bool count_missed_turn(RegionId region, std::optional<VehicleId> vehicle, Refusal cause, Instant now);
   void refuse_unopened(ByteView datagram, Refusal cause);
   RegionId region_to_charge(RegionId named) const;
   void on_region_message(NodeId from, RegionId region, peer::Message& message, Now now);

@@ -399,6 +399,10 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
   batch.set_last(own.last);
   batch.set_roads_digest(city_.roads_digest());
   write_ranges(own.ranges, batch);
+  batch.clear_lacking_segments();
+  for (const SegmentId segment : own.lacking) {
+    if (city_.segment(segment).region == to) batch.add_lacking_segments(raw(segment));
+  }
   for (const fusion::Whereabouts& some : own.absentees) {
     pb::Whereabouts& disc = *batch.add_absentees();
     disc.set_x(some.centre.x);

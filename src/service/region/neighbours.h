@@ -31,6 +31,7 @@ struct Attestation {
   bool last = false;
   std::span<const fusion::Whereabouts> absentees;
   fusion::Ranges ranges{};
+  std::span<const SegmentId> lacking;  // Its vehicles that miss turns could see into these.
 };
 
 // Until when the stamps in a neighbour's batch give weight.

@@ -43,6 +43,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
       post_(setup.epoch, outlet),
       neighbours_(setup.city, setup.id, post_, std::bind_front(&Region::standing_stamp, this), now.mono),
       framer_(setup.city.segments_of(setup.id), setup.epoch, counters),
+      shedding_(setup.city, setup.id, now.mono),
       upgrade_(mark_format(committed, setup.id)),
       lacks_commits_(committed.contains({Table::kLoss})),
       commit_sent_(commit_sent),
@@ -173,21 +174,16 @@ void Region::stop_leading(bool members_in_touch, Now now) {
   neighbours_.flush_all(last, now);
 }
 
-void Region::heed_shedding(Instant now) {
-  if (!std::exchange(has_shed_, false)) return;
-  engine_.note_drop(now);
-  coverage_.note_loss(now);
-}
-
 Attestation Region::attest(Instant now) {
-  heed_shedding(now);
+  shedding_.heed_drops(engine_, now);
   attested_ = std::max(attested_, std::min(now, led_at_ + kAttestFor));
   return {.through = coverage_.has_no_gap(now) ? std::optional(attested_) : std::nullopt,
           .lease_from = lease_from_,
           .just_took_over = coverage_.just_took_over(now),
           .slowest_listing = coverage_.slowest_listing(now),
           .absentees = coverage_.missing(),
-          .ranges = coverage_.ranges()};
+          .ranges = coverage_.ranges(),
+          .lacking = shedding_.lacking(now)};
 }
 
 // A flag's old weight must end in time however slow its commit is, so no lease runs from after it was raised.

@@ -7,6 +7,7 @@
 #include "region/holdings.h"
 #include "region/neighbours.h"
 #include "region/rhythm.h"
+#include "region/shedding.h"
 #include "region/stamp_book.h"
 #include "region/time_line.h"
 
@@ -50,9 +51,11 @@ class Region {
   // A well-formed report from an authenticated vehicle. With no waiter, no frame is cut for it.
   Reception accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter, Now now);
   // A report for this region that was refused before it got here.
-  void count_refusal(Refusal cause);
+  // If `located`, another of its vehicle's has been given to locate() within kLocatedFor.
+  void count_refusal(Refusal cause, bool located = false);
+  void locate(const Report& report, Instant now) { shedding_.locate(report, now); }
   // A front has dropped one in overload.
-  void note_shed() { has_shed_ = true; }
+  void note_shed() { shedding_.note_drop(false); }
   // Another node may be answering vehicles that this leader doesn't hear.
   void note_rival(Instant now);
   // Just after the takeover, one has yet to answer. It may have stood in before, and can't have begun to
@@ -171,7 +174,6 @@ class Region {
   bool is_idle(Instant now) const { return now - std::max(last_input_, last_unbound_) >= kIdleAfter; }
   void expect_members(Now now);
   void expect_member(VehicleId vehicle, const Held& held, Now now);
-  void heed_shedding(Instant now);
   Attestation attest(Instant now);
   bool may_sleep(Instant now) const;
   void wake(Instant now);
@@ -199,6 +201,7 @@ class Region {
   Post post_;
   Neighbours neighbours_;
   Framer framer_;
+  Shedding shedding_;
 
   Changes upgrade_;             // From the format that this leader found. Its first commit makes them.
   bool lacks_commits_ = false;  // So none of the dossiers that this leader found can be believed.
@@ -228,7 +231,6 @@ class Region {
   TimeLine time_line_;
   Instant newest_measured_;
   Instant attested_{-1h};  // It had no rival for the reports that it accepted before this.
-  bool has_shed_ = false;  // A report has been dropped for overload since that was last heeded.
   Instant next_round_;
   Instant next_load_record_;
   fusion::Load load_;

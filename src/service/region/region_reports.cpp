@@ -1,4 +1,5 @@
 // A report's path through a region: from its vehicle, or as a view from a neighbour.
+#include "base/contains.h"
 #include "model/unbound.h"
 #include "region/region.h"
 #include "schema/records.h"
@@ -15,7 +16,7 @@ WallTime date_of(const pb::View& view) {
 Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
                          Now now) {
   wake(now.mono);
-  heed_shedding(now.mono);
+  shedding_.heed_drops(engine_, now.mono);
   if (is_unbound(sender.vehicle)) return accept_unbound(sender, report, waiter, now);
   // All of this has left the cache since the vehicle's last report. Asked for together, the waits overlap.
   Held* held = holdings_.find(sender.vehicle);
@@ -144,10 +145,10 @@ RegionId Region::region_ahead(const fusion::Arrival& arrival, Instant now) const
   return may_go ? ahead : setup_.id;
 }
 
-void Region::count_refusal(Refusal cause) {
+void Region::count_refusal(Refusal cause, bool located) {
   ++counters_.refused[raw(cause)];
   ++second_.refused;
-  has_shed_ |= cause == Refusal::kOverloaded;
+  if (cause == Refusal::kOverloaded) shedding_.note_drop(located);
 }
 
 Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hurried, Now now) {
@@ -162,14 +163,15 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
   check_restored_age(arrival.report.measured, now.mono);
   const Verdict verdict = admission_.visitor(vehicle).admit(candidate, now.mono);
   if (const auto* refusal = std::get_if<Refusal>(&verdict)) return {*refusal};
-  if (held != nullptr) held->last_report = now.mono;
+  const Duration waited = held != nullptr ? now.mono - std::exchange(held->last_report, now.mono) : 0s;
   note_input(arrival.measured, now.mono);
   follow_time_line(arrival.report.measured, arrival.measured, arrival.age_is_guessed, now);
 
   std::optional<Stamp> stamp;
   const bool may_judge = held != nullptr && weight && verdict != Verdict{Novelty::kShowOnly};
   // What a thinned list has, its next will not.
-  const bool only_shown = may_judge && hurried && !arrival.sender.thinned && now.mono < held->judge_by &&
+  const bool only_shown = may_judge && hurried && !arrival.sender.thinned &&
+                          now.mono < held->judge_by + shedding_.respite(waited, now.mono) &&
                           std::ranges::none_of(held->dossier.pairs, &trust::Pair::second_tier);
   if (only_shown) {
     ++counters_.unjudged_reports;
@@ -186,7 +188,8 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
   } else {
     engine_.fuse_unjudged(arrival, now.mono);
   }
-  neighbours_.share(engine_, arrival, candidate.name, stamp, only_shown);
+  if (!only_shown || !shedding_.withholds(arrival.report, now.mono))
+    neighbours_.share(engine_, arrival, candidate.name, stamp, only_shown);
   return {.weighed = stamp || only_shown};
 }
 
@@ -220,6 +223,10 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
   const bool too_old = now.mono - departure.likeliest > kOldestReport;
   neighbours_.account_for(from, batch, departure, too_old, now.mono);
   if (neighbours_.just_lost_views(from, now.mono)) coverage_.note_lost_views(now.mono);
+  for (const SegmentId segment : setup_.city.segments_of(setup_.id)) {
+    if (contains(batch.lacking_segments(), raw(segment)))
+      framer_.note_lack(segment, now.mono + kIncompleteFor);
+  }
   if (too_old) return;
   const Instant until = weight_until(batch, departure);
   for (const pb::View& view : batch.views()) {

@@ -158,8 +158,9 @@ void settle(Witnesses witnesses, Vec2 velocity, Track& track) {
 }  // namespace
 
 void settle_fields(const Accounts& accounts, Tracks& tracks) {
-  for (const Slot slot : tracks.in_id_order())
-    settle(accounts.of(slot, tracks[slot]), tracks.velocity(slot), tracks[slot]);
+  for (const Slot slot : tracks.in_id_order()) {
+    if (accounts.are_new(slot)) settle(accounts.of(slot, tracks[slot]), tracks.velocity(slot), tracks[slot]);
+  }
 }
 
 }  // namespace harborline::tracker
