@@ -9,6 +9,7 @@
 
 #include "base/error.h"
 #include "broadcast/road_places.h"
+#include "mqtt/broker.h"
 
 namespace harborline::broadcast {
 namespace {
@@ -49,19 +50,8 @@ std::string tile_of(std::string_view field, LatLon place) {
 
 }  // namespace
 
-std::string topic_level_of(std::string_view text) {
-  std::string level;
-  for (const char each : text) {
-    const bool is_plain =
-        each >= ' ' && each <= '~' && std::string_view("/+#$%").find(each) == std::string_view::npos;
-    level += is_plain ? std::string(1, each) : fmt::format("%{:02X}", static_cast<std::uint8_t>(each));
-  }
-  return level;
-}
-
 TopicPattern::TopicPattern(std::string pattern) : pattern_(std::move(pattern)) {
-  if (pattern_.empty() || pattern_.find_first_of("+#") != std::string::npos)
-    throw Error("a topic for scenes can't be empty, or have + or #");
+  if (!mqtt::is_topic(pattern_)) throw Error("a topic for scenes can't be empty, or have + or #");
   topic_at({}, "");
 }
 
@@ -73,7 +63,7 @@ std::string TopicPattern::topic_at(LatLon place, std::string_view segment) const
     if (close == std::string_view::npos) throw Error("a {{ is not closed");
     const std::string_view field = left.substr(open + 1, close - open - 1);
     topic.append(left.substr(0, open))
-        .append(field == "segment" ? topic_level_of(segment) : tile_of(field, place));
+        .append(field == "segment" ? mqtt::topic_level(segment) : tile_of(field, place));
     left.remove_prefix(close + 1);
   }
   return topic.append(left);

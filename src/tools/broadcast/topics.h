@@ -6,9 +6,6 @@
 
 namespace harborline::broadcast {
 
-// Any text as one level of a topic. What MQTT would not take as text is written as in a URL, such as %2F.
-std::string topic_level_of(std::string_view text);
-
 // A topic with {segment} for the segment's name, and {quadkey:N} or {geohash:N} for each tile that its road
 // touches. A tile takes N levels of one character, so that a wildcard can stand for a larger one.
 class TopicPattern {

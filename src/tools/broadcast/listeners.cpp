@@ -1,0 +1,51 @@
+#include "broadcast/listeners.h"
+
+namespace harborline::broadcast {
+namespace {
+
+constexpr std::size_t kSlots = Listeners::kPeriod / Listeners::kSlot;
+
+}  // namespace
+
+Listeners::Listeners(const roster::GatewayKey& key, std::span<const roster::Road> roads, World world)
+    : world_(std::move(world)) {
+  const client::CoreOptions options{
+      .wants_uncertainty = true, .wants_borne_out = true, .revoked_keys = std::vector<wire::PublicKey>{}};
+  const std::uint64_t first = world_.random();
+  client::Driver& driver = *this;
+  for (const roster::Road& road : roads) {
+    auto core = std::make_unique<client::Core>(key.credentials_of(listener_id(first + listeners_.size())),
+                                               driver, options);
+    by_run_[core->run()] = listeners_.size();
+    listeners_.push_back({road, std::move(core)});
+  }
+}
+
+void Listeners::on_datagram(ByteView datagram, Instant now) {
+  const std::optional<wire::RunId> run = client::run_of(datagram);
+  const auto known = run ? by_run_.find(*run) : by_run_.end();
+  if (known == by_run_.end()) return;
+  receiving_ = known->second;
+  listeners_[receiving_].core->on_datagram(datagram, now);
+}
+
+void Listeners::deliver(const client::Delivered& scene) {
+  // After a change of map its post may belong to another road, which has a listener of its own.
+  if (scene.held->setting.segment_name == listeners_[receiving_].road.name) world_.deliver(receiving_, scene);
+}
+
+Instant Listeners::tick(Now now) {
+  if (now.mono < next_slot_) return next_slot_;
+  for (Listener& listener : listeners_) listener.core->tick(now.mono);
+  // After a pause, each road is asked for only once.
+  for (next_slot_ = std::max(next_slot_, now.mono - kPeriod + kSlot); next_slot_ <= now.mono;
+       next_slot_ += kSlot) {
+    for (std::size_t index = slot_++ % kSlots; index < listeners_.size(); index += kSlots) {
+      auto& [road, core] = listeners_[index];
+      core->submit({.measured = now.wall, .position = road.post, .range_m = 0}, now.mono, now);
+    }
+  }
+  return next_slot_;
+}
+
+}  // namespace harborline::broadcast

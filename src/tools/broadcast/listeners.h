@@ -1,0 +1,48 @@
+// Asks for each road's scene ten times a second, as a sender that lists nothing and has no weight. So the
+// client's own rules find the leaders, order the frames and age the scenes. It has no I/O and no clock.
+#pragma once
+
+#include <functional>
+
+#include "client/core.h"
+#include "roster/gateway_key.h"
+
+namespace harborline::broadcast {
+
+class Listeners final : client::Driver {
+ public:
+  static constexpr Duration kPeriod = 100ms;
+  // The roads take turns in slots. Shorter ones spread the load more evenly, and wake everyone more.
+  static constexpr Duration kSlot = 5ms;
+
+  struct World {
+    std::function<void(const Endpoint&, ByteView)> send;
+    std::function<std::uint64_t()> random;
+    std::function<void(std::size_t road, const client::Delivered&)> deliver;
+  };
+
+  Listeners(const roster::GatewayKey& key, std::span<const roster::Road> roads, World world);
+
+  void on_datagram(ByteView datagram, Instant now);
+  // Returns when to call it next.
+  Instant tick(Now now);
+
+ private:
+  struct Listener {
+    roster::Road road;
+    std::unique_ptr<client::Core> core;
+  };
+
+  void send(const Endpoint& to, ByteView datagram) override { world_.send(to, datagram); }
+  std::uint64_t random() override { return world_.random(); }
+  void deliver(const client::Delivered& scene) override;
+
+  World world_;
+  std::vector<Listener> listeners_;
+  absl::flat_hash_map<wire::RunId, std::size_t> by_run_;
+  std::size_t receiving_ = 0;
+  std::size_t slot_ = 0;
+  Instant next_slot_;
+};
+
+}  // namespace harborline::broadcast

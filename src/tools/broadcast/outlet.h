@@ -1,0 +1,23 @@
+#pragma once
+
+#include "broadcast/output.h"
+#include "roster/gateway_key.h"
+
+namespace harborline::broadcast {
+
+// Where one output's scenes go.
+class Outlet {
+ public:
+  virtual ~Outlet() = default;
+
+  // Called every few milliseconds.
+  virtual void tick(Instant /*now*/) {}
+  // Returns whether it sent the scene, which was asked for at `asked`.
+  virtual bool take(std::size_t road, const Bulletin& bulletin, Instant asked) = 0;
+};
+
+// These throw Error. `road` above is a place among `roads`.
+std::unique_ptr<Outlet> broker_outlet(const Output& output, std::span<const roster::Road> roads);
+std::unique_ptr<Outlet> roadside_outlet(const Output& output);
+
+}  // namespace harborline::broadcast

@@ -1,0 +1,37 @@
+#include <unistd.h>
+
+#include "base/socket_address.h"
+#include "broadcast/outlet.h"
+
+namespace harborline::broadcast {
+namespace {
+
+class RoadsideOutlet final : public Outlet {
+ public:
+  explicit RoadsideOutlet(const Output& output)
+      : form_(output.form),
+        unit_(socket_address_of(resolve(output.unit))),
+        descriptor_(socket(unit_.any.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
+    if (descriptor_ < 0) throw Error("can't send to {}: {}", output.unit.text(), std::strerror(errno));
+  }
+  ~RoadsideOutlet() override { close(descriptor_); }
+
+  bool take(std::size_t /*road*/, const Bulletin& bulletin, Instant /*asked*/) override {
+    return std::ranges::all_of(messages_of(bulletin, form_), [this](const Bytes& message) {
+      return sendto(descriptor_, message.data(), message.size(), 0, &unit_.any, unit_.size()) >= 0;
+    });
+  }
+
+ private:
+  Form form_;
+  SocketAddress unit_;
+  int descriptor_;
+};
+
+}  // namespace
+
+std::unique_ptr<Outlet> roadside_outlet(const Output& output) {
+  return std::make_unique<RoadsideOutlet>(output);
+}
+
+}  // namespace harborline::broadcast

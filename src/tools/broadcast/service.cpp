@@ -1,0 +1,71 @@
+#include "broadcast/service.h"
+
+#include "base/contains.h"
+#include "broadcast/listeners.h"
+#include "client/udp_socket.h"
+
+namespace harborline::broadcast {
+namespace {
+
+// Waking costs more than a scene does. This adds to their age.
+constexpr Duration kShortestTurn = 1ms;
+constexpr int kBatchesInATurn = 16;
+
+std::vector<roster::Road> roads_of(const Output& output, const roster::GatewayKey& key) {
+  for (const std::string& name : output.segments) {
+    if (!contains(key.roads, name, &roster::Road::name))
+      throw Error("the map has no segment \"{}\" to publish", name);
+  }
+  std::vector<roster::Road> roads = key.roads;
+  if (!output.segments.empty())
+    std::erase_if(roads, [&](const roster::Road& road) { return !contains(output.segments, road.name); });
+  return roads;
+}
+
+}  // namespace
+
+Service::Service(std::span<const Output> outputs, const roster::GatewayKey& key) {
+  absl::flat_hash_map<std::string, std::size_t> places;
+  for (const Output& output : outputs) {
+    const std::vector<roster::Road> roads = roads_of(output, key);
+    outlets_.push_back(output.topic ? broker_outlet(output, roads) : roadside_outlet(output));
+    for (std::size_t road = 0; road < roads.size(); ++road) {
+      const auto [place, is_new] = places.try_emplace(roads[road].name, roads_.size());
+      if (is_new) roads_.push_back(roads[road]);
+      routes_.resize(roads_.size());
+      routes_[place->second].push_back({outlets_.back().get(), road});
+    }
+  }
+  if (!roads_.empty()) thread_ = std::jthread([this, key](const std::stop_token& stop) { run(stop, key); });
+}
+
+void Service::run(const std::stop_token& stop, const roster::GatewayKey& key) {
+  client::UdpSocket socket;
+  Listeners listeners(key, roads_,
+                      {.send = [&](const Endpoint& to, ByteView datagram) { socket.send(to, datagram); },
+                       .random = wire::random_number,
+                       .deliver = std::bind_front(&Service::publish, this)});
+  const auto on_datagram = [&](ByteView datagram) { listeners.on_datagram(datagram, BootClock::now()); };
+  while (!stop.stop_requested()) {
+    for (int batch = 0; batch < kBatchesInATurn && socket.receive(on_datagram); ++batch) {
+    }
+    const Now now = read_clocks();
+    for (const auto& outlet : outlets_) outlet->tick(now.mono);
+    const Instant next = listeners.tick(now);
+    socket.flush();
+    std::this_thread::sleep_until(now.mono + kShortestTurn);
+    if (const Duration idle = next - BootClock::now(); idle > Duration{}) socket.await_input(idle);
+  }
+}
+
+void Service::publish(std::size_t road, const client::Delivered& delivered) {
+  const LatLon origin = delivered.held->setting.origin;
+  if (!plane_ || plane_->origin() != origin) plane_.emplace(origin);
+  const auto bulletin = bulletin_of(delivered, *plane_, plane_->to_plane(roads_[road].post), read_clocks());
+  ++(bulletin ? counters_.scenes : counters_.withheld);
+  if (!bulletin) return;
+  for (const Route& route : routes_[road])
+    counters_.published += route.outlet->take(route.road, *bulletin, delivered.freshness.due) ? 1 : 0;
+}
+
+}  // namespace harborline::broadcast

@@ -1,0 +1,42 @@
+// Publishes the city's scenes, on a thread of its own.
+#pragma once
+
+#include <atomic>
+#include <thread>
+
+#include "broadcast/outlet.h"
+
+namespace harborline::broadcast {
+
+class Service {
+ public:
+  struct Counters {
+    std::atomic<std::uint64_t> scenes = 0;     // Fresh ones that it got.
+    std::atomic<std::uint64_t> withheld = 0;   // Stale or degraded ones.
+    std::atomic<std::uint64_t> published = 0;  // Once for each output. A gateway that stands by has none.
+  };
+
+  // Throws Error, as for a segment that the key's map lacks.
+  Service(std::span<const Output> outputs, const roster::GatewayKey& key);
+
+  const Counters& counters() const { return counters_; }
+  std::size_t segment_count() const { return roads_.size(); }
+
+ private:
+  struct Route {
+    Outlet* outlet;
+    std::size_t road;  // Among the outlet's.
+  };
+
+  void run(const std::stop_token& stop, const roster::GatewayKey& key);
+  void publish(std::size_t road, const client::Delivered& delivered);
+
+  std::vector<std::unique_ptr<Outlet>> outlets_;
+  std::vector<roster::Road> roads_;
+  std::vector<std::vector<Route>> routes_;  // For each of those.
+  std::optional<Plane> plane_;
+  Counters counters_;
+  std::jthread thread_;
+};
+
+}  // namespace harborline::broadcast

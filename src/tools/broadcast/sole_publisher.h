@@ -1,0 +1,43 @@
+// Gateways that would publish the same take turns, or their frames would interleave on its topics. They use
+// one client id, and a broker shuts out its last holder whenever another connects with it.
+#pragma once
+
+#include <mutex>
+#include <optional>
+
+#include "broadcast/watch.h"
+#include "mqtt/session.h"
+
+namespace harborline::broadcast {
+
+// One thread at a time may call it.
+class SolePublisher {
+ public:
+  // Those with the same `duty` take turns.
+  SolePublisher(const mqtt::Broker& broker, std::string_view duty);
+
+  // Call it every few milliseconds, with how many series of scenes it could publish now. One that could
+  // publish more takes over.
+  void tick(Instant now, std::size_t served);
+  // Of a scene that was asked for then. The last publisher may have had a later frame than one that was asked
+  // for in its time.
+  bool may_publish(Instant asked) const { return asked >= publishing_since_; }
+  void publish(std::string topic, Bytes message, Instant asked);
+
+ private:
+  void hear(ByteView beat);
+  void restart_watch();
+  bool should_take_over(std::size_t served, Instant now);
+
+  mqtt::Broker broker_;
+  std::string client_id_;
+  std::string beat_topic_;
+  Instant publishing_since_ = Instant::max();
+  Instant next_beat_;
+  std::mutex mutex_;
+  Watch watch_;  // Shared with the watcher's thread.
+  mqtt::Session watcher_;
+  std::optional<mqtt::Session> publisher_;
+};
+
+}  // namespace harborline::broadcast
