@@ -36,7 +36,7 @@ TEST(Topics, RefuseWhatCannotWork) {
   };
   EXPECT_THAT(fault("a/#"), HasSubstr("+ or #"));
   EXPECT_THAT(fault("a/{segment"), HasSubstr("not closed"));
-  EXPECT_THAT(fault("a/{vehicle}"), HasSubstr("{vehicle} is none of"));
+  EXPECT_THAT(fault("a/{region}"), HasSubstr("{region} is none of"));
   EXPECT_THAT(fault("a/{quadkey}"), HasSubstr("from 1 to 22"));
   EXPECT_THAT(fault("a/{geohash:9}"), HasSubstr("Use fewer levels"));
 }

@@ -1,12 +1,26 @@
 #include "settings/host_port.h"
 
 #include <absl/strings/numbers.h>
+#include <netdb.h>
+
+#include "base/socket_address.h"
 
 namespace harborline {
 
 std::string HostPort::text() const {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port)
                                              : fmt::format("[{}]:{}", host, port);
+}
+
+Endpoint resolve(const HostPort& address) {
+  const addrinfo hints{.ai_socktype = SOCK_DGRAM};
+  addrinfo* found = nullptr;
+  if (const int fault =
+          getaddrinfo(address.host.c_str(), std::to_string(address.port).c_str(), &hints, &found))
+    throw Error("{}: {}", address.host, gai_strerror(fault));
+  const Endpoint endpoint = endpoint_of(*found->ai_addr);
+  freeaddrinfo(found);
+  return endpoint;
 }
 
 void read_host_port(TomlSection& section, std::string_view key, HostPort& value) {

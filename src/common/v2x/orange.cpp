@@ -180,17 +180,29 @@ void read(const Field& field, cpm::ReferencePosition& position) {
   if (ellipse) read_members(ellipse, {"semi_major"}, position.semi_major);
 }
 
-}  // namespace
-
-cpm::Message decode(std::string_view text) {
+Field body_of(std::string_view text) {
   const auto [type, version, body] =
       records::pick(records::parse_json(text, kMostBytes), {"message_type", "version", "message"});
   if (!type.is_word("cpm")) type.refuse("cpm");
   if (!version.text().starts_with("2.")) version.refuse("2.x");
+  return body;
+}
 
+}  // namespace
+
+std::optional<std::uint32_t> station_of(ByteView message) {
+  const std::string_view text(reinterpret_cast<const char*>(message.data()), message.size());
+  const std::size_t first = text.find_first_not_of(" \t\r\n");
+  if (first == std::string_view::npos || text[first] != '{') return std::nullopt;
+  decltype(cpm::Message::station) station;
+  read_members(body_of(text), {"station_id"}, station);
+  return station;
+}
+
+cpm::Message decode(std::string_view text) {
   cpm::Message message;
   Field management, vehicle, sensors, regions, objects;
-  read_members(body,
+  read_members(body_of(text),
                {"station_id", "management_container", "originating_vehicle_container",
                 "sensor_information_container", "perception_region_container", "perceived_object_container"},
                message.station, management, vehicle, sensors, regions, objects);

@@ -7,6 +7,9 @@
 
 namespace harborline::v2x::orange {
 
+// Nothing if it does not begin as a JSON object. Throws Error, with only its cause.
+std::optional<std::uint32_t> station_of(ByteView message);
+
 // Reads the fields that a report is made from. Throws Error, with only its cause.
 cpm::Message decode(std::string_view text);
 

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "v2x/bits.h"
 #include "v2x/orange.h"
+#include "v2x/places.h"
 #include "v2x/sdsm_report.h"
 
 namespace harborline::v2x {
@@ -12,23 +13,22 @@ namespace {
 // Several roadside units may pass one message on. This covers 3 s, after which a copy is refused as late.
 constexpr std::size_t kRememberedReports = 32;
 
-bool is_json(std::string_view text) {
-  const std::size_t first = text.find_first_not_of(" \t\r\n");
-  return first != std::string_view::npos && text[first] == '{';
+template <class Content>
+bool has(const cpm::Payload& payload) {
+  return std::ranges::any_of(payload.containers, [](const cpm::Container& container) {
+    return std::holds_alternative<Content>(container.content);
+  });
 }
 
-cpm::Message decode_cpm(ByteView message, Format format) {
-  try {
-    return cpm::decode(message, dictionary_of(format));
-  } catch (const Error& fault) {
-    const Format other = format == Format::kCpm211 ? Format::kCpm241 : Format::kCpm211;
-    try {
-      cpm::decode(message, dictionary_of(other));
-    } catch (const Error&) {
-      refuse(fault.what());
-    }
-    throw Error("it is enrolled as {}, and the message is {}", name_of(format), name_of(other));
-  }
+// A roadside unit that wraps a message anew gives its own fix.
+void complete_from(const geonet::Fix& fix, Report& report) {
+  // An antenna is on its vehicle, and a fix may be a few tenths of a second old.
+  constexpr float kLagS = 0.3F;
+  const float reach_m =
+      size_or_typical(report.size, ObjectClass::kCar).length + kLagS * std::abs(fix.speed_mps.value_or(0));
+  if (!(norm(step_between(fix.position, report.position)) <= reach_m)) return;
+  if (fix.speed_mps && std::abs(*fix.speed_mps) <= kMaxSpeedMps) report.speed_mps = *fix.speed_mps;
+  if (fix.heading_deg && !report.heading()) report.heading_deg = *fix.heading_deg;
 }
 
 // The formats allow more than a report does, and one such object must not cost the sender its whole list.
@@ -52,79 +52,110 @@ std::size_t fit_to_limits(std::vector<Detection>& objects) {
 
 }  // namespace
 
-void Translator::add_sender(const Outfit& outfit, std::span<const std::uint32_t> station_ids) {
-  for (const std::uint32_t id : station_ids)
-    invariant(by_id_.try_emplace(id, senders_.size()).first->second == senders_.size(),
-              "an id has one sender");
-  senders_.push_back({outfit});
-}
-
-Translation Translator::translate(ByteView message, WallTime arrives) {
-  Translation result;
+Translation SenderTranslator::translate(const Envelope& envelope, WallTime arrives, IsTimely is_timely) {
+  Translation result{.sender = envelope.sender};
+  for (const Format guess : {Format::kCpm241, Format::kSdsm, Format::kOrange}) {
+    if (!is_enrolled_ && !is_syntax_of(outfit_.format, envelope.syntax)) outfit_.format = guess;
+  }
   try {
-    translate_bytes(message, arrives, result);
+    if (!is_syntax_of(outfit_.format, envelope.syntax)) {
+      if (envelope.doubt.empty()) result.flaw = Translation::kWrongFormat;
+      throw Error("it is enrolled as {}, and the message is of another format", name_of(outfit_.format));
+    }
+    outfit_.format == Format::kSdsm ? translate_sdsm(envelope, arrives, is_timely, result)
+                                    : translate_cpm(envelope, is_timely, result);
   } catch (const Error& fault) {
     result.outcome = Translation::kRefused;
     result.cause = fault.what();
+    if (result.flaw != Translation::kMalformed || envelope.doubt.empty()) return result;
+    const bool may_be_bare = is_enrolled_ && outfit_.format == Format::kSdsm;
+    result.cause =
+        may_be_bare ? fmt::format("{}; as a bare SDSM, {}", envelope.doubt, result.cause) : envelope.doubt;
   }
   return result;
 }
 
-Translator::Sender& Translator::identify(std::uint32_t station_id, std::initializer_list<Format> formats,
-                                         Translation& result) {
-  const auto found = by_id_.find(station_id);
-  if (found == by_id_.end()) throw Error("no sender has the station id {}", station_id);
-  result.sender = found->second;
-  Sender& sender = senders_[found->second];
-  if (!contains(formats, sender.outfit.format))
-    throw Error("it is enrolled as {}, and the message is of another format", name_of(sender.outfit.format));
-  return sender;
-}
-
-void Translator::translate_bytes(ByteView message, WallTime arrives, Translation& result) {
-  if (message.size() > kMaxMessageBytes) refuse("it is over 256 KiB");
-  const auto read_sdsm = [&](std::uint32_t source, sdsm::Framing framing) {
-    Sender& sender = identify(source, {Format::kSdsm}, result);
-    finish(report_of(sdsm::decode(message, framing), sender.outfit, arrives), sender, result);
-  };
-  // Nothing marks a bare SDSM, and its first byte may be any other format's. Only its sender's id tells.
-  const auto bare = sdsm::source_of(message, sdsm::Framing::kBare);
-  const auto bare_sender = bare ? by_id_.find(*bare) : by_id_.end();
-  const auto station = cpm::station_of(message);
-  const auto source = sdsm::source_of(message, sdsm::Framing::kFramed);
-  const std::string_view text(reinterpret_cast<const char*>(message.data()), message.size());
-  if (bare && bare_sender != by_id_.end() && senders_[bare_sender->second].outfit.format == Format::kSdsm &&
-      !(station && by_id_.contains(*station)) && !(source && by_id_.contains(*source))) {
-    read_sdsm(*bare, sdsm::Framing::kBare);
-  } else if (station) {
-    Sender& sender = identify(*station, {Format::kCpm211, Format::kCpm241}, result);
-    translate_cpm(decode_cpm(message, sender.outfit.format).payload, sender, result);
-  } else if (source) {
-    read_sdsm(*source, sdsm::Framing::kFramed);
-  } else if (is_json(text)) {
-    cpm::Message decoded = orange::decode(text);
-    translate_cpm(std::move(decoded.payload), identify(decoded.station, {Format::kOrange}, result), result);
-  } else {
-    refuse("it is no CPM, SDSM or JSON");
+cpm::Payload SenderTranslator::decode_cpm(const Envelope& envelope, Translation& result) {
+  const ByteView bytes = envelope.message;
+  if (envelope.syntax == Syntax::kJson)
+    return orange::decode({reinterpret_cast<const char*>(bytes.data()), bytes.size()}).payload;
+  try {
+    return cpm::decode(bytes, dictionary_of(outfit_.format)).payload;
+  } catch (const Error& fault) {
+    const Format other = outfit_.format == Format::kCpm211 ? Format::kCpm241 : Format::kCpm211;
+    cpm::Payload payload;
+    try {
+      payload = cpm::decode(bytes, dictionary_of(other)).payload;
+    } catch (const Error&) {
+      refuse(fault.what());
+    }
+    result.flaw = Translation::kWrongFormat;
+    if (is_enrolled_)
+      throw Error("it is enrolled as {}, and the message is {}", name_of(outfit_.format), name_of(other));
+    outfit_.format = other;
+    return payload;
   }
 }
 
-void Translator::translate_cpm(cpm::Payload payload, Sender& sender, Translation& result) {
-  result.outcome =
-      contains(sender.passed_on, time_of(payload)) ? Translation::kRepeat : Translation::kSegment;
-  if (result.outcome == Translation::kRepeat) return;
-  if (const auto whole = sender.segments.join(std::move(payload)))
-    finish(sender.cpms.report_of(*whole, sender.outfit), sender, result);
+void SenderTranslator::translate_cpm(const Envelope& envelope, IsTimely is_timely, Translation& result) {
+  cpm::Payload payload = decode_cpm(envelope, result);
+  result.flaw = Translation::kUnusable;
+  if (!admits(time_of(payload), is_timely, result)) return;
+  const auto whole = segments_.join(std::move(payload));
+  if (!whole) return;
+  if (!is_enrolled_) outfit_.station = has<cpm::FromVehicle>(*whole) ? Station::kVehicle : Station::kRoadside;
+  knows_sensors_ |= has<cpm::Sensors>(*whole);
+  finish(cpms_.report_of(*whole, outfit_), envelope, result);
 }
 
-void Translator::finish(Report report, Sender& sender, Translation& result) {
-  result.outcome = contains(sender.passed_on, report.measured) ? Translation::kRepeat : Translation::kReport;
-  if (result.outcome == Translation::kRepeat) return;
-  if (sender.passed_on.size() == kRememberedReports) sender.passed_on.pop_front();
-  sender.passed_on.push_back(report.measured);
-  if (sender.outfit.station == Station::kVehicle) sender.motion.complete(report);
+void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives, IsTimely is_timely,
+                                      Translation& result) {
+  const sdsm::Message message = sdsm::decode(
+      envelope.message, envelope.syntax == Syntax::kBareSdsm ? sdsm::Framing::kBare : sdsm::Framing::kFramed);
+  result.flaw = Translation::kUnusable;
+  Report report = report_of(message, outfit_, arrives);
+  if (admits(report.measured, is_timely, result)) finish(std::move(report), envelope, result);
+}
+
+bool SenderTranslator::admits(WallTime date, IsTimely is_timely, Translation& result) const {
+  result.outcome = contains(passed_on_, date) ? Translation::kRepeat
+                   : is_timely(date)          ? Translation::kSegment
+                                              : Translation::kUntimely;
+  return result.outcome == Translation::kSegment;
+}
+
+void SenderTranslator::finish(Report report, const Envelope& envelope, Translation& result) {
+  if (passed_on_.size() == kRememberedReports) passed_on_.pop_front();
+  passed_on_.push_back(report.measured);
+  if (outfit_.station == Station::kVehicle) {
+    if (envelope.fix) complete_from(*envelope.fix, report);
+    motion_.complete(report);
+  }
+  result.outcome = Translation::kReport;
   result.left_out = fit_to_limits(report.objects);
   result.report = std::move(report);
+}
+
+void Translator::add_sender(const Outfit& outfit, std::span<const std::uint32_t> station_ids) {
+  for (const std::uint32_t id : station_ids)
+    invariant(by_id_.try_emplace(id, senders_.size()).first->second == senders_.size(),
+              "an id has one sender");
+  senders_.emplace_back(outfit);
+}
+
+Translation Translator::translate(ByteView message, WallTime arrives) {
+  const Envelope envelope =
+      open_envelope(message, [&](const Envelope& reading) -> std::optional<KnownSender> {
+        const auto found = by_id_.find(reading.station_id);
+        if (found == by_id_.end()) return std::nullopt;
+        return KnownSender{found->second, senders_[found->second].outfit().format};
+      });
+  if (envelope.sender)
+    return senders_[*envelope.sender].translate(envelope, arrives, [](WallTime) { return true; });
+  if (envelope.syntax == Syntax::kOtherService) return {Translation::kOtherService};
+  return {.cause = envelope.doubt.empty()
+                       ? fmt::format("no sender has the station id {}", envelope.station_id)
+                       : envelope.doubt};
 }
 
 std::vector<Bytes> messages_of(const Report& report, const Outfit& outfit, std::uint32_t station_id) {

@@ -1,50 +1,71 @@
-// Turns the standard messages of known senders into reports. It has no I/O and no clock.
+// Turns standard messages into reports. It has no I/O and no clock.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
 
 #include "v2x/cpm_report.h"
+#include "v2x/envelope.h"
 #include "v2x/motion.h"
 #include "v2x/segments.h"
 
 namespace harborline::v2x {
 
-// No transport of these messages carries more than Orange's JSON for 255 objects.
-inline constexpr std::size_t kMaxMessageBytes = 256 << 10;
-
 struct Translation {
-  enum Outcome : std::uint8_t { kReport, kSegment, kRepeat, kRefused };
+  enum Outcome : std::uint8_t { kReport, kSegment, kRepeat, kOtherService, kUntimely, kRefused };
+  enum Flaw : std::uint8_t { kMalformed, kWrongFormat, kUnusable };
 
   Outcome outcome = kRefused;
   std::optional<std::size_t> sender;  // Its place in the order of adding.
   Report report;
   std::size_t left_out = 0;  // Objects beyond a report's limits.
-  std::string cause;         // Of a refusal.
+  Flaw flaw = kMalformed;    // These two are of a refusal.
+  std::string cause;
 };
 
+// For all the messages of one sender, whatever their station ids.
+class SenderTranslator {
+ public:
+  // A message whose date it declines leaves no trace.
+  using IsTimely = absl::FunctionRef<bool(WallTime date)>;
+
+  // Without an outfit, it takes the format and the kind of station from the messages.
+  explicit SenderTranslator(const std::optional<Outfit>& outfit)
+      : outfit_(outfit.value_or(Outfit{})), is_enrolled_(outfit) {}
+
+  Translation translate(const Envelope& envelope, WallTime arrives, IsTimely is_timely);
+
+  const Outfit& outfit() const { return outfit_; }
+  std::size_t incomplete_lists() const { return segments_.incomplete(); }
+  bool knows_sensors() const { return knows_sensors_; }
+
+ private:
+  cpm::Payload decode_cpm(const Envelope& envelope, Translation& result);
+  void translate_cpm(const Envelope& envelope, IsTimely is_timely, Translation& result);
+  void translate_sdsm(const Envelope& envelope, WallTime arrives, IsTimely is_timely, Translation& result);
+  bool admits(WallTime date, IsTimely is_timely, Translation& result) const;
+  void finish(Report report, const Envelope& envelope, Translation& result);
+
+  Outfit outfit_;
+  bool is_enrolled_;
+  bool knows_sensors_ = false;
+  Segments segments_;
+  CpmReader cpms_;
+  Motion motion_;
+  std::deque<WallTime> passed_on_;  // The dates of its latest reports.
+};
+
+// For a capture, in which a station id is taken at its word and no signature is checked.
 class Translator {
  public:
   // All of a sender's station ids are one sender. No id may be another's.
   void add_sender(const Outfit& outfit, std::span<const std::uint32_t> station_ids);
 
   Translation translate(ByteView message, WallTime arrives);
-  std::size_t incomplete_lists(std::size_t sender) const { return senders_[sender].segments.incomplete(); }
+  const SenderTranslator& sender(std::size_t index) const { return senders_[index]; }
+  std::size_t incomplete_lists(std::size_t index) const { return senders_[index].incomplete_lists(); }
 
  private:
-  struct Sender {
-    Outfit outfit;
-    Segments segments;
-    CpmReader cpms;
-    Motion motion;
-    std::deque<WallTime> passed_on;  // The dates of its latest reports.
-  };
-
-  Sender& identify(std::uint32_t station_id, std::initializer_list<Format> formats, Translation& result);
-  void translate_cpm(cpm::Payload payload, Sender& sender, Translation& result);
-  void translate_bytes(ByteView message, WallTime arrives, Translation& result);
-  static void finish(Report report, Sender& sender, Translation& result);
-
-  std::vector<Sender> senders_;
+  std::vector<SenderTranslator> senders_;
   absl::flat_hash_map<std::uint32_t, std::size_t> by_id_;
 };
 

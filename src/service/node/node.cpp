@@ -1,7 +1,5 @@
 #include "node/node.h"
 
-#include <spdlog/async.h>
-#include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/signal_set.hpp>
@@ -11,6 +9,7 @@
 #include "base/replace_file.h"
 #include "cluster/succession.h"
 #include "link/host_lookups.h"
+#include "node/background_log.h"
 #include "node/keeper.h"
 #include "node/lane.h"
 #include "node/monitor.h"
@@ -43,8 +42,6 @@ constexpr Duration kHandoverTimeout = 2s;
 constexpr Duration kRelayAfterHandover = 300ms;
 constexpr Duration kComplaintInterval = 60s;  // About one caller of another release.
 constexpr Duration kSnapshotTimeout = 1s;
-// Lines that wait for a slow log. Past this the oldest are dropped, so that logging never stalls a lane.
-constexpr std::size_t kMaxLogBacklog = 1024;
 
 enum class Ending : std::uint8_t { kStopped, kDiskMended, kRevoked };
 
@@ -375,17 +372,6 @@ cluster::NodeFolder only_folder_in(const cluster::Directory& directory) {
     throw Error("{}: it has {} nodes' folders: give --name", directory.root().string(), folders.size());
   return folders.front();
 }
-
-// Logs through a thread of its own for as long as it lives.
-class BackgroundLog {
- public:
-  explicit BackgroundLog(const std::string& name) {
-    spdlog::init_thread_pool(kMaxLogBacklog, 1);
-    spdlog::set_default_logger(spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>(name));
-    spdlog::set_pattern("%Y-%m-%dT%H:%M:%S.%eZ %n %l: %v", spdlog::pattern_time_type::utc);
-  }
-  ~BackgroundLog() { spdlog::shutdown(); }
-};
 
 }  // namespace
 

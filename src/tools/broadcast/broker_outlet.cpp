@@ -1,13 +1,16 @@
+#include "broadcast/listeners.h"
 #include "broadcast/outlet.h"
 #include "broadcast/sole_publisher.h"
 
 namespace harborline::broadcast {
 namespace {
 
-std::string duty_of(const Output& output) {
-  std::vector<std::string> segments = output.segments;
-  std::ranges::sort(segments);
-  return fmt::format("{} {} {}", raw(output.form), output.topic->text(), fmt::join(segments, "\n"));
+std::string duty_of(const Output& output, std::span<const roster::Member> members) {
+  std::vector<std::string> names = output.segments;
+  if (output.topic->has_vehicle())
+    std::ranges::transform(members, std::back_inserter(names), &roster::Member::name);
+  std::ranges::sort(names);
+  return fmt::format("{} {} {}", raw(output.form), output.topic->text(), fmt::join(names, "\n"));
 }
 
 std::vector<std::string> topics_of(const TopicPattern& pattern, const roster::Road& road) {
@@ -19,12 +22,24 @@ std::vector<std::string> topics_of(const TopicPattern& pattern, const roster::Ro
 
 class BrokerOutlet final : public Outlet {
  public:
-  BrokerOutlet(const Output& output, std::span<const roster::Road> roads)
-      : form_(output.form), publisher_(output.broker, duty_of(output)) {
+  BrokerOutlet(const Output& output, std::span<const roster::Road> roads,
+               std::span<const roster::Member> members, const Riders& riders)
+      : form_(output.form),
+        members_(members),
+        riders_(output.topic->has_vehicle() ? &riders : nullptr),
+        publisher_(output.broker, duty_of(output, members)) {
     for (const roster::Road& road : roads) roads_.push_back({topics_of(*output.topic, road)});
   }
 
+  std::optional<std::string> lost_broker() const override {
+    return publisher_.is_connected() ? std::nullopt : std::optional(publisher_.broker().address.text());
+  }
+
   void tick(Instant now) override {
+    if (riders_ != nullptr && now >= next_roll_call_) {
+      next_roll_call_ = now + Listeners::kPeriod;
+      on_segment_ = riders_->by_segment(now);
+    }
     const auto is_served = [&](const Road& road) { return road.served > now - Watch::kLack; };
     publisher_.tick(now, served_ < now - kDeadline ? 0 : std::ranges::count_if(roads_, is_served));
   }
@@ -33,8 +48,10 @@ class BrokerOutlet final : public Outlet {
     roads_[road].served = asked;
     served_ = std::max(served_, asked);
     if (!publisher_.may_publish(asked)) return false;
+    const std::vector<std::string> topics = topics_now(roads_[road], bulletin.scene.segment);
+    if (topics.empty()) return false;
     for (const Bytes& message : messages_of(bulletin, form_)) {
-      for (const std::string& topic : roads_[road].topics) publisher_.publish(topic, message, asked);
+      for (const std::string& topic : topics) publisher_.publish(topic, message, asked);
     }
     return true;
   }
@@ -45,7 +62,21 @@ class BrokerOutlet final : public Outlet {
     Instant served = Instant::min();
   };
 
+  std::vector<std::string> topics_now(const Road& road, SegmentId segment) {
+    if (riders_ == nullptr) return road.topics;
+    std::vector<std::string> topics;
+    for (const std::size_t member : on_segment_[segment]) {
+      for (const std::string& topic : road.topics)
+        topics.push_back(TopicPattern::for_vehicle(topic, members_[member].name));
+    }
+    return topics;
+  }
+
   Form form_;
+  std::span<const roster::Member> members_;
+  const Riders* riders_;  // Only if each vehicle has a topic.
+  std::map<SegmentId, std::vector<std::size_t>> on_segment_;
+  Instant next_roll_call_;
   std::vector<Road> roads_;
   Instant served_ = Instant::min();
   SolePublisher publisher_;
@@ -53,8 +84,9 @@ class BrokerOutlet final : public Outlet {
 
 }  // namespace
 
-std::unique_ptr<Outlet> broker_outlet(const Output& output, std::span<const roster::Road> roads) {
-  return std::make_unique<BrokerOutlet>(output, roads);
+std::unique_ptr<Outlet> broker_outlet(const Output& output, std::span<const roster::Road> roads,
+                                      std::span<const roster::Member> members, const Riders& riders) {
+  return std::make_unique<BrokerOutlet>(output, roads, members, riders);
 }
 
 }  // namespace harborline::broadcast

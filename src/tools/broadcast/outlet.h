@@ -1,6 +1,7 @@
 #pragma once
 
 #include "broadcast/output.h"
+#include "broadcast/riders.h"
 #include "roster/gateway_key.h"
 
 namespace harborline::broadcast {
@@ -10,6 +11,8 @@ class Outlet {
  public:
   virtual ~Outlet() = default;
 
+  // From any thread. The address of a broker that it can't reach, or nothing.
+  virtual std::optional<std::string> lost_broker() const { return std::nullopt; }
   // Called every few milliseconds.
   virtual void tick(Instant /*now*/) {}
   // Returns whether it sent the scene, which was asked for at `asked`.
@@ -17,7 +20,8 @@ class Outlet {
 };
 
 // These throw Error. `road` above is a place among `roads`.
-std::unique_ptr<Outlet> broker_outlet(const Output& output, std::span<const roster::Road> roads);
+std::unique_ptr<Outlet> broker_outlet(const Output& output, std::span<const roster::Road> roads,
+                                      std::span<const roster::Member> members, const Riders& riders);
 std::unique_ptr<Outlet> roadside_outlet(const Output& output);
 
 }  // namespace harborline::broadcast

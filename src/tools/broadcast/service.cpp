@@ -24,11 +24,12 @@ std::vector<roster::Road> roads_of(const Output& output, const roster::GatewayKe
 
 }  // namespace
 
-Service::Service(std::span<const Output> outputs, const roster::GatewayKey& key) {
+Service::Service(std::span<const Output> outputs, const roster::GatewayKey& key, const Riders& riders) {
   absl::flat_hash_map<std::string, std::size_t> places;
   for (const Output& output : outputs) {
     const std::vector<roster::Road> roads = roads_of(output, key);
-    outlets_.push_back(output.topic ? broker_outlet(output, roads) : roadside_outlet(output));
+    outlets_.push_back(output.topic ? broker_outlet(output, roads, key.members, riders)
+                                    : roadside_outlet(output));
     for (std::size_t road = 0; road < roads.size(); ++road) {
       const auto [place, is_new] = places.try_emplace(roads[road].name, roads_.size());
       if (is_new) roads_.push_back(roads[road]);
@@ -36,7 +37,20 @@ Service::Service(std::span<const Output> outputs, const roster::GatewayKey& key)
       routes_[place->second].push_back({outlets_.back().get(), road});
     }
   }
-  if (!roads_.empty()) thread_ = std::jthread([this, key](const std::stop_token& stop) { run(stop, key); });
+  if (!roads_.empty()) thread_ = std::jthread([this, &key](const std::stop_token& stop) { run(stop, key); });
+}
+
+std::vector<std::string> Service::lost_brokers() const {
+  std::vector<std::string> addresses;
+  for (const auto& outlet : outlets_) {
+    if (const auto address = outlet->lost_broker()) addresses.push_back(*address);
+  }
+  return addresses;
+}
+
+Now Service::now() const {
+  const Now own = read_clocks();
+  return {own.mono, own.wall + clock_offset_.load()};
 }
 
 void Service::run(const std::stop_token& stop, const roster::GatewayKey& key) {
@@ -49,7 +63,7 @@ void Service::run(const std::stop_token& stop, const roster::GatewayKey& key) {
   while (!stop.stop_requested()) {
     for (int batch = 0; batch < kBatchesInATurn && socket.receive(on_datagram); ++batch) {
     }
-    const Now now = read_clocks();
+    const Now now = this->now();
     for (const auto& outlet : outlets_) outlet->tick(now.mono);
     const Instant next = listeners.tick(now);
     socket.flush();
@@ -61,7 +75,7 @@ void Service::run(const std::stop_token& stop, const roster::GatewayKey& key) {
 void Service::publish(std::size_t road, const client::Delivered& delivered) {
   const LatLon origin = delivered.held->setting.origin;
   if (!plane_ || plane_->origin() != origin) plane_.emplace(origin);
-  const auto bulletin = bulletin_of(delivered, *plane_, plane_->to_plane(roads_[road].post), read_clocks());
+  const auto bulletin = bulletin_of(delivered, *plane_, plane_->to_plane(roads_[road].post), now());
   ++(bulletin ? counters_.scenes : counters_.withheld);
   if (!bulletin) return;
   for (const Route& route : routes_[road])

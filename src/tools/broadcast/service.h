@@ -16,11 +16,14 @@ class Service {
     std::atomic<std::uint64_t> published = 0;  // Once for each output. A gateway that stands by has none.
   };
 
-  // Throws Error, as for a segment that the key's map lacks.
-  Service(std::span<const Output> outputs, const roster::GatewayKey& key);
+  // Throws Error, as for a segment that the key's map lacks. The key and the riders must outlast it.
+  Service(std::span<const Output> outputs, const roster::GatewayKey& key, const Riders& riders);
 
+  // These are for any thread.
+  std::vector<std::string> lost_brokers() const;
+  // The cluster's time of day, less this machine's.
+  void set_clock_offset(Duration offset) { clock_offset_ = offset; }
   const Counters& counters() const { return counters_; }
-  std::size_t segment_count() const { return roads_.size(); }
 
  private:
   struct Route {
@@ -29,6 +32,7 @@ class Service {
   };
 
   void run(const std::stop_token& stop, const roster::GatewayKey& key);
+  Now now() const;
   void publish(std::size_t road, const client::Delivered& delivered);
 
   std::vector<std::unique_ptr<Outlet>> outlets_;
@@ -36,6 +40,7 @@ class Service {
   std::vector<std::vector<Route>> routes_;  // For each of those.
   std::optional<Plane> plane_;
   Counters counters_;
+  std::atomic<Duration> clock_offset_{};
   std::jthread thread_;
 };
 

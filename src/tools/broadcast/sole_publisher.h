@@ -23,6 +23,8 @@ class SolePublisher {
   // for in its time.
   bool may_publish(Instant asked) const { return asked >= publishing_since_; }
   void publish(std::string topic, Bytes message, Instant asked);
+  bool is_connected() const { return watcher_.is_connected(); }  // From any thread.
+  const mqtt::Broker& broker() const { return broker_; }
 
  private:
   void hear(ByteView beat);

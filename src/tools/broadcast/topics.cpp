@@ -1,6 +1,7 @@
 #include "broadcast/topics.h"
 
 #include <absl/strings/numbers.h>
+#include <absl/strings/str_replace.h>
 #include <absl/strings/str_split.h>
 
 #include <GeographicLib/Geohash.hpp>
@@ -16,6 +17,8 @@ namespace {
 
 constexpr int kMostQuadkeyLevels = 22;
 constexpr int kMostGeohashLevels = 9;
+// No finished topic has it.
+constexpr const char* kVehicleMark = "+";
 // Where the square map of Web Mercator ends.
 constexpr double kMercatorEdgeDeg = 85.05;
 
@@ -29,12 +32,14 @@ std::string quadkey_of(LatLon place, int levels) {
   return digits;
 }
 
-std::string tile_of(std::string_view field, LatLon place) {
+std::string value_of(std::string_view field, LatLon place, std::string_view segment) {
+  if (field == "segment") return mqtt::topic_level(segment);
+  if (field == "vehicle") return kVehicleMark;
   const std::pair<std::string, std::string> parts =
       absl::StrSplit(std::string(field), absl::MaxSplits(':', 1));
   const auto& [kind, count] = parts;
   if (kind != "quadkey" && kind != "geohash")
-    throw Error("{{{}}} is none of {{segment}}, {{quadkey:N}} and {{geohash:N}}", field);
+    throw Error("{{{}}} is none of {{segment}}, {{vehicle}}, {{quadkey:N}} and {{geohash:N}}", field);
   const int most = kind == "quadkey" ? kMostQuadkeyLevels : kMostGeohashLevels;
   int levels = 0;
   if (!absl::SimpleAtoi(count, &levels) || levels < 1 || levels > most)
@@ -62,11 +67,14 @@ std::string TopicPattern::topic_at(LatLon place, std::string_view segment) const
     const std::size_t close = left.find('}', open);
     if (close == std::string_view::npos) throw Error("a {{ is not closed");
     const std::string_view field = left.substr(open + 1, close - open - 1);
-    topic.append(left.substr(0, open))
-        .append(field == "segment" ? mqtt::topic_level(segment) : tile_of(field, place));
+    topic.append(left.substr(0, open)).append(value_of(field, place, segment));
     left.remove_prefix(close + 1);
   }
   return topic.append(left);
+}
+
+std::string TopicPattern::for_vehicle(std::string_view topic, std::string_view vehicle) {
+  return absl::StrReplaceAll(std::string(topic), {{kVehicleMark, mqtt::topic_level(vehicle)}});
 }
 
 std::vector<std::string> TopicPattern::topics_of(const Segment& segment, const Plane& plane) const {

@@ -7,7 +7,8 @@
 namespace harborline::broadcast {
 
 // A topic with {segment} for the segment's name, and {quadkey:N} or {geohash:N} for each tile that its road
-// touches. A tile takes N levels of one character, so that a wildcard can stand for a larger one.
+// touches. A tile takes N levels of one character, so that a wildcard can stand for a larger one. {vehicle}
+// stands for each of the gateway's own that is on the segment.
 class TopicPattern {
  public:
   // Each is a copy of every scene.
@@ -17,6 +18,10 @@ class TopicPattern {
   explicit TopicPattern(std::string pattern);
   std::vector<std::string> topics_of(const Segment& segment, const Plane& plane) const;
 
+  // Fills in what topics_of left.
+  static std::string for_vehicle(std::string_view topic, std::string_view vehicle);
+
+  bool has_vehicle() const { return pattern_.find("{vehicle}") != std::string::npos; }
   const std::string& text() const { return pattern_; }
 
  private:

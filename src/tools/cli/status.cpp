@@ -1,24 +1,34 @@
 #include "admin/survey_text.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
+#include "gateway/gateway.h"
 
 namespace harborline::cli {
 namespace {
 
 struct Options {
-  std::filesystem::path directory;
+  std::filesystem::path directory, gateway;
   bool json = false;
   Duration wait{};
 };
 
 Action declare(CLI::App& app) {
   auto options = std::make_shared<Options>();
-  add_directory(app, options->directory);
+  CLI::Option_group* subject = app.add_option_group("Subject");
+  CLI::Option* directory = subject->add_option("--dir", options->directory, "The cluster's directory");
+  subject->add_option("--gateway", options->gateway,
+                      "A running gateway's TOML file, to ask after its senders");
+  subject->require_option(1);
   app.add_flag("--json", options->json, "Print JSON");
   const CLI::Option* wait =
       add_seconds(app, "--wait", options->wait,
-                  "Wait up to this many seconds until any one node may stop, or exit with 1");
+                  "Wait up to this many seconds until any one node may stop, or exit with 1")
+          ->needs(directory);
   return [options, wait] {
+    if (!options->gateway.empty()) {
+      fmt::print("{}", gateway::ask_status(options->gateway, options->json));
+      return 0;
+    }
     link::OperatorClient client{cluster::Directory(options->directory)};
     const admin::Survey survey = admin::survey_until(
         client, options->wait, [](const admin::Survey& each) { return each.shut_out || each.is_settled(); });

@@ -42,6 +42,14 @@ constexpr int kBitsOfOneSource = 16;
 
 }  // namespace
 
+std::optional<wire::RunId> run_of(ByteView datagram) {
+  if (const auto notice = wire::parse_notice(datagram)) return notice->run;
+  if (const auto dismissals = wire::parse_dismissals(datagram)) return dismissals->run;
+  const auto sealed = wire::parse_datagram(datagram);
+  const auto* header = sealed ? std::get_if<wire::AnswerHeader>(&sealed->header) : nullptr;
+  return header != nullptr ? std::optional(header->run) : std::nullopt;
+}
+
 Core::Core(const wire::Credentials& credentials, Driver& driver, CoreOptions options)
     : driver_(driver),
       options_(std::move(options)),

@@ -53,6 +53,9 @@ struct CoreOptions {
   std::optional<Instant> traced_since;
 };
 
+// Of the Core that a node's datagram is for.
+std::optional<wire::RunId> run_of(ByteView datagram);
+
 // All that a vehicle's client decides, with no I/O and no clock.
 class Core {
  public:

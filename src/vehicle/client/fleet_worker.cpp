@@ -134,10 +134,8 @@ void FleetWorker::cross_radio(const std::optional<Endpoint>& to, ByteView datagr
 
 void FleetWorker::land(const std::optional<Endpoint>& to, ByteView datagram) {
   if (to) return socket_->send(*to, datagram);
-  const auto sealed = wire::parse_datagram(datagram);
-  const auto* header = sealed ? std::get_if<wire::AnswerHeader>(&sealed->header) : nullptr;
-  auto known = header != nullptr ? by_run_.find(header->run) : by_run_.end();
-  if (const auto notice = wire::parse_notice(datagram)) known = by_run_.find(notice->run);
+  const auto run = run_of(datagram);
+  const auto known = run ? by_run_.find(*run) : by_run_.end();
   if (known == by_run_.end()) return;
   vehicles_[known->second].core->on_datagram(datagram, now_);
   set_alarm(known->second);

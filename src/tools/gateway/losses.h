@@ -1,0 +1,39 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace harborline::gateway {
+
+// When messages were last lost through no fault of their senders. A thinned list doesn't repeat what it gave
+// in those, and must not be taken to hide it. All of a gateway's threads share one.
+class Losses {
+ public:
+  explicit Losses(Instant started) : last_(started) {}
+
+  // Any sender's may have been lost, up to now.
+  void note(Instant now) { last_ = now; }
+  Instant last() const { return last_; }
+
+  // A message came too late. One sender can bring that about, so it takes several in a region to show a
+  // stall.
+  void note_late(RegionId region, std::uint64_t sender, Instant now);
+  bool was_stalled(RegionId region, Instant when) const;
+
+ private:
+  struct Lateness {
+    std::vector<std::pair<std::uint64_t, Instant>> senders;  // The last few, the latest last.
+    Instant stalled{-1h};
+  };
+
+  std::atomic<Instant> last_;
+  mutable std::mutex mutex_;
+  absl::flat_hash_map<RegionId, Lateness> regions_;
+};
+
+}  // namespace harborline::gateway

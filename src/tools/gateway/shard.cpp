@@ -1,0 +1,308 @@
+#include "gateway/shard.h"
+
+#include "base/contains.h"
+#include "base/socket_address.h"
+#include "v2x/omissions.h"
+
+namespace harborline::gateway {
+namespace {
+
+// Within this, a CPM's sender describes its sensors. Until it has, a gateway that has just started can't know
+// how far it sees, or which of its objects are hearsay.
+constexpr Duration kWarmUp = 1100ms;
+// Reports tell of a loss for this long, since the first may be lost too. Longer puts off a hider's catch.
+constexpr Duration kLossIsToldFor = 100ms;
+// After a silence this long, a node takes nothing for granted of a list.
+constexpr Duration kBreak = 2s;
+// The messages of a fast clock pass for fresh when they are delayed by as much. So its sender stays refused
+// for as long as it was ahead, up to this. Longer costs more after one stray date.
+constexpr Duration kLongestDistrust = 10s;
+// Of silence. Longer holds more memory, and lets a flood of made-up ids keep newcomers out for longer.
+constexpr Duration kUnboundAreKeptFor = 3s;
+constexpr Duration kBoundAreKeptFor = 60s;
+constexpr Duration kSweepEvery = 500ms;
+constexpr Duration kAskTheTimeEvery = 100ms;
+
+constexpr std::array kFateOfFlaw{Fate::kMalformed, Fate::kWrongFormat, Fate::kUnusable};
+constexpr std::array<std::string_view, geonet::kVerdictNames.size()> kCauseOfVerdict{
+    "",
+    "has not lately been attached to a message",
+    "comes from no configured root or authority",
+    "is not valid at this time",
+    "may not sign such a message",
+    "does not bear out the signature"};
+
+// A unit that passes a packet on may change its first four bytes.
+std::size_t digest_of(const Bytes& bytes) {
+  const absl::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+  return absl::Hash<absl::string_view>{}(absl::ClippedSubstr(text, geonet::looks_like_packet(bytes) ? 4 : 0));
+}
+
+std::string text_of(const Origin& origin) {
+  const auto* topic = std::get_if<std::string>(&origin);
+  return topic != nullptr ? *topic : to_string(std::get<Endpoint>(origin));
+}
+
+}  // namespace
+
+struct Shard::Sender final : client::Driver {
+  Sender(Shard& owner, SenderKey its_key)
+      : shard(owner),
+        key(its_key),
+        member(key.is_bound() ? &owner.key_.members[key.number] : nullptr),
+        id(member != nullptr ? member->id() : unbound_id(owner.outlet_.random())),
+        translator(member != nullptr ? std::optional(member->outfit) : std::nullopt),
+        reported(owner.now_.mono - kBreak) {}
+
+  void send(const Endpoint& to, ByteView datagram) override { shard.outlet_.send(to, datagram); }
+  std::uint64_t random() override { return shard.outlet_.random(); }
+  void deliver(const client::Delivered& scene) override { shard.on_scene(*this, scene); }
+  void settle(const DeliveryRecord& record) override {
+    if (is_listener(id)) return;
+    ++(record.latency && !record.stale && !record.degraded ? shard.tally_.answered : shard.tally_.unanswered);
+  }
+  void refused(Refusal cause) override {
+    if (is_listener(id)) return;
+    ++shard.tally_.refusals.at(raw(cause));
+    if (member != nullptr)
+      shard.complaints_.note(member->name, true, name_of(cause), "a node refused its report",
+                             shard.now_.mono);
+  }
+
+  Shard& shard;
+  SenderKey key;
+  const roster::Member* member;
+  VehicleId id;
+  v2x::SenderTranslator translator;
+  v2x::Omissions omissions;
+  std::size_t incomplete_lists = 0;
+  std::unique_ptr<client::Core> core;     // From its first report.
+  Instant alarm = Instant::max();         // Its earliest entry in alarms_.
+  std::array<std::size_t, 16> digests{};  // Of its last messages, so that copies cost no check of a seal.
+  std::size_t messages = 0;
+  Instant heard;
+  Instant reported;  // These two are of its last report.
+  WallTime date;
+  std::optional<Instant> came_late;  // Since then.
+  Instant distrusted_until;
+};
+
+Shard::Shard(const roster::GatewayKey& key, geonet::Verifier verifier, std::size_t most_unbound,
+             Losses& losses, Outlet& outlet, Instant started)
+    : key_(key),
+      verifier_(std::move(verifier)),
+      most_unbound_(most_unbound),
+      losses_(losses),
+      outlet_(outlet),
+      started_(started) {}
+
+Shard::~Shard() = default;
+
+bool Shard::is_warming_up(Instant now) const { return now - started_ < kWarmUp; }
+
+// ---- A message's path
+
+Fate Shard::take(const Parcel& parcel, Now now) {
+  now_ = now;
+  const auto [fate, cause] = receive(parcel);
+  ++tally_.messages[raw(fate)];
+  if (is_refusal(fate)) {
+    const bool is_bound = parcel.sender.is_bound();
+    complaints_.note(is_bound ? key_.members[parcel.sender.number].name : text_of(parcel.origin), is_bound,
+                     kFateNames[raw(fate)], cause, now.mono);
+  }
+  return fate;
+}
+
+Shard::Outcome Shard::receive(const Parcel& parcel) {
+  if (parcel.envelope.syntax == v2x::Syntax::kOtherService) return {Fate::kOtherService};
+  const auto known = senders_.find(parcel.sender);
+  const std::size_t digest = digest_of(*parcel.bytes);
+  if (known != senders_.end() && contains(known->second->digests, digest)) return {Fate::kRepeated};
+  if (const auto& seal = parcel.envelope.seal) {
+    if (const auto refusal = check_seal(*seal)) return *refusal;
+  }
+  auto newcomer = known == senders_.end() ? std::make_unique<Sender>(*this, parcel.sender) : nullptr;
+  Sender& sender = newcomer ? *newcomer : *known->second;
+  Outcome outcome = translate(parcel, sender);
+  // Noise must not take a sender's room.
+  const bool deserves_room = outcome.fate != Fate::kMalformed && tally_.unbound_senders < most_unbound_;
+  if (newcomer && (sender.member != nullptr || deserves_room)) {
+    ++(sender.member != nullptr ? tally_.bound_senders : tally_.unbound_senders);
+    senders_.emplace(parcel.sender, std::move(newcomer));
+  }
+  if (!is_refusal(outcome.fate)) sender.digests[sender.messages++ % sender.digests.size()] = digest;
+  sender.heard = now_.mono;
+  return outcome;
+}
+
+std::optional<Shard::Outcome> Shard::check_seal(const geonet::Seal& seal) {
+  const geonet::Verdict verdict = verifier_.verify(seal, time_.time_at(now_));
+  if (verdict == geonet::Verdict::kValid) return std::nullopt;
+  return Outcome{
+      static_cast<Fate>(raw(Fate::kCertificateNotSeen) + raw(verdict) -
+                        raw(geonet::Verdict::kCertificateNotSeen)),
+      fmt::format("the certificate {} {}", geonet::text_of(seal.signer), kCauseOfVerdict[raw(verdict)])};
+}
+
+Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
+  using v2x::Translation;
+  const auto& seal = parcel.envelope.seal;
+  std::optional<Outcome> untimely;
+  Translation translation =
+      sender.translator.translate(parcel.envelope, time_.time_at(now_), [&](WallTime date) {
+        // An SDSM may give only its seconds, which come round again.
+        untimely = check_date(seal && seal->made + kMostMisdating < date ? seal->made : date, sender);
+        return !untimely;
+      });
+  if (untimely) return *untimely;
+  if (translation.outcome == Translation::kRefused) return {kFateOfFlaw[translation.flaw], translation.cause};
+  if (sender.member == nullptr && tally_.unbound_senders >= most_unbound_ && !senders_.contains(sender.key))
+    return {Fate::kUnbound,
+            fmt::format("station {} is bound to no vehicle, and there is no room for more such",
+                        parcel.envelope.station_id)};
+  if (translation.outcome == Translation::kReport) return report(translation, parcel.arrived, sender);
+  return {translation.outcome == Translation::kSegment ? Fate::kSegment : Fate::kRepeated};
+}
+
+std::optional<Shard::Outcome> Shard::check_date(WallTime date, Sender& sender) {
+  if (sender.member != nullptr || tally_.bound_senders == 0) time_.hear_sender(sender.key.number, date, now_);
+  const Duration lead = date - time_.time_at(now_);
+  if (std::chrono::abs(lead) <= kMostMisdating) {
+    if (now_.mono >= sender.distrusted_until) return std::nullopt;
+    return Outcome{Fate::kEarly, "its clock was ahead a moment ago"};
+  }
+  ask_the_time(date);
+  if (lead > 0s) {
+    sender.distrusted_until =
+        std::max(sender.distrusted_until, now_.mono + std::min(lead + kMostMisdating, kLongestDistrust));
+    return Outcome{Fate::kEarly, fmt::format("it is dated {:.1f} s ahead: check its clock", seconds(lead))};
+  }
+  // Neither a replay nor a sender that is always late shows a stall.
+  if (sender.member != nullptr && sender.core && date > sender.date && now_.mono - sender.reported < kBreak) {
+    losses_.note_late(sender.core->steering().region, sender.key.number, now_.mono);
+    if (!sender.came_late) sender.came_late = now_.mono;
+  }
+  return Outcome{Fate::kLate,
+                 fmt::format("it is dated {:.1f} s ago: it was delayed or replayed, or its clock is slow",
+                             seconds(-lead))};
+}
+
+Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sender& sender) {
+  Report& report = translation.report;
+  if (sender.member != nullptr) {
+    const bool may_describe_sensors = sender.member->outfit.format != v2x::Format::kSdsm;
+    if (is_warming_up(now_.mono) && may_describe_sensors && !sender.translator.knows_sensors())
+      return {Fate::kWarmingUp};
+    sender.omissions.note(translation);
+    report.follows_loss = sender.member->thinned && follows_loss(sender);
+  }
+  if (const auto fault = submit(report, arrived, sender)) return {Fate::kUnusable, std::string(*fault)};
+  tally_.unbound_reports += sender.member == nullptr ? 1 : 0;
+  tally_.reports_after_loss += report.follows_loss ? 1 : 0;
+  sender.reported = arrived;
+  sender.date = std::max(sender.date, report.measured);
+  sender.came_late.reset();
+  return {Fate::kReported};
+}
+
+bool Shard::follows_loss(const Sender& sender) const {
+  return sender.reported <= losses_.last() + kLossIsToldFor ||
+         (sender.came_late && losses_.was_stalled(sender.core->steering().region, *sender.came_late));
+}
+
+// ---- The cluster
+
+std::optional<std::string_view> Shard::submit(const Report& report, Instant due, Sender& sender) {
+  if (!sender.core) {
+    const client::CoreOptions options{.declines_objects = true};
+    sender.core = std::make_unique<client::Core>(key_.credentials_of(sender.id), sender, options);
+    by_run_[sender.core->run()] = &sender;
+  }
+  const auto fault = sender.core->submit(report, due, corrected_now());
+  set_alarm(sender);
+  return fault;
+}
+
+// If the clock here is wrong, no message passes, and so none brings the frame that would show it.
+void Shard::ask_the_time(WallTime rumoured) {
+  if (time_.is_confirmed(now_.mono) || now_.mono < ask_the_time_at_ || key_.roads.empty()) return;
+  ask_the_time_at_ = now_.mono + kAskTheTimeEvery;
+  if (!listener_) {
+    listener_ = std::make_unique<Sender>(*this, SenderKey{SenderKey::kStation});
+    listener_->id = listener_id(outlet_.random());
+  }
+  const LatLon place = key_.roads[outlet_.random() % key_.roads.size()].post;
+  // A node answers a report that is early, and none that is late.
+  submit({.measured = std::max(rumoured, time_.time_at(now_)), .position = place, .range_m = 0}, now_.mono,
+         *listener_);
+}
+
+void Shard::on_datagram(ByteView datagram, Now now) {
+  now_ = now;
+  const auto run = client::run_of(datagram);
+  const auto known = run ? by_run_.find(*run) : by_run_.end();
+  if (known == by_run_.end()) return;
+  known->second->core->on_datagram(datagram, now.mono);
+  set_alarm(*known->second);
+}
+
+void Shard::on_scene(const Sender& sender, const client::Delivered& scene) {
+  if (time_.hear_cluster(scene.held->frame.head.time, scene.freshness.due, now_)) {
+    tally_.clock_offset = time_.offset();
+    losses_.note(now_.mono);
+    for (auto& [key, each] : senders_) each->distrusted_until = {};
+  }
+  if (sender.member != nullptr) outlet_.locate(sender.key.number, scene.held->frame.head.segment, now_.mono);
+}
+
+// ---- Time passes
+
+void Shard::set_alarm(Sender& sender) {
+  const Instant deadline = sender.core->next_deadline();
+  if (deadline < sender.alarm) alarms_.emplace(sender.alarm = deadline, sender.core->run());
+}
+
+void Shard::tick(Now now) {
+  now_ = now;
+  while (!alarms_.empty() && alarms_.top().first <= now.mono) {
+    const auto [instant, run] = alarms_.top();
+    alarms_.pop();
+    const auto known = by_run_.find(run);
+    if (known == by_run_.end() || known->second->alarm != instant) continue;
+    known->second->alarm = Instant::max();
+    known->second->core->tick(now.mono);
+    set_alarm(*known->second);
+  }
+  if (now.mono >= sweep_at_) sweep();
+}
+
+Instant Shard::next_deadline() const {
+  return alarms_.empty() ? sweep_at_ : std::min(sweep_at_, alarms_.top().first);
+}
+
+void Shard::sweep() {
+  sweep_at_ = now_.mono + kSweepEvery;
+  absl::erase_if(senders_, [&](const auto& entry) {
+    const Sender& sender = *entry.second;
+    if (now_.mono - sender.heard < (sender.member != nullptr ? kBoundAreKeptFor : kUnboundAreKeptFor))
+      return false;
+    --(sender.member != nullptr ? tally_.bound_senders : tally_.unbound_senders);
+    if (sender.core) by_run_.erase(sender.core->run());
+    return true;
+  });
+  tally_.complaints = complaints_.current(now_.mono);
+  for (const auto& [key, sender] : senders_) {
+    if (sender->member == nullptr) continue;
+    for (std::string& phrase : sender->omissions.phrases(sender->translator))
+      tally_.complaints.push_back({sender->member->name, true, "omission", std::move(phrase)});
+    // One list may only be on its way.
+    const std::size_t lists = sender->translator.incomplete_lists();
+    if (lists <= sender->incomplete_lists + 1) continue;
+    sender->incomplete_lists = lists - 1;
+    complaints_.note(sender->member->name, true, "segment", "its lists lack segments, and are left out",
+                     now_.mono);
+  }
+}
+
+}  // namespace harborline::gateway

@@ -1,0 +1,90 @@
+// All that a gateway decides for its share of the senders, with no I/O and no clock.
+#pragma once
+
+#include <queue>
+
+#include "client/core.h"
+#include "gateway/losses.h"
+#include "gateway/sorter.h"
+#include "gateway/tally.h"
+#include "gateway/time_base.h"
+#include "geonet/verifier.h"
+
+namespace harborline::v2x {
+struct Translation;
+}  // namespace harborline::v2x
+
+namespace harborline::gateway {
+
+// A shard's way to the world. No call may re-enter the shard.
+class Outlet {
+ public:
+  virtual ~Outlet() = default;
+
+  virtual void send(const Endpoint& to, ByteView datagram) = 0;
+  virtual std::uint64_t random() = 0;
+  virtual void locate(std::size_t member, SegmentId segment, Instant now) = 0;
+};
+
+// Checks each message's seal and date, translates it, and reports it as its sender's own client would.
+class Shard {
+ public:
+  // A message whose date is further than this from the time of day is refused, as a node would a late one.
+  static constexpr Duration kMostMisdating = 500ms;
+
+  Shard(const roster::GatewayKey& key, geonet::Verifier verifier, std::size_t most_unbound, Losses& losses,
+        Outlet& outlet, Instant started);
+  ~Shard();
+
+  Fate take(const Parcel& parcel, Now now);
+  void on_datagram(ByteView datagram, Now now);
+  // Call it by next_deadline.
+  void tick(Now now);
+  Instant next_deadline() const;
+
+  // From any thread.
+  bool is_warming_up(Instant now) const;
+  // Its complaints may be a second old.
+  const Tally& tally() const { return tally_; }
+
+ private:
+  struct Sender;
+  struct Outcome {
+    Fate fate{};
+    std::string cause;
+  };
+  using Alarm = std::pair<Instant, wire::RunId>;
+
+  Outcome receive(const Parcel& parcel);
+  std::optional<Outcome> check_seal(const geonet::Seal& seal);
+  Outcome translate(const Parcel& parcel, Sender& sender);
+  std::optional<Outcome> check_date(WallTime date, Sender& sender);
+  Outcome report(v2x::Translation& translation, Instant arrived, Sender& sender);
+  bool follows_loss(const Sender& sender) const;
+  std::optional<std::string_view> submit(const Report& report, Instant due, Sender& sender);
+  void ask_the_time(WallTime rumoured);
+  void on_scene(const Sender& sender, const client::Delivered& scene);
+  void set_alarm(Sender& sender);
+  void sweep();
+  Now corrected_now() const { return {now_.mono, time_.time_at(now_)}; }
+
+  const roster::GatewayKey& key_;
+  geonet::Verifier verifier_;
+  std::size_t most_unbound_;
+  Losses& losses_;
+  Outlet& outlet_;
+  Instant started_;
+
+  Now now_;
+  TimeBase time_;
+  Instant ask_the_time_at_;
+  Instant sweep_at_;
+  std::unique_ptr<Sender> listener_;  // Its frames tell the time when no sender's do.
+  absl::flat_hash_map<SenderKey, std::unique_ptr<Sender>> senders_;
+  absl::flat_hash_map<wire::RunId, Sender*> by_run_;
+  std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
+  Complaints complaints_;
+  Tally tally_;
+};
+
+}  // namespace harborline::gateway

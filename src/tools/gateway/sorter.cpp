@@ -1,0 +1,46 @@
+#include "gateway/sorter.h"
+
+namespace harborline::gateway {
+
+Sorter::Sorter(const roster::GatewayKey& key, bool checks_seals)
+    : key_(key), channels_(key.members), checks_seals_(checks_seals) {}
+
+void Sorter::replace(std::shared_ptr<const roster::Bindings> bindings) {
+  const std::lock_guard lock(mutex_);
+  bindings_.swap(bindings);
+}
+
+std::shared_ptr<const roster::Bindings> Sorter::bindings() const {
+  const std::lock_guard lock(mutex_);
+  return bindings_;
+}
+
+Parcel Sorter::sort(ByteView bytes, Origin origin, Now now) const {
+  bytes = bytes.first(std::min(bytes.size(), v2x::kMaxMessageBytes + 1));
+  auto kept = std::make_unique<const Bytes>(bytes.begin(), bytes.end());
+  v2x::Envelope envelope =
+      v2x::open_envelope(*kept, [&](const v2x::Envelope& reading) -> std::optional<v2x::KnownSender> {
+        const auto member = member_of(reading, origin, now.wall);
+        if (!member) return std::nullopt;
+        return v2x::KnownSender{*member, key_.members[*member].outfit.format};
+      });
+  if (!checks_seals_) envelope.seal.reset();
+  const SenderKey sender = envelope.sender ? SenderKey{SenderKey::kMember, *envelope.sender}
+                           : envelope.seal ? SenderKey{SenderKey::kPseudonym, raw(envelope.seal->signer)}
+                                           : SenderKey{SenderKey::kStation, envelope.station_id};
+  return {std::move(kept), std::move(envelope), sender, std::move(origin), now.mono};
+}
+
+std::optional<std::size_t> Sorter::member_of(const v2x::Envelope& envelope, const Origin& origin,
+                                             WallTime now) const {
+  if (envelope.seal && checks_seals_) {
+    if (const auto member =
+            bindings()->by_pseudonym(envelope.seal->signer, std::max(now, envelope.seal->made)))
+      return member;
+  }
+  const auto* topic = std::get_if<std::string>(&origin);
+  return topic != nullptr ? channels_.by_topic(*topic, envelope.station_id)
+                          : channels_.by_address(std::get<Endpoint>(origin), envelope.station_id);
+}
+
+}  // namespace harborline::gateway

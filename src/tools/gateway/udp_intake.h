@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "base/bell.h"
+#include "base/bytes.h"
+#include "base/endpoint.h"
+#include "gateway/losses.h"
+#include "settings/host_port.h"
+
+namespace harborline::gateway {
+
+struct UdpInput {
+  HostPort listen;
+  std::size_t prefix_bytes = 0;  // That a roadside unit puts before each message.
+};
+
+// Reads one port, on a thread of its own.
+class UdpIntake {
+ public:
+  using OnMessage = std::function<void(const Endpoint& from, ByteView message)>;
+
+  // `on_lull` follows each batch. Throws Error if it can't listen.
+  UdpIntake(const UdpInput& input, Losses& losses, OnMessage on_message, std::function<void()> on_lull);
+  ~UdpIntake();
+
+  // By the kernel, for want of room.
+  std::uint64_t dropped() const { return dropped_; }
+
+ private:
+  struct Batch;
+
+  void run(const std::stop_token& stop);
+  bool receive(Batch& batch);
+
+  std::size_t prefix_bytes_;
+  Losses& losses_;
+  OnMessage on_message_;
+  std::function<void()> on_lull_;
+  Bell bell_;
+  int descriptor_;
+  std::atomic<std::uint32_t> dropped_ = 0;
+  std::jthread thread_;
+};
+
+}  // namespace harborline::gateway

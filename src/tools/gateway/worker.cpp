@@ -1,0 +1,70 @@
+#include "gateway/worker.h"
+
+namespace harborline::gateway {
+namespace {
+
+// Waking costs more than a message does, so a busy thread wakes this seldom. It adds to their latency.
+constexpr Duration kShortestTurn = 500us;
+// Messages and answers take turns, so that a backlog of one doesn't starve the other.
+constexpr std::size_t kMessagesPerTurn = 32;
+constexpr int kBatchesPerTurn = 8;
+constexpr Duration kPublishEvery = 100ms;
+// With no turn for this long, the gateway was not running, and what waited for it may now be late.
+constexpr Duration kStall = 3 * kPublishEvery;
+
+}  // namespace
+
+Worker::Worker(const roster::GatewayKey& key, geonet::Verifier verifier, std::size_t most_unbound,
+               Losses& losses, broadcast::Riders& riders)
+    : losses_(losses),
+      riders_(riders),
+      inbox_(losses),
+      shard_(key, std::move(verifier), most_unbound, losses, *this, BootClock::now()),
+      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+
+void Worker::wake() {
+  if (!inbox_.is_empty() && is_idle_.exchange(false)) bell_.ring();
+}
+
+Tally Worker::tally() const {
+  const std::lock_guard lock(mutex_);
+  Tally tally = published_;
+  tally.messages[raw(Fate::kOverloaded)] = inbox_.overloaded();
+  tally.messages[raw(Fate::kTooFrequent)] = inbox_.too_frequent();
+  return tally;
+}
+
+void Worker::run(const std::stop_token& stop) {
+  const std::stop_callback on_stop(stop, [this] { bell_.ring(); });
+  while (!stop.stop_requested()) {
+    const Instant began = BootClock::now();
+    if (turn(began)) continue;
+    std::this_thread::sleep_until(began + kShortestTurn);
+    is_idle_ = true;
+    if (inbox_.is_empty())
+      bell_.await(std::min(shard_.next_deadline(), publish_at_) - BootClock::now(), socket_.descriptor());
+    is_idle_ = false;
+  }
+}
+
+bool Worker::turn(Instant began) {
+  if (began - last_turn_.exchange(began) > kStall) losses_.note(began);
+  const auto on_datagram = [this](ByteView datagram) { shard_.on_datagram(datagram, read_clocks()); };
+  bool has_answers = true;
+  for (int batch = 0; batch < kBatchesPerTurn && has_answers; ++batch)
+    has_answers = socket_.receive(on_datagram);
+  shard_.tick(read_clocks());
+  inbox_.take(kMessagesPerTurn, began, parcels_);
+  for (const Parcel& parcel : parcels_) shard_.take(parcel, read_clocks());
+  socket_.flush();
+  if (began >= publish_at_) publish_tally(began);
+  return has_answers || parcels_.size() == kMessagesPerTurn;
+}
+
+void Worker::publish_tally(Instant now) {
+  publish_at_ = now + kPublishEvery;
+  const std::lock_guard lock(mutex_);
+  published_ = shard_.tally();
+}
+
+}  // namespace harborline::gateway

@@ -1,0 +1,55 @@
+#pragma once
+
+#include <thread>
+
+#include "base/bell.h"
+#include "broadcast/riders.h"
+#include "client/udp_socket.h"
+#include "gateway/inbox.h"
+#include "gateway/shard.h"
+
+namespace harborline::gateway {
+
+// A shard's thread, and its socket to the nodes.
+class Worker final : Outlet {
+ public:
+  Worker(const roster::GatewayKey& key, geonet::Verifier verifier, std::size_t most_unbound, Losses& losses,
+         broadcast::Riders& riders);
+
+  // These are for any thread. What is added may wait until the next call to wake.
+  void add(Parcel parcel) { inbox_.add(std::move(parcel)); }
+  void wake();
+  Tally tally() const;
+  bool is_warming_up(Instant now) const { return shard_.is_warming_up(now); }
+  Instant last_turn() const { return last_turn_; }
+
+ private:
+  void send(const Endpoint& to, ByteView datagram) override { socket_.send(to, datagram); }
+  std::uint64_t random() override { return wire::random_number(); }
+  void locate(std::size_t member, SegmentId segment, Instant now) override {
+    riders_.note(member, segment, now);
+  }
+
+  void run(const std::stop_token& stop);
+  // True if more is waiting.
+  bool turn(Instant began);
+  void publish_tally(Instant now);
+
+  Losses& losses_;
+  broadcast::Riders& riders_;
+  Inbox inbox_;
+  Bell bell_;
+  std::atomic<bool> is_idle_ = false;
+  std::atomic<Instant> last_turn_ = BootClock::now();
+  mutable std::mutex mutex_;
+  Tally published_;
+
+  // The thread's own.
+  client::UdpSocket socket_;
+  Shard shard_;
+  std::vector<Parcel> parcels_;
+  Instant publish_at_;
+  std::jthread thread_;
+};
+
+}  // namespace harborline::gateway
