@@ -1,99 +1,96 @@
 /*
- * How long a member may answer vehicles without a quorum: host::StandIns and host::Leadership.
+ * What a leader may do once a quorum no longer confirms it, and what its successor must: host::Leadership.
  *
- * Claim: while the first leader or its follower may answer alone, the latest leader knows that it may, and so
- * marks its scenes if that member is silent. Nothing tells a dead member from one that is cut off.
+ * Claims: while the first leader may answer vehicles, its heir marks its scenes. While it may tell its neighbours
+ * that they have all of the region's reports, its heir answers none. Nothing tells a dead leader from one that is
+ * cut off. After a vouch the first claim holds too, unless those beyond reach were a quorum.
  *
- * Clocks tick together: kSurelySilentAfter has the allowance for their drift. A check-in and a lease may each
- * take any time, or never arrive. register.pml shows that no commit which began after a takeover completes.
+ * Clocks tick together: kSurelySilentAfter has the allowance for their drift. A question, which is an Append or a
+ * poll, and its answer may each take any time, or never arrive. The voter is the member that the leader's quorum
+ * and the heir's have in common, as register.pml shows one to be. It may restart, and forget what it heard.
  */
 
 /* verify: */
+/* verify: -DVOUCH=1 */
 
-/* safeguard: NO_EARLY_START */
-/* safeguard: NO_NONCE */
-/* safeguard: NO_COMMIT_BOUND */
-/* safeguard: NO_ANSWER_BOUND */
 /* safeguard: NO_SENDING_TIME */
-/* safeguard: NO_FRESH_WAIT */
-/* safeguard: NO_STANDBY_ACK */
+/* safeguard: NO_VOTERS_WORD */
+/* safeguard: NO_LONG_MEMORY */
+/* safeguard: NO_DOUBT_AT_START */
+/* safeguard: NO_WORD_OF_DISTANCE */
+/* safeguard: NO_FRESH_WAIT -DVOUCH=1 */
 
-#define TICKS 6
-#define ALONE 2 /* kAloneFor */
+#ifndef VOUCH
+#define VOUCH 0
+#endif
+#define TICKS 8
+#define ATTEST 1 /* kAttestFor */
+#define FAR 1    /* kFarAllowance */
+#define ALONE 3  /* kAloneFor */
 #define NONE 255
-#define MIN(one, other) (one < other -> one : other)
-
-byte now;
-
-/* The first leader. It began its last commit, and last had the follower's answer, at these times. */
-byte committed, pending = NONE, last_well;
-bit may_be_active = 1, told_standby;
-
-/* The follower. A check-in's nonce is its time. */
-byte checked_in = NONE, until;
-bit standby;
-
-/* The network. */
-byte asked = NONE, lease_for = NONE, lease_lasts;
-
-/* The heir, which neither of them hears. */
-byte took_over = NONE, heard_leader;
-
-#ifdef NO_FRESH_WAIT
-#define HEIR_WAITS_UNTIL (heard_leader + ALONE)
+#define MAX(one, other) (one > other -> one : other)
+#ifdef NO_LONG_MEMORY
+#define TOLD_FOR (ALONE - 1)
 #else
-#define HEIR_WAITS_UNTIL (took_over + ALONE)
+#define TOLD_FOR ALONE
 #endif
-#ifdef NO_COMMIT_BOUND
-#define LEASE_FROM last_well
-#elif defined(NO_ANSWER_BOUND)
-#define LEASE_FROM committed
-#else
-#define LEASE_FROM MIN(last_well, committed)
-#endif
-#define FOLLOWER_ANSWERS (now < until && !standby)
-#define LEADER_ANSWERS (now < committed + ALONE)
+
+byte now = 1;
+
+/* The first leader. */
+byte asked = NONE, confirmed, attests_from;
+bit far, stopped;
+
+/* The voter. */
+byte heard;
+bit answered, promised;
+
+/* The heir, which the first leader may never hear. */
+byte led_until;
+bit leads, knows_stopped;
 
 active proctype region() {
   do
   :: d_step { now < TICKS -> now++ }
-  :: d_step { pending == NONE && took_over == NONE -> pending = now }
-  :: d_step {
-       pending != NONE ->
+  :: d_step { asked = now; far = 0; answered = 0 }
+  :: d_step { asked = now; far = 1; answered = 0 }
+  :: d_step { /* Replica::note_question */
+       asked != NONE && !promised -> answered = 1;
+#ifdef NO_WORD_OF_DISTANCE
+       heard = now
+#else
+       heard = MAX(heard, now + far * FAR)
+#endif
+     }
+  :: d_step { /* Replica::confirm */
+       answered ->
 #ifdef NO_SENDING_TIME
-       committed = now;
-#else
-       committed = pending;
+       asked = now;
 #endif
-       pending = NONE }
-  :: d_step { last_well = now }
-  :: d_step { checked_in = now; asked = now }
-  :: d_step { /* Leadership::on_check_in */
-       asked != NONE && !told_standby && LEASE_FROM + ALONE > now ->
-       lease_for = asked; lease_lasts = LEASE_FROM + ALONE - now; asked = NONE }
-  :: d_step { /* StandIns::on_lease */
-#ifdef NO_NONCE
-       lease_for != NONE ->
+       confirmed = asked; attests_from = MAX(attests_from, asked + far * FAR); asked = NONE; answered = 0 }
+#ifdef NO_DOUBT_AT_START
+  :: d_step { heard = 0 }
 #else
-       lease_for != NONE && lease_for == checked_in ->
+  :: d_step { heard = now + FAR } /* Replica::last_append_of */
 #endif
-#ifdef NO_EARLY_START
-       until = now + lease_lasts;
-#else
-       until = checked_in + lease_lasts;
+  :: d_step { /* Replica::on_promise */
+       !promised -> promised = 1;
+#ifndef NO_VOTERS_WORD
+       led_until = (now < heard + TOLD_FOR -> heard : 0)
 #endif
-       lease_for = NONE }
-  :: d_step { told_standby = 1 }
-  :: d_step { told_standby -> standby = 1 }
-#ifdef NO_STANDBY_ACK
-  :: d_step { told_standby -> may_be_active = 0 }
-#else
-  :: d_step { standby -> may_be_active = 0 }
+     }
+  :: d_step { /* Replica::decide_vouch asks for no promise. */
+       VOUCH && !promised -> promised = 1;
+#ifndef NO_FRESH_WAIT
+       led_until = now
 #endif
-  :: d_step { took_over == NONE -> heard_leader = now }
-  :: d_step { took_over == NONE -> took_over = now }
+     }
+  :: d_step { promised -> leads = 1 }
+  :: d_step { promised -> stopped = 1 }
+  :: d_step { stopped -> knows_stopped = 1 }
   :: d_step {
-       took_over == NONE -> assert(!FOLLOWER_ANSWERS || may_be_active && now < last_well + ALONE) }
-  :: d_step { took_over != NONE -> assert(!FOLLOWER_ANSWERS && !LEADER_ANSWERS || now < HEIR_WAITS_UNTIL) }
+       leads && !stopped ->
+       assert(now >= confirmed + ALONE || now < led_until + ALONE && !knows_stopped);
+       assert(VOUCH || now >= attests_from + ATTEST || now < led_until + ATTEST && !knows_stopped) }
   od
 }

@@ -85,7 +85,7 @@ void Referee::on_scene(int machine, const SceneRecord& record) {
   const auto next = std::next(entry);
   require(added, "frame numbers: segment {} published {} twice", raw(scene.segment), raw(scene.frame));
   require(scene.frame > std::exchange(stream.last_by_machine[machine], scene.frame) &&
-              (next == stream.published.end() || block_of(next->first) != block_of(scene.frame)),
+              (next == stream.published.end() || leader_of(next->first) != leader_of(scene.frame)),
           "frame numbers: segment {} went down to {}", raw(scene.segment), raw(scene.frame));
   check_marks(scene);
   check_objects(scene, stream);
@@ -216,15 +216,15 @@ void Referee::on_read(const wire::FrameHead& frame, bool stale, Sending sending)
   worst_fresh_misdating_ = std::max({worst_fresh_misdating_, ahead, -ahead - kFreshWithin});
   // The feed dates the frame without the client's help: it was cut no later than its machine's next published
   // one.
-  const auto in_block = std::ranges::find(stream.published, block_of(frame.number),
-                                          [](const auto& entry) { return block_of(entry.first); });
-  if (in_block == stream.published.end()) return;
+  const auto in_epoch = std::ranges::find(stream.published, leader_of(frame.number),
+                                          [](const auto& entry) { return leader_of(entry.first); });
+  if (in_epoch == stream.published.end()) return;
   // The machine that cuts a frame sends it at once.
-  if (sending.machine == in_block->second.machine)
+  if (sending.machine == in_epoch->second.machine)
     worst_fresh_misdating_ = std::max(worst_fresh_misdating_, Clocks::kStart + sending.time - frame.time);
   const auto later =
       std::find_if(stream.published.lower_bound(frame.number), stream.published.end(),
-                   [&](const auto& entry) { return entry.second.machine == in_block->second.machine; });
+                   [&](const auto& entry) { return entry.second.machine == in_epoch->second.machine; });
   if (later == stream.published.end()) return;
   const Duration age = world_.now() - later->second.time;
   require(age <= kFreshWithin, "freshness: a frame cut over {} ms ago was read as fresh", age / 1ms);

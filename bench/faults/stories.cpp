@@ -14,9 +14,9 @@ constexpr Duration kRecoverWithin = 5s;
 // A machine that never returns is replaced only after about 30 s of its absence.
 constexpr Duration kReplaceWithin = 45s;
 constexpr int kGlancesOfGoodService = 3;
-// From a takeover until the followers could stand in, and from a loss of two machines until they do.
-constexpr Duration kLoansWithin = 100ms;
-constexpr Duration kStandInWithin = 1s;
+// The least between a recovery and the next fault, and from that until the rest have taken over.
+constexpr Duration kShortestCalm = 100ms;
+constexpr Duration kTakenOverWithin = 1s;
 // A commit that takes this long has waited for a member that is away.
 constexpr Duration kStandbysWithin = 55ms;
 // Of lying, and the most that each outage may add.
@@ -141,14 +141,14 @@ void outage(Testbed& testbed, Nemesis& nemesis, bool for_good) {
 void stranding(Testbed& testbed, Nemesis& nemesis) {
   World& world = testbed.world;
   await(world, kRecoverWithin, [&] { return lapse(testbed); });
-  world.run_for(world.between(kLoansWithin, 2s));
+  world.run_for(world.between(kShortestCalm, 2s));
   const int first = world.below(kMachines);
   const Duration longer = world.chance(0.4) ? world.between(3s, 15s) : Duration{};
   for (const int machine : {first, (first + 1 + world.below(kMachines - 1)) % kMachines}) {
     world.tally.count(Fault::kKill);
-    nemesis.take_down(testbed.machines[machine], kStandInWithin + longer + world.between(1s, 2s));
+    nemesis.take_down(testbed.machines[machine], kTakenOverWithin + longer + world.between(1s, 2s));
   }
-  world.run_for(kStandInWithin);
+  world.run_for(kTakenOverWithin);
   for (Vehicle& vehicle : testbed.vehicles) vehicle.take_outcomes();
   world.run_for(1s);
   for (Vehicle& vehicle : testbed.vehicles) {
@@ -163,10 +163,10 @@ void stranding(Testbed& testbed, Nemesis& nemesis) {
 void absence(Testbed& testbed, Nemesis& nemesis) {
   World& world = testbed.world;
   await(world, kRecoverWithin, [&] { return lapse(testbed); });
-  world.run_for(world.between(kLoansWithin, 2s));
+  world.run_for(world.between(kShortestCalm, 2s));
   world.tally.count(Fault::kPowerLoss);
-  nemesis.take_down(testbed.machines[world.below(kMachines)], kStandInWithin + 3s);
-  world.run_for(kStandInWithin);
+  nemesis.take_down(testbed.machines[world.below(kMachines)], kTakenOverWithin + 3s);
+  world.run_for(kTakenOverWithin);
   for (Vehicle& vehicle : testbed.vehicles) vehicle.take_outcomes();
   testbed.ledger.take_slowest_commit();
   world.run_for(2s);

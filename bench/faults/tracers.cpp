@@ -38,7 +38,7 @@ void Tracers::on_delivery(const DeliveryRecord& delivery) {
     if (!delivery.latency || tracer.vehicle != delivery.vehicle || tracer.measured != delivery.time) continue;
     tracer.answered = tracer.sent + *delivery.latency;
     tracer.region = city_.segment(delivery.segment).region;
-    tracer.block = block_of(delivery.frame);
+    tracer.epoch = leader_of(delivery.frame);
   }
 }
 
@@ -70,7 +70,7 @@ void Tracers::on_scene(const Scene& scene, int machine) {
     if (std::ranges::any_of(scene.objects, near)) tracer.shown.emplace(scene.segment, machine, epoch);
     const Duration now = world_.now();
     // The mark excuses only what was reported to someone else.
-    const bool own = tracer.region == region && tracer.block == block_of(scene.frame);
+    const bool own = tracer.region == region && tracer.epoch == epoch;
     if ((scene.truncated && !own) || !tracer.answered || now - *tracer.answered <= kOwedAfter ||
         now - tracer.sent > kOwedUntil || !is_well_inside(tracer.place, scene.segment))
       continue;

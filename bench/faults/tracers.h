@@ -13,8 +13,6 @@
 namespace harborline::faults {
 
 inline Epoch leader_of(FrameNumber frame) { return static_cast<Epoch>(raw(frame) >> region::kCounterBits); }
-// One process cuts all of a block's frames.
-inline std::uint64_t block_of(FrameNumber frame) { return raw(frame) >> region::kBlockBits; }
 
 // Checks that no report is silently dropped. What the convoy always sees would stay in the scene without any
 // one report, so now and then a car reports a tracer: a cyclist that no other report has.
@@ -37,7 +35,7 @@ class Tracers {
     Duration sent{};
     std::optional<Duration> answered;
     RegionId region{};  // That answered.
-    std::uint64_t block = 0;
+    Epoch epoch{};
     std::set<std::tuple<SegmentId, int, Epoch>> shown;
   };
 

@@ -28,7 +28,7 @@ class FeedGapsTest : public testing::Test {
     for (Duration past{}; past < span; past += interval) answer(interval, latency);
   }
 
-  void change_leader() { frame_ += std::uint64_t{1} << region::kBlockBits; }
+  void change_leader() { frame_ += std::uint64_t{1} << region::kCounterBits; }
 
   Duration hole_at_takeover() {
     change_leader();
@@ -38,7 +38,7 @@ class FeedGapsTest : public testing::Test {
 
   FeedGaps gaps_;
   WallTime now_{1000s};
-  std::uint64_t frame_ = (std::uint64_t{1} << region::kBlockBits) + 1;
+  std::uint64_t frame_ = (std::uint64_t{1} << region::kCounterBits) + 1;
 };
 
 TEST_F(FeedGapsTest, ALeaderThatStallsAnswersOnceAndDiesLeavesNoHoleForItsStall) {

@@ -224,18 +224,15 @@ TEST_F(CrowdedRegion, ALeaderWithNoReserveLeavesItsVehiclesAWayPastItselfAndItsF
   EXPECT_EQ(next_second().missed, 0);
 }
 
-TEST_F(CrowdedRegion, ALoneFollowerIsFoundThroughTheFronts) {
+TEST_F(CrowdedRegion, NobodyAnswersWithoutAQuorumAndEveryCarFindsTheNextLeader) {
   gather();
   node(kLeader).alive = node(kHeir).alive = node(kReserve).alive = false;
   road_.world.run_for(2s);
-  EXPECT_GE(next_second().degraded, 10 * kCars - 6);
-}
-
-TEST_F(CrowdedRegion, ALoneFollowerTakesNoFronts) {
-  gather();
-  node(kLeader).alive = node(kHeir).alive = node(kReserve).alive = false;
-  road_.world.run_for(3s);
-  EXPECT_GE(next_second().datagrams[kThird], 10 * kCars - 6);
+  const Second without = next_second();
+  EXPECT_EQ(without.fresh + without.degraded, 0);
+  node(kReserve).revive();
+  road_.world.run_for(2s);
+  EXPECT_GE(next_second().fresh, 10 * kCars - 6);
 }
 
 TEST_F(CrowdedRegion, ReplacingTheDeadLeaderWithASpareMovesNoVehicle) {

@@ -116,15 +116,20 @@ TEST(LargeCity, ACarThatDrivesOutOfADeadRegionIsServedByTheNext) {
   EXPECT_GT(car.fresh, 25);
 }
 
-TEST(LargeCity, SeedsDoNotDrawCarsAwayFromALoneFollower) {
+TEST(LargeCity, SeedsDoNotDrawCarsAwayFromARegionThatWaitsForItsQuorum) {
   LongRoad road(kNodes);
   for (int car = 0; car < 10; ++car) road.add_car(kRegion);
   road.world.run_for(3s);
   for (const std::size_t place : {0, 1, 3, 4}) road.preferred_node(kRegion, place).alive = false;
   road.world.run_for(2s);
-  for (LongRoad::Car& car : road.cars) car.degraded = 0;
-  road.world.run_for(4500ms);  // Its lease outlasts this.
-  for (const LongRoad::Car& car : road.cars) EXPECT_GE(car.degraded, 44);
+  for (LongRoad::Car& car : road.cars) car.fresh = car.degraded = 0;
+  road.world.run_for(4500ms);
+  for (const LongRoad::Car& car : road.cars) EXPECT_EQ(car.fresh + car.degraded, 0);
+  for (const std::size_t place : {3, 4}) road.preferred_node(kRegion, place).revive();
+  road.world.run_for(2s);
+  for (LongRoad::Car& car : road.cars) car.fresh = 0;
+  road.world.run_for(4500ms);
+  for (const LongRoad::Car& car : road.cars) EXPECT_GE(car.fresh, 44);
 }
 
 }  // namespace

@@ -57,6 +57,20 @@ class Scripted : public testing::TestWithParam<int> {
       testbed_.network.block(other, lone.number());
     }
   }
+  // The leader and the other active follower die, so the region goes on only if this one can take over.
+  void expect_to_take_over(const std::vector<Machine*>& seated, int follower) {
+    for (const int other : {0, 3 - follower}) seated[other]->crash(Machine::Crash::kKill, std::nullopt);
+    world_.run_for(1s);
+    EXPECT_GT(liars_outcomes_of(2s).fresh, 17);
+    for (const int standby : {3, 4}) seated[standby]->crash(Machine::Crash::kKill, std::nullopt);
+    expect_no_answers();
+  }
+  void expect_no_answers() {
+    world_.run_for(1s);
+    const Vehicle::Outcomes alone = liars_outcomes_of(3s);
+    EXPECT_EQ(alone.fresh + alone.degraded, 0);
+    EXPECT_GT(alone.missed, 20);
+  }
 
   World world_;
   Testbed testbed_;
@@ -111,31 +125,36 @@ TEST_P(Scripted, AFollowerWhoseClockIsAnHourAheadTakesOverAtNoCost) {
   EXPECT_EQ(outcomes_of(3s).missed, 0);
 }
 
-TEST_P(Scripted, ALoneFollowerServesDegradedScenesUntilItsLeaseEnds) {
+TEST_P(Scripted, ALoneFollowerServesNothingUntilTheOthersAreBack) {
   settle();
   const std::vector<Machine*> before = members();
   for (Machine* machine : {before[0], before[1], before[3], before[4]})
     machine->crash(Machine::Crash::kPowerLoss, 20s);
-  world_.run_for(2s);
-  const Vehicle::Outcomes alone = liars_outcomes_of(4500ms);
-  EXPECT_EQ(alone.fresh + alone.missed, 0);
-  EXPECT_GT(alone.degraded, 42);
-  world_.run_for(2s);
-  const Vehicle::Outcomes lapsed = liars_outcomes_of(10500ms);
+  world_.run_for(200ms);
+  const Vehicle::Outcomes lapsed = liars_outcomes_of(18800ms);
   EXPECT_EQ(lapsed.fresh + lapsed.degraded, 0);
   world_.run_for(2s);
   const Vehicle::Outcomes whole = outcomes_of(2s);
   EXPECT_EQ(whole.degraded + whole.missed, 0);
 }
 
-TEST_P(Scripted, AFollowerThatOutlivesTheOthersOneByOneServesToo) {
+TEST_P(Scripted, ALoneLeaderServesDegradedScenesUntilItsLeaseEnds) {
+  settle();
+  const std::vector<Machine*> before = members();
+  for (const int other : {1, 2, 3, 4}) before[other]->crash(Machine::Crash::kPowerLoss, std::nullopt);
+  EXPECT_GE(liars_outcomes_of(replica::kAloneFor + 2 * kDeadline).degraded, 3);
+  const Vehicle::Outcomes lapsed = liars_outcomes_of(10s);
+  EXPECT_EQ(lapsed.fresh + lapsed.degraded, 0);
+}
+
+TEST_P(Scripted, AFollowerThatOutlivesTheOthersOneByOneServesNothing) {
   settle();
   const std::vector<Machine*> before = members();
   for (Machine* machine : {before[4], before[3], before[1], before[0]}) {
     machine->crash(Machine::Crash::kKill, std::nullopt);
     world_.run_for(2s);
   }
-  EXPECT_GT(liars_outcomes_of(2s).degraded, 17);
+  expect_no_answers();
 }
 
 TEST_P(Scripted, ALoneFollowerThatHasRestartedServesNothing) {
@@ -150,19 +169,15 @@ TEST_P(Scripted, ALoneFollowerThatHasRestartedServesNothing) {
   EXPECT_EQ(after.fresh + after.degraded, 0);
 }
 
-// The leader moves above its loan meanwhile, so vehicles would drop its frames unless it is lent another.
-TEST_P(Scripted, AFollowerThatHasJustStalledCanStandIn) {
+TEST_P(Scripted, AFollowerThatHasJustStalledCanTakeOver) {
   settle();
   const std::vector<Machine*> before = members();
   before[1]->pause(400ms);
   world_.run_for(700ms + GetParam() * 125ms);
-  for (const int other : {0, 2, 3, 4}) before[other]->crash(Machine::Crash::kKill, std::nullopt);
-  world_.run_for(1s);
-  EXPECT_GT(liars_outcomes_of(2s).degraded, 17);
+  expect_to_take_over(before, 1);
 }
 
-// It keeps falling silent, so it gets a loan only once it is steady. That must not wait for a bulletin.
-TEST_P(Scripted, AFollowerThatWasSlowToRestartCanStandInOnceItIsSteady) {
+TEST_P(Scripted, AFollowerThatWasSlowToRestartCanTakeOverOnceItIsSteady) {
   settle();
   world_.run_for(GetParam() * 125ms);
   const std::vector<Machine*> before = members();
@@ -170,12 +185,10 @@ TEST_P(Scripted, AFollowerThatWasSlowToRestartCanStandInOnceItIsSteady) {
   world_.run_for(1s);
   before[1]->crash(Machine::Crash::kKill, 500ms);
   world_.run_for(500ms + replica::kSteady + 300ms);
-  for (const int other : {0, 2, 3, 4}) before[other]->crash(Machine::Crash::kKill, std::nullopt);
-  world_.run_for(1s);
-  EXPECT_GT(liars_outcomes_of(2s).degraded, 17);
+  expect_to_take_over(before, 1);
 }
 
-TEST_P(Scripted, AFollowerThatKeepsRestartingUsesUpAnEpochAndCanStillStandIn) {
+TEST_P(Scripted, AFollowerThatKeepsRestartingCostsNoEpochAndCanStillTakeOver) {
   settle();
   const std::vector<Machine*> before = members();
   const RegionId region = region_of(testbed_.vehicles[Convoy::kLiar]);
@@ -185,15 +198,12 @@ TEST_P(Scripted, AFollowerThatKeepsRestartingUsesUpAnEpochAndCanStillStandIn) {
     before[2]->crash(Machine::Crash::kKill, 20ms);
     world_.run_for(400ms);
   }
-  EXPECT_GT(epoch(), first);
+  EXPECT_EQ(epoch(), first);
   world_.run_for(1500ms);
-  for (Machine* machine : {before[0], before[1], before[3], before[4]})
-    machine->crash(Machine::Crash::kKill, std::nullopt);
-  world_.run_for(1s);
-  EXPECT_GT(liars_outcomes_of(1200ms).degraded, 9);
+  expect_to_take_over(before, 2);
 }
 
-// Lost datagrams bring the vehicles to it, and its frames must not make them drop the leader's.
+// Lost datagrams bring the vehicles to it, and must not keep them there.
 TEST_P(Scripted, AFollowerThatIsCutOffDoesNotShutItsLeaderOut) {
   settle();
   cut_off_from_machines(*members()[1]);
@@ -230,13 +240,13 @@ TEST_P(Scripted, TheLeadersScenesAreMarkedWhileAMemberAnswersANewcomerBeyondACut
   ASSERT_EQ(region_of(cars[newcomer]), region_of(cars[resident]));
   const Machine& lone = *members(newcomer)[GetParam() % 2];
   cars[newcomer].fall_silent(13s);
-  world_.run_for(12s);
+  world_.run_for(GetParam() < 4 ? 13s : 12s);
   testbed_.network.cuts_refuse = GetParam() / 2 % 2 == 1;
   cut_off_from_machines(lone);
   for (int machine = 0; machine < kMachines; ++machine) {
     if (machine != lone.number()) testbed_.network.block(kMachines + newcomer, machine);
   }
-  world_.run_for(2s);
+  world_.run_for(2 * region::kRound);
   outcomes();
   int answered_alone = 0;
   Vehicle::Outcomes with_leader;
@@ -249,9 +259,9 @@ TEST_P(Scripted, TheLeadersScenesAreMarkedWhileAMemberAnswersANewcomerBeyondACut
     with_leader.fresh += residents.fresh;
     with_leader.whole += residents.whole;
   }
-  EXPECT_GT(answered_alone, 30);
+  EXPECT_EQ(answered_alone > 0, GetParam() % 2 == 0 && GetParam() < 4) << "a leader does, within its lease";
   EXPECT_GT(with_leader.fresh, 380);
-  EXPECT_GT(with_leader.whole, 300);
+  EXPECT_GT(with_leader.whole, 380);
 }
 
 // Followers that lose their links need no time to give up on it, and it may go on calling scenes whole.
@@ -293,7 +303,6 @@ TEST_P(Scripted, ScenesAreWholeWhileAMemberIsKnownToHaveStopped) {
   EXPECT_EQ(outcomes_of(10s).truncated, 0);
 }
 
-// The last leader knew that the member holds no lease.
 TEST_P(Scripted, AHandoverMarksAsLittleWhileAMemberIsLongGoneOrKnownToHaveStopped) {
   settle();
   const std::vector<Machine*> seated = members();
@@ -301,7 +310,7 @@ TEST_P(Scripted, AHandoverMarksAsLittleWhileAMemberIsLongGoneOrKnownToHaveStoppe
   if (GetParam() % 2 == 0) gone.retire();
   world_.run_for(300ms);
   gone.crash(Machine::Crash::kKill, std::nullopt);
-  world_.run_for(GetParam() % 2 == 0 ? 2s : replica::kSurelySilentAfter + 1s);
+  world_.run_for(GetParam() % 2 == 0 ? 2s : 9100ms);
   seated[0]->retire();
   world_.run_for(1s);
   EXPECT_EQ(outcomes_of(2s).truncated, 0);
@@ -318,15 +327,17 @@ TEST_P(Scripted, ADrainMarksScenesOnlyForItsHandovers) {
   EXPECT_LE(outcomes_of(12s).truncated, 4 * Convoy::kCars);
 }
 
-// Its machine refuses connections, but so may a firewall in front of a member that is answering alone.
+// Its machine refuses connections, but so may a firewall in front of a leader that is answering alone.
 TEST_P(Scripted, AMemberThatDiesWithoutAWordMarksScenesForItsLeaseAndNoLonger) {
   settle();
   members()[GetParam() % 3]->crash(GetParam() < 4 ? Machine::Crash::kKill : Machine::Crash::kPowerLoss,
                                    std::nullopt);
-  world_.run_for(1s);
-  EXPECT_EQ(liars_outcomes_of(replica::kAloneFor - 1500ms).whole, 0);
-  world_.run_for(2s);
-  EXPECT_EQ(outcomes_of(30s).truncated, 0);
+  world_.run_for(50ms);
+  // The lease runs from a commit, which may have been a round ago.
+  const Vehicle::Outcomes at_first = liars_outcomes_of(replica::kAloneFor - 50ms);
+  EXPECT_TRUE(GetParam() % 3 != 0 || (at_first.whole == 0 && at_first.truncated > 0));
+  world_.run_for(1s - replica::kAloneFor);
+  EXPECT_EQ(outcomes_of(39s).truncated, 0);
 }
 
 TEST_P(Scripted, ScenesAreWholeAgainAsSoonAsAKilledMemberIsBack) {
@@ -338,16 +349,17 @@ TEST_P(Scripted, ScenesAreWholeAgainAsSoonAsAKilledMemberIsBack) {
 
 TEST_P(Scripted, AMemberThatOnceStoppedMarksScenesWhenItIsCutOffLater) {
   settle();
-  Machine& follower = *members()[1];
+  Machine& leader = *members()[0];
   if (GetParam() % 2 == 1) {
-    follower.retire();
+    leader.retire();
     world_.run_for(300ms);
   }
-  follower.crash(Machine::Crash::kKill, 500ms);
+  leader.crash(Machine::Crash::kKill, 500ms);
   world_.run_for(5s);
-  cut_off_from_machines(follower);
-  world_.run_for(2s);
-  const Vehicle::Outcomes later = liars_outcomes_of(2s);
+  ASSERT_EQ(members()[0], &leader);
+  cut_off_from_machines(leader);
+  world_.run_for(2 * region::kRound + 50ms);
+  const Vehicle::Outcomes later = liars_outcomes_of(replica::kAloneFor - 2 * region::kRound);
   EXPECT_GT(later.fresh, 0);
   EXPECT_EQ(later.whole, 0);
 }

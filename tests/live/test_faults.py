@@ -42,8 +42,13 @@ def test_leaders_and_followers_are_killed_stopped_and_paused(cluster, traffic):
     trial.assert_every_liar_caught()
 
 
+def loner(trial, since, until):
+    deliveries = trial.record.deliveries
+    return [one for one in deliveries if one["vehicle"] == "loner0" and since < one["t"] - START < until]
+
+
 @pytest.mark.parametrize("fault", ["killed", "paused"])
-def test_a_leader_left_alone_gives_no_weight_and_goes_on_answering(cluster, traffic, fault):
+def test_a_leader_left_alone_gives_no_weight_and_answers_until_its_lease_ends(cluster, traffic, fault):
     with Trial(cluster, traffic) as trial:
         trial.at(2.5)
         _, *followers = trial.replicas("loner0")
@@ -55,34 +60,24 @@ def test_a_leader_left_alone_gives_no_weight_and_goes_on_answering(cluster, traf
             pause(cluster, *followers, seconds=3)
         cluster.run("up")
     trial.assert_promises_kept()
-    alone = [
-        one
-        for one in trial.record.deliveries
-        if one["vehicle"] == "loner0" and 1 < one["t"] - START - began < 2.5
-    ]
-    assert {one["degraded"] for one in alone if one["latency_ms"]} == {True}
+    assert {one["degraded"] for one in loner(trial, began + 0.3, began + 1) if one["latency_ms"]} == {True}
+    assert {one["latency_ms"] for one in loner(trial, began + 1, began + 2.5)} == {None}
 
 
-def test_a_follower_left_alone_gives_degraded_scenes(cluster, traffic):
+def test_a_follower_left_alone_answers_nothing_and_says_why(cluster, traffic):
     with Trial(cluster, traffic) as trial:
         trial.at(2.5)
         end(cluster, *trial.replicas("loner0")[:2])
         began = trial.drive.elapsed()
         trial.at(began + 2)
-        assert "serves degraded scenes" in cluster.run("status", check=False).stdout
+        assert "hears no leader, and needs more of" in cluster.run("status", check=False).stdout
         trial.at(began + 3)
         cluster.run("up")
     trial.assert_promises_kept()
-    alone = [
-        one
-        for one in trial.record.deliveries
-        if one["vehicle"] == "loner0" and 1 < one["t"] - START - began < 2.5
-    ]
-    assert sum(one["degraded"] for one in alone) > 0.8 * len(alone)
-    assert any(
-        scene["degraded"] and scene["objects"]
+    assert {one["latency_ms"] for one in loner(trial, began + 0.1, began + 2.5)} == {None}
+    assert not any(
+        scene["segment"] == THIN_SEGMENT and 0.1 < scene["t"] - START - began < 2.5
         for scene in trial.record.scenes
-        if scene["segment"] == THIN_SEGMENT and 1 < scene["t"] - START - began < 2.5
     )
 
 

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/error.h"
+#include "replica/timing.h"
 #include "tests/replica/rig.h"
 
 namespace harborline::replica {
@@ -411,7 +412,7 @@ void vouch_across_a_cut(Rig& rig, const std::vector<int>& beyond) {
   for (const int node : beyond) rig.isolate(node);
   rig.run(2s);
   vouch(rig, 0);
-  rig.run(2s);
+  rig.run(kVouchWait + kAloneFor);
   EXPECT_FALSE(rig.at(0).passed_over(kRegion).empty());
 }
 
@@ -439,7 +440,7 @@ TEST(OldCopies, OneOfAPairThatAVouchPassedOverIsRememberedUntilItHearsOrIsRevoke
 TEST(OldCopies, MembersWithALeaseThatAVouchPassedOverAreRememberedUntilItEnds) {
   Rig rig(3);
   vouch_across_a_cut(rig, {1, 2});
-  rig.run(8s);
+  rig.run(500ms);
   EXPECT_TRUE(rig.at(0).passed_over(kRegion).empty());
 }
 
@@ -548,18 +549,21 @@ TEST(OpenBugs, ThreeMembersSurviveARestartAtTheMomentThatOneIsRevoked) {
 }
 
 TEST(OldCopies, ARevokedMemberGivesUpItsSeatAtOnceAndIsRememberedForItsLease) {
-  Rig rig(4, 1, 3);
-  rig.prefer({0, 1, 2});
-  rig.run(4s);
-  rig.isolate(2);
-  rig.revoked = {2};
-  rig.prefer({0, 1, 3});
-  rig.run(1s);
-  EXPECT_EQ(rig.members(), (std::set{0, 1, 3}));
-  rig.run(6s);
-  EXPECT_EQ(rig.at(0).passed_over(kRegion), std::vector{NodeId{2}});
-  rig.run(2s);
-  EXPECT_TRUE(rig.at(0).passed_over(kRegion).empty());
+  for (const int revoked : {0, 2}) {
+    Rig rig(4, 1, 3);
+    rig.prefer({0, 1, 2});
+    rig.run(4s);
+    rig.isolate(revoked);
+    rig.revoked = {revoked};
+    const int leader = revoked == 0 ? 1 : 0;
+    rig.prefer({leader, leader + 1, 3});
+    rig.run(kAloneFor);
+    EXPECT_EQ(rig.at(leader).passed_over(kRegion), std::vector<NodeId>(revoked == 0 ? 1 : 0, NodeId{0}))
+        << "only a leader has a lease";
+    rig.run(1s - kAloneFor);
+    EXPECT_EQ(rig.members(), (std::set{leader, leader + 1, 3}));
+    EXPECT_TRUE(rig.at(leader).passed_over(kRegion).empty());
+  }
 }
 
 }  // namespace

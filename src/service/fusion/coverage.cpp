@@ -314,11 +314,16 @@ void Coverage::note_takeover(Instant now) {
   await_members(now);
 }
 
+void Coverage::note_cut(Instant now) {
+  cut_until_ = now + kAwaitFor;
+  await_members(now);
+}
+
 void Coverage::note_rival(Instant now) {
   // The vehicles that it answers are not heard here, so how slow they were must last as long as the gap.
   recalled_listing_ = slowest_listing(now);
   relisted_by_ = now + incomplete_for(recalled_listing_);
-  rival_until_ = now + kAwaitFor;
+  note_cut(now);
   note_loss(now);
 }
 
@@ -340,7 +345,7 @@ bool Coverage::is_missing(const Witness& witness, Instant now) const {
   if (!witness.is_ours) return false;
   if (!witness.member.lacks_dossier)
     return now < awaited_until_ && witness.heard >= awaited_since_ && now > witness.say_until;
-  const Duration kept_for = now < rival_until_     ? kRememberedFor
+  const Duration kept_for = now < cut_until_       ? kRememberedFor
                             : now < awaited_until_ ? kReportedWithin + kAwaitFor
                                                    : kReportedWithin;
   return now >= witness.dossier_due && now - witness.heard <= kept_for;
@@ -368,7 +373,7 @@ std::vector<Member> Coverage::to_hand_on(Instant now) const {
     Member member = witness.member;
     member.silent += now - witness.heard;
     if (is_missing(witness, now) && member.silent <= kRememberedFor &&
-        (member.lacks_dossier || now < rival_until_))
+        (member.lacks_dossier || now < cut_until_))
       members.push_back(member);
   }
   return members;

@@ -70,7 +70,9 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
 
   // What the last leader heard after its last commit is gone, and the vehicles have yet to find this one.
   void note_takeover(Instant now);
-  // Another node may be answering some of them. Only such a fault is handed on to the next leader.
+  // Some of them may be cut off from this node. Only such a fault is handed on to the next leader.
+  void note_cut(Instant now);
+  // And another node may be answering those.
   void note_rival(Instant now);
   // Reports have been dropped in overload.
   void note_loss(Instant now);
@@ -180,7 +182,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
 
   Instant awaited_since_;  // Members last heard before this had stopped by themselves.
   Instant awaited_until_ = Instant::min();
-  Instant rival_until_ = Instant::min();
+  Instant cut_until_ = Instant::min();
   Instant took_over_ = tracker::kLongAgo;
   Instant gap_until_ = tracker::kLongAgo;
   Instant turns_until_ = tracker::kLongAgo;

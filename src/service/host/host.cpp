@@ -53,7 +53,6 @@ Host::Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const w
       router_(context_, registers_),
       door_(context_, key),
       feed_(context_),
-      stand_ins_(services()),
       relay_(context_, registers_, router_, door_),
       vitals_(now.mono),
       round_phase_(round_phase_of(self)) {}
@@ -107,12 +106,8 @@ void Host::on_disk_failed(std::string_view cause, Now now) {
 }
 
 void Host::retire(Now now) {
-  stand_ins_.retire();
   registers_.retire(now.mono);
   follow_registers(clock_.correct(now));
-  for (const replica::ReplicaStatus& status : registers_.status(now.mono)) {
-    if (!leaderships_.contains(status.route.region)) stand_ins_.follow(status.route);
-  }
 }
 
 void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) {
@@ -171,7 +166,7 @@ Instant Host::work(Now now) {
   }
   frames_wait_until_.reset();
 
-  Instant next = std::min({relay_.work(now.mono), stand_ins_.work(now), next_sweep_});
+  Instant next = std::min(relay_.work(now.mono), next_sweep_);
   for (const auto& [region, leadership] : leaderships_) {
     if (registers_.leading(region) == leadership->epoch()) next = std::min(next, leadership->work(now));
   }
@@ -201,7 +196,6 @@ void Host::follow_register(RegionId region, Now now) {
   }
   unservable_.erase(region);
   if (epoch) {
-    stand_ins_.give_up_loan(region);
     try {
       auto leadership = std::make_unique<Leadership>(services(), region, *epoch, round_phase_, now);
       leadership->publish_stored_flags(std::nullopt);
@@ -215,12 +209,9 @@ void Host::follow_register(RegionId region, Now now) {
     announce_serving(region, *epoch);
     leaderships_[region]->send_bulletin(now);
     release_kept(region, context_.self, now.mono);
-  } else if (const auto route = registers_.route(region); !route) {
-    stand_ins_.lose_seat(region);
-  } else if (route->leader) {
-    stand_ins_.follow(*route);
-    stand_ins_.borrow(*route->leader, region, {route->epoch});
-    if (registers_.follows(region, *route->leader)) stand_ins_.check_in(*route->leader, region, now.mono);
+  } else if (const auto route = registers_.route(region);
+             route && route->leader && registers_.follows(region, *route->leader)) {
+    check_ins_.send(*route->leader, region, true, now.mono);
   }
 }
 
@@ -284,7 +275,6 @@ void Host::sweep(Now now) {
     if (status.role == replica::Role::kFollower &&
         (sweeps_ + raw(status.route.region)) % kSweepsPerGreeting == 0)
       router_.greet_other_followers(status.route);
-    counters.regions_degraded += stand_ins_.stands_in(status.route.region, now.mono) ? 1 : 0;
   }
   counters.regions_backed_off = 0;
   for (const auto& [id, leadership] : leaderships_) {

@@ -3,11 +3,11 @@
 #include <memory>
 
 #include "host/balancer.h"
+#include "host/check_ins.h"
 #include "host/fleet_clock.h"
 #include "host/leadership.h"
 #include "host/relay.h"
 #include "host/report_queue.h"
-#include "host/stand_ins.h"
 #include "host/vitals.h"
 
 namespace harborline::host {
@@ -106,10 +106,10 @@ class Host : private replica::Environment {
   Router router_;
   Door door_;
   Feed feed_;
-  StandIns stand_ins_;
   Relay relay_;
   ReportQueue queue_;
   FleetClock clock_;
+  CheckIns check_ins_{context_, clock_};
   std::map<RegionId, peer::Bulletin> bulletins_;  // The latest of each region that is led elsewhere.
   Vitals vitals_;
   Duration round_phase_;

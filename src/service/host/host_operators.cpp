@@ -119,8 +119,6 @@ void Host::report_status(const Asker& asker, Now now) {
       replica.trouble = cause->second;
     if (const Leadership* led = leadership_of(replica.route.region))
       replica.serves_nobody = led->serves_nobody(now.mono);
-    if (stand_ins_.stands_in(replica.route.region, now.mono))
-      replica.trouble += ". Meanwhile it serves degraded scenes";
   }
   greet_quiet_members(context_, status);
   feed_.reply(asker, std::move(status));

@@ -1,23 +1,20 @@
 #include "host/leadership.h"
 
-#include "base/contains.h"
 #include "region/rhythm.h"
 #include "replica/timing.h"
 
 namespace harborline::host {
 namespace {
 
-// A follower is asked within a round of hearing its leader, and its silence is noticed within another.
-constexpr Duration kOutOfTouch = replica::kStranded - 2 * region::kRound;
+// A member that has left a question unanswered for this long may be cut off, and some vehicles with it.
+constexpr Duration kOutOfTouch = 2 * region::kRound;
+// Witnesses that fell silent with it are waited for this long. Longer rides out longer cuts, and waits for
+// more that have parked.
+constexpr Duration kCutLasts = 8s;
 // After an outage most vehicles are far from their dossiers, and their reports would fill the network that
 // must bring those. One in this many is enough to ask for a dossier. Fewer are later to give a vehicle
 // weight.
 constexpr std::uint64_t kReportsPerStray = 6;
-
-// A member that is cut off looks just like one that has stopped.
-bool is_silent(const replica::Peer& member, Instant now) {
-  return !member.version || member.only_heard || now - member.unheard_since().value_or(now) >= kOutOfTouch;
-}
 
 std::optional<DialWindow::Purpose> purpose_if_repeated(region::MessageKind kind) {
   using enum region::MessageKind;
@@ -38,15 +35,14 @@ void attest_time(const FleetClock& clock, Now now, Message& message) {
 Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now)
     : services_(services),
       id_(id),
-      block_{epoch},
+      epoch_(epoch),
       city_(services.context.cluster->city),
       model_(services.context.cluster->sensor_model),
       region_({*city_, model_, id, epoch, round_phase, services.registers.latest_restart(id)},
               services.registers.state(id), services.registers.last_commit_started(id), *this,
               services.context.counters.regions, now),
-      answerer_(services, id, *city_, Crowd::Server::kLeader),
+      answerer_(services, id, *city_),
       started_(now.mono) {
-  region_.use_block(block_.index);
   if (const auto past = region_.inherited_past()) services.clock.note_past(*past, now.mono);
   region_.expect_range(services.context.cluster->longest_range_m());
   answerer_.arrange(region_, now.mono);
@@ -82,83 +78,45 @@ void Leadership::settle(region::Finding finding) {
 }
 
 // One that the others can do without may have been replaced, and they stop marking their scenes for it.
-bool Leadership::may_answer(Instant now) const {
-  return now - services_.registers.last_commit_started(id_) < replica::kAloneFor ||
+bool Leadership::has_lease(Instant now) const {
+  return now - services_.registers.last_confirmed(id_) < replica::kAloneFor ||
          services_.registers.is_in_every_quorum(id_);
 }
 
-// The next leader would otherwise wait out a lease for each of those.
-void Leadership::stop(Now now) {
-  region_.stop_leading(members_in_touch_, now);
-  if (leaseless_.empty()) return;
-  const Epoch next{raw(epoch()) + 1};
-  peer::Message message;
-  message.mutable_leaseless()->set_next_epoch(raw(next));
-  for (const NodeId member : leaseless_) {
-    message.mutable_leaseless()->add_members(raw(member));
-    services_.router.inherit_farewell(member, id_, next);
-  }
-  for (const auto& [member, end] : lease_ends_) {
-    if (!contains(leaseless_, member)) services_.context.send(member, id_, message, Delivery::kOrdered);
-  }
+void Leadership::answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) {
+  if (!has_lease(now.mono)) return answerer_.abandon(waiters);
+  if (!std::ranges::all_of(waiters, &region::Waiter::stale)) uptake_.sent_fresh(scene.segment, scene.frame);
+  answerer_.answer(region_, scene, waiters, now);
 }
 
-bool Leadership::has_left(NodeId member) const { return services_.router.has_left(member, id_, epoch()); }
+void Leadership::stop(Now now) { region_.stop_leading(!had_rival_, now); }
 
-// No lease runs from later than the member's last answer, nor one of an earlier epoch from after this began.
-Instant Leadership::lease_end(const replica::Peer& member) const {
-  if (!member.may_be_active || member.fitness == replica::Fitness::kFailedDisk || has_left(member.node))
-    return Instant::min();
-  return std::max(member.last_well, started_) + replica::kSurelySilentAfter;
-}
-
-// One that has not heard of this epoch still tells its neighbours that they have all of the region's reports.
-void Leadership::wait_for_predecessors(Instant now) {
-  Instant until = Instant::min();
-  for (const replica::Peer& peer : services_.registers.all_peers(id_)) {
-    if (!peer.version && !has_left(peer.node)) until = std::max(until, peer.led_until + region::kAttestFor);
-  }
-  region_.hold_frames_until(until);
-  waits_for_predecessors_ = now < until;
-}
-
-// Returns when a member that is being asked now would count as silent.
-Instant Leadership::watch_members(Instant now) {
-  bool absent = std::ranges::any_of(services_.registers.passed_over(id_),
-                                    [this](NodeId node) { return !has_left(node); });
-  members_in_touch_ = !absent;
-  Instant next = Instant::max();
-  const auto peers = services_.registers.all_peers(id_);
-  leaseless_.clear();
-  for (const replica::Peer& peer : peers) {
-    lease_ends_[peer.node] = lease_end(peer);
-    if (has_left(peer.node) || now >= std::max(peer.last_well, started_) + replica::kSurelySilentAfter)
-      leaseless_.push_back(peer.node);
-    if (const auto since = peer.unheard_since(); since && now - *since < kOutOfTouch)
-      next = std::min(next, *since + kOutOfTouch);
-  }
-  for (const auto& [node, end] : lease_ends_) {
-    if (now >= end || has_left(node)) continue;
-    const auto peer = std::ranges::find(peers, node, &replica::Peer::node);
-    members_in_touch_ &= peer != peers.end() && !peer->is_late(now);
-    absent |= peer == peers.end() || is_silent(*peer, now);
-  }
-  if (!std::exchange(member_was_absent_, absent) && !absent) return next;
+// A leader that has not heard of this epoch goes on answering vehicles until its lease ends. At first it also
+// tells its neighbours that they have all of the region's reports.
+void Leadership::watch_predecessors(Instant now) {
+  const Instant led_until = services_.registers.others_led_until(id_);
+  region_.hold_frames_until(led_until + region::kAttestFor);
+  had_rival_ = now < led_until + replica::kSurelySilentAfter || !services_.registers.passed_over(id_).empty();
   if (now - started_ < replica::kLate) {
     region_.note_unheard_member(now);
   } else {
     region_.note_rival(now);
   }
-  return next;
+}
+
+void Leadership::watch_members(Instant now) {
+  const auto may_be_cut_off = [now](const replica::Peer& member) {
+    return member.may_be_active && member.fitness < replica::Fitness::kRetiring &&
+           now - member.last_well < kCutLasts &&
+           (member.only_heard || now - member.unheard_since().value_or(now) >= kOutOfTouch);
+  };
+  if (std::ranges::any_of(services_.registers.all_peers(id_), may_be_cut_off)) region_.note_cut(now);
 }
 
 void Leadership::follow_register(Now now) {
   if (!commit_pending_ || services_.registers.has_pending(id_)) return;
   commit_pending_ = false;
   watch_members(now.mono);
-  lender_.overtake_the_silent(services_.registers.peers(id_), !region_.has_majority(now.mono), now.mono);
-  for (const replica::Peer& follower : services_.registers.peers(id_)) lend_to(follower, now.mono);
-  follow_lender();
   region_.committed(now);
   answerer_.arrange(region_, now.mono);
   if (std::exchange(had_crowd_, has_crowd()) != has_crowd()) send_bulletin(std::nullopt);
@@ -166,23 +124,17 @@ void Leadership::follow_register(Now now) {
 
 Instant Leadership::work(Now now) {
   replica::Registers& registers = services_.registers;
+  if (had_rival_) watch_predecessors(now.mono);
   if (region_.asleep()) {
     region_.confirm(registers.last_commit_started(id_));
-    return std::min(watch_members(now.mono), region_.work(now));
+    return region_.work(now);
   }
-  const Instant confirmed = registers.last_confirmed(id_);
-  if (std::exchange(confirmed_, confirmed) < confirmed || member_was_absent_) watch_members(now.mono);
-  region_.still_leads(confirmed, now.mono);
-  if (waits_for_predecessors_) wait_for_predecessors(now.mono);
+  region_.still_leads(registers.last_confirmed(id_), now.mono);
   const Instant next = region_.work(now);
-  if (region_.needs_new_block()) {
-    lender_.take_next_block();
-    follow_lender();
-  }
   if (commit_pending_) return next;
   if (now.mono < region_.commit_due()) return std::min(next, region_.commit_due());
   if (!registers.can_propose(id_)) return next;
-  if (lender_.nearly_exhausted()) {
+  if (region_.needs_new_epoch()) {
     registers.renew_epoch(id_, now.mono);
     return next;
   }
@@ -199,8 +151,7 @@ void Leadership::publish_stored_flags(std::optional<SessionId> only) {
 void Leadership::send_bulletin(std::optional<Now> now) {
   peer::Message message;
   peer::Bulletin& bulletin = *message.mutable_bulletin();
-  bulletin.set_epoch(raw(block_.epoch));
-  bulletin.set_block(block_.index);
+  bulletin.set_epoch(raw(epoch_));
   if (now) attest_time(services_.clock, *now, bulletin);
   bulletin.set_vehicles(vehicles());
   bulletin.set_has_crowd(has_crowd());
@@ -210,51 +161,12 @@ void Leadership::send_bulletin(std::optional<Now> now) {
   }
 }
 
-void Leadership::on_borrow(NodeId from, const peer::Borrow& borrow, Instant now) {
-  const auto followers = services_.registers.peers(id_);
-  const auto follower = std::ranges::find(followers, from, &replica::Peer::node);
-  if (follower == followers.end()) return;
-  if (borrow.first_since_start() && std::exchange(last_newcomer_, borrow.nonce()) != borrow.nonce())
-    answerer_.reintroduce_vehicles(now);
-  borrowers_[from] = borrow.nonce();
-  lend_to(*follower, now);
-  follow_lender();
-}
-
-void Leadership::lend_to(const replica::Peer& follower, Instant now) {
-  const auto borrower = borrowers_.find(follower.node);
-  if (borrower == borrowers_.end()) return;
-  const auto lent = lender_.lend(follower, borrower->second, now);
-  if (!lent) return;
-  peer::Message message;
-  peer::Loan& loan = *message.mutable_loan();
-  loan.set_nonce(borrower->second);
-  loan.set_epoch(raw(epoch()));
-  loan.set_block(*lent);
-  borrowers_.erase(borrower);
-  services_.context.send(follower.node, id_, message, Delivery::kFleeting);
-}
-
 void Leadership::on_check_in(NodeId from, const peer::CheckIn& check_in, Now now) {
+  if (check_in.wants_vehicles()) answerer_.reintroduce_vehicles(now.mono);
   peer::Message message;
-  peer::Lease& lease = *message.mutable_lease();
-  lease.set_nonce(check_in.nonce());
-  attest_time(services_.clock, now, lease);
-  const auto followers = services_.registers.peers(id_);
-  if (const auto follower = std::ranges::find(followers, from, &replica::Peer::node);
-      follower != followers.end()) {
-    services_.router.note_return(from, id_, epoch());
-    std::erase(leaseless_, from);
-    const Instant since = std::min(follower->last_well, services_.registers.last_commit_started(id_));
-    lease.set_lasts((since + replica::kAloneFor - now.mono).count());
-  }
+  message.mutable_checked_in()->set_nonce(check_in.nonce());
+  attest_time(services_.clock, now, *message.mutable_checked_in());
   services_.context.send(from, id_, message, Delivery::kFleeting);
-}
-
-void Leadership::follow_lender() {
-  if (std::exchange(block_.index, lender_.own_block()) == lender_.own_block()) return;
-  region_.use_block(block_.index);
-  send_bulletin(std::nullopt);
 }
 
 }  // namespace harborline::host

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "host/answerer.h"
-#include "host/lender.h"
 #include "host/uptake.h"
 
 namespace harborline::host {
@@ -13,8 +12,8 @@ class Leadership : private region::Outlet {
   // Throws Error if the region's state can't be read.
   Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now);
 
-  // False once it has been without a quorum for too long.
-  bool may_answer(Instant now) const;
+  // False once it has been without a quorum for too long. One that slept may answer when it has woken.
+  bool takes_reports(Instant now) const { return has_lease(now) || region_.has_majority(now); }
   // Returns the region that the request is for, if it is not this one.
   std::optional<RegionId> serve(const wire::Request& request, const Caller& caller, Now now) {
     const std::optional<RegionId> elsewhere = answerer_.serve(region_, request, caller, now);
@@ -33,18 +32,14 @@ class Leadership : private region::Outlet {
   std::size_t vehicles() const { return answerer_.vehicles(); }
   bool has_crowd() const { return answerer_.has_crowd(); }
   void on_enlisted(NodeId spare, bool has_room, Instant now) { answerer_.on_enlisted(spare, has_room, now); }
-  void on_borrow(NodeId from, const peer::Borrow& borrow, Instant now);
   void on_check_in(NodeId from, const peer::CheckIn& check_in, Now now);
 
   bool serves_nobody(Instant now) const { return uptake_.serves_nobody(now); }
-  Epoch epoch() const { return block_.epoch; }
+  Epoch epoch() const { return epoch_; }
   region::Region& region() { return region_; }
 
  private:
-  void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override {
-    if (!std::ranges::all_of(waiters, &region::Waiter::stale)) uptake_.sent_fresh(scene.segment, scene.frame);
-    answerer_.answer(region_, scene, waiters, now);
-  }
+  void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override;
   void send(RegionId to, region::MessageKind kind, Bytes message, Now now) override;
   bool may_send_stray(Instant now) override;
   bool watched() const override { return services_.feed.wants_scenes(id_); }
@@ -55,36 +50,22 @@ class Leadership : private region::Outlet {
   void publish(const Record& record) override { services_.feed.publish(id_, record); }
   void settle(region::Finding finding) override;
 
-  bool has_left(NodeId member) const;
-  Instant lease_end(const replica::Peer& member) const;
-  void wait_for_predecessors(Instant now);
-  Instant watch_members(Instant now);
-  void lend_to(const replica::Peer& follower, Instant now);
-  void follow_lender();
+  bool has_lease(Instant now) const;
+  void watch_predecessors(Instant now);
+  void watch_members(Instant now);
 
   Services services_;
   RegionId id_;
-  Block block_;
+  Epoch epoch_;
   std::shared_ptr<const City> city_;
   trust::SensorModel model_;
   region::Region region_;
   Answerer answerer_;
   Uptake uptake_;
-  Lender lender_;
-  // The nonces of the followers that wait for a loan. They ask only once a second.
-  std::map<NodeId, std::uint64_t> borrowers_;
-  std::uint64_t last_newcomer_ = 0;  // Its nonce, which it repeats until it gets a loan.
-  bool commit_pending_ = false;
-  bool waits_for_predecessors_ = true;
   Instant started_;
-  Instant confirmed_;
-  // Until when each member, or former member, may answer vehicles if it is cut off.
-  std::map<NodeId, Instant> lease_ends_;
-  std::vector<NodeId> leaseless_;  // The members that hold no lease, as active ones or as standbys.
-  bool members_in_touch_ = false;
+  bool commit_pending_ = false;
   bool had_crowd_ = false;
-  // At the last look, so it may have answered vehicles since. At first that is the last leader.
-  bool member_was_absent_ = true;
+  bool had_rival_ = true;  // At the last look, so it may have answered vehicles since.
 };
 
 }  // namespace harborline::host

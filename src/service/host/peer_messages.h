@@ -48,14 +48,6 @@ struct Asker {
   void fields(auto& io) { io(node, lane, session, request, key); }
 };
 
-// One block of an epoch's frame numbers.
-struct Block {
-  Epoch epoch{};
-  std::uint8_t index = 0;
-
-  auto operator<=>(const Block&) const = default;
-};
-
 peer::Message mail_message(RegionId from, Epoch epoch, ByteView body);
 peer::Message reply_message(SessionId session, ByteView reply);
 peer::Message locate_message(Lane asker);

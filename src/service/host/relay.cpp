@@ -10,8 +10,6 @@ namespace {
 constexpr std::size_t kMostKept = 2048;
 // Fewer spare a slow leader more, and fail a crowd whose datagrams don't reach it.
 constexpr std::ptrdiff_t kMostCopiesUnanswered = 48;
-// Copies of copies would multiply among nodes whose routes are out of date.
-constexpr std::uint8_t kMostHopsToFanOut = 1;
 // A report that has waited this long at a front shows a leader that is behind, or gone if it has sent nothing
 // either. Less finds a dead one sooner, and deposes more that only stalled.
 constexpr Duration kOverdue = 30ms;
@@ -19,6 +17,9 @@ constexpr Duration kOverdue = 30ms;
 constexpr Duration kLeastBatchGap = 8ms;
 // Keeps a front's link to each follower open, and the network's path warm, for the takeover.
 constexpr Duration kGreetEvery = 1s;
+// A front tells of what it sheds for this long after it last heard the leader, since it may itself have
+// stalled.
+constexpr Duration kLongestStall = 8s;
 
 }  // namespace
 
@@ -29,9 +30,7 @@ void Relay::pass_on(PendingReport report, Instant now) {
   if (fronts_for(region, now)) return pass_on_as_front(std::move(report), now);
   if (const auto seat = context_.lane.has(region) ? registers_.route(region) : std::nullopt)
     return pass_on_as_member(std::move(report), *seat, now);
-  const peer::Message message = report_message(report, false, std::nullopt, now);
-  if (report.caller.hops > kMostHopsToFanOut) return router_.send(region, message, Delivery::kFleeting, now);
-  router_.relay(region, message, now);
+  router_.send(region, report_message(report, false, std::nullopt, now), Delivery::kFleeting, now);
 }
 
 void Relay::pass_on_as_member(PendingReport report, const Route& seat, Instant now) {
@@ -84,8 +83,7 @@ Instant Relay::tell_of_shed(RegionId region, Front& front, Instant now) {
   front.told_of_shed = now;
   peer::Message message;
   message.mutable_shed();
-  // Its own stall may be why it has not heard from the leader lately.
-  if (now - front.heard < replica::kAloneFor) router_.send(region, message, Delivery::kOrdered, now);
+  if (now - front.heard < kLongestStall) router_.send(region, message, Delivery::kOrdered, now);
   return Instant::max();
 }
 
@@ -196,8 +194,8 @@ void Relay::on_recruit(NodeId leader, const peer::Recruit& recruit, Instant now)
   tell_followers(route, locate_message(context_.lane));
 }
 
-// Once its leader has been silent for long it relays as any spare does, to every member, since one may be
-// standing in. One that has just been given a seat is a follower like any other.
+// Once its leader has been silent for long it relays as any spare does. One that has just been given a seat
+// is a follower like any other.
 bool Relay::fronts_for(RegionId region, Instant now) const {
   const auto front = fronts_.find(region);
   return front != fronts_.end() && now - front->second.heard < replica::kStranded && !is_member(region);

@@ -72,15 +72,6 @@ bool Router::may_send_unhurried(RegionId region, DialWindow::Purpose purpose, In
   return to && dials_.admit(*to, purpose, now);
 }
 
-void Router::relay(RegionId region, const peer::Message& report, Instant now) {
-  send(region, report, Delivery::kFleeting, now);
-  const Known& entry = known(region);
-  if (entry.unanswered_probes <= kProbesOfTheMembers) return;
-  for (const NodeId member : entry.route.members) {
-    if (member != likeliest_leader(entry.route)) context_.send(member, region, report, Delivery::kFleeting);
-  }
-}
-
 void Router::answered(Known& entry) {
   entry.unanswered_probes = 0;
   unanswered_.erase(entry.route.region);

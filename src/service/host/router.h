@@ -27,25 +27,9 @@ class Router {
   void look_for(RegionId region, Instant now);
   // Whether mail that its sender repeats anyway may go now, or must wait its turn for a link.
   bool may_send_unhurried(RegionId region, DialWindow::Purpose purpose, Instant now);
-  // A report, likewise. While the leader stays silent it goes to each other member too, as one may stand in.
-  void relay(RegionId region, const peer::Message& report, Instant now);
 
   // The region's leader has sent this node something.
   void heard(RegionId region, Epoch epoch, NodeId leader);
-  void note_farewell(NodeId node, RegionId region, Epoch epoch) {
-    farewells_[{node, region}] = {epoch, true};
-  }
-  // The leader of the epoch before says that the node holds no lease. It may have got one here since.
-  void inherit_farewell(NodeId node, RegionId region, Epoch epoch) {
-    if (Farewell& known = farewells_[{node, region}]; known.epoch < epoch) known = {epoch, true};
-  }
-  void note_return(NodeId node, RegionId region, Epoch epoch) { farewells_[{node, region}] = {epoch, false}; }
-  // Only the node's own word shows that, or the last leader's. A firewall refuses a connection just as a
-  // stopped node's machine does.
-  bool has_left(NodeId node, RegionId region, Epoch epoch) const {
-    const auto found = farewells_.find({node, region});
-    return found != farewells_.end() && found->second.epoch == epoch && found->second.stands;
-  }
   void learn(NodeId from, const Route& route, Instant now);
   void link_lost(NodeId peer);
   // Tells the regions around a new leader's where it is.
@@ -68,11 +52,6 @@ class Router {
     std::size_t next_unlinked = 0;
   };
 
-  struct Farewell {
-    Epoch epoch{};
-    bool stands = false;
-  };
-
   Known& known(RegionId region);
   void answered(Known& entry);
   void search(const Route& best, std::uint32_t unanswered_probes, Instant now);
@@ -82,7 +61,6 @@ class Router {
   const replica::Registers& registers_;
   absl::btree_map<RegionId, Known> known_;
   absl::btree_set<RegionId> unanswered_;
-  absl::btree_map<std::pair<NodeId, RegionId>, Farewell> farewells_;
   DialWindow dials_;
   Instant next_look_;
 };

@@ -11,11 +11,6 @@ namespace harborline::region {
 inline constexpr int kEpochBits = 25;
 inline constexpr int kCounterBits = 28;  // A month of the busiest segment's frames.
 inline constexpr std::uint32_t kCounterLimit = 1U << kCounterBits;
-// An epoch's counters come in blocks, each of which one node uses. One lasts a lone follower eleven hours.
-// Larger ones last it longer, and use up an epoch in fewer of its followers' faults.
-inline constexpr int kBlockBits = 22;
-inline constexpr std::uint32_t kBlockSize = 1U << kBlockBits;
-inline constexpr std::uint32_t kBlockCount = kCounterLimit / kBlockSize;
 
 inline FrameNumber frame_number(Epoch epoch, std::uint32_t counter) {
   invariant(raw(epoch) < 1U << kEpochBits && counter < kCounterLimit, "a frame number fits its 53 bits");

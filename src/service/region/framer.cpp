@@ -3,6 +3,12 @@
 #include "region/rhythm.h"
 
 namespace harborline::region {
+namespace {
+
+// The epoch is renewed with this many numbers left, which last the busiest segment over an hour.
+constexpr std::uint32_t kSpareFrames = 1U << 19;
+
+}  // namespace
 
 Framer::Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& counters)
     : epoch_(epoch), counters_(counters) {
@@ -20,15 +26,6 @@ void Framer::await(SegmentId segment, Waiter waiter) { stream_of(segment).waiter
 void Framer::note_lack(SegmentId segment, Instant until) {
   Instant& lacks_until = stream_of(segment).lacks_until;
   lacks_until = std::max(lacks_until, until);
-}
-
-void Framer::use_block(std::uint32_t block) {
-  for (Stream& stream : streams_) {
-    invariant(stream.counter <= block * kBlockSize, "a segment's frame numbers only rise");
-    stream.counter = block * kBlockSize;
-  }
-  counter_limit_ = (block + 1) * kBlockSize;
-  nearly_exhausted_ = false;
 }
 
 Instant Framer::Stream::due(bool watched) const {
@@ -63,7 +60,7 @@ void Framer::cut(Stream& stream, fusion::Engine& engine, FrameMarks marks, Outle
   // The last frame before a publication is due serves for it, which saves cutting one for the feed alone.
   const bool publishing = stream.next_publication < stream.next_cut;
   if (publishing) stream.next_publication = stream.next_cut + kFeedGap - kFrameGap;
-  if (stream.counter + 1 == counter_limit_) {
+  if (stream.counter + 1 == kCounterLimit) {
     stream.waiters.clear();
     return;
   }
@@ -82,7 +79,7 @@ void Framer::cut(Stream& stream, fusion::Engine& engine, FrameMarks marks, Outle
   scene.degraded = marks.degraded;
   const bool misdated = marks.misdated || scene.time - now.wall > kMostMisdating;
   frame.stale = marks.stale || misdated;
-  nearly_exhausted_ |= counter_limit_ - stream.counter < kBlockSize / 8;
+  nearly_exhausted_ |= kCounterLimit - stream.counter < kSpareFrames;
   ++counters_.frames;
 
   if (!stream.waiters.empty()) {

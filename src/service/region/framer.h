@@ -33,8 +33,6 @@ class Framer {
   // When the segment's frame was cut, if that was here and lately.
   std::optional<Instant> cut_at(SegmentId segment, FrameNumber frame) const;
 
-  // Confines the counters to a block above any that they have reached.
-  void use_block(std::uint32_t block);
   // The counters are running out.
   bool nearly_exhausted() const { return nearly_exhausted_; }
   Duration take_slowest_answer() { return std::exchange(slowest_answer_, {}); }
@@ -62,7 +60,6 @@ class Framer {
   Epoch epoch_;
   Counters& counters_;
   std::vector<Stream> streams_;
-  std::uint32_t counter_limit_ = kCounterLimit;
   bool nearly_exhausted_ = false;
   bool any_empty_ = false;
   Duration slowest_answer_{};

@@ -47,7 +47,6 @@ void Region::send_stray(const fusion::Arrival& arrival, std::optional<RegionId> 
 }
 
 void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> likely_holder, Now now) {
-  if (setup_.stands_in) return;
   pb::ForHolder& message = *envelope.mutable_for_holder();
   const VehicleId vehicle{message.vehicle()};
   Held* held = custody_.is_superseded(vehicle) ? nullptr : holdings_.find(vehicle);

@@ -107,7 +107,7 @@ void Replica::on_prepare(const Sender& sender, const pb::Prepare& prepare) {
   if (prepare.wants_working_state()) write(copy_.working_keys(), state(), *promise.mutable_working_state());
   for (const NodeId member : other_members()) {
     const Duration since = context_.now - last_append_of(member);
-    if (since >= kServed) continue;
+    if (since >= kSurelySilentAfter) continue;
     pb::Absence& absence = *promise.add_since_appends();
     absence.set_node(raw(member));
     absence.set_silent_ms(since / 1ms);

@@ -83,7 +83,10 @@ void Replica::plan(Leading& leading) {
     leading.roll_call.reset();
     return;
   }
-  if (leading.roll_call) return;
+  // Only the members that confirmed an earlier leader can tell a later one of its lease.
+  const bool keeps_members = context_.now < others_led_until() + kSurelySilentAfter &&
+                             std::ranges::none_of(leading.peers, &Peer::is_revoked);
+  if (leading.roll_call || keeps_members) return;
   const std::vector<Move> moves = choose_moves(
       context_.self, leading.peers, {region_, preferred_, context_.environment.layout()}, context_.now);
   if (moves.empty() || self().fitness != Fitness::kFit) {
@@ -132,14 +135,12 @@ void Replica::try_change(Leading& leading) {
       votes.push_back(peer.vote());
   }
   if (!changing.done().roster.is_quorum(votes) || self().fitness != Fitness::kFit) return;
-  // A revoked member leaves at once, and may answer vehicles until its lease ends.
+  // A revoked member leaves at once, so the state must tell the next members of a lease that still runs.
   Changes changes;
   for (const Peer& peer : leading.peers) {
-    if (peer.node != move->leaving || !peer.is_revoked || !peer.may_be_active ||
-        context_.now - peer.last_well >= kSurelySilentAfter)
-      continue;
+    if (peer.version || context_.now >= peer.led_until + kSurelySilentAfter) continue;
     changes.push_back({{Table::kPassedOver, raw(peer.node)}, encode(true)});
-    leading.leases_from = std::max(leading.leases_from, peer.last_well);
+    leading.leases_from = std::max(leading.leases_from, peer.led_until);
   }
   if (joining) leading.peers.push_back(*joining);
   leading.invitations = 0;

@@ -38,10 +38,10 @@ struct Peer {
   Instant remind_at;
   Instant refresh_at;  // When it is next asked, if it is a standby.
   Instant late_until;
-  Instant led_until = Instant::min();  // No commit that it made as an earlier leader began after this.
+  Instant led_until = Instant::min();  // No quorum confirmed it as an earlier leader after this.
   bool told_standby = false;           // By the latest Append, with no promotion since.
-  bool may_be_active = true;           // In its own belief, so it may answer vehicles if it is cut off.
-  bool only_heard = false;  // It is fit to answer them and has spoken, but may not hear this leader.
+  bool may_be_active = true;           // In its own belief.
+  bool only_heard = false;             // It has recovered and has spoken, but may not hear this leader.
   bool is_revoked = false;
   Fitness fitness{};
   Instant last_well;                    // When it last answered with a sound disk.

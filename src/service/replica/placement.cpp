@@ -68,11 +68,7 @@ std::vector<NodeId> guests(const std::vector<Peer>& peers, const Choice& choice,
   for (const Peer& peer : peers) {
     const bool rest_steady = std::ranges::all_of(
         peers, [&](const Peer& other) { return &other == &peer || other.is_steady(now); });
-    // It may be answering vehicles alone, which a later leader would not know once it was off the roster.
-    const bool may_answer =
-        peer.may_be_active && !peer.is_answering(now) && now - peer.last_well < kSurelySilentAfter;
-    if (rest_steady && !may_answer && claim_of(peer.node, choice) != Claim::kMember)
-      nodes.push_back(peer.node);
+    if (rest_steady && claim_of(peer.node, choice) != Claim::kMember) nodes.push_back(peer.node);
   }
   std::ranges::stable_sort(nodes, std::greater{}, [&](NodeId node) {
     return std::pair(claim_of(node, choice), rank_of(node, choice.preferred));

@@ -26,7 +26,7 @@ void Replica::poll(Leading& leading) {
   count_echoes(leading, context_.now);  // A sole member needs none.
 }
 
-// To a successor and to a member that might answer alone, it counts as an Append does.
+// To a successor, it counts as an Append does.
 void Replica::on_poll(NodeId from, const pb::Poll& poll) {
   if (Epoch{poll.epoch()} < promise_) return;
   appended_at_[from] = context_.now;
@@ -57,6 +57,15 @@ void Replica::count_echoes(Leading& leading, Instant sent) {
 Instant Replica::last_confirmed() const {
   const auto* leading = std::get_if<Leading>(&role_);
   return leading ? std::max(leading->confirmed_at, last_commit_started()) : Instant{};
+}
+
+// One that has told this leader its version has stopped leading.
+Instant Replica::others_led_until() const {
+  Instant until = Instant::min();
+  for (const Peer& peer : all_peers()) {
+    if (!peer.version) until = std::max(until, peer.led_until);
+  }
+  return until;
 }
 
 }  // namespace harborline::replica

@@ -165,6 +165,10 @@ Instant Registers::last_confirmed(RegionId region) const {
   return slots_.at(region)->replica.last_confirmed();
 }
 
+Instant Registers::others_led_until(RegionId region) const {
+  return slots_.at(region)->replica.others_led_until();
+}
+
 void Registers::renew_epoch(RegionId region, Instant now) {
   act(region, now, [](Replica& replica) { replica.renew_epoch(); });
 }

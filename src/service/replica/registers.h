@@ -78,6 +78,8 @@ class Registers {
   Instant last_commit_started(RegionId region) const;
   // While leading: no later epoch had a quorum then. It runs ahead of commits that wait for slow disks.
   Instant last_confirmed(RegionId region) const;
+  // While leading: no quorum has since confirmed a member that may still take itself for the leader.
+  Instant others_led_until(RegionId region) const;
   // While leading: takes over afresh, for a new epoch.
   void renew_epoch(RegionId region, Instant now);
   // While leading: what is known of the active followers.

@@ -55,6 +55,7 @@ class Replica {
   bool has_pending() const;
   Instant last_commit_started() const;
   Instant last_confirmed() const;
+  Instant others_led_until() const;
   void renew_epoch();
   std::span<const Peer> peers() const;
   std::span<const Peer> all_peers() const;

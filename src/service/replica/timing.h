@@ -56,14 +56,14 @@ inline constexpr Duration kLongestBusySpell = 700ms;
 // the next leader more than its steady load, so without a calm an overloaded region is passed round for ever.
 inline constexpr Duration kCalm = 15s;
 // A follower that has heard no leader for this long, and can elect none, counts as stranded. It must exceed a
-// takeover, and the time in which a leader that is alive notices the follower's silence.
+// takeover.
 inline constexpr Duration kStranded = 400ms;
-// A member with no quorum answers vehicles for at most this long after the last commit that it had a part in.
-// Nothing tells a dead member from one that is cut off, so the rest mark their scenes for as long. Longer
-// serves a region through more of an outage, and marks more scenes for each crash.
-inline constexpr Duration kAloneFor = 8s;
-// The rest wait this much longer, for the drift of clocks and for the frames that were still to be cut.
-inline constexpr Duration kSurelySilentAfter = kAloneFor + 100ms;
+// A leader's lease: it answers vehicles for this long after a quorum last confirmed it. Nothing tells a dead
+// leader from one that is cut off, so its successor marks its scenes for as long. Longer gives degraded
+// scenes through more of an outage, and marks more scenes for each crash.
+inline constexpr Duration kAloneFor = 600ms;
+// The successor waits this much longer, for the drift of clocks.
+inline constexpr Duration kSurelySilentAfter = kAloneFor + 20ms;
 // How often an unanswered request is repeated. Shorter heals sooner, and sends more to dead nodes.
 inline constexpr Duration kRetry = 50ms;
 // The same for a replica that has backed off. Longer is later to find that a fault is over.

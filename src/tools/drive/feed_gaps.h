@@ -8,9 +8,9 @@
 
 namespace harborline::drive {
 
-// Each block of frame numbers is used by one leader, or one follower that answers alone.
+// An epoch's frame numbers are used by one leader.
 inline bool have_one_maker(FrameNumber one, FrameNumber other) {
-  return raw(one) >> region::kBlockBits == raw(other) >> region::kBlockBits;
+  return raw(one) >> region::kCounterBits == raw(other) >> region::kCounterBits;
 }
 
 // Measures what the feed lost. One leader's scenes are numbered, so each that is missing between two counts.

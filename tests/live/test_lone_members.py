@@ -1,17 +1,16 @@
-"""Followers that are left alone answer with borrowed frame numbers, which must mislead nobody."""
+"""A member that is left alone answers no vehicle without a lease, and keeps none from the others."""
 
 import time
 
 import pytest
 from convoy import START
 from network import VEHICLES, WiredCluster
-from platoons import THIN_SEGMENT, Platoons
+from platoons import Platoons
 from promises import is_fresh
 from rig import Cluster
 from trial import Trial, end
 
-COUNTER_BITS = 28
-# A follower that was slow to come back is lent nothing until it has kept up for this long.
+# A follower that was slow to come back is steady once it has kept up for this long.
 STEADY_S = 2.3
 
 
@@ -34,10 +33,8 @@ def loners(trial, since, until):
     ]
 
 
-def assert_stood_in(trial, since, until):
-    deliveries = loners(trial, since, until)
-    answered = [one for one in deliveries if one["latency_ms"]]
-    assert len(answered) > 0.8 * len(deliveries) and all(one["degraded"] for one in answered)
+def assert_unanswered(trial, since, until):
+    assert {one["latency_ms"] for one in loners(trial, since, until)} == {None}
 
 
 def assert_trusted_again(trial, since, until):
@@ -45,7 +42,7 @@ def assert_trusted_again(trial, since, until):
     assert sum(map(is_fresh, deliveries)) > 0.8 * len(deliveries)
 
 
-def test_vehicles_that_heard_a_cut_off_follower_take_the_leaders_frames_again(cluster, traffic):
+def test_vehicles_that_reached_only_a_cut_off_follower_take_the_leaders_frames_again(cluster, traffic):
     cuts = []
     with Trial(cluster, traffic) as trial:
         for second, rank in ((2.3, 1), (8, 2)):
@@ -57,7 +54,7 @@ def test_vehicles_that_heard_a_cut_off_follower_take_the_leaders_frames_again(cl
             cuts.append((began, trial.drive.elapsed()))
     trial.assert_promises_kept()
     for began, healed in cuts:
-        assert_stood_in(trial, began + 1, healed - 0.3)
+        assert_unanswered(trial, began + 1, healed - 0.3)
         assert_trusted_again(trial, healed + 1, healed + 3)
 
 
@@ -72,11 +69,11 @@ def test_three_members_that_are_each_alone_never_share_a_number(cluster, traffic
                 time.sleep(2)
         healed = trial.drive.elapsed()
     trial.assert_promises_kept()
-    assert any(one["degraded"] for one in loners(trial, 3, healed) if one["latency_ms"])
+    assert any(one["degraded"] for one in loners(trial, 2.3, healed) if one["latency_ms"])
     assert_trusted_again(trial, healed + 2, healed + 5)
 
 
-def test_a_follower_that_restarts_alone_has_forgotten_its_loan(cluster, traffic):
+def test_a_follower_that_restarts_alone_still_answers_nothing(cluster, traffic):
     with Trial(cluster, traffic) as trial:
         trial.at(2.3)
         *others, follower = trial.replicas("loner0")
@@ -88,17 +85,11 @@ def test_a_follower_that_restarts_alone_has_forgotten_its_loan(cluster, traffic)
             cluster.start_missing()
             trial.at(killed + 2)
     trial.assert_promises_kept()
-    assert_stood_in(trial, began + 1, began + 2.2)
-    alone = [
-        scene
-        for scene in trial.record.scenes
-        if scene["segment"] == THIN_SEGMENT and scene["degraded"] and 1 < scene["t"] - START - began < 2.2
-    ]
-    assert alone and all(scene.get("truncated") for scene in alone)
-    assert {one["latency_ms"] for one in loners(trial, killed, killed + 1.7)} == {None}
+    assert_unanswered(trial, began + 1, began + 2.2)
+    assert_unanswered(trial, killed, killed + 1.7)
 
 
-def test_a_leader_that_has_lent_every_block_takes_a_new_epoch_and_lends_again(tmp_path):
+def test_a_follower_that_keeps_restarting_costs_no_scene(tmp_path):
     traffic = Platoons(tmp_path, seconds=71, count=2)
     with Cluster(tmp_path, traffic.city, nodes=3) as cluster:
         with Trial(cluster, traffic) as trial:
@@ -113,5 +104,5 @@ def test_a_leader_that_has_lent_every_block_takes_a_new_epoch_and_lends_again(tm
             trial.at(began + 2.5)
             cluster.run("up")
         trial.assert_promises_kept()
-    assert len({one["frame"] >> COUNTER_BITS for one in loners(trial, 1, 60) if one["latency_ms"]}) > 1
-    assert_stood_in(trial, began + 1, began + 2.2)
+    assert_trusted_again(trial, 1, 60)
+    assert_unanswered(trial, began + 1, began + 2.2)
