@@ -129,6 +129,7 @@ Instant Leadership::work(Now now) {
     region_.confirm(registers.last_commit_started(id_));
     return region_.work(now);
   }
+  region_.led_until(registers.led_until(id_));
   region_.still_leads(registers.last_confirmed(id_), now.mono);
   const Instant next = region_.work(now);
   if (commit_pending_) return next;

@@ -75,7 +75,12 @@ void Replica::withdraw() {
 
 // What came before this process started is forgotten.
 Instant Replica::last_append_of(NodeId node) {
-  return appended_at_.try_emplace(node, context_.started).first->second;
+  return appended_at_.try_emplace(node, context_.started + kFarAllowance).first->second;
+}
+
+void Replica::note_question(NodeId leader, bool far) {
+  const Instant counts_from = std::max(last_append_of(leader), context_.now + (far ? kFarAllowance : 0s));
+  appended_at_[leader] = counts_from;
 }
 
 void Replica::on_prepare(const Sender& sender, const pb::Prepare& prepare) {
@@ -110,7 +115,7 @@ void Replica::on_prepare(const Sender& sender, const pb::Prepare& prepare) {
     if (since >= kSurelySilentAfter) continue;
     pb::Absence& absence = *promise.add_since_appends();
     absence.set_node(raw(member));
-    absence.set_silent_ms(since / 1ms);
+    absence.set_silent_ms(std::chrono::floor<std::chrono::milliseconds>(since).count());
   }
   if (is_paced) {
     const int kilobytes = static_cast<int>(reply.ByteSizeLong() / 1000);

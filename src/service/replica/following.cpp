@@ -66,7 +66,7 @@ void Replica::on_append(NodeId from, const pb::Append& append) {
   const Epoch epoch{append.alive().epoch()};
   if (epoch < promise_) return refuse(from, epoch);
   granted_.reset();
-  appended_at_[from] = context_.now;
+  note_question(from, append.far());
   hear_leader(from, append.alive(), kSilence);
   stand_backoff_ = {};
   // The region is served again, so a vouch that still waits would only let a later cut fork it.

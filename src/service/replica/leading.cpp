@@ -133,6 +133,7 @@ void Replica::write_record(Changes changes) {
 void Replica::start_commit(Leading& leading, bool proposed) {
   store_commit();
   ++leading.beat;
+  leading.far = leading.confirmed_in >= kFar;
   leading.pending = {context_.now, proposed};
 }
 
@@ -157,6 +158,7 @@ void Replica::count_acks(Leading& leading) {
   if (!membership_.is_quorum(votes)) return;
   if (!leading.last_commit_started) note(fmt::format("leads, in epoch {}", raw(promise_)));
   leading.last_commit_started = leading.pending->started;
+  confirm(leading, leading.pending->started, leading.far);
   // The host could propose nothing while its commit was pending, and must not pass for idle.
   if (leading.pending->proposed)
     leading.last_proposed = std::max(leading.last_proposed, context_.now - kStall);
@@ -243,6 +245,7 @@ void Replica::ask(Leading& leading, Peer& peer, bool with_changes) {
   peer.remind_at = context_.now + retry_after(unrest_.backoff(context_.now));
   append.set_serial(peer.serial);
   append.set_beat(leading.beat);
+  append.set_far(leading.far);
   *append.mutable_committed() = committed_;
   append.set_confirms(leading.pending && leading.pending->confirms);
   if (peer.life && may_admit(peer, leading)) append.set_admits(*peer.life);

@@ -30,15 +30,16 @@ struct Peer {
   std::uint64_t answered_serial = 0;
   Duration answered_in{};  // Of the latest that had changes.
   Instant polled_at{-1h};
-  Instant reached_at{-1h};    // When the latest Append or poll that it has answered was sent.
-  Instant confirmed_at{-1h};  // The same for a poll, if it had recovered.
-  Instant late_at;            // Later where its fellows are slow too.
-  Instant slow_at;            // The same, whatever they do.
+  Instant reached_at{-1h};        // When the latest Append or poll that it has answered was sent.
+  Instant confirmed_at{-1h};      // The same for a poll, if it had recovered.
+  Instant far_confirmed_at{-1h};  // And for one that said `far`.
+  Instant late_at;                // Later where its fellows are slow too.
+  Instant slow_at;                // The same, whatever they do.
   Instant slow_until;
   Instant remind_at;
   Instant refresh_at;  // When it is next asked, if it is a standby.
   Instant late_until;
-  Instant led_until = Instant::min();  // No quorum confirmed it as an earlier leader after this.
+  Instant led_until = Instant::min();  // Its own `led_until`, as an earlier leader, is no later.
   bool told_standby = false;           // By the latest Append, with no promotion since.
   bool may_be_active = true;           // In its own belief.
   bool only_heard = false;             // It has recovered and has spoken, but may not hear this leader.

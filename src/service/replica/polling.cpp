@@ -18,18 +18,19 @@ void Replica::poll(Leading& leading) {
   pb::Message message;
   message.mutable_poll()->set_epoch(raw(promise_));
   message.mutable_poll()->set_sent_us(context_.now.time_since_epoch().count());
+  message.mutable_poll()->set_far(leading.far);
   for (Peer& peer : leading.peers) {
     if (!peer.may_be_active && !peer.asked_at) continue;
     peer.polled_at = context_.now;
     send(peer.node, message);
   }
-  count_echoes(leading, context_.now);  // A sole member needs none.
+  count_echoes(leading, context_.now, leading.far);  // A sole member needs none.
 }
 
 // To a successor, it counts as an Append does.
 void Replica::on_poll(NodeId from, const pb::Poll& poll) {
   if (Epoch{poll.epoch()} < promise_) return;
-  appended_at_[from] = context_.now;
+  note_question(from, poll.far());
   leader_heard_ = std::max(leader_heard_, context_.now);
   pb::Message reply;
   *reply.mutable_echo() = poll;
@@ -43,15 +44,30 @@ void Replica::on_echo(Leading& leading, const Sender& sender, const pb::Poll& ec
   peer->reached_at = std::max(peer->reached_at, sent);
   if (sender.vote() != Vote{sender.node}) return;
   peer->confirmed_at = std::max(peer->confirmed_at, sent);
-  count_echoes(leading, sent);
+  if (echo.far()) peer->far_confirmed_at = std::max(peer->far_confirmed_at, sent);
+  count_echoes(leading, sent, echo.far());
 }
 
-void Replica::count_echoes(Leading& leading, Instant sent) {
+void Replica::count_echoes(Leading& leading, Instant sent, bool far) {
   std::vector votes{self().vote()};
   for (const Peer& peer : leading.peers) {
-    if (peer.confirmed_at >= sent) votes.push_back({peer.node});
+    if (peer.confirmed_at < sent) continue;
+    votes.push_back({peer.node});
+    far &= peer.far_confirmed_at >= sent;
   }
-  if (membership_.is_quorum(votes)) leading.confirmed_at = std::max(leading.confirmed_at, sent);
+  if (membership_.is_quorum(votes)) confirm(leading, sent, far);
+}
+
+void Replica::confirm(Leading& leading, Instant sent, bool far) const {
+  if (leading.pending && leading.confirmed_at < leading.pending->started && sent >= leading.pending->started)
+    leading.confirmed_in = context_.now - leading.pending->started;
+  leading.confirmed_at = std::max(leading.confirmed_at, sent);
+  if (far) leading.far_confirmed_at = std::max(leading.far_confirmed_at, sent);
+}
+
+Instant Replica::led_until() const {
+  const auto& leading = std::get<Leading>(role_);
+  return std::max(leading.confirmed_at, leading.far_confirmed_at + kFarAllowance);
 }
 
 Instant Replica::last_confirmed() const {

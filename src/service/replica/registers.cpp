@@ -165,6 +165,8 @@ Instant Registers::last_confirmed(RegionId region) const {
   return slots_.at(region)->replica.last_confirmed();
 }
 
+Instant Registers::led_until(RegionId region) const { return slots_.at(region)->replica.led_until(); }
+
 Instant Registers::others_led_until(RegionId region) const {
   return slots_.at(region)->replica.others_led_until();
 }

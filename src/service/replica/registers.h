@@ -78,7 +78,9 @@ class Registers {
   Instant last_commit_started(RegionId region) const;
   // While leading: no later epoch had a quorum then. It runs ahead of commits that wait for slow disks.
   Instant last_confirmed(RegionId region) const;
-  // While leading: no quorum has since confirmed a member that may still take itself for the leader.
+  // While leading: any successor will take it to have led until then, which may be yet to come.
+  Instant led_until(RegionId region) const;
+  // While leading: the same of the members that may still take themselves for the leader.
   Instant others_led_until(RegionId region) const;
   // While leading: takes over afresh, for a new epoch.
   void renew_epoch(RegionId region, Instant now);

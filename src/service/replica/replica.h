@@ -55,6 +55,7 @@ class Replica {
   bool has_pending() const;
   Instant last_commit_started() const;
   Instant last_confirmed() const;
+  Instant led_until() const;
   Instant others_led_until() const;
   void renew_epoch();
   std::span<const Peer> peers() const;
@@ -157,6 +158,7 @@ class Replica {
   void ask_for_promise(const Standing& standing, NodeId node);
   void withdraw();
   Instant last_append_of(NodeId node);
+  void note_question(NodeId leader, bool far);
   void on_prepare(const Sender& sender, const pb::Prepare& prepare);
   void on_promise(Standing& standing, const Sender& sender, const pb::Promise& promise);
   void count_promises(Standing& standing, bool is_news);
@@ -193,7 +195,8 @@ class Replica {
   void poll(Leading& leading);
   void on_poll(NodeId from, const pb::Poll& poll);
   void on_echo(Leading& leading, const Sender& sender, const pb::Poll& echo);
-  void count_echoes(Leading& leading, Instant sent);
+  void count_echoes(Leading& leading, Instant sent, bool far);
+  void confirm(Leading& leading, Instant sent, bool far) const;
 
   // governing.cpp
   void govern(Leading& leading);

@@ -32,6 +32,11 @@ inline constexpr Duration kLateMemory = 1s;
 // A leader polls its followers once a commit has been pending for this long. Shorter sends more messages, and
 // longer leaves less time for the answer before scenes are marked.
 inline constexpr Duration kPollAfter = 20ms;
+// A leader whose last commit took this long to be confirmed, even by a poll, is far from its followers. It
+// counts on each confirmation for the allowance longer, and so its successor waits that much longer to
+// answer. An election over such links takes as long.
+inline constexpr Duration kFar = 50ms;
+inline constexpr Duration kFarAllowance = 100ms;
 // A follower gives up on its leader after this many unanswered probes, this far apart. Fewer end a crash
 // sooner, and depose more leaders that were only waiting for a processor.
 inline constexpr int kFewestProbes = 4;
