@@ -14,6 +14,10 @@ constexpr Duration kReplyGap = 100ms;
 // A neighbour sends pulses for this long after it was last asked, and a far one is listened to for this long
 // after its last view. Longer makes fewer requests, and more needless pulses.
 constexpr Duration kListenFor = 1s;
+// A batch attests to a round trip before it arrives. Where none has been shorter than the first for the
+// second, a batch leaves on every beat, or each would be too old before the next came.
+constexpr Duration kShortRoundTrip = kViewsDueWithin - kPulse - kFrameGap;
+constexpr Duration kFarAfter = 300ms;
 // Every vehicle that sees into this region has sent a view within this.
 constexpr Duration kAllSeenWithin = 2 * tracker::kLongestInterval;
 // A slow link uses up a lease on the way. For this much longer, a neighbour's views are taken to show all its
@@ -185,6 +189,12 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   const Duration slowest_listing = schema::duration_of(batch.slowest_listing_us());
   if (had_views || batch.in_reach()) expect_views(neighbour, now + kListenFor);
   neighbour.heard = now;
+  // No pace helps a longer one, and it may come of a full network.
+  if (const Duration round_trip = now - departure.earliest.value_or(now); round_trip < kShortRoundTrip) {
+    neighbour.heard_promptly = now;
+  } else if (round_trip < kViewsDueWithin) {
+    neighbour.heard_in_time = now;
+  }
   if (std::exchange(neighbour.sees_further, batch.in_reach()) != batch.in_reach()) owe_reply(neighbour);
   neighbour.heeds_until = batch.heeds_reach() ? weight_until(batch, departure) : Instant::min();
   if (!was_awaited && awaits(neighbour)) neighbour.advance_to(now);
@@ -352,14 +362,17 @@ Instant Neighbours::flush(const Attestation& own, Now now) {
     // A batch that left during a commit attested less than its date, so the next is due sooner.
     const Instant pulsed = own.through > neighbour.attested ? neighbour.attested : neighbour.sent;
     const int views = neighbour.outgoing.views().views_size();
+    const bool is_far =
+        now.mono - neighbour.heard_promptly > kFarAfter && now.mono - neighbour.heard_in_time < kFarAfter;
+    const Duration pulse = is_far ? kViewGap : kPulse;
     if (neighbour.owed_reply || (views > 0 && now.mono >= due_after(neighbour.sent, 2 * kViewGap)) ||
-        (pulses && now.mono >= due_after(pulsed, kPulse))) {
+        (pulses && now.mono >= due_after(pulsed, pulse))) {
       send(region, neighbour, own, now);
     } else if (views > 0) {
       anything_queued_ = true;
     }
     if (pulses)
-      next_pulse_ = std::min(next_pulse_, std::max(due_after(neighbour.attested, kPulse), next_flush_));
+      next_pulse_ = std::min(next_pulse_, std::max(due_after(neighbour.attested, pulse), next_flush_));
   }
   return anything_queued_ ? next_flush_ : next_pulse_;
 }
