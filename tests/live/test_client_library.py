@@ -11,6 +11,8 @@ from itertools import islice
 import convoy
 import pytest
 from client_kit import enrol, kit, start_python
+from forked_pair import forked
+from network import WiredCluster
 from rig import ROOT
 
 PLACE = convoy.lat_lon(1250, 0)
@@ -42,8 +44,7 @@ def test_a_subclass_of_detection_is_sent_as_it_is(key, slots):
 
 
 @pytest.mark.parametrize("second_program", [False, True])
-def test_a_second_program_does_not_lower_the_frame_file(trio, key, second_program):
-    # Runs are short, since a follower answers alone for only a few seconds.
+def test_a_second_program_does_not_lower_the_frame_file(tmp_path, city, second_program):
     def first_frame(client, tries):
         scenes = (scene for _ in range(tries) for scene in scenes_of(client, 1))
         return [scene.frame for scene in islice(scenes, 1)]
@@ -52,24 +53,21 @@ def test_a_second_program_does_not_lower_the_frame_file(trio, key, second_progra
         with kit.Client(key) as client:
             return first_frame(client, tries)
 
-    frames = run(tries=50)
-    time.sleep(2)  # The followers borrow their blocks.
-    with ExitStack() as closer:
-        # Which follower has the higher block varies, so one of these meets the lower after the higher.
+    with WiredCluster(tmp_path, city, nodes=2) as pair, ExitStack() as closer:
+        key = enrol(pair, tmp_path)
+        frames = run(tries=50)
         others = [None] + [closer.enter_context(kit.Client(key)) for _ in range(2)]
-        leader, *followers = trio.segment("road-2")["replicas"]
-        for node in followers:
-            trio.signal(node, signal.SIGSTOP)
-        trio.kill(leader)
-        for node, other in zip([*followers, followers[0]], others):
-            trio.signal(node, signal.SIGCONT)
+        lower, higher = closer.enter_context(forked(pair, "road-2"))
+        for node in (lower, higher):
+            pair.signal(node, signal.SIGSTOP)
+        for node, other in zip([lower, higher, lower], others):
+            pair.signal(node, signal.SIGCONT)
             frames += run()
             if other and second_program:
                 first_frame(other, 15)
             frames += run()
-            trio.signal(node, signal.SIGSTOP)
-        for node in followers:
-            trio.signal(node, signal.SIGCONT)
+            pair.signal(node, signal.SIGSTOP)
+    assert len({frame >> 28 for frame in frames}) > 1, "both nodes were heard"
     assert len(frames) >= 3 and frames == sorted(set(frames))
 
 

@@ -42,10 +42,10 @@ def test_a_vehicle_reaches_nodes_of_both_ip_versions(tmp_path, city):
         socket.create_server(("::1", 0), family=socket.AF_INET6).close()
     except OSError:
         pytest.skip("no IPv6 here")
-    hosts = ["[::1]", "127.0.0.1", "[::1]", "127.0.0.1"]
+    hosts = ["[::1]", "127.0.0.1", "[::1]", "127.0.0.1", "[::1]"]
     (tmp_path / "nodes.txt").write_text(
         "".join(f"n{n} {host}:{BASE_PORT + n} {BASE_PORT + 20 + n}\n" for n, host in enumerate(hosts)))
-    cluster = Cluster(tmp_path, city, nodes=4)
+    cluster = Cluster(tmp_path, city, nodes=5)
     cluster.run("init", "--city", city, "--nodes-file", tmp_path / "nodes.txt")
     try:
         cluster.run("up")

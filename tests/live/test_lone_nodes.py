@@ -1,16 +1,18 @@
 """Nodes that go on answering vehicles when the cluster has left them behind."""
 
 import shutil
-import signal
 import time
+from contextlib import ExitStack
 
 import convoy
 import pytest
 from client_kit import enrol, kit, next_scene
+from forked_pair import forked
 from machines import Machines
 from network import WiredCluster
 from open_bug import with_control
 from rig import eventually
+from trial import end, paused
 
 
 @pytest.mark.parametrize("trigger", [False, True])
@@ -28,14 +30,15 @@ def test_scenes_are_marked_while_the_other_member_answers_beyond_a_cut(tmp_path,
 
     with WiredCluster(tmp_path, city, nodes=2) as cluster:
         keys = [enrol(cluster, tmp_path, name) for name in ("near", "beyond")]
-        with cluster.beside("n1"), kit.Client(keys[1]) as beyond, cluster.beside("vehicles"):
+        leader = cluster.segment("road-2")["leader"]
+        with cluster.beside(leader), kit.Client(keys[1]) as beyond, cluster.beside("vehicles"):
             with kit.Client(keys[0]) as near:
                 eventually(lambda: answer(beyond, 1250) and answer(near, 1270))
-                with cluster.split(["n1"], ["n0", "vehicles"]):
+                with cluster.split([leader], [*cluster.others(leader), "vehicles"]):
                     eventually(lambda: (scene := answer(beyond, 1250)) and scene.degraded)
                     eventually(lambda: (scene := answer(near, 1270)) and scene.degraded)
                     if trigger:
-                        vouch = ["--all-stuck", "--reason", "n1 is thought to be dead"]
+                        vouch = ["--all-stuck", "--reason", "the leader is thought to be dead"]
                         eventually(lambda: cluster.run("vouch", *vouch, check=False).returncode == 0)
                     # Longer than any lease, so that one would have run out by the end.
                     deadline = time.monotonic() + 15
@@ -102,21 +105,21 @@ def test_frames_do_not_go_back_after_a_run_that_left_no_trace(tmp_path, city):
     def frames(client):
         return [scene.frame for _ in range(20) if (scene := next_scene(client, east=200, tries=1))]
 
-    with Machines(tmp_path, city, nodes=2) as cluster:
+    with WiredCluster(tmp_path, city, nodes=2) as cluster, ExitStack() as cut:
         key = enrol(cluster, tmp_path)
         with kit.Client(key) as client:
-            leader = cluster.segment(eventually(lambda: next_scene(client, east=200)).segment)["leader"]
-        [follower] = set(cluster.names) - {leader}
+            segment = eventually(lambda: next_scene(client, east=200)).segment
         # To the next run, this is a run that could write nothing and was followed by a reboot.
         with kit.Client(key, frame_file=tmp_path / "lost") as client:
             assert frames(client)
-            cluster.processes[leader].send_signal(signal.SIGSTOP)
-            highest = max(eventually(lambda: frames(client)) + eventually(lambda: frames(client)))
-        cluster.stop(follower)
-        cluster.processes[leader].send_signal(signal.SIGCONT)
+            lower, higher = cut.enter_context(forked(cluster, segment))
+            with paused(cluster, lower):
+                highest = max(eventually(lambda: frames(client)) + eventually(lambda: frames(client)))
+        end(cluster, higher)
         with kit.Client(key) as client:
             assert min(frames(client), default=highest) >= highest
-            cluster.start(follower)
+            cut.close()
+            cluster.start_missing()
             assert min(eventually(lambda: frames(client))) > highest
 
 

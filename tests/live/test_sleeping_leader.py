@@ -1,14 +1,17 @@
-"""A leader that wakes calls no scene whole while a follower answers alone."""
+"""A member that is cut off while its region sleeps answers nobody once the others call their scenes whole."""
 
 import time
-from contextlib import ExitStack, nullcontext
+from contextlib import ExitStack
 
+import pytest
 from client_kit import enrol, kit
-from network import WiredCluster
+from network import VEHICLES, WiredCluster
+from rig import eventually
 from sketch import Sketch
 
 
-def test_a_waking_leader_marks_its_scenes_while_a_follower_answers_alone(tmp_path, trigger=True):
+@pytest.mark.parametrize("rank", [0, 1], ids=["leader", "follower"])
+def test_a_member_that_wakes_alone_answers_nothing_that_whole_scenes_lack(tmp_path, rank):
     sketch = Sketch([], roads={"main": [(-250, 0), (250, 0)]})
     sketch.write_with_a_region_for_each_road(tmp_path)
 
@@ -23,9 +26,9 @@ def test_a_waking_leader_marks_its_scenes_while_a_follower_answers_alone(tmp_pat
 
     with WiredCluster(tmp_path, tmp_path / "city.geojson", nodes=3) as cluster, ExitStack() as closer:
         keys = [enrol(cluster, tmp_path, name) for name in ("watcher", "seer")]
-        follower = cluster.others(cluster.segment("main")["leader"])[0]
+        lone = cluster.segment("main")["replicas"][rank]
         watcher = closer.enter_context(kit.Client(keys[0]))
-        with cluster.beside(follower):
+        with cluster.beside(lone):
             seer = closer.enter_context(kit.Client(keys[1]))
             for _ in range(20):
                 see()
@@ -33,10 +36,6 @@ def test_a_waking_leader_marks_its_scenes_while_a_follower_answers_alone(tmp_pat
         # Both park, and the region sleeps. Its leader then calls its followers on the clock's whole seconds.
         time.sleep(14)
         time.sleep(1.02 - time.clock_gettime(time.CLOCK_BOOTTIME) % 1)
-        with cluster.split([follower], cluster.others(follower)) if trigger else nullcontext():
-            assert any(see() for _ in range(60))
-            time.sleep(0.1)
-            scenes = [(ask(watcher, 150), see())[0] for _ in range(8)]
-            assert any(scenes), "the leader never woke"
-            whole = [one for one in scenes if one and not (one.degraded or one.truncated)]
-            assert all(kit.Kind.PEDESTRIAN in [thing.kind for thing in one.objects] for one in whole)
+        with cluster.split([lone], [*cluster.others(lone), VEHICLES]):
+            eventually(lambda: (one := ask(watcher, 150)) and not (one.degraded or one.truncated), timeout=6)
+            assert not any(see() for _ in range(20))

@@ -3,6 +3,7 @@
 import time
 from contextlib import ExitStack, nullcontext
 
+import pytest
 from client_kit import enrol, kit
 from network import WiredCluster
 from sketch import Log, Sketch, Thing, Vehicle
@@ -45,11 +46,13 @@ def test_what_a_thinned_list_leaves_out_stays_when_it_crosses_a_boundary(tmp_pat
     assert not silently_lacking(play(tmp_path, Sketch(vehicles, cars, seconds=12)), cars, "main", 3, 11)
 
 
-def test_what_slow_senders_see_stays_when_a_cut_heals(tmp_path, trigger=True):
-    """Ten senders take turns beside a follower, which is twice cut off for 4 s with them."""
+@pytest.mark.parametrize("rank", [0, 1], ids=["leader", "follower"])
+def test_what_slow_senders_see_stays_when_a_cut_heals(tmp_path, rank, trigger=True):
+    """Ten senders take turns beside a member, which is twice cut off for 4 s with them."""
     sketch = Sketch([], roads={"main": [(-250, 0), (250, 0)]})
     sketch.write_with_a_region_for_each_road(tmp_path)
     easts = [-220 + 35 * turn for turn in range(10)]
+    answered = [False] * len(easts)
 
     def send(client, east, objects):
         at = sketch.ground.under(east, 0)
@@ -58,27 +61,31 @@ def test_what_slow_senders_see_stays_when_a_cut_heals(tmp_path, trigger=True):
     def scenes_for(seconds):
         for turn in [*range(10)] * seconds:
             time.sleep(0.1 - time.time() % 0.1)
+            slow[turn].read(timeout=0)
             send(slow[turn], easts[turn], [kit.Detection(0, 8, kit.Kind.PEDESTRIAN)])
             send(watcher, 200, [])
             scene = watcher.read(timeout=0.06)
+            # A scene owes the walker of each sender whose last report was answered, by any node.
+            owed = sum(answered)
+            answered[turn] = slow[turn].read(timeout=0.02) is not None
             if scene and not (scene.stale or scene.degraded or scene.truncated):
-                yield sum(one.kind == kit.Kind.PEDESTRIAN for one in scene.objects)
+                yield sum(one.kind == kit.Kind.PEDESTRIAN for one in scene.objects), owed
 
     with WiredCluster(tmp_path, tmp_path / "city.geojson", nodes=3) as cluster, ExitStack() as closer:
         keys = [enrol(cluster, tmp_path, f"v{index}") for index in range(11)]
-        follower = cluster.others(cluster.segment("main")["leader"])[0]
+        lone = cluster.segment("main")["replicas"][rank]
         watcher = closer.enter_context(kit.Client(keys.pop()))
-        with cluster.beside(follower):
+        with cluster.beside(lone):
             slow = [closer.enter_context(kit.Client(key)) for key in keys]
             list(scenes_for(4))
             walkers = []
             for _ in range(2):
-                with cluster.split([follower], cluster.others(follower)) if trigger else nullcontext():
-                    list(scenes_for(4 if trigger else 0))
+                with cluster.split([lone], cluster.others(lone)) if trigger else nullcontext():
+                    walkers += scenes_for(4 if trigger else 0)
                 walkers += scenes_for(4 if trigger else 2)
     if not walkers:
         raise RuntimeError("no scene to judge")
-    assert min(walkers) >= len(slow)
+    assert all(shown >= owed for shown, owed in walkers) and max(walkers)[0] >= len(slow)
 
 
 def test_what_a_sender_of_changing_rate_sees_stays_in_the_scene(tmp_path, trigger=True):
