@@ -228,6 +228,16 @@ void Host::announce_serving(RegionId region, Epoch epoch) {
   }
 }
 
+void Host::on_locate(NodeId from, RegionId region, const peer::Locate& locate, Instant now) {
+  const auto route = registers_.route(region);
+  if (!route) return;
+  peer::Message answer = route_message(*route);
+  const Leadership* led = leadership_of(region);
+  if (led != nullptr ? !led->takes_reports(now) : registers_.is_stranded(region, now))
+    answer.mutable_route()->set_unserved_range_m(router_.stoppages().unserved_range_m(region, now));
+  context_.send(from, static_cast<RegionId>(locate.lane()), answer, Delivery::kFleeting);
+}
+
 void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now) {
   std::vector<Balancer::Seat> seats;
   const std::vector<RegionId> fronted = relay_.crowds(now);

@@ -62,6 +62,7 @@ class Host : private replica::Environment {
   void follow_registers(Now now);
   void follow_register(RegionId region, Now now);
   void announce_serving(RegionId region, Epoch epoch);
+  void on_locate(NodeId from, RegionId region, const peer::Locate& locate, Instant now);
   void sweep(Now now);
   void balance(std::span<const replica::ReplicaStatus> replicas, Instant now);
   bool leads_a_crowd() const;

@@ -49,7 +49,8 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
 }
 
 void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now now) {
-  if (!services_.context.has_region(to)) return;
+  // Those that hear from a leader ask no other member, and send it dossiers.
+  if (!services_.context.has_region(to) || !takes_reports(now.mono)) return;
   if (const auto purpose = purpose_if_repeated(kind);
       purpose && !services_.router.may_send_unhurried(to, *purpose, now.mono))
     return;

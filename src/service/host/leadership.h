@@ -42,6 +42,9 @@ class Leadership : private region::Outlet {
   void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override;
   void send(RegionId to, region::MessageKind kind, Bytes message, Now now) override;
   bool may_send_stray(Instant now) override;
+  std::optional<float> range_in_stopped(RegionId region, Instant now) const override {
+    return services_.router.stoppages().range_in_stopped(region, now);
+  }
   bool watched() const override { return services_.feed.wants_scenes(id_); }
   bool time_in_doubt(Instant now) const override { return services_.clock.in_doubt(now); }
   bool time_confirmed(Instant now) const override { return services_.clock.confirmed(now); }

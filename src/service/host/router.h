@@ -5,6 +5,7 @@
 
 #include "host/context.h"
 #include "host/dial_window.h"
+#include "host/stoppages.h"
 #include "replica/registers.h"
 
 namespace harborline::host {
@@ -40,6 +41,7 @@ class Router {
 
   // Asks after silent leaders, and returns when it next may.
   Instant probe(Instant now);
+  Stoppages& stoppages() { return stoppages_; }
 
  private:
   struct Known {
@@ -62,6 +64,7 @@ class Router {
   absl::btree_map<RegionId, Known> known_;
   absl::btree_set<RegionId> unanswered_;
   DialWindow dials_;
+  Stoppages stoppages_;
   Instant next_look_;
 };
 

@@ -304,7 +304,7 @@ bool Neighbours::complete(Instant now) const {
 
 // The first votes lapse well before the last, so a late batch is enough. A silent region's vehicles may be
 // anywhere on its ground. They see as far as it last said, and any number may have come that see as far as
-// most here. One more may have set out with the longest range that there is.
+// most here. One more may have set out with the longest range that there is, unless its members know better.
 std::span<const fusion::Whereabouts> Neighbours::without_votes(const fusion::Ranges& own, Instant now) {
   without_votes_.clear();
   for (const auto& [region, neighbour] : neighbours_) {
@@ -321,7 +321,9 @@ std::span<const fusion::Whereabouts> Neighbours::without_votes(const fusion::Ran
     for (const float range_m : neighbour.ranges) {
       if (range_m > usual_m) add(range_m, 1);
     }
-    add(neighbour.sees_further ? kLongestRangeM : listened_to_m_, 1);
+    add(neighbour.sees_further ? kLongestRangeM
+                               : post_.outlet().range_in_stopped(region, now).value_or(listened_to_m_),
+        1);
   }
   return without_votes_;
 }

@@ -24,6 +24,7 @@ class Post {
 
   void send(RegionId to, MessageKind kind, pb::Envelope& envelope, Now now);
   Departure read(RegionId from, const pb::Postmark& postmark, Now now);
+  const Outlet& outlet() const { return outlet_; }
 
  private:
   // The other's clock is at least this far ahead of ours, since its reading took some time to get here.

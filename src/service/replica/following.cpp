@@ -114,7 +114,8 @@ bool Replica::is_active_follower() const {
 
 bool Replica::is_stranded(Instant now) const {
   const auto* following = std::get_if<Following>(&role_);
-  return is_active_follower() && (!following || following->given_up) && now - leader_heard_ >= kStranded;
+  return (following ? following->given_up : std::holds_alternative<Standing>(role_)) &&
+         now - leader_heard_ >= kStranded;
 }
 
 // How much longer a leader may be silent before it is probed. One doubt draws dozens of messages.

@@ -92,7 +92,7 @@ class Registers {
 
   // Whether this node's replica is an active follower that has recovered, and takes that node for its leader.
   bool follows(RegionId region, NodeId leader) const;
-  // Whether it was one, has lost its leader, and has had long enough to elect another.
+  // Whether it has no leader, and has had long enough to elect one.
   bool is_stranded(RegionId region, Instant now) const;
   // The region has so few members that none can commit without this one.
   bool is_in_every_quorum(RegionId region) const;
