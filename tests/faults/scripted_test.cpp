@@ -283,6 +283,35 @@ TEST_P(Scripted, ASuccessorAnswersNothingWhileALeaderThatIsCutOffMayStillAttest)
   EXPECT_GE(answered.value_or(0s) - testbed_.ledger.confirmed_at(region, epoch), region::kAttestFor);
 }
 
+// A simulated message takes from the delay to twice that.
+TEST_P(Scripted, LinksWithARoundTripOfSixtyMillisecondsMarkFewScenes) {
+  testbed_.network.weather.link_delay = 20ms;
+  settle();
+  const Vehicle::Outcomes during = outcomes_of(10s);
+  EXPECT_LT(20 * during.truncated, during.whole);
+  EXPECT_EQ(during.missed + during.degraded, 0);
+}
+
+// The links become quick as the leader is cut off, so the election is over long before its word runs out.
+TEST_P(Scripted, ASuccessorWaitsLongerForALeaderThatWasFar) {
+  testbed_.network.weather.link_delay = 25ms;
+  settle();
+  world_.run_for(GetParam() * 12ms);
+  const RegionId region = region_of(testbed_.vehicles[Convoy::kLiar]);
+  const Machine& leader = *members()[0];
+  const Epoch epoch = leader.status(region).value_or(replica::ReplicaStatus{}).route.epoch;
+  testbed_.network.weather = {};
+  cut_off_from_machines(leader);
+  for (int other = 0; other < testbed_.network.stations(); ++other) {
+    if (other >= kMachines) testbed_.network.block(other, leader.number());
+    if (other < kMachines && other != leader.number()) testbed_.network.break_link(leader.number(), other);
+  }
+  world_.run_for(1s);
+  const auto answered = testbed_.referee.tracers.first_answer_after(region, epoch);
+  EXPECT_GE(answered.value_or(0s) - testbed_.ledger.confirmed_at(region, epoch),
+            region::kAttestFor + replica::kFarAllowance);
+}
+
 // The region's own scenes lack the last reports to its old leader, and its neighbours have them all.
 TEST_P(Scripted, AHandoverMarksOnlyItsOwnRegionsScenesAndBriefly) {
   settle();

@@ -36,10 +36,11 @@ def test_scenes_are_marked_while_the_other_member_answers_beyond_a_cut(tmp_path,
                 eventually(lambda: answer(beyond, 1250) and answer(near, 1270))
                 with cluster.split([leader], [*cluster.others(leader), "vehicles"]):
                     eventually(lambda: (scene := answer(beyond, 1250)) and scene.degraded)
-                    eventually(lambda: (scene := answer(near, 1270)) and scene.degraded)
+                    eventually(lambda: not answer(near, 1270))
                     if trigger:
                         vouch = ["--all-stuck", "--reason", "the leader is thought to be dead"]
                         eventually(lambda: cluster.run("vouch", *vouch, check=False).returncode == 0)
+                        eventually(lambda: answer(near, 1270))
                     # Longer than any lease, so that one would have run out by the end.
                     deadline = time.monotonic() + 15
                     while time.monotonic() < deadline:

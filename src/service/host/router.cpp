@@ -137,9 +137,12 @@ void Router::search(const Route& best, std::uint32_t unanswered_probes, Instant 
   // The leader alone at first, since most silences are only mail that needed no answer.
   std::vector<NodeId> asked;
   if (const auto first = likeliest_leader(best)) asked.push_back(*first);
+  // A member that has a leader names it, so no other is worth a dial.
+  const bool may_dial = unanswered_probes > 0 && !stoppages_.has_leader(best.region, now);
   const auto widen = [&](const std::vector<NodeId>& nodes, DialWindow::Purpose purpose) {
     for (const NodeId node : nodes) {
-      if (!contains(asked, node) && dials_.admit(node, purpose, now)) asked.push_back(node);
+      if (contains(asked, node)) continue;
+      if (may_dial ? dials_.admit(node, purpose, now) : context_.driver.has_link(node)) asked.push_back(node);
     }
   };
   if (unanswered_probes > 0 || !best.leader) widen(best.members, DialWindow::Purpose::kMember);

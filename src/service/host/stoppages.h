@@ -25,6 +25,7 @@ class Stoppages {
     const float told_m = range_m.value_or(kHasLeader);
     if (told_m >= find(told_, region, now)) told_[region] = {told_m, now + kMemberAnswersWithin};
   }
+  bool has_leader(RegionId region, Instant now) const { return find(told_, region, now) == kHasLeader; }
   // How far its vehicles see, if every member that answers says that it has stopped.
   std::optional<float> range_in_stopped(RegionId region, Instant now) const {
     const std::optional<float> told_m = find(told_, region, now);
