@@ -1,4 +1,4 @@
-"""Three of a region's five nodes are lost. Its neighbour waits only for the witnesses that are really there."""
+"""Three of a region's five nodes are lost. Its neighbour waits only for witnesses that are really there."""
 
 import signal
 from dataclasses import replace

@@ -14,10 +14,6 @@ constexpr Duration kReplyGap = 100ms;
 // A neighbour sends pulses for this long after it was last asked, and a far one is listened to for this long
 // after its last view. Longer makes fewer requests, and more needless pulses.
 constexpr Duration kListenFor = 1s;
-// A batch attests to a round trip before it arrives. Where none has been shorter than the first for the
-// second, a batch leaves on every beat, or each would be too old before the next came.
-constexpr Duration kShortRoundTrip = kViewsDueWithin - kPulse - kFrameGap;
-constexpr Duration kFarAfter = 300ms;
 // Every vehicle that sees into this region has sent a view within this.
 constexpr Duration kAllSeenWithin = 2 * tracker::kLongestInterval;
 // A slow link uses up a lease on the way. For this much longer, a neighbour's views are taken to show all its
@@ -189,12 +185,7 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   const Duration slowest_listing = schema::duration_of(batch.slowest_listing_us());
   if (had_views || batch.in_reach()) expect_views(neighbour, now + kListenFor);
   neighbour.heard = now;
-  // No pace helps a longer one, and it may come of a full network.
-  if (const Duration round_trip = now - departure.earliest.value_or(now); round_trip < kShortRoundTrip) {
-    neighbour.heard_promptly = now;
-  } else if (round_trip < kViewsDueWithin) {
-    neighbour.heard_in_time = now;
-  }
+  if (departure.earliest) neighbour.distance.note(now - *departure.earliest, now);
   if (std::exchange(neighbour.sees_further, batch.in_reach()) != batch.in_reach()) owe_reply(neighbour);
   neighbour.heeds_until = batch.heeds_reach() ? weight_until(batch, departure) : Instant::min();
   if (!was_awaited && awaits(neighbour)) neighbour.advance_to(now);
@@ -364,9 +355,7 @@ Instant Neighbours::flush(const Attestation& own, Now now) {
     // A batch that left during a commit attested less than its date, so the next is due sooner.
     const Instant pulsed = own.through > neighbour.attested ? neighbour.attested : neighbour.sent;
     const int views = neighbour.outgoing.views().views_size();
-    const bool is_far =
-        now.mono - neighbour.heard_promptly > kFarAfter && now.mono - neighbour.heard_in_time < kFarAfter;
-    const Duration pulse = is_far ? kViewGap : kPulse;
+    const Duration pulse = neighbour.distance.pulse();
     if (neighbour.owed_reply || (views > 0 && now.mono >= due_after(neighbour.sent, 2 * kViewGap)) ||
         (pulses && now.mono >= due_after(pulsed, pulse))) {
       send(region, neighbour, own, now);

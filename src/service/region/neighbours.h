@@ -7,6 +7,7 @@
 
 #include "fusion/engine.h"
 #include "region/admission.h"
+#include "region/distance.h"
 #include "region/post.h"
 #include "region/rhythm.h"
 
@@ -125,8 +126,7 @@ class Neighbours {
     Instant in_reach_until{-1h};  // Of a sensor here that sees further than regions expect.
 
     Instant heard{-1h};
-    Instant heard_promptly{-1h};  // Over a short round trip.
-    Instant heard_in_time{-1h};   // Over one that leaves a batch some time to count.
+    Distance distance;
     std::optional<Epoch> leader;
     std::uint32_t batches_heard = 0;  // With views, from that leader.
     bool leader_left = false;         // It has sent its last batch.
