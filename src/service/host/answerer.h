@@ -24,14 +24,18 @@ struct Services {
 // Takes vehicles' requests to one region, and its frames back to them with their steering.
 class Answerer {
  public:
-  Answerer(Services services, RegionId id, const City& city, Crowd::Server server)
-      : services_(services), id_(id), city_(city), crowd_(services.context, server) {}
+  Answerer(Services services, RegionId id, const City& city)
+      : services_(services), id_(id), city_(city), crowd_(services.context) {}
 
   // Returns the region that the request is for, if it is not this one.
   std::optional<RegionId> serve(region::Region& region, const wire::Request& request, const Caller& caller,
                                 Now now);
   void answer(const region::Region& region, const Scene& scene, std::span<const region::Waiter> waiters,
               Now now);
+  // They get no answer.
+  void abandon(std::span<const region::Waiter> waiters) {
+    for (const region::Waiter& waiter : waiters) pending_.erase(waiter.ticket);
+  }
   // Decides where vehicles are steered, and tells the spares if they are needed. Each answer does so too.
   void arrange(const region::Region& region, Instant now);
   std::size_t vehicles() const { return crowd_.vehicles(); }

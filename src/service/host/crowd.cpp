@@ -24,7 +24,7 @@ void Crowd::arrange(Route own, std::size_t dossiers, bool trusted, Instant now) 
   vehicles_ = std::max({dossiers, in_last_round_, in_this_round_.size()});
   // It disperses at three quarters of its size, so that one at the limit is not steered to and fro.
   const std::size_t limit = context_.driver.crowd_limit();
-  gathered_ = server_ == Server::kLeader && vehicles_ >= (gathered_ ? limit - limit / 4 : limit);
+  gathered_ = vehicles_ >= (gathered_ ? limit - limit / 4 : limit);
   if (!gathered_) {
     fronts_ = {};
     asked_.clear();

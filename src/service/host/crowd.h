@@ -14,10 +14,7 @@ namespace harborline::host {
 // left out of it, since a takeover needs all of a small machine.
 class Crowd {
  public:
-  // A follower that stands in takes no fronts, or it would draw them from a leader that it only can't hear.
-  enum class Server : std::uint8_t { kLeader, kStandIn };
-
-  Crowd(Context& context, Server server) : context_(context), server_(server) {}
+  explicit Crowd(Context& context) : context_(context) {}
 
   // Call it each round, and before a frame is answered. `own` is the region's route, with this node as its
   // leader.
@@ -45,7 +42,6 @@ class Crowd {
   Route route_of_half(std::size_t half, bool trusted) const;
 
   Context& context_;
-  Server server_;
   std::size_t vehicles_ = 0;
   bool gathered_ = false;
   absl::flat_hash_set<VehicleId> in_this_round_;

@@ -157,16 +157,15 @@ void Host::serve_or_relay(PendingReport report, Now now) {
   while (caller.hops <= kMostRelays) {
     Leadership* leadership = leadership_of(region);
     std::optional<RegionId> elsewhere;
-    if (leadership != nullptr && leadership->may_answer(now.mono)) {
+    if (leadership != nullptr && leadership->takes_reports(now.mono)) {
       elsewhere = leadership->serve(request, caller, now);
       if (queue_.is_overloaded())
         queue_.set_suspect(request.sender.vehicle, is_suspect(leadership->region(), request.sender.vehicle));
-    } else if (stand_ins_.stands_in(region, now.mono)) {
-      elsewhere = stand_ins_.serve(region, request, caller, now);
     } else {
       // A vehicle may drive out of a region that nobody answers for.
       if (leadership != nullptr || registers_.is_stranded(region, now.mono))
         elsewhere = region_at(*context_.cluster->city, request.report, region);
+      if (elsewhere == region) router_.stoppages().note_unserved(region, request.report, now.mono);
       if (elsewhere.value_or(region) == region) return relay_.pass_on(std::move(report), now.mono);
     }
     if (caller.unanswered) return;
@@ -227,6 +226,7 @@ void Host::on_message(NodeId from, RegionId region, ByteView bytes, Now now) {
   } else if (message->has_route()) {
     const Route route = route_in(message->route());
     router_.learn(from, route, now.mono);
+    router_.stoppages().hear(route.region, unserved_range_in(message->route()), now.mono);
     release_to_known_leader(route.region, now.mono);
   } else if (context_.has_region(region)) {
     on_region_message(from, region, *message, now);
@@ -244,31 +244,16 @@ void Host::on_region_message(NodeId from, RegionId region, peer::Message& messag
     case peer::Message::kReport:
       return take_report(message.report(), region, now);
     case peer::Message::kLocate:
-      if (const auto route = registers_.route(region))
-        context_.send(from, static_cast<RegionId>(message.locate().lane()), route_message(*route),
-                      Delivery::kFleeting);
-      return;
+      return on_locate(from, region, message.locate(), now.mono);
     case peer::Message::kServing:
       return on_serving(from, region, Epoch{message.serving().epoch()}, now.mono);
     case peer::Message::kBulletin:
       return on_bulletin(from, region, message.bulletin(), now);
-    case peer::Message::kBorrow:
-      if (leadership != nullptr) leadership->on_borrow(from, message.borrow(), now.mono);
-      return;
-    case peer::Message::kLoan:
-      return stand_ins_.on_loan(region, message.loan());
     case peer::Message::kCheckIn:
       if (leadership != nullptr) leadership->on_check_in(from, message.check_in(), now);
       return;
-    case peer::Message::kLease:
-      return stand_ins_.on_lease(region, message.lease(), now.mono);
-    case peer::Message::kFarewell:
-      return router_.note_farewell(from, region, Epoch{message.farewell().epoch()});
-    case peer::Message::kLeaseless:
-      for (const std::uint32_t member : message.leaseless().members())
-        router_.inherit_farewell(static_cast<NodeId>(member), region,
-                                 Epoch{message.leaseless().next_epoch()});
-      return;
+    case peer::Message::kCheckedIn:
+      return check_ins_.on_answer(region, message.checked_in(), now.mono);
     case peer::Message::kRecruit:
       return on_recruit(from, region, message.recruit(), now.mono);
     case peer::Message::kEnlisted:
@@ -331,15 +316,15 @@ void Host::on_serving(NodeId leader, RegionId region, Epoch epoch, Instant now) 
 }
 
 void Host::on_bulletin(NodeId leader, RegionId region, const peer::Bulletin& bulletin, Now now) {
-  bool checks_in = registers_.follows(region, leader);
+  const bool follows = registers_.follows(region, leader);
+  bool checks_in = follows;
   if (bulletin.has_fleet_time()) {
     const WallTime fleet_time = schema::time_of(bulletin.fleet_time());
     clock_.hear_leader(fleet_time, std::nullopt, now.mono, margin_in(bulletin.time_margin()));
     checks_in |= clock_.needs_round_trip(fleet_time, now.mono);
   }
-  if (checks_in) stand_ins_.check_in(leader, region, now.mono);
+  if (checks_in) check_ins_.send(leader, region, follows, now.mono);
   bulletins_[region] = bulletin;
-  stand_ins_.borrow(leader, region, {Epoch{bulletin.epoch()}, static_cast<std::uint8_t>(bulletin.block())});
 }
 
 void Host::on_recruit(NodeId leader, RegionId region, const peer::Recruit& recruit, Instant now) {

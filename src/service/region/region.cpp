@@ -65,7 +65,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
     restore(upgraded, now);
     sync_now_ = true;
   }
-  // What the last leader heard after its last commit is gone, and so is what a follower answered alone.
+  // What the last leader heard after its last commit is gone.
   if (raw(setup.epoch) > 1) {
     expect_members(now);
     coverage_.note_takeover(now.mono);
@@ -143,6 +143,11 @@ void Region::note_rival(Instant now) {
   if (setup_.durable) engine_.note_outage(now);
 }
 
+void Region::note_cut(Instant now) {
+  coverage_.note_cut(now);
+  engine_.note_outage(now);
+}
+
 void Region::note_unheard_member(Instant now) {
   coverage_.note_takeover(now);
   engine_.note_outage(now);
@@ -168,15 +173,15 @@ void Region::expect_member(VehicleId vehicle, const Held& held, Now now) {
       now.mono);
 }
 
-void Region::stop_leading(bool members_in_touch, Now now) {
+void Region::stop_leading(bool had_no_rival, Now now) {
   Attestation last = attest(now.mono);
-  last.last = members_in_touch;
+  last.last = had_no_rival;
   neighbours_.flush_all(last, now);
 }
 
 Attestation Region::attest(Instant now) {
   shedding_.heed_drops(engine_, now);
-  attested_ = std::max(attested_, std::min(now, led_at_ + kAttestFor));
+  attested_ = std::max(attested_, std::min(now, std::max(led_at_, led_until_) + kAttestFor));
   return {.through = coverage_.has_no_gap(now) ? std::optional(attested_) : std::nullopt,
           .lease_from = lease_from_,
           .just_took_over = coverage_.just_took_over(now),
@@ -245,7 +250,7 @@ Instant Region::work(Now now) {
   Instant next = Instant::max();
   if (neighbours_.listen(!is_idle(now.mono) && setup_.durable)) neighbours_due_ = now.mono + kWakeWithin;
   coverage_.lack_beyond(neighbours_.without_votes(coverage_.ranges(), now.mono));
-  // A successor, or a follower that stands in, may be answering vehicles that this leader doesn't hear.
+  // A successor may be answering vehicles that this leader doesn't hear.
   if (!has_majority(now.mono) && now.mono - led_at_ >= kTrustLease) note_rival(now.mono);
   if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
   const Attestation own = attest(now.mono);

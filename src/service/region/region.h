@@ -22,7 +22,6 @@ struct Setup {
   Restart restart;
   bool durable = true;  // False where nothing can crash or be lost: no saved rounds, and no listening.
   trust::ObserverMaker make_observer;  // For calibration, which blames nobody.
-  bool stands_in = false;  // For a leader that is gone: it never commits, and hears from no other region.
 };
 
 // The report's frame will come through the outlet. The vehicle should send its next report to `next`.
@@ -58,11 +57,12 @@ class Region {
   void note_shed() { shedding_.note_drop(false); }
   // Another node may be answering vehicles that this leader doesn't hear.
   void note_rival(Instant now);
-  // Just after the takeover, one has yet to answer. It may have stood in before, and can't have begun to
-  // since.
+  // Just after the takeover, the last leader has yet to answer. The neighbours may know that it has stopped.
   void note_unheard_member(Instant now);
-  // Sends the last views. With its members in touch, a prompt successor leaves the neighbours no gap.
-  void stop_leading(bool members_in_touch, Now now);
+  // A member is out of touch, and some vehicles may reach no other. Nobody answers those.
+  void note_cut(Instant now);
+  // Sends the last views. If it had no rival, a prompt successor leaves the neighbours no gap.
+  void stop_leading(bool had_no_rival, Now now);
   // No frame is cut before this instant, which may be brought forward.
   void hold_frames_until(Instant instant) { frames_held_until_ = instant; }
   // A sensor of that range is enrolled.
@@ -82,6 +82,8 @@ class Region {
 
   // A majority has answered a question that was sent then, though it may not have synced the pending commit.
   void still_leads(Instant sent, Instant now);
+  // Any successor will take it to have led until then, and wait as long to answer.
+  void led_until(Instant instant) { led_until_ = instant; }
   // Whether a majority has confirmed this leader recently enough for it to give weight.
   bool trusted(Instant now) const;
   // With no vehicles, dossiers or listeners, a region makes no commits until something comes.
@@ -95,8 +97,7 @@ class Region {
   std::optional<Instant> cut_at(SegmentId segment, FrameNumber frame) const {
     return framer_.cut_at(segment, frame);
   }
-  void use_block(std::uint32_t block) { framer_.use_block(block); }
-  bool needs_new_block() const { return framer_.nearly_exhausted(); }
+  bool needs_new_epoch() const { return framer_.nearly_exhausted(); }
   const Archive& archive() const { return archive_; }
   const Holdings& holdings() const { return holdings_; }
   const fusion::Load& load() const { return load_; }
@@ -208,6 +209,7 @@ class Region {
   Instant commit_sent_;         // Of the latest commit that a majority holds.
   Instant led_at_;              // No successor had been elected by then.
   Instant lease_from_;          // Nor was any flag waiting for its commit.
+  Instant led_until_{-1h};
   Instant nothing_urgent_at_{-1h};
   Proposal proposal_;  // The latest commit begun.
   bool asleep_ = false;

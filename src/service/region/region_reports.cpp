@@ -85,7 +85,7 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   }
   last_input_ = now.mono;
   // Its objects show wherever they can. But an answer says that no whole scene will lack them.
-  if ((setup_.durable || setup_.stands_in) && neighbours_.would_be_lost_unseen(arrival, now.mono)) {
+  if (setup_.durable && neighbours_.would_be_lost_unseen(arrival, now.mono)) {
     count_refusal(Refusal::kUnserved);
     return Refusal::kUnserved;
   }
