@@ -88,7 +88,7 @@ class Run {
       play_steps();
     }
     if (log_) log_->flush();
-    registry_.sync();
+    if (!standard_) registry_.sync();
     // Shards may each have a copy of the directory, and would publish rival files.
     if (options_.world.shard.count == 1) garage_.publish();
     effort_.vehicles = standard_ ? standard_->vehicles : garage_.size();
