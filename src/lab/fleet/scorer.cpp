@@ -37,6 +37,7 @@ void Scorer::add(std::span<const DeliveryRecord> deliveries) {
 
 std::string Scorer::progress() const {
   const std::lock_guard lock(mutex_);
+  if (fresh_.total == 0) return fmt::format("{} flags", news_.flags());
   return fmt::format("{} of {} reports answered fresh, {} flags", fresh_.hits, fresh_.total, news_.flags());
 }
 
