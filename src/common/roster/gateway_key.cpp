@@ -12,8 +12,9 @@ constexpr std::string_view kKind = "gateway";
 wire::Credentials GatewayKey::credentials_of(VehicleId sender) const {
   wire::Credentials credentials{secret, {{.vehicle = sender}, key, signature, true}, seeds};
   // Or all of a gateway's senders would ask one node first.
-  std::ranges::rotate(credentials.seeds,
-                      credentials.seeds.begin() + static_cast<std::ptrdiff_t>(raw(sender) % seeds.size()));
+  const auto first = credentials.seeds.begin();
+  std::rotate(first, first + static_cast<std::ptrdiff_t>(raw(sender) % seeds.size()),
+              credentials.seeds.end());
   return credentials;
 }
 
