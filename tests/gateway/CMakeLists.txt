@@ -1,0 +1,1 @@
+harborline_test(gateway hl_gateway)
