@@ -18,7 +18,7 @@ It now gets the listener's scene of its segment, which is encoded once.
 
 ## Two gateways on one topic
 
-Each asks at its own instants, so with both publishing a subscriber gets every segment twice as often, and equal or falling frames. FENCE_RESULT
+Each asks at its own instants, so with both publishing a subscriber gets every segment twice as often, and equal or falling frames. The live test fails on just that when nothing fences them.
 Heartbeats alone can't prevent that: a paused publisher wakes and sends before it reads. MQTT has a real fence, though. A broker closes a connection when another takes its
 client id. So the publishers share one id, and a new holder publishes only scenes that it asked for after it was let in. Heartbeats only decide when to try.
 They carry a count of the roads served, so that a gateway that is cut off from part of the cluster yields.

@@ -37,14 +37,14 @@ def test_a_changed_bit_another_root_a_replay_a_stranger_and_noise_are_counted(tm
 
         def play(kit, *ports):
             addresses = [f"127.0.0.1:{port}" for port in ports]
-            cluster.run("fleet", *scenario, "--kit", tmp_path / kit, "--udp", *addresses)
+            return cluster.run("fleet", *scenario, "--kit", tmp_path / kit, "--udp", *addresses, check=False)
 
         play("ours", PORT, PORT + 1, PORT + 2)
         time.sleep(0.6)
         reported = count("reported")
         assert reported > 0 and count("unbound", PORT + 1) > 0 and count("reported", PORT + 1) == 0
 
-        play("theirs", PORT)
+        assert "no vehicle was judged" in play("theirs", PORT).stderr
         eventually(lambda: count("unknown_issuer") >= 4)
         packet = air.recv(1 << 16)
         changed = bytearray(packet)
