@@ -11,11 +11,17 @@ endfunction()
 # names the folder and not its group: "base/time.h", or "replica/messages.pb.h" for replica/messages.proto.
 function(harborline_library name)
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
-  file(GLOB schemas CONFIGURE_DEPENDS *.proto)
   cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH group)
   add_library(hl_${name} STATIC ${sources})
   target_include_directories(hl_${name} PUBLIC ${group})
   target_link_libraries(hl_${name} PUBLIC ${ARGN})
+  harborline_schemas(${name})
+endfunction()
+
+# Adds this folder's schemas to the library hl_<name>.
+function(harborline_schemas name)
+  file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+  cmake_path(GET CMAKE_CURRENT_SOURCE_DIR PARENT_PATH group)
   if(NOT schemas)
     return()
   endif()

@@ -4,6 +4,7 @@
 #include "region/holdings.h"
 #include "region/keys.h"
 #include "region/region.pb.h"
+#include "replica/stubs.h"
 #include "schema/records.h"
 #include "schema/stored_flags.h"
 
@@ -59,6 +60,8 @@ Ledger::Ledger(World& world, std::size_t regions) : world_(world) {
 }
 
 void Ledger::synced(int machine, RegionId region, const State& state) {
+  for (const auto& [key, value] : entries_of(state, Table::kParked))
+    parked_by_stub_.try_emplace(replica::stub_of(value), value);
   regions_.at(raw(region)).lineage.synced(machine, Lineage::hash_of(state).record);
 }
 
@@ -112,20 +115,17 @@ void Ledger::read(RegionId id, const State& state) {
   region.copies.clear();
   region.accepted.clear();
   region.bytes = 0;
-  auto working_copies = region::working_copies_in(state);
   for (const auto& [key, value] : state) {
     region.bytes += sizeof key + value.size();
     const auto peer = static_cast<RegionId>(key.id);
     const VehicleId vehicle{key.id};
     if (key.table == Table::kDossier) {
-      const auto synced = message_in<region::pb::SavedDossier>(value);
-      const region::pb::SavedDossier& working = working_copies[vehicle];
-      Copy& copy = region.copies.emplace_back(Copy{vehicle, dossier_in(synced.dossier()), id});
-      if (working.hop() == synced.hop() &&
-          std::pair(working.epoch(), working.round()) > std::pair(synced.epoch(), synced.round()))
-        copy.working = dossier_in(working.dossier());
-    } else if (key.table == Table::kHome) {
-      const auto home = message_in<custody::pb::Home>(value);
+      region.copies.push_back({vehicle, readable(trust::read_dossier(value)), id});
+    } else if (key.table == Table::kHome || key.table == Table::kParked) {
+      const bool is_stub = replica::is_stub(key, value);
+      require(key.table == Table::kHome || !state.contains({Table::kHome, key.id}),
+              "one dossier: v{}'s is both parked and held", key.id);
+      const auto home = message_in<custody::pb::Home>(is_stub ? parked_by_stub_[value] : value);
       require(home.hop() >= std::exchange(home_hops_[vehicle], home.hop()),
               "one dossier: v{}'s home went back to an earlier holder", key.id);
       if (!home.dossier().empty()) region.copies.push_back({vehicle, dossier_in(home.dossier()), kNoRegion});
@@ -187,7 +187,7 @@ void Ledger::check_progress(const Copy& copy, const State& state) {
 }
 
 void Ledger::follow_evidence(const Copy& copy, Record& record) const {
-  const trust::Dossier& latest = copy.working ? *copy.working : copy.dossier;
+  const trust::Dossier& latest = copy.dossier;
   const trust::Dossier before = std::exchange(record.working, latest);
   if (latest.judged == before.judged && latest.stamp().flags == before.stamp().flags) {
     require(latest.stamp().trust <= before.stamp().trust,

@@ -61,7 +61,6 @@ class Ledger {
     trust::Dossier dossier;
     RegionId place{};
     custody::Sequence sequence = 0;  // In an outbox, and otherwise 0.
-    std::optional<trust::Dossier> working;
   };
 
   struct Term {
@@ -89,6 +88,7 @@ class Ledger {
   std::vector<Region> regions_;
   std::map<VehicleId, Record> records_;
   std::map<VehicleId, custody::Hop> home_hops_;
+  std::map<Bytes, Bytes> parked_by_stub_;
   Duration slowest_commit_{};
 };
 

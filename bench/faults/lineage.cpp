@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "base/contains.h"
+#include "replica/stubs.h"
 
 namespace harborline::faults {
 namespace {
@@ -18,7 +19,9 @@ Lineage::Hashes Lineage::hash_of(const State& state) {
     // A takeover that rests on a vouch adds it to the record, with no proposal.
     if (key.table == Table::kVouch) continue;
     Hash& hash = key.table == Table::kWorking ? hashes.working : hashes.record;
-    hash = mix(((hash + raw(key.table)) * 31 + key.id) * 31 + key.part, value);
+    const Hash with_key = ((hash + raw(key.table)) * 31 + key.id) * 31 + key.part;
+    const bool may_be_a_stub = key.table == Table::kParked && !replica::is_stub(key, value);
+    hash = may_be_a_stub ? mix(with_key, replica::stub_of(value)) : mix(with_key, value);
   }
   return hashes;
 }

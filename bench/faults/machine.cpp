@@ -1,6 +1,7 @@
 #include "bench/faults/machine.h"
 
 #include "bench/faults/town.h"
+#include "replica/stubs.h"
 #include "wire/datagram.h"
 
 namespace harborline::faults {
@@ -28,6 +29,7 @@ class Machine::Lane final : public host::Driver {
     if (machine_.running_) replies.emplace_back(reply.begin(), reply.end());
   }
   void write(replica::DiskWrite write) override { machine_.write(*this, std::move(write)); }
+  void read(const replica::DiskRead& read) override { machine_.read(*this, read); }
   std::uint64_t random() override { return ties_.world.random(); }
   std::size_t crowd_limit() const override { return ties_.world.crowd_limit; }
   void log(std::string_view event) override { ties_.world.trace("n{} says {}", machine_.number_, event); }
@@ -67,7 +69,10 @@ void Machine::start() {
     const host::Lane share{index, count};
     std::vector<replica::StoredReplica> stored;
     for (const auto& [region, replica] : disk_) {
-      if (share.has(region)) stored.push_back(replica);
+      if (!share.has(region)) continue;
+      for (auto& [key, value] : stored.emplace_back(replica).state) {
+        if (key.table == Table::kParked) value = replica::stub_of(value);
+      }
     }
     Lane& lane = *(lanes_[index] = std::make_unique<Lane>(*this));
     lane.host =
@@ -246,6 +251,26 @@ void Machine::write(Lane& lane, replica::DiskWrite write) {
   if (!may_output()) return;
   lane.unsynced.push_back(std::move(write));
   if (lane.unsynced.size() == 1) begin_sync(lane);
+}
+
+// It finds what the lane has written before. A disk that has failed still answers, from what it has.
+void Machine::read(Lane& lane, const replica::DiskRead& read) {
+  const auto stored = disk_.find(read.region);
+  State state = stored != disk_.end() ? stored->second.state : State{};
+  for (const replica::DiskWrite& write : lane.unsynced) {
+    if (write.region != read.region || disk_failed_) continue;
+    if (write.wipe) state.clear();
+    if (write.changes) apply_changes(*write.changes, state);
+  }
+  Changes found;
+  for (const auto& [key, value] : entries_of(state, Table::kParked)) {
+    if (read.key.value_or(key) == key) found.push_back({key, value});
+  }
+  const Duration takes = ties_.world.between(disk_delay_, 2 * disk_delay_);
+  ties_.world.note_wait(takes);
+  while_running(takes, [this, &lane, read, found] {
+    give(lane, [read, found](host::Host& host, Now now) { host.on_read(read, found, now); });
+  });
 }
 
 void Machine::begin_sync(Lane& lane) {

@@ -76,6 +76,7 @@ class Machine final : public Station {
   // False if the process is dead, perhaps by a trap that this output springs.
   bool may_output();
   void write(Lane& lane, replica::DiskWrite write);
+  void read(Lane& lane, const replica::DiskRead& read);
   void begin_sync(Lane& lane);
   void store(Lane& lane, std::size_t writes);
 

@@ -16,7 +16,7 @@ std::vector<Bytes> committed_copies(Regions& city, VehicleId vehicle) {
   for (int region = 0; region < kRegions; ++region) {
     for (const auto& [key, value] : city[region].state) {
       if (key.table == Table::kRound && key.id == raw(vehicle)) copies.push_back(value);
-      if (key.table == Table::kHome && key.id == raw(vehicle)) {
+      if ((key.table == Table::kHome || key.table == Table::kParked) && key.id == raw(vehicle)) {
         const pb::Home record = schema::parse<pb::Home>(value).value();
         if (!record.has_holder()) copies.emplace_back(record.dossier().begin(), record.dossier().end());
       }

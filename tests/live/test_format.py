@@ -20,7 +20,7 @@ PORT = 10900  # It is part of the signed cluster file.
 DECIDED = {"hider-1": "cleared", "hider-2": "held", "inventor-1": "confirmed", "newcomer-1": "open"}
 
 
-@pytest.mark.parametrize("kept", ["format-1", "format-2", "format-3"])
+@pytest.mark.parametrize("kept", ["format-1", "format-2", "format-3", "format-4"])
 def test_a_kept_directory_still_serves_and_remembers_its_liars(tmp_path, city, kept):
     shutil.copytree(HERE / kept, tmp_path / "cluster")
     with Cluster(tmp_path, city, nodes=1, base_port=PORT) as cluster:
@@ -40,8 +40,9 @@ def test_a_new_map_does_not_rename_the_segment_of_a_kept_flag(tmp_path, city, ke
         assert {(flag["segment"], flag["hold"]) for flag in flags} == {("road-0", "upgrade")}
 
 
-def test_a_kept_directory_has_its_operators_decisions_at_every_start(tmp_path, city):
-    shutil.copytree(HERE / "format-3", tmp_path / "cluster")
+@pytest.mark.parametrize("kept", ["format-3", "format-4"])
+def test_a_kept_directory_has_its_operators_decisions_at_every_start(tmp_path, city, kept):
+    shutil.copytree(HERE / kept, tmp_path / "cluster")
     for _ in range(2):
         with Cluster(tmp_path, city, nodes=1, base_port=PORT) as cluster:
             assert states(cluster) == DECIDED

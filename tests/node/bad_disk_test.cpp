@@ -1,6 +1,10 @@
 // The store over a disk that fails as Linux's do. This file replaces the C library's calls to the disk for
 // the whole test program, and passes them on unless a test has asked for a fault.
+#include "tests/node/bad_disk.h"
+
+#include <fcntl.h>
 #include <sys/syscall.h>
+#include <unistd.h>
 
 #include <cerrno>
 
@@ -15,7 +19,7 @@ struct Faults {
   bool keeps_cache = false;  // Whatever it is advised.
   std::string unreadable;    // A file's name.
   int failing_reads = 0;
-  // Writes to record.0 that the cache has and the disk lacks: their sizes, by offset.
+  // Writes to log.0 that the cache has and the disk lacks: their sizes, by offset.
   std::map<off_t, std::size_t> only_cached;
 };
 
@@ -25,9 +29,16 @@ bool is_file(int descriptor, std::string_view name) {
   return std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)).filename() == name;
 }
 
+void tell_of_sync(int descriptor) {
+  auto listener = std::exchange(before_each_sync, nullptr);
+  if (listener) listener(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)));
+  before_each_sync = std::move(listener);
+}
+
 void drop_cache(int descriptor, Faults& disk) {
+  alignas(kPageBytes) static const std::array<std::uint8_t, kPageBytes> zeros{};
   for (const auto& [offset, size] : std::exchange(disk.only_cached, {}))
-    syscall(SYS_pwrite64, descriptor, Bytes(size).data(), size, offset);
+    ASSERT_EQ(syscall(SYS_pwrite64, descriptor, zeros.data(), zeros.size(), offset), size);
 }
 
 }  // namespace
@@ -36,7 +47,7 @@ extern "C" {
 
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name)
 ssize_t pwrite(int descriptor, const void* bytes, std::size_t size, off_t offset) {
-  if (faults && is_file(descriptor, "record.0")) {
+  if (faults && is_file(descriptor, "log.0")) {
     faults->only_cached.erase(offset);
     if (faults->fails_syncs) faults->only_cached[offset] = size;
   }
@@ -44,20 +55,28 @@ ssize_t pwrite(int descriptor, const void* bytes, std::size_t size, off_t offset
 }
 
 ssize_t pread(int descriptor, void* bytes, std::size_t size, off_t offset) {
+  const bool is_direct = (fcntl(descriptor, F_GETFL) & O_DIRECT) != 0;
+  if (faults && is_direct && is_file(descriptor, "log.0")) drop_cache(descriptor, *faults);
   if (!faults || !is_file(descriptor, faults->unreadable) || faults->failing_reads-- <= 0)
     return syscall(SYS_pread64, descriptor, bytes, size, offset);
   errno = EIO;
   return -1;
 }
 
+int fsync(int descriptor) {
+  tell_of_sync(descriptor);
+  return static_cast<int>(syscall(SYS_fsync, descriptor));
+}
+
 int fdatasync(int descriptor) {
+  tell_of_sync(descriptor);
   if (!faults || !faults->fails_syncs) return static_cast<int>(syscall(SYS_fdatasync, descriptor));
   errno = EIO;
   return -1;
 }
 
 int posix_fadvise(int descriptor, off_t /*offset*/, off_t /*size*/, int /*advice*/) {
-  if (faults && !faults->keeps_cache && is_file(descriptor, "record.0")) drop_cache(descriptor, *faults);
+  if (faults && !faults->keeps_cache && is_file(descriptor, "log.0")) drop_cache(descriptor, *faults);
   return 0;
 }
 // NOLINTEND(readability-inconsistent-declaration-parameter-name)
@@ -91,19 +110,21 @@ TEST_F(BadDisk, AFailedSyncLeavesNoHoleUnderLaterCommits) {
     Store(folder, kOwner).commit(header_write(3));
 
     disk.keeps_cache = false;
-    DataFile(folder / "record.0").sync_and_uncache();
+    const int log = open((folder / "log.0").c_str(), O_RDWR | O_CLOEXEC);
+    drop_cache(log, disk);
+    close(log);
     EXPECT_EQ(Store(folder, kOwner).take_replicas().at(0).header, Bytes{3});
   }
 }
 
 TEST_F(BadDisk, ALogWithABadSectorIsSetAsideSoThatTheNodeCanRecover) {
-  faults = {.unreadable = "record.0", .failing_reads = 2};
+  faults = {.unreadable = "log.0", .failing_reads = 2};
   const DiskThread disk(folder, kOwner);
   EXPECT_TRUE(disk.counters().set_aside);
 }
 
 TEST_F(BadDisk, OneFailedReadCostsNoRecord) {
-  faults = {.unreadable = "record.0", .failing_reads = 1};
+  faults = {.unreadable = "log.0", .failing_reads = 1};
   EXPECT_EQ(DiskThread(folder, kOwner).take_replicas().size(), 1);
 }
 

@@ -8,11 +8,14 @@
 
 #include "base/codec.h"
 #include "node/disk_thread.h"
-#include "node/store.pb.h"
+#include "released/log.h"
 #include "released/store.h"
+#include "released/stored.pb.h"
 #include "released/values.h"
 #include "replica/messages.h"
+#include "replica/stubs.h"
 #include "tests/cluster/sample.h"
+#include "trust/dossier.h"
 
 namespace harborline::node {
 namespace {
@@ -108,7 +111,7 @@ TEST_F(StoreTest, KeepsEveryRecordThroughManyTurnsOfItsFilesAndRestarts) {
   for (int life = 0; life < 40; ++life) {
     ASSERT_EQ(contents_of(folder), written) << life;
     Store store(folder, kOwner);
-    for (auto commits = random() % 12; commits > 0; --commits) {
+    for (auto commits = random() % 36; commits > 0; --commits) {
       const auto region = static_cast<int>(random() % 4);
       const Bytes value(random() % 200'000, random());
       const bool wipe = random() % 20 == 0;
@@ -120,24 +123,24 @@ TEST_F(StoreTest, KeepsEveryRecordThroughManyTurnsOfItsFilesAndRestarts) {
       state[value.size() % 4 == 0 ? kSecond : kFirst] = value;
     }
   }
-  EXPECT_GT(std::filesystem::file_size(folder / "record.1"), 1 << 20);
-  EXPECT_LT(std::filesystem::file_size(folder / "record.0"), 14 << 20);
+  EXPECT_GT(std::filesystem::file_size(folder / "log.1"), 2 << 20);
+  EXPECT_LT(std::filesystem::file_size(folder / "log.0"), 18 << 20);
 }
 
 TEST_F(StoreTest, DropsATornLastEntryAndNoticesDamageToAnyOther) {
   commit({write_of(0, {1}, {{kFirst, Bytes{2}}})});
   const Contents before = contents_of(folder);
   commit({write_of(0, {3}, {{kFirst, Bytes(5000, 4)}})});
-  flip_byte(folder / "record.0", 3 * 4096 + 10);
+  flip_byte(folder / "log.0", 3 * 4096 + 10);
   EXPECT_EQ(contents_of(folder), before);
 
   commit({write_of(0, {5}, {})});
   for (std::size_t offset = 4096; offset < 4096 + 24; ++offset) {
-    flip_byte(folder / "record.0", offset);
+    flip_byte(folder / "log.0", offset);
     EXPECT_THROW(contents_of(folder), Corruption) << offset;
-    flip_byte(folder / "record.0", offset);
+    flip_byte(folder / "log.0", offset);
   }
-  std::filesystem::remove(folder / "record.0");
+  std::filesystem::remove(folder / "log.0");
   EXPECT_THROW(contents_of(folder), Corruption);
 }
 
@@ -200,9 +203,9 @@ TEST_F(StoreTest, TakesTheThirdFormatsWorkingStateIfItGoesWithTheRecordOrSaysTha
 // The third format wrote a working file before the log, so a crash could leave the file ahead.
 TEST_F(StoreTest, PassesOverAWorkingFileThatIsNewerThanTheLog) {
   const wire::PublicKey owner = copy_released("format-3");
-  const replica::StoredReplica logged = RecordLog(folder).replicas().at(RegionId{1});
+  const replica::StoredReplica logged = released::read_log(folder).at(RegionId{1});
   const auto write_file = [&](const char* name, std::uint8_t serial, ByteView synced_header) {
-    pb::WorkingState working;
+    released::pb::WorkingState working;
     working.set_serial(serial);
     working.set_synced_header_hash(hash_of(synced_header));
     working.set_header(schema::field_of(Bytes{serial}));
@@ -263,14 +266,21 @@ TEST_F(StoreTest, LeavesDataOfALaterFormatAloneAndDoesNotStart) {
 
 TEST_F(StoreTest, TakesOverTheThirdFormatWholeAndLabelsItSoThatItsReleaseRefusesIt) {
   const wire::PublicKey owner = copy_released("format-3");
-  const std::map<RegionId, replica::StoredReplica> logged = RecordLog(folder).replicas();
+  const std::map<RegionId, replica::StoredReplica> logged = released::read_log(folder);
   const Contents opened = contents_of(folder, owner);
   ASSERT_EQ(opened.size(), 6);
   for (auto [region, replica] : logged) {
     const std::size_t values = replica.state.size();
     released::convert_values(replica, nullptr);
     EXPECT_EQ(replica.state.size(), values);
-    EXPECT_TRUE(std::ranges::includes(opened.at(region).second, replica.state));
+    for (const auto& [key, value] : replica.state) {
+      const Bytes& kept = opened.at(region).second.at(key);
+      if (kept == (key.table == Table::kParked ? replica::stub_of(value) : value)) continue;
+      // A held dossier gives way to its later working copy.
+      ASSERT_EQ(key.table, Table::kDossier);
+      EXPECT_GT(trust::read_dossier(kept).value().judged, trust::read_dossier(value).value().judged);
+      EXPECT_EQ(trust::read_dossier(kept).value().stamp(), trust::read_dossier(value).value().stamp());
+    }
   }
   EXPECT_TRUE(opened.at(RegionId{1}).second.contains({Table::kWorking, 2}));
   EXPECT_EQ(contents_of(folder, owner), opened);
@@ -322,7 +332,7 @@ TEST_F(StoreTest, MigratesADatabaseThatWasPutBackAndKeepsTheLogThatFollowedIt) {
 TEST_F(StoreTest, NoticesALogFileThatIsCutShortAnywhereOrMissing) {
   for (std::uint8_t round = 0; round < 12; ++round)
     commit({write_of(0, {round}, {{kFirst, Bytes(400'000, round)}})});
-  for (const char* name : {"record.0", "record.1"}) {
+  for (const char* name : {"log.0", "log.1"}) {
     const Bytes whole = DataFile(folder / name).read_all();
     for (std::size_t size = 0; size < whole.size(); size += 128 << 10) {
       std::filesystem::resize_file(folder / name, size);

@@ -124,12 +124,12 @@ TEST_F(FullArchive, ASuccessorDropsOldEvidenceWhenAPassingDossierShowsItsFlagClo
 }
 
 TEST(Holdings, ShowAFlagClosedOnlyByADossierThatKnewOfItAndIsBelieved) {
-  Holdings holdings(Epoch{1}, true);
+  Holdings holdings(true);
   const auto shows_closed = [&](std::uint32_t serial) {
     return holdings.shows_closed({.vehicle = kCrowd, .serial = serial});
   };
   EXPECT_FALSE(shows_closed(1));
-  Held& held = *holdings.take_in({kCrowd}, 1, true, {});
+  Held& held = *holdings.take_in({kCrowd}, true, {});
   held.dossier = {.flags_raised = 2, .open_flags = {{.serial = 2}}};
   EXPECT_TRUE(shows_closed(1));
   EXPECT_FALSE(shows_closed(2));

@@ -34,12 +34,11 @@ class RecordTest : public testing::Test, protected Street {
   Site& east = sites[1];
 };
 
-TEST_F(RecordTest, SteadyTrafficSyncsOnlyItsCheckpoints) {
+TEST_F(RecordTest, SteadyTrafficCommitsOnceARound) {
   gather(-250, 60s);
   west.syncs = 0;
   gather(-250, 18s);
-  EXPECT_GE(west.syncs, 9);
-  EXPECT_LE(west.syncs, 14);
+  EXPECT_EQ(west.syncs, 18s / kRound);
 }
 
 TEST_F(RecordTest, ACrashLosesNoEvidence) {
@@ -51,14 +50,11 @@ TEST_F(RecordTest, ACrashLosesNoEvidence) {
   EXPECT_EQ(dossier_of("liar"), before);
 }
 
-TEST_F(RecordTest, ACrashBeforeAnArrivalIsSyncedLosesNoEvidence) {
+TEST_F(RecordTest, ACrashJustAfterAnArrivalLosesNoEvidence) {
   const VehicleId liar = vehicle_id("liar");
   gather(14.9F, 20s);
-  // Just after a sync beat, so that the next is far off.
-  wait(next_beat(now.mono, kSyncBeat) - now.mono);
   gather(15.1F, 400ms);
   wait(110ms);
-  ASSERT_FALSE(east.committed.contains(synced_dossier_key(liar)));
   const Bytes before = trust::stored(east.region->holdings().all().at(liar).dossier);
   fail_over(1);
   wait(400ms);
@@ -88,15 +84,30 @@ TEST(Takeover, SoonAfterAnotherItDegradesNoScene) {
   }
 }
 
-TEST_F(RecordTest, APowerCutLosesUnderTwoSecondsOfEvidenceAndNoShownStamp) {
+TEST_F(RecordTest, APowerCutLosesAtMostARoundOfEvidenceAndNoShownStamp) {
   gather(-250, 1s);
   for (int cut = 0; cut < 25; ++cut) {
     gather(-250, 2s + cut * 100ms);
     const Stamp shown = west.stamp_of("a").value();
     cut_power(0);
     const trust::Dossier& restored = west.region->holdings().all().at(vehicle_id("a")).dossier;
-    EXPECT_LT(now.wall - restored.judged, 2s);
+    EXPECT_LE(now.wall - restored.judged, 2 * kRound);
     EXPECT_GE(restored.version, shown.version);
+  }
+}
+
+// No life is nearly long enough to convict it.
+TEST(RepeatedPowerCuts, KeepNoLiarFree) {
+  for (const Duration life : {500ms, 700ms, 1100ms}) {
+    Street street;
+    street.gather(-250, 2s);
+    for (Duration lied{}; lied < 8s; lied += life) {
+      street.gather(-250, life, true);
+      street.restart(0);
+      street.restart(1);
+    }
+    ASSERT_EQ(street.sites[0].flags.size(), 1U) << life / 1ms;
+    EXPECT_EQ(street.sites[0].flags[0].vehicle, vehicle_id("liar"));
   }
 }
 
@@ -163,6 +174,36 @@ TEST_F(RecordTest, AStateThatLacksCommitsGivesNoWeightAndLetsNoDossierLeave) {
   EXPECT_TRUE(east.stamp_of("a"));
 }
 
+TEST_F(RecordTest, AReturningLiarIsAnsweredWithoutWeightUntilItsDossierHasBeenRead) {
+  catch_liar(-250);
+  wait(kParkAfter + 1s);
+  west.reads_stalled = east.reads_stalled = true;
+  west.answers.clear();
+  gather(-250, 3s);
+  EXPECT_EQ(west.answers.size(), 4 * 30);
+  EXPECT_FALSE(west.stamp_of("liar") || west.stamp_of("a"));
+
+  west.reads_stalled = east.reads_stalled = false;
+  gather(-250, 500ms);
+  EXPECT_EQ(west.stamp_of("liar").value().flags, 1U);
+  EXPECT_FALSE(west.stamp_of("a").value().down_weighted());
+  EXPECT_FALSE(west.region->rollback_seen() || east.region->rollback_seen());
+}
+
+TEST_F(RecordTest, AnInquiryWaitsForAParkedDossierToBeRead) {
+  catch_liar(-250);
+  wait(kParkAfter + 1s);
+  const VehicleId liar = vehicle_id("liar");
+  Site& home = custody::home_of(liar, 2) == region_of(0) ? west : east;
+  home.reads_stalled = true;
+  home.region->receive(RegionId{}, inquiry(liar, {}, std::nullopt, {}), now);
+  wait(500ms);
+  EXPECT_TRUE(home.findings.empty());
+  home.reads_stalled = false;
+  wait(200ms);
+  EXPECT_EQ(trust::read_dossier(home.findings.at(0).dossier).value().open_flags.size(), 1U);
+}
+
 TEST_F(RecordTest, EachOrderIsArchivedAndPublishedAndASecondClearIsRefused) {
   catch_liar(-250);
   EXPECT_EQ(west.flags.at(0).segment, "west");
@@ -178,7 +219,7 @@ TEST_F(RecordTest, EachOrderIsArchivedAndPublishedAndASecondClearIsRefused) {
   EXPECT_TRUE(std::ranges::equal(west.region->archive().events(), west.events));
 }
 
-TEST_F(RecordTest, VehiclesThatCrossABoundaryShareTheSyncBeatAndKeepTheirWeight) {
+TEST_F(RecordTest, VehiclesThatCrossABoundaryNeedNoCommitsOfTheirOwnAndKeepTheirWeight) {
   constexpr int kCars = 40;
   constexpr float kSpeedMps = 14;
   std::array<std::size_t, kCars> steered{};
@@ -202,7 +243,7 @@ TEST_F(RecordTest, VehiclesThatCrossABoundaryShareTheSyncBeatAndKeepTheirWeight)
     }
   }
   EXPECT_EQ(west.counters.handoffs, kCars);
-  EXPECT_LE(west.syncs, 20s / kSyncBeat + 1);
+  EXPECT_LE(west.syncs, 20s / kRound + 1);
   EXPECT_LE(west.counters.null_trust_reports + east.counters.null_trust_reports, kCars * 5 / 4);
 }
 

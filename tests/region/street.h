@@ -27,6 +27,13 @@ class Street {
       if (const auto* event = std::get_if<FlagEvent>(&record)) events.push_back(*event);
     }
     void settle(Finding finding) override { findings.push_back(std::move(finding)); }
+    custody::Shelf shelf() override {
+      return [this](const Key& key) -> std::optional<ByteView> {
+        const auto parked = committed.find(key);
+        if (parked == committed.end()) return ByteView{};
+        return reads_stalled ? std::nullopt : std::optional<ByteView>(parked->second);
+      };
+    }
 
     // The vehicle's stamp in the latest scene.
     std::optional<Stamp> stamp_of(std::string_view name) const;
@@ -37,6 +44,7 @@ class Street {
     Restart restart;
     bool stalled = false;  // Its commits wait.
     bool cut_off = false;  // Its mail is lost.
+    bool reads_stalled = false;
     Duration mail_delay{};
     std::deque<std::tuple<Instant, RegionId, Bytes>> in_flight;
     State committed;

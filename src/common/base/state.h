@@ -5,6 +5,7 @@
 #include <compare>
 #include <map>
 #include <optional>
+#include <ranges>
 
 #include "base/bytes.h"
 
@@ -12,23 +13,23 @@ namespace harborline {
 
 // Every table but kWorking is part of the record. These numbers are stored. Add to the end.
 enum class Table : std::uint8_t {
-  kRound,      // The format of the other tables. Releases up to 0.3.0 kept each round here too.
-  kFlag,       // A flag raised here, with its evidence.
-  kClearance,  // An operator's clearing of flags.
-  kHeld,       // Custody: the hop count of a dossier held here.
-  kHome,       // Custody: a parked dossier, or a pointer to its holder.
-  kOutbox,     // Custody: a transfer not yet acknowledged.
-  kChannel,    // Custody: sequence numbers to and from another region.
-  kVouch,      // An operator's vouching for disks.
-  // Working state. After a power cut it may be missing, or older than the record.
-  kWorking,
+  kRound,         // The format of the other tables. Releases up to 0.3.0 kept each round here too.
+  kFlag,          // A flag raised here, with its evidence.
+  kClearance,     // An operator's clearing of flags.
+  kHeld,          // Custody: the hop count of a dossier held here.
+  kHome,          // Custody: a pointer to a dossier's holder.
+  kOutbox,        // Custody: a transfer not yet acknowledged.
+  kChannel,       // Custody: sequence numbers to and from another region.
+  kVouch,         // An operator's vouching for disks.
+  kWorking,       // Working state, such as tracks, which can be made again.
   kLoss,          // The register's word that this state lacks commits. An operator's vouch erases it.
-  kDossier,       // A held dossier, as last synced.
+  kDossier,       // A held dossier.
   kOutcomes,      // What the events that the archive has dropped did to a vehicle's flags.
   kPassedOver,    // A member that a vouch or a revocation left out, for as long as it may still answer
                   // vehicles.
   kAcceptedLoss,  // When an operator last accepted that this state lacks commits.
-  kLast = kAcceptedLoss,
+  kParked,        // Custody: a parked dossier.
+  kLast = kParked,
 };
 
 struct Key {
@@ -42,6 +43,11 @@ struct Key {
 
 using State = std::map<Key, Bytes>;
 
+inline auto entries_of(const State& state, Table table) {
+  return std::ranges::subrange(state.lower_bound({table}),
+                               state.upper_bound({table, UINT64_MAX, UINT64_MAX}));
+}
+
 struct Change {
   Key key;
   std::optional<Bytes> value;  // Empty erases the key.
@@ -52,7 +58,7 @@ struct Change {
 // Applied in order, all or none.
 using Changes = std::vector<Change>;
 
-// Changes to the record commit once a quorum has synced them, and the others once a quorum holds them.
+// A quorum syncs every commit. Only the loss of one that touches the record raises an alarm.
 inline bool touches_record(const Changes& changes) {
   return std::ranges::any_of(changes,
                              [](const Change& change) { return change.key.table != Table::kWorking; });

@@ -26,10 +26,9 @@ RegionId home_of(VehicleId vehicle, std::size_t region_count) {
 
 void Custody::restore(const State& synced, Instant now) {
   next_reminders_ = now + kRemindEvery;
-  for (const Table table : {Table::kHeld, Table::kHome, Table::kChannel, Table::kOutbox}) {
-    for (auto entry = synced.lower_bound({table}); entry != synced.end() && entry->first.table == table;
-         ++entry)
-      restore(entry->first, entry->second, now);
+  for (const Table table : {Table::kHeld, Table::kHome, Table::kParked, Table::kChannel, Table::kOutbox}) {
+    if (table == Table::kParked && shelf_) continue;
+    for (const auto& [key, value] : entries_of(synced, table)) restore(key, value, now);
   }
 }
 
@@ -40,7 +39,8 @@ void Custody::restore(const Key& key, ByteView value, Instant now) {
     const pb::Holding& holding = held_[vehicle] = read_stored<pb::Holding>(key, value);
     if (!holding.noted() && home(vehicle) != self_)
       unanswered_[vehicle] = {claim_of(vehicle, holding.hop(), holding.flagged_version()), now};
-  } else if (key.table == Table::kHome) {
+  } else if (key.table == Table::kHome || key.table == Table::kParked) {
+    if (key.table == Table::kParked) parked_.insert(vehicle);
     const pb::Home& record = homes_[vehicle] = read_stored<pb::Home>(key, value);
     if (record.has_holder() ? record.holder() >= region_count_ : record.dossier().empty())
       throw Error("the home record of vehicle {} leads to no dossier", key.id);
@@ -155,6 +155,7 @@ void Custody::prepare_sync(Changes& out) {
 
 void Custody::synced(Instant now) {
   for (const RegionId peer : busy_) channels_.at(peer).synced(now, letters_);
+  leave_parked_to_shelf();
   const Announcements safe = std::exchange(pending_, {});
   for (const auto& [about, claim] : safe.notices) {
     const auto held = held_.find(about.second);
@@ -212,6 +213,8 @@ std::optional<Received> Custody::on_transfer(RegionId from, const pb::Transfer& 
                            parcel.hop() < kMaxCount && !dossier.empty() &&
                            (parcel.purpose() != pb::Parcel::PARK || home(vehicle) == self_);
   if (!well_formed) return std::nullopt;
+  // It will come again. A repeat of one that was accepted wants only its receipt.
+  if (transfer.sequence() > channel(from).settled().accepted() && !fetch(vehicle)) return std::nullopt;
   if (channel(from).is_forgotten(transfer)) note_rollback();
   if (!channel(from).accept(transfer, writes_, letters_)) return std::nullopt;
   if (const auto watch = watches_.find(vehicle); watch != watches_.end()) watch->second.has_come = true;

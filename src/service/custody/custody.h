@@ -8,6 +8,7 @@
 
 #include "custody/channel.h"
 #include "custody/departures.h"
+#include "custody/shelf.h"
 
 namespace harborline::custody {
 
@@ -39,8 +40,9 @@ struct Rollback {
 // stores those that it holds. Letters may be lost, delayed, repeated and reordered.
 class Custody {
  public:
-  Custody(RegionId self, std::size_t region_count, Merge merge)
-      : self_(self), region_count_(region_count), merge_(std::move(merge)) {}
+  // With no shelf, it keeps all its parked dossiers in memory.
+  Custody(RegionId self, std::size_t region_count, Merge merge, Shelf shelf = {})
+      : self_(self), region_count_(region_count), merge_(std::move(merge)), shelf_(std::move(shelf)) {}
   // Reads custody's own tables of the state that the leader took over. Throws Error if they can't be read.
   void restore(const State& synced, Instant now);
 
@@ -55,6 +57,8 @@ class Custody {
   void release(VehicleId vehicle, ByteView dossier, RegionId to, Instant now);
   // Sends a held dossier home to rest. The home may be this region.
   void park(VehicleId vehicle, ByteView dossier, Instant now);
+  // False while the vehicle's dossier is parked here, and not at hand. The next two need it to be.
+  bool fetch(VehicleId vehicle);
   // At the vehicle's home, takes up its parked dossier or, with `create`, makes a newcomer's. Nothing if this
   // is not the home or the dossier is elsewhere.
   std::optional<Received> wake(VehicleId vehicle, bool create);
@@ -144,6 +148,7 @@ class Custody {
   void point_to(RegionId holder, VehicleId vehicle, Hop hop);
   void keep_parked(VehicleId vehicle, Hop hop, ByteView dossier);
   void store_home(VehicleId vehicle);
+  void leave_parked_to_shelf();
   void on_notice(RegionId from, const pb::Claim& claim);
   void on_still_held(RegionId from, const pb::Claim& claim);
   void send_reminders();
@@ -157,8 +162,10 @@ class Custody {
   RegionId self_;
   std::size_t region_count_;
   Merge merge_;
+  Shelf shelf_;
   absl::flat_hash_map<VehicleId, pb::Holding> held_;
-  absl::flat_hash_map<VehicleId, pb::Home> homes_;
+  absl::flat_hash_map<VehicleId, pb::Home> homes_;  // All pointers, and the parked dossiers that are at hand.
+  absl::btree_set<VehicleId> parked_;               // Which those are.
   std::map<RegionId, Channel> channels_;
   absl::btree_set<RegionId> busy_;  // Channels that may not be idle. The rest cost nothing in a round.
   absl::btree_map<VehicleId, Unanswered> unanswered_;  // Held, synced, and not yet noted by the home.

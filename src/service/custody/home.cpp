@@ -5,8 +5,28 @@
 
 namespace harborline::custody {
 
+// One that can't be read is never at hand, so that its vehicle is never taken for a newcomer.
+bool Custody::fetch(VehicleId vehicle) {
+  if (!shelf_ || home(vehicle) != self_ || homes_.contains(vehicle)) return true;
+  const std::optional<ByteView> stored = shelf_({Table::kParked, raw(vehicle)});
+  if (!stored || stored->empty()) return stored.has_value();
+  std::optional<pb::Home> record = schema::parse<pb::Home>(*stored);
+  if (!record || record->has_holder() || record->dossier().empty()) return false;
+  homes_[vehicle] = std::move(*record);
+  parked_.insert(vehicle);
+  return true;
+}
+
+void Custody::leave_parked_to_shelf() {
+  if (!shelf_) return;
+  absl::erase_if(parked_, [this](VehicleId vehicle) {
+    return !writes_.contains({Table::kParked, raw(vehicle)}) && !searches_.contains(vehicle) &&
+           homes_.erase(vehicle) > 0;
+  });
+}
+
 std::optional<Received> Custody::wake(VehicleId vehicle, bool create) {
-  if (home(vehicle) != self_) return std::nullopt;
+  if (home(vehicle) != self_ || !fetch(vehicle)) return std::nullopt;
   const auto found = homes_.find(vehicle);
   if (found == homes_.end() ? !create : found->second.has_holder()) return std::nullopt;
   return take_up(vehicle);
@@ -59,12 +79,16 @@ void Custody::keep_parked(VehicleId vehicle, Hop hop, ByteView dossier) {
 }
 
 void Custody::store_home(VehicleId vehicle) {
-  writes_[{Table::kHome, raw(vehicle)}] = schema::serialize(homes_.at(vehicle));
+  const pb::Home& record = homes_.at(vehicle);
+  const bool is_parked = !record.has_holder();
+  const bool has_moved = is_parked ? parked_.insert(vehicle).second : parked_.erase(vehicle) > 0;
+  if (has_moved) writes_[{is_parked ? Table::kHome : Table::kParked, raw(vehicle)}] = std::nullopt;
+  writes_[{is_parked ? Table::kParked : Table::kHome, raw(vehicle)}] = schema::serialize(record);
 }
 
 void Custody::on_notice(RegionId from, const pb::Claim& claim) {
   const VehicleId vehicle{claim.vehicle()};
-  if (home(vehicle) != self_) return;
+  if (home(vehicle) != self_ || !fetch(vehicle)) return;
   if (!homes_.contains(vehicle) || claim.hop() > homes_.at(vehicle).hop())
     point_to(from, vehicle, claim.hop());
   if (is_superseded(vehicle)) note_rollback();
@@ -77,6 +101,7 @@ void Custody::on_notice(RegionId from, const pb::Claim& claim) {
 }
 
 void Custody::on_still_held(RegionId from, const pb::Claim& claim) {
+  if (!fetch(VehicleId{claim.vehicle()})) return;
   const auto record = homes_.find(VehicleId{claim.vehicle()});
   if (record == homes_.end() || claim.hop() > record->second.hop()) on_notice(from, claim);
 }

@@ -38,6 +38,8 @@ class Driver {
   // An encoded OperatorReply.
   virtual void send_reply(SessionId session, ByteView reply, Delivery delivery) = 0;
   virtual void write(replica::DiskWrite write) = 0;
+  // Answered by a later call of Host::on_read. Only vehicles that have been away for long need it.
+  virtual void read(const replica::DiskRead& /*read*/) {}
   virtual std::uint64_t random() = 0;
   virtual void log(std::string_view event) = 0;
   // Whether a message to the node would leave without a dial.

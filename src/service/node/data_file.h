@@ -14,6 +14,12 @@ class Unreadable : public Error {
   using Error::Error;
 };
 
+inline constexpr std::size_t kPageBytes = 4096;
+
+constexpr std::size_t whole_pages(std::size_t bytes) {
+  return (bytes + kPageBytes - 1) / kPageBytes * kPageBytes;
+}
+
 std::uint64_t hash_of(ByteView bytes, std::uint64_t seed = 0);
 
 class DataFile {
@@ -29,8 +35,9 @@ class DataFile {
   void resize(std::size_t bytes) const;
   void write_at(std::size_t offset, ByteView bytes) const;
   void sync() const;
-  // A large read or write leaves large pages in the kernel's cache, and a small write dirties all of one.
-  void sync_and_uncache() const;
+  // From now on reads and writes go to the device, and writes must be of whole pages. The kernel's cache
+  // keeps pages whose sync has failed, and dirties a large page for a small write.
+  void bypass_cache() const;
 
  private:
   void check(bool succeeded, const char* what) const;

@@ -34,9 +34,12 @@ class Statement {
  public:
   Statement(const Database& database, const char* text);
 
-  void run(const auto&... values) {
+  void bind_all(const auto&... values) {
     int position = 0;
     (bind(++position, values), ...);
+  }
+  void run(const auto&... values) {
+    bind_all(values...);
     next_row();
   }
 

@@ -1,6 +1,7 @@
 #include "node/disk_thread.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 
 #include "base/replace_file.h"
 
@@ -16,11 +17,13 @@ constexpr Duration kProbeInterval = 5s;
 // It is mended when it syncs this much within kProbeInterval, which is also room for the store's log.
 constexpr std::size_t kProbeBytes = 16 << 20;
 
+// Parked dossiers come in bulk with each whole copy, however quick the disk is.
 std::size_t bytes_in(const replica::DiskWrite& write) {
   std::size_t bytes = write.header.size();
   if (!write.changes) return bytes;
-  for (const Change& change : *write.changes)
-    bytes += sizeof(Key) + (change.value ? change.value->size() : 0);
+  for (const Change& change : *write.changes) {
+    if (change.key.table != Table::kParked) bytes += sizeof(Key) + (change.value ? change.value->size() : 0);
+  }
   return bytes;
 }
 
@@ -74,14 +77,24 @@ void DiskThread::start(Handlers handlers) {
 void DiskThread::submit(std::size_t lane, std::vector<replica::DiskWrite> writes) {
   std::unique_lock lock(mutex_);
   if (!counters_.failure.empty()) return;
+  const Instant now = read_clocks().mono;
+  const bool is_first = pending_.writes.empty();
   for (replica::DiskWrite& write : writes) {
+    gathering_.add(write, now);
     pending_.bytes += bytes_in(write);
     pending_.last_of_lane[lane] = write.id;
     pending_.writes.push_back(std::move(write));
   }
   const bool overflowed = pending_.bytes > kMaxPendingBytes;
+  const bool wakes = is_first || gathering_.ends() <= now;
   lock.unlock();
   if (overflowed) fail(fmt::format("too slow: over {} MiB is waiting to be written", kMaxPendingBytes >> 20));
+  if (wakes) changed_.notify_one();
+}
+
+void DiskThread::read(std::size_t lane, const replica::DiskRead& read) {
+  const std::lock_guard lock(mutex_);
+  reads_.emplace_back(lane, read);
   changed_.notify_one();
 }
 
@@ -93,8 +106,13 @@ void DiskThread::watch() {
 }
 
 DiskCounters DiskThread::counters() const {
+  constexpr std::uint64_t kSectorBytes = 512;
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
   const std::lock_guard lock(mutex_);
-  return counters_;
+  DiskCounters counters = counters_;
+  counters.bytes_written = usage.ru_oublock * kSectorBytes;
+  return counters;
 }
 
 void DiskThread::run(const std::stop_token& stop) {
@@ -105,35 +123,64 @@ void DiskThread::run(const std::stop_token& stop) {
   } catch (const std::runtime_error& error) {
     fail(error.what());
   }
-  store_.reset();
-  while (!stop.stop_requested()) {
+  wait_until_mended(stop);
+}
+
+// The only copy of a region may be on a disk that is full, and can still be read.
+void DiskThread::wait_until_mended(const std::stop_token& stop) {
+  for (Instant probe_at = read_clocks().mono + kProbeInterval;;) {
     std::unique_lock lock(mutex_);
-    changed_.wait_for(lock, stop, kProbeInterval, [] { return false; });
+    changed_.wait_for(lock, stop, probe_at - read_clocks().mono, [this] { return !reads_.empty(); });
+    const Reads reads = std::exchange(reads_, {});
     lock.unlock();
-    if (!stop.stop_requested() && probe()) return handlers_.on_mended();
+    if (stop.stop_requested()) return;
+    try {
+      if (store_) answer(reads);
+    } catch (const std::runtime_error& error) {
+      spdlog::error("{}: {}", folder_.string(), error.what());
+    }
+    if (read_clocks().mono < probe_at) continue;
+    if (probe()) return handlers_.on_mended();
+    probe_at = read_clocks().mono + kProbeInterval;
   }
 }
 
 bool DiskThread::commit_next(const std::stop_token& stop) {
+  const bool is_untidy = store_ && store_->needs_tidying();
   std::unique_lock lock(mutex_);
-  changed_.wait(lock, stop, [this] { return !pending_.writes.empty() || !counters_.failure.empty(); });
+  watches_of_this_sync_.reset();
+  changed_.wait(lock, stop, [&] {
+    return !pending_.writes.empty() || !reads_.empty() || is_untidy || !counters_.failure.empty();
+  });
+  const auto has_gathered = [this] { return gathering_.ends() <= read_clocks().mono; };
+  if (!has_gathered()) changed_.wait_for(lock, stop, gathering_.ends() - read_clocks().mono, has_gathered);
   if (stop.stop_requested() || !counters_.failure.empty()) return false;
+  gathering_.close();
   const Batch batch = std::exchange(pending_, {});
+  const Reads reads = std::exchange(reads_, {});
   watches_of_this_sync_ = 0;
   lock.unlock();
 
+  if (!batch.writes.empty()) commit(batch);
+  answer(reads);
+  if (is_untidy) store_->tidy();
+  return true;
+}
+
+void DiskThread::commit(const Batch& batch) {
   const Instant began = read_clocks().mono;
   store_->use_format(format_);
   store_->commit(batch.writes);
 
-  lock.lock();
-  watches_of_this_sync_.reset();
-  counters_.sync_time.add(read_clocks().mono - began);
-  counters_.bytes_written += batch.bytes;
-  if (!counters_.failure.empty()) return false;
   // Under the lock, so that no lane hears of a sync after it has heard of a failure.
+  const std::lock_guard lock(mutex_);
+  counters_.sync_time.add(read_clocks().mono - began);
+  if (!counters_.failure.empty()) return;
   for (const auto& [lane, through] : batch.last_of_lane) handlers_.on_synced(lane, through);
-  return true;
+}
+
+void DiskThread::answer(const Reads& reads) {
+  for (const auto& [lane, read] : reads) handlers_.on_read(lane, read, store_->read(read));
 }
 
 bool DiskThread::probe() const try {

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "node/gathering.h"
 #include "node/store.h"
 #include "region/counters.h"
 
@@ -12,9 +13,9 @@ namespace harborline::node {
 
 struct DiskCounters {
   region::Histogram sync_time;
-  std::uint64_t bytes_written = 0;
-  bool set_aside = false;  // It was damaged when the node started.
-  std::string failure;     // Empty while the disk works.
+  std::uint64_t bytes_written = 0;  // By the whole process, as the kernel has counted them for the device.
+  bool set_aside = false;           // It was damaged when the node started.
+  std::string failure;              // Empty while the disk works.
 };
 
 // Writes for all of a node's lanes, with one sync for whatever has gathered. Safe across threads.
@@ -27,6 +28,8 @@ class DiskThread {
     std::function<void(const std::string& cause)> on_failed;
     // A failed disk works again, and a fresh start can use it.
     std::function<void()> on_mended;
+    // A disk that takes no more writes may still answer these.
+    std::function<void(std::size_t lane, const replica::DiskRead& read, Changes found)> on_read;
   };
 
   // Reads the store. One that is damaged is set aside. On a disk that doesn't work it counts as failed.
@@ -35,6 +38,7 @@ class DiskThread {
   std::vector<replica::StoredReplica> take_replicas();
   void start(Handlers handlers);
   void submit(std::size_t lane, std::vector<replica::DiskWrite> writes);
+  void read(std::size_t lane, const replica::DiskRead& read);
   // For every write that is submitted after this.
   void use_format(Format format) { format_ = format; }
   // Gives up on a sync that hangs. Call it once a second.
@@ -48,10 +52,15 @@ class DiskThread {
     std::size_t bytes = 0;
   };
 
+  using Reads = std::vector<std::pair<std::size_t, replica::DiskRead>>;  // With their lanes.
+
   void open(const wire::PublicKey& owner, const City* map);
   void read_store(const wire::PublicKey& owner, const City* map);
   void run(const std::stop_token& stop);
   bool commit_next(const std::stop_token& stop);
+  void commit(const Batch& batch);
+  void answer(const Reads& reads);
+  void wait_until_mended(const std::stop_token& stop);
   bool probe() const;
   void fail(const std::string& cause);
 
@@ -64,6 +73,8 @@ class DiskThread {
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   Batch pending_;
+  Gathering gathering_;
+  Reads reads_;
   std::optional<int> watches_of_this_sync_;  // Empty between syncs.
   DiskCounters counters_;
 

@@ -3,61 +3,48 @@
 #include "base/replace_file.h"
 #include "node/database.h"
 #include "node/store.pb.h"
-#include "replica/messages.h"
+#include "schema/message.h"
 
 namespace harborline::node {
 namespace {
 
-// No page is written twice in a turn, so a power cut can't tear an entry that was synced.
-constexpr std::size_t kPageBytes = 4096;
-// A file is full at this size, or at so many times the records. More copies less, and is slower to read.
-constexpr std::size_t kLeastFileBytes = 1 << 20;
-constexpr std::size_t kFileToRecords = 8;
-// A sync stops copying records at this much. More ends a turn sooner, and delays that sync.
-constexpr std::size_t kCopyBytes = 256 << 10;
-
-std::size_t whole_pages(std::size_t bytes) { return (bytes + kPageBytes - 1) / kPageBytes * kPageBytes; }
-
-std::size_t bytes_in(const replica::StoredReplica& replica) {
-  std::size_t bytes = replica.header.size();
-  for (const auto& [key, value] : replica.state) bytes += sizeof key + value.size();
-  return bytes;
-}
-
-pb::LogEntry::Write& add_write(RegionId region, bool wipe, ByteView header, pb::LogEntry& entry) {
-  pb::LogEntry::Write& write = *entry.add_writes();
-  write.set_region(raw(region));
-  write.set_wipe(wipe);
-  write.set_header(schema::field_of(header));
-  return write;
-}
+constexpr std::size_t kLeastFileBytes = 2 << 20;
+// A file grows by this much more than it must, and is full this far from its end.
+constexpr std::size_t kSpareBytes = 256 << 10;
+// A file is full at so many times its copies. More copies less, and is slower to read. So a large one is full
+// at the second ratio.
+constexpr std::size_t kFileToCopies = 16;
+constexpr std::size_t kLargeFileBytes = 16 << 20;
+constexpr std::size_t kLargeFileToCopies = 4;
+// A sync stops copying at this much. More ends a turn sooner, and delays that sync.
+constexpr std::size_t kCopyBytes = 64 << 10;
 
 }  // namespace
 
 RecordLog::RecordLog(const std::filesystem::path& folder, Empty /*unused*/)
-    : files_{DataFile(folder / "record.0"), DataFile(folder / "record.1")} {}
+    : files_{DataFile(folder / "log.0"), DataFile(folder / "log.1")} {
+  for (const DataFile& file : files_) file.bypass_cache();
+}
 
 struct RecordLog::Found {
   pb::LogEntry entry;
   std::size_t file;
-  std::size_t begin;
   std::size_t end;
 };
 
-// By their serials. A page whose sync failed stays in the kernel's cache as if it were stored, so the cache
-// is dropped first.
+// By their serials.
 std::map<std::uint64_t, RecordLog::Found> RecordLog::read_entries() {
   std::map<std::uint64_t, Found> found;
   for (std::size_t file = 0; file < files_.size(); ++file) {
-    files_.at(file).sync_and_uncache();  // It may have been written just before a crash, or copied here.
+    files_.at(file).sync();  // It may have been written just before a crash, or copied here.
     const Bytes bytes = files_.at(file).read_all();
-    file_bytes_.at(file) = bytes.size();
+    file_bytes_.at(file) = bytes.size() / kPageBytes * kPageBytes;
     for (std::size_t offset = 0; offset < bytes.size();) {
       pb::LogEntry entry;
       const std::size_t size = unwrap(ByteView(bytes).subspan(offset), entry);
-      const std::size_t begin = std::exchange(offset, offset + std::max(whole_pages(size), kPageBytes));
+      offset += std::max(whole_pages(size), kPageBytes);
       const std::uint64_t serial = entry.serial();
-      if (size > 0) found[serial] = {std::move(entry), file, begin, offset};
+      if (size > 0) found[serial] = {std::move(entry), file, offset};
     }
   }
   return found;
@@ -73,7 +60,7 @@ void RecordLog::create(const std::filesystem::path& folder, std::span<const repl
   for (const DataFile& file : log.files_) {
     file.resize(0);
     file.write_at(0, Bytes(kLeastFileBytes));
-    file.sync_and_uncache();
+    file.sync();
   }
   log.file_bytes_.fill(kLeastFileBytes);
   log.append(writes);
@@ -85,60 +72,126 @@ RecordLog::RecordLog(const std::filesystem::path& folder, Format format) : Recor
   const std::map<std::uint64_t, Found> found = read_entries();
   if (found.empty()) throw Corruption("its log is gone");
   const Found& newest = found.rbegin()->second;
-  const auto& known_bytes = newest.entry.file_bytes();
   for (int file = 0; file < std::ssize(files_); ++file) {
-    if (file_bytes_.at(file) < (file < known_bytes.size() ? known_bytes[file] : kLeastFileBytes))
-      throw Corruption("record.{} is missing, or has been cut short", file);
+    if (file >= newest.entry.file_bytes_size() || file_bytes_.at(file) < newest.entry.file_bytes(file))
+      throw Corruption("log.{} is missing, or has been cut short", file);
+    file_bytes_.at(file) = newest.entry.file_bytes(file);  // A crash may have left holes beyond that.
   }
-  file_ = newest.file;
-  end_ = newest.end;
-  next_serial_ = newest.entry.serial() + 1;
   first_in_file_ = oldest_needed_ = newest.entry.oldest_needed();
-  for (std::uint64_t serial = oldest_needed_; serial < next_serial_; ++serial) {
-    const auto next = found.find(serial);
-    if (next == found.end()) throw Corruption("entry {} of its log is damaged", serial);
-    if (next->second.file != file_) first_in_file_ = serial + 1;
-    for (const pb::LogEntry::Write& write : next->second.entry.writes()) {
-      apply(static_cast<RegionId>(write.region()), write.wipe(), schema::bytes_in(write.header()),
-            replica::read(write.changes()));
-    }
+  for (next_serial_ = oldest_needed_; next_serial_ <= newest.entry.serial(); ++next_serial_) {
+    const auto next = found.find(next_serial_);
+    if (next == found.end()) throw Corruption("entry {} of its log is damaged", next_serial_);
+    if (next_serial_ == oldest_needed_) file_ = next->second.file;
+    if (next->second.file != file_) turn();
+    for (const pb::LogWrite& write : next->second.entry.writes()) replay(write);
   }
-  // The kernel need not drop its cache when it is asked to. Only this entry's sync can have failed.
-  const Bytes written = files_.at(file_).read_all();
-  files_.at(file_).write_at(newest.begin, ByteView(written).first(newest.end).subspan(newest.begin));
-  for (const DataFile& file : files_) file.sync_and_uncache();
-  if (first_in_file_ == oldest_needed_) return;
-  for (const auto& [region, replica] : replicas_) to_copy_.insert(region);
+  end_ = newest.end;
+}
+
+void RecordLog::replay(const pb::LogWrite& write) {
+  Deltas* deltas = (write.is_of_last_turn() ? last_deltas_ : deltas_).get();
+  if (deltas == nullptr) return;
+  Bytes header;
+  Changes changes;
+  deltas->decode(schema::bytes_in(write.deltas()), base_of(write), header, changes);
+  apply(write, header, changes);
 }
 
 void RecordLog::append(std::span<const replica::DiskWrite> writes) {
-  turn_if_full();
+  static const Changes none;
   pb::LogEntry entry;
   for (const replica::DiskWrite& write : writes) {
-    pb::LogEntry::Write& logged = add_write(write.region, write.wipe, write.header, entry);
-    const auto changes = write.changes ? std::span(*write.changes) : std::span<const Change>{};
-    for (const Change& change : changes)
-      replica::write(change.key, change.value ? &*change.value : nullptr, *logged.mutable_changes());
-    apply(write.region, write.wipe, write.header, changes);
+    const Changes& changes = write.changes ? *write.changes : none;
+    pb::LogWrite& logged = *entry.add_writes();
+    logged.set_wipe(write.wipe);
+    encode(write.region, write.header, changes, logged);
+    apply(logged, write.header, changes);
   }
   const std::uint64_t needed_before = oldest_needed_;
   copy_some(entry);
   make_room(entry.ByteSizeLong(), needed_before);
+  // The other file gives back what one large write once took, after an entry has told of that.
+  std::size_t& other_bytes = file_bytes_.at(1 - file_);
+  const bool shrinks = needed_before == first_in_file_ && other_bytes > 2 * (full_bytes() + kLargeFileBytes);
+  if (shrinks) other_bytes = whole_pages(full_bytes()) + kSpareBytes;
   write_entry(entry, oldest_needed_);
+  if (shrinks) files_.at(1 - file_).resize(other_bytes);
+}
+
+void RecordLog::encode(RegionId region, ByteView header, const Changes& changes, pb::LogWrite& out) {
+  out.set_region(raw(region));
+  out.set_is_of_last_turn(!out.wipe() && to_copy_.contains(region));
+  const Bytes bytes = (out.is_of_last_turn() ? last_deltas_ : deltas_)->encode(base_of(out), header, changes);
+  out.set_deltas(bytes.data(), bytes.size());
+}
+
+const replica::StoredReplica& RecordLog::base_of(const pb::LogWrite& write) const {
+  static const replica::StoredReplica none;
+  const auto found = replicas_.find(static_cast<RegionId>(write.region()));
+  return write.wipe() || found == replicas_.end() ? none : found->second;
+}
+
+void RecordLog::apply(const pb::LogWrite& write, ByteView header, const Changes& changes) {
+  const auto region = static_cast<RegionId>(write.region());
+  if (write.is_copy()) copied_bytes_ += write.deltas().size();
+  if (write.wipe()) {
+    replicas_.erase(region);
+    to_copy_.erase(region);
+    if (header.empty() && !write.is_copy()) return;
+  }
+  replica::StoredReplica& replica = replicas_[region];
+  replica.region = region;
+  replica.header.assign(header.begin(), header.end());
+  for (const Change& change : changes) replica::apply_change(change, replica.state);
+}
+
+std::size_t RecordLog::full_bytes() const {
+  return std::max({kLeastFileBytes - kSpareBytes, std::min(kFileToCopies * copied_bytes_, kLargeFileBytes),
+                   kLargeFileToCopies * copied_bytes_});
+}
+
+void RecordLog::turn_if_full() {
+  if (end_ >= full_bytes() && oldest_needed_ == first_in_file_) turn();
+}
+
+void RecordLog::turn() {
+  file_ = 1 - file_;
+  end_ = copied_bytes_ = 0;
+  first_in_file_ = next_serial_;
+  last_deltas_ = std::exchange(deltas_, std::make_unique<Deltas>());
+  for (const auto& [region, replica] : replicas_) to_copy_.insert(region);
+}
+
+void RecordLog::copy_some(pb::LogEntry& entry) {
+  for (const std::size_t before = copied_bytes_; !to_copy_.empty() && copied_bytes_ - before < kCopyBytes;) {
+    replica::StoredReplica replica = std::move(replicas_.at(*to_copy_.begin()));
+    Changes whole;
+    for (auto& [key, value] : replica.state) whole.push_back({key, std::move(value)});
+    pb::LogWrite& logged = *entry.add_writes();
+    logged.set_wipe(true);
+    logged.set_is_copy(true);
+    encode(replica.region, replica.header, whole, logged);
+    apply(logged, replica.header, whole);
+  }
+  if (!to_copy_.empty()) return;
+  oldest_needed_ = first_in_file_;
+  last_deltas_.reset();
 }
 
 // A page is always left over. An empty entry there tells of the new size, so that no cut leaves a file that
 // looks whole.
 void RecordLog::make_room(std::size_t bytes, std::uint64_t oldest_needed) {
   const std::size_t wanted = end_ + whole_pages(bytes) + 2 * kPageBytes;
-  if (wanted <= file_bytes_.at(file_)) return;
-  file_bytes_.at(file_) = wanted + kLeastFileBytes;
-  files_.at(file_).resize(file_bytes_.at(file_));
+  std::size_t& size = file_bytes_.at(file_);
+  if (wanted <= size) return;
+  for (const Bytes zeros(kSpareBytes); size < wanted + kSpareBytes; size += zeros.size())
+    files_.at(file_).write_at(size, zeros);
   files_.at(file_).sync();
   pb::LogEntry empty;
   write_entry(empty, oldest_needed);
 }
 
+// No page is written twice in a turn, so a power cut can't tear an entry that was synced.
 void RecordLog::write_entry(pb::LogEntry& entry, std::uint64_t oldest_needed) {
   entry.set_serial(next_serial_++);
   entry.set_oldest_needed(oldest_needed);
@@ -148,39 +201,6 @@ void RecordLog::write_entry(pb::LogEntry& entry, std::uint64_t oldest_needed) {
   files_.at(file_).write_at(end_, bytes);
   files_.at(file_).sync();
   end_ += bytes.size();
-}
-
-void RecordLog::apply(RegionId region, bool wipe, ByteView header, std::span<const Change> changes) {
-  if (wipe) replicas_.erase(region);
-  if (wipe && header.empty()) return;
-  replica::StoredReplica& replica = replicas_[region];
-  replica.region = region;
-  replica.header.assign(header.begin(), header.end());
-  for (const Change& change : changes) replica::apply_change(change, replica.state);
-}
-
-void RecordLog::turn_if_full() {
-  if (end_ < limit_ || oldest_needed_ != first_in_file_) return;
-  std::size_t record_bytes = 0;
-  for (const auto& [region, replica] : replicas_) record_bytes += bytes_in(replica);
-  limit_ = std::max(kLeastFileBytes, kFileToRecords * record_bytes);
-  if (end_ < limit_) return;
-  file_ = 1 - file_;
-  end_ = 0;
-  first_in_file_ = next_serial_;
-  for (const auto& [region, replica] : replicas_) to_copy_.insert(region);
-}
-
-void RecordLog::copy_some(pb::LogEntry& entry) {
-  for (std::size_t copied = 0; !to_copy_.empty() && copied < kCopyBytes; to_copy_.erase(to_copy_.begin())) {
-    const auto found = replicas_.find(*to_copy_.begin());
-    if (found == replicas_.end()) continue;
-    const replica::StoredReplica& replica = found->second;
-    pb::LogEntry::Write& whole = add_write(replica.region, true, replica.header, entry);
-    for (const auto& [key, value] : replica.state) replica::write(key, &value, *whole.mutable_changes());
-    copied += bytes_in(replica);
-  }
-  if (to_copy_.empty()) oldest_needed_ = first_in_file_;
 }
 
 }  // namespace harborline::node

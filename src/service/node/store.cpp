@@ -2,7 +2,9 @@
 
 #include "base/replace_file.h"
 #include "base/time.h"
+#include "released/log.h"
 #include "released/store.h"
+#include "replica/stubs.h"
 
 namespace harborline::node {
 namespace {
@@ -57,8 +59,9 @@ Database open_label(const std::filesystem::path& folder, const wire::PublicKey& 
   Database database(folder / kLabelName);
   database.execute(kSetUp);
   if (const std::optional<std::int64_t> format = read_format(database, owner); !format) {
-    if (RecordLog::count_commits(folder) > 0) throw Corruption("its label is missing");
-    RecordLog::create(folder, {});
+    if (RecordLog::count_commits(folder) > 0 || !files_named(folder, released::kLogPrefix).empty())
+      throw Corruption("its label is missing");
+    Store::begin_with(folder, {});
     write_label(database, owner, spoken_formats().oldest);
   } else if (*format < raw(spoken_formats().oldest)) {
     released::migrate_store(database, folder, owner, *format, map);
@@ -67,7 +70,6 @@ Database open_label(const std::filesystem::path& folder, const wire::PublicKey& 
     released::remove_migrated_files(folder);
   }
   database.execute("PRAGMA wal_checkpoint(TRUNCATE)");
-  sync_path(folder);
   return database;
 }
 
@@ -87,17 +89,43 @@ Store::Store(const std::filesystem::path& folder, const wire::PublicKey& owner, 
     : folder_(folder),
       owner_(owner),
       label_(open_label(folder, owner, map)),
-      log_(folder, static_cast<Format>(read_format(label_, owner).value_or(0))) {
-  for (const auto& [region, replica] : log_.replicas()) loaded_.push_back(replica);
+      log_(folder, static_cast<Format>(read_format(label_, owner).value_or(0))),
+      shelf_(folder) {
+  for (const auto& [region, replica] : log_.replicas()) loaded_.push_back(shelf_.with_stubs(replica));
+  sync_path(folder);
+}
+
+void Store::begin_with(const std::filesystem::path& folder, std::span<const replica::DiskWrite> writes) {
+  for (const std::filesystem::path& file : files_named(folder, Shelf::kName)) std::filesystem::remove(file);
+  RecordLog::create(folder, Shelf(folder).to_log(writes, {}));
 }
 
 void Store::commit(std::span<const replica::DiskWrite> writes) {
+  keep_superseded(writes);
+  // A turn would copy a long backlog just before it is dropped.
+  if (Shelf::backlog(log_.replicas()) < Shelf::kLongBacklog) log_.turn_if_full();
+  log_.append(shelf_.to_log(writes, log_.replicas()));
+}
+
+void Store::keep_superseded(std::span<const replica::DiskWrite> writes) {
   std::vector<replica::DiskWrite> superseded;
   for (const replica::DiskWrite& write : writes) {
-    if (write.superseded) superseded.push_back(*write.superseded);
+    if (!write.superseded) continue;
+    replica::DiskWrite& copy = superseded.emplace_back(*write.superseded);
+    if (!copy.changes) continue;
+    State parked;
+    apply_changes(read({write.region}), parked);
+    Changes changes = *copy.changes;
+    for (auto& [key, value] : changes) {
+      if (value && replica::is_stub(key, *value)) value = std::move(parked[key]);
+    }
+    copy.changes = std::make_shared<const Changes>(std::move(changes));
   }
-  if (!superseded.empty()) Store(dated(folder_, "superseded"), owner_).log_.append(superseded);
-  log_.append(writes);
+  if (!superseded.empty()) Store(dated(folder_, "superseded"), owner_).commit(superseded);
+}
+
+void Store::tidy() {
+  if (const auto writes = shelf_.tidy(log_.replicas()); !writes.empty()) log_.append(writes);
 }
 
 // The label changes first, so that no program takes entries that it can't read for damage.
@@ -111,7 +139,7 @@ void Store::use_format(Format format) {
 std::filesystem::path Store::set_aside(const std::filesystem::path& folder) {
   std::filesystem::path aside = dated(folder, "damaged");
   std::filesystem::create_directory(aside);
-  for (const char* prefix : {kLabelName, "record.", "working-"}) {
+  for (const char* prefix : {kLabelName, Shelf::kName, "log.", "record.", "working-"}) {
     for (const std::filesystem::path& file : files_named(folder, prefix))
       std::filesystem::rename(file, aside / file.filename());
   }

@@ -3,6 +3,7 @@
 #include "city/city.h"
 #include "node/database.h"
 #include "node/record_log.h"
+#include "node/shelf.h"
 #include "wire/keys.h"
 
 namespace harborline::node {
@@ -16,8 +17,8 @@ std::vector<std::filesystem::path> files_named(const std::filesystem::path& fold
 // The name for a new folder inside this one.
 std::filesystem::path dated(const std::filesystem::path& folder, std::string_view kind);
 
-// A node's replicas: a log of all their state. The label, which says whose they are and in what format, is in
-// SQLite, where every release looks for it.
+// A node's replicas: a log of their state, and a shelf for their parked dossiers. The label, which says whose
+// they are and in what format, is in SQLite, where every release looks for it.
 class Store {
  public:
   // Opens the store in `folder`, or makes an empty one, and reads it whole. Throws Corruption if it is
@@ -25,11 +26,18 @@ class Store {
   // earlier release's is migrated, with the cluster's `map`.
   Store(const std::filesystem::path& folder, const wire::PublicKey& owner, const City* map = nullptr);
 
-  // What it held when it was opened.
+  // Replaces the log and the shelf in the folder.
+  static void begin_with(const std::filesystem::path& folder, std::span<const replica::DiskWrite> writes);
+
+  // What it held when it was opened, with a stub for each parked dossier.
   std::vector<replica::StoredReplica> take_replicas() { return std::move(loaded_); }
   // All or none, as a rule with one sync. After it throws, the store must be opened afresh. Copies
   // that the writes supersede go first to a store of their own, in a new folder inside this one.
   void commit(std::span<const replica::DiskWrite> writes);
+  Changes read(const replica::DiskRead& read) { return shelf_.read(read, log_.replicas()); }
+  // Work that no commit waits for. Each call of `tidy` does a few milliseconds of it.
+  bool needs_tidying() const { return shelf_.needs_tidying(log_.replicas()); }
+  void tidy();
   // Writes in this format from now on, unless it does in a later one already.
   void use_format(Format format);
 
@@ -37,10 +45,13 @@ class Store {
   static std::filesystem::path set_aside(const std::filesystem::path& folder);
 
  private:
+  void keep_superseded(std::span<const replica::DiskWrite> writes);
+
   std::filesystem::path folder_;
   wire::PublicKey owner_;
   Database label_;  // It locks the store while it is open.
   RecordLog log_;
+  Shelf shelf_;
   std::vector<replica::StoredReplica> loaded_;
 };
 

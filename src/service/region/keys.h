@@ -13,14 +13,13 @@ inline constexpr Key kRollbackKey{Table::kRound, 5};
 inline constexpr Key kLossCheckedKey{Table::kRound, 6};
 inline constexpr Key kStampsKey{Table::kWorking, 1};
 inline constexpr Key kTracksKey{Table::kWorking, 2};
-inline constexpr Key kWorkingCopiesKey{Table::kWorking, 3};
 inline constexpr Key kCrossCheckedKey{Table::kWorking, 4};
 
 constexpr Key synced_dossier_key(VehicleId vehicle) { return {Table::kDossier, raw(vehicle)}; }
 
 // The version of the values that a region stores. A new field of a schema leaves it as it is. It rises only
 // with a change that an older node would misread, which then can't take the region over.
-inline constexpr std::uint32_t kFormat = 2;
+inline constexpr std::uint32_t kFormat = 3;
 
 inline ByteView value_of(const State& state, const Key& key) {
   const auto found = state.find(key);

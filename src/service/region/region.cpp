@@ -38,8 +38,8 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
       outlet_(outlet),
       counters_(counters),
       engine_(setup.city, setup.id, setup.model, setup.make_observer ? setup.make_observer() : nullptr),
-      custody_(setup.id, setup.city.region_count(), merge_copies),
-      holdings_(setup.epoch, setup.durable),
+      custody_(setup.id, setup.city.region_count(), merge_copies, outlet.shelf()),
+      holdings_(setup.durable),
       post_(setup.epoch, outlet),
       neighbours_(setup.city, setup.id, post_, std::bind_front(&Region::standing_stamp, this), now.mono),
       framer_(setup.city.segments_of(setup.id), setup.epoch, counters),
@@ -50,7 +50,6 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
       led_at_(commit_sent),
       lease_from_(commit_sent),
       proposal_{.sent = commit_sent},
-      next_sync_beat_(next_beat(now.mono, kSyncBeat, setup.round_phase)),
       last_input_(now.mono),
       next_load_record_(next_beat(now.mono + 1s, kRound, setup.round_phase)) {
   if (raw(setup.epoch) >> kEpochBits != 0)
@@ -207,8 +206,8 @@ bool Region::has_majority(Instant now) const {
 
 bool Region::may_sleep(Instant now) const {
   return setup_.durable && is_idle(proposal_.sent) && holdings_.all().empty() && custody_.idle() &&
-         !unsynced_since_ && !custody_.has_changes() && !custody_.awaits_sync() && !sync_now_ &&
-         !neighbours_.any_listens(now) && trusted(now);
+         !custody_.has_changes() && !custody_.awaits_sync() && !sync_now_ && !neighbours_.any_listens(now) &&
+         trusted(now);
 }
 
 void Region::wake(Instant now) {
@@ -236,17 +235,13 @@ Departure Region::receive(RegionId from, ByteView message, Now now) {
   if (envelope->has_stray_receipt()) coverage_.settle(VehicleId{envelope->stray_receipt()});
   if (envelope->has_custody()) take_letter(from, envelope->custody(), now);
   take_cross_check_mail(from, *envelope, now);
-  if (envelope->for_holder().has_stray()) {
-    pb::StrayReport& stray = *envelope->mutable_for_holder()->mutable_stray();
-    const Duration leg = now.mono - departure.likeliest;
-    stray.set_age_us((schema::duration_of(stray.age_us()) + leg).count());
-    stray.set_travelled_us((schema::duration_of(stray.travelled_us()) + leg).count());
-  }
+  add_travel(*envelope, now.mono - departure.likeliest);
   if (envelope->has_for_holder()) pass_to_holder(*envelope, std::nullopt, now);
   return departure;
 }
 
 Instant Region::work(Now now) {
+  retry_unfetched(now);
   Instant next = Instant::max();
   if (neighbours_.listen(!is_idle(now.mono) && setup_.durable)) neighbours_due_ = now.mono + kWakeWithin;
   coverage_.lack_beyond(neighbours_.without_votes(coverage_.ranges(), now.mono));
@@ -310,39 +305,26 @@ Instant Region::commit_due() const {
 Changes Region::prepare_commit(Now now) {
   // From the last proposal, so that input before a long stall is still saved after it.
   const bool active = proposal_.sent - last_input_ < kIdleAfter;
-  const Instant last_round = proposal_.sent;
-  proposal_ = {.sent = now.mono, .is_urgent = sync_now_, .syncs = should_sync(last_round, now.mono)};
-  proposal_.has_round = active || (proposal_.syncs && !holdings_.all().empty());
+  proposal_ = {.sent = now.mono, .is_urgent = sync_now_};
   commit_early_ = sync_now_ = false;
 
   Changes changes;
-  if (proposal_.syncs) save_record(changes, now);
-  holdings_.prepare_round(now.mono, changes);
+  const bool held_any = !holdings_.all().empty();
+  save_record(changes, now);
+  proposal_.has_round = active || (held_any && (proposal_.is_urgent || !changes.empty()));
   cross_check_.prepare_commit(changes);
   if (proposal_.has_round) save_round(changes, now);
   return changes;
 }
 
-bool Region::should_sync(Instant last_round, Instant now) {
-  const Holdings::Need need = holdings_.need(now);
-  if (!unsynced_since_ && (need != Holdings::Need::kNone || custody_.has_changes()))
-    unsynced_since_ = last_round;
-  const bool on_beat = now >= next_sync_beat_;
-  if (on_beat) next_sync_beat_ = next_beat(now, kSyncBeat, setup_.round_phase);
-  return sync_now_ || need == Holdings::Need::kThisRound ||
-         (on_beat && (need == Holdings::Need::kOnBeat || custody_.awaits_sync() || checkpoint_due(now)));
-}
-
 void Region::save_record(Changes& changes, Now now) {
   changes = std::exchange(upgrade_, {});
-  const bool checkpoint = checkpoint_due(now.mono) || !open_inquiries_.empty();
-  if (checkpoint) unsynced_since_.reset();
   for (auto& [vehicle, finding] : std::exchange(open_inquiries_, {})) {
     if (const Held* held = holdings_.find(vehicle)) finding.dossier = trust::stored(held->dossier);
     proposal_.findings.push_back(std::move(finding));
   }
   counters_.handoffs += holdings_.send_off(engine_, custody_, now.mono);
-  holdings_.prepare_sync(checkpoint, custody_, changes);
+  holdings_.prepare_sync(custody_, changes);
   archive_.prepare_sync([this](const FlagRecord& flag) { return holdings_.shows_closed(flag); }, changes);
   custody_.prepare_sync(changes);
   if (!std::exchange(rollback_noted_, false)) return;
@@ -391,7 +373,7 @@ void Region::committed(Now now) {
     engine_.committed();
     for (const auto& [vehicle, stamp] : stamps_.committed()) engine_.restamp(vehicle, stamp);
   }
-  if (proposal_.syncs) use_record(now);
+  use_record(now);
   take_over_votes(now.mono);
   asleep_ = may_sleep(now.mono);
 }

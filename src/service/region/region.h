@@ -18,7 +18,7 @@ struct Setup {
   const trust::SensorModel& model;
   RegionId id{};
   Epoch epoch{};
-  Duration round_phase{};  // Spreads different nodes' commits over the round.
+  Duration round_phase{};  // Regions whose rounds end together share their members' syncs.
   Restart restart;
   bool durable = true;  // False where nothing can crash or be lost: no saved rounds, and no listening.
   trust::ObserverMaker make_observer;  // For calibration, which blames nobody.
@@ -39,7 +39,7 @@ using Reception = std::variant<Accepted, Elsewhere, Refusal>;
 
 // One region under one leader: fusion, trust, custody and frames, with no I/O and no clock. Nothing that it
 // learns reaches a scene, a stamp, another region or an operator until its driver says that it is committed.
-// A commit that touches the record is synced. Most touch only working state.
+// A commit has all that has changed since the last, and a quorum syncs every one.
 class Region {
  public:
   // Takes over from the `committed` state, whose write was sent at `commit_sent`. Throws Error if it can't be
@@ -125,7 +125,6 @@ class Region {
     Instant sent;
     bool is_urgent = false;  // It is pending, and has a flag or the like.
     bool has_round = false;  // The stamps and tracks.
-    bool syncs = false;
     std::vector<Finding> findings;
     std::optional<WallTime> rollback;
   };
@@ -134,7 +133,6 @@ class Region {
   Reception accept_unbound(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
                            Now now);
   bool lacks_dossier(VehicleId vehicle, const Held* held) const;
-  RegionId region_ahead(const fusion::Arrival& arrival, Instant now) const;
   Outcome fuse(const fusion::Arrival& arrival, Held* held, bool hurried, Now now);
   std::optional<Stamp> judge(const fusion::Arrival& arrival, const Stamp& weight, Held& held, Now now);
   void fuse_views(RegionId from, const pb::ViewBatch& batch, const Departure& departure, Now now);
@@ -151,6 +149,8 @@ class Region {
   // region_custody.cpp
   void send_stray(const fusion::Arrival& arrival, std::optional<RegionId> likely_holder, Now now);
   void pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> likely_holder, Now now);
+  static void add_travel(pb::Envelope& envelope, Duration leg);
+  void retry_unfetched(Now now);
   void take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& held, Now now);
   bool is_also_here(const fusion::Arrival& stray, bool judged, Held& held, Instant now);
   void open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Held* held, Instant now);
@@ -179,10 +179,6 @@ class Region {
   bool may_sleep(Instant now) const;
   void wake(Instant now);
   void end_round(Now now);
-  bool should_sync(Instant last_round, Instant now);
-  bool checkpoint_due(Instant now) const {
-    return unsynced_since_ && now - *unsynced_since_ >= kCheckpointAfter;
-  }
   void save_record(Changes& changes, Now now);
   void save_round(Changes& changes, Now now);
   void use_record(Now now);
@@ -219,9 +215,8 @@ class Region {
   Instant neighbours_due_ = Instant::min();  // To answer, since this region began to listen.
   bool commit_early_ = false;
   bool sync_now_ = false;
-  Instant next_sync_beat_;
-  std::optional<Instant> unsynced_since_;  // The oldest change that waits for a checkpoint.
   std::vector<OpenInquiry> open_inquiries_;
+  std::vector<std::pair<pb::Envelope, Instant>> unfetched_;  // For dossiers that the disk has, since then.
   bool rollback_noted_ = false;
   std::optional<WallTime> rollback_seen_;
 

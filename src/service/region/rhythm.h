@@ -7,11 +7,6 @@ namespace harborline::region {
 
 // Between commits. Shorter puts evidence to use sooner, and costs replication.
 inline constexpr Duration kRound = 100ms;
-// Handoffs, custody's answers and rises of trust share a sync on this beat. Longer writes less, and must stay
-// under the time that a vehicle takes to cross a boundary's hysteresis.
-inline constexpr Duration kSyncBeat = 600ms;
-// A change that nothing waits for is synced on the first beat this long after it, so within 2 s.
-inline constexpr Duration kCheckpointAfter = 1250ms;
 // Between a commit and an early one that a flag or a waiting vehicle asks for. It bounds what they can cost.
 inline constexpr Duration kEarlyCommitGap = 20ms;
 // A leader that a quorum last confirmed this long ago may have been replaced, and gives no weight.

@@ -129,15 +129,55 @@ bool convert_pairs(google::protobuf::RepeatedField<std::int32_t>& column) {
   return true;
 }
 
+// Up to 0.5.0, a pair's place and velocity and the cues of distance and speed had finer steps.
+bool coarsen_pairs(google::protobuf::RepeatedField<std::int32_t>& column) {
+  constexpr int kInDoubt = 1 << 13;
+  constexpr int kHasPeak = 1 << 16;
+  constexpr int kIsCoarse = 1 << 17;
+  constexpr std::size_t kLength = 7, kNumbers = 13, kCuesOfAMiss = 28;
+  if (column.empty() || (column[0] & kIsCoarse) != 0) return false;
+  for (std::span<std::int32_t> rest(column.mutable_data(), column.size()); rest.size() >= kNumbers;) {
+    const std::size_t head =
+        kNumbers + ((rest[0] & kInDoubt) != 0 ? 2 : 0) + ((rest[0] & kHasPeak) != 0 ? 1 : 0);
+    const std::size_t cues = rest[kLength] == 0 ? 0 : (rest[0] & 7) == raw(Lie::kHidden) ? kCuesOfAMiss : 1;
+    if (rest.size() < head + cues) break;
+    rest[0] |= kIsCoarse;
+    for (std::int32_t& number : rest.subspan(2, 4))
+      number = static_cast<std::int32_t>(std::lround(number / 4.0));
+    if (cues == kCuesOfAMiss) {
+      for (const Cue cue : {kDistanceM, kFirstDistanceM}) rest[head + cue] /= 20;
+      for (const Cue cue : {kPassingMps, kLeastPassingMps})
+        rest[head + cue] = static_cast<std::int32_t>(std::ceil(rest[head + cue] / 10.0));
+    }
+    rest = rest.subspan(head + cues);
+  }
+  return true;
+}
+
+// And the vehicle's place and alignment were floats.
+bool convert_pose(pb::Dossier& dossier) {
+  if (dossier.released_alignment().empty()) return false;
+  const auto convert = [](auto& floats, std::span<const float> steps, auto& out) {
+    for (int index = 0; index < std::min<int>(floats.size(), std::ssize(steps)); ++index)
+      out.Add(static_cast<std::int32_t>(std::lround(floats[index] * steps[index])));
+    floats.Clear();
+  };
+  convert(*dossier.mutable_released_alignment(), std::array{64.0F, 64.0F, 4096.0F, 1024.0F},
+          *dossier.mutable_alignment());
+  convert(*dossier.mutable_released_position(), std::array{32.0F, 32.0F}, *dossier.mutable_position());
+  return true;
+}
+
 }  // namespace
 
 void convert_dossier(std::string& stored) {
   if (!stored.starts_with(kMark)) {
     if (const auto old = read_positional(schema::bytes_in(stored)))
       stored = schema::field_of(trust::stored(*old));
-  } else if (auto message = schema::parse<pb::Dossier>(schema::bytes_in(stored).subspan(kMark.size()));
-             message && convert_pairs(*message->mutable_pairs())) {
-    stored = std::string(kMark) + message->SerializeAsString();
+  } else if (auto message = schema::parse<pb::Dossier>(schema::bytes_in(stored).subspan(kMark.size()))) {
+    const std::array changed{convert_pairs(*message->mutable_pairs()),
+                             coarsen_pairs(*message->mutable_pairs()), convert_pose(*message)};
+    if (std::ranges::count(changed, true) > 0) stored = std::string(kMark) + message->SerializeAsString();
   }
 }
 

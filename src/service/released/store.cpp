@@ -2,7 +2,8 @@
 
 #include "base/codec.h"
 #include "base/replace_file.h"
-#include "node/store.pb.h"
+#include "released/log.h"
+#include "released/stored.pb.h"
 #include "released/values.h"
 #include "replica/messages.h"
 
@@ -32,9 +33,9 @@ bool read_head(ByteView head, Bytes& header, Changes& changes) {
 // Two files took turns, and neither was synced.
 replica::DiskWrite read_working_files(const std::filesystem::path& folder,
                                       const replica::StoredReplica& replica) {
-  std::optional<node::pb::WorkingState> newest;
+  std::optional<released::pb::WorkingState> newest;
   for (const int file : {0, 1}) {
-    node::pb::WorkingState read;
+    released::pb::WorkingState read;
     const DataFile working(folder / fmt::format("working-r{}.{}", raw(replica.region), file));
     if (unwrap(working.read_all(), read) > 0 && read.synced_header_hash() == hash_of(replica.header) &&
         (!newest || read.serial() > newest->serial()))
@@ -53,16 +54,26 @@ replica::DiskWrite read_working_files(const std::filesystem::path& folder,
   return write;
 }
 
-// A database of format 1 or 2 is a whole store. A log beside it that has more than a conversion's one commit
-// is from an upgrade that was undone by putting the database back.
-void keep_log_of_undone_upgrade(const std::filesystem::path& folder, const wire::PublicKey& owner) {
-  if (RecordLog::count_commits(folder) <= 1) return;
-  const std::filesystem::path aside = dated(folder, "superseded");
-  const Store labelled(aside, owner);
-  for (const std::filesystem::path& file : files_named(folder, "record.")) {
-    std::filesystem::copy(file, aside, std::filesystem::copy_options::overwrite_existing);
-    sync_path(aside / file.filename());
+void copy_files(const std::filesystem::path& folder, std::string_view prefix,
+                const std::filesystem::path& to) {
+  for (const std::filesystem::path& file : files_named(folder, prefix)) {
+    std::filesystem::copy(file, to, std::filesystem::copy_options::overwrite_existing);
+    sync_path(to / file.filename());
   }
+  sync_path(to);
+}
+
+// A log of a later format than the label's is from an upgrade that was undone by putting the old files back,
+// unless it has only a conversion's one commit.
+void keep_log_of_undone_upgrade(const std::filesystem::path& folder, const wire::PublicKey& owner,
+                                std::int64_t format) {
+  const bool has_released_log = format < kFormatWithWorkingFiles && !files_named(folder, kLogPrefix).empty();
+  if (RecordLog::count_commits(folder) <= 1 && !has_released_log) return;
+  const std::filesystem::path aside = dated(folder, "superseded");
+  { const Store labelled(aside, owner); }
+  copy_files(folder, RecordLog::kPrefix, aside);
+  copy_files(folder, Shelf::kName, aside);
+  if (has_released_log) copy_files(folder, kLogPrefix, aside);
 }
 
 // The write that makes a replica whole, as it is after `last`, in today's forms.
@@ -117,21 +128,22 @@ void migrate_store(const Database& database, const std::filesystem::path& folder
   if (format < kFormatWithWorkingFiles) {
     for (const replica::DiskWrite& whole : read_database(database, format))
       writes.push_back(converted({whole.region}, whole, map));
-    keep_log_of_undone_upgrade(folder, owner);
-    return RecordLog::create(folder, writes);
+  } else {
+    for (auto& [region, replica] : read_log(folder)) {
+      const replica::DiskWrite last = format == kFormatWithWorkingFiles
+                                          ? read_working_files(folder, replica)
+                                          : replica::DiskWrite{.header = replica.header};
+      writes.push_back(converted(std::move(replica), last, map));
+    }
   }
-  RecordLog log(folder);
-  for (const auto& [region, replica] : log.replicas()) {
-    const replica::DiskWrite last = format == kFormatWithWorkingFiles
-                                        ? read_working_files(folder, replica)
-                                        : replica::DiskWrite{.header = replica.header};
-    writes.push_back(converted(replica, last, map));
-  }
-  log.append(writes);
+  keep_log_of_undone_upgrade(folder, owner, format);
+  Store::begin_with(folder, writes);
 }
 
 void remove_migrated_files(const std::filesystem::path& folder) {
-  for (const std::filesystem::path& file : files_named(folder, "working-")) std::filesystem::remove(file);
+  for (const std::string_view prefix : {kLogPrefix, std::string_view("working-")}) {
+    for (const std::filesystem::path& file : files_named(folder, prefix)) std::filesystem::remove(file);
+  }
 }
 
 }  // namespace harborline::released

@@ -8,6 +8,8 @@
 #include "released/dossier.h"
 #include "released/flags.h"
 #include "released/replica.h"
+#include "released/stored.pb.h"
+#include "released/tables.h"
 #include "schema/message.h"
 #include "schema/stored_flags.h"
 
@@ -24,7 +26,7 @@ bool convert_dossiers(ByteView saved, Changes& out) {
     Bytes dossier;
     reader(vehicle, dossier);
     if (dossier.empty()) return false;
-    region::pb::SavedDossier record;
+    pb::SavedDossier record;
     record.set_dossier(schema::field_of(dossier));
     out.push_back({region::synced_dossier_key(vehicle), schema::serialize(record)});
   }
@@ -43,7 +45,7 @@ void convert_positional_tables(State& state) {
     // The rest of a round was working state, which a stop of the whole cluster has outdated.
     if (key.table == Table::kRound) changes.push_back({key, std::nullopt});
   }
-  changes.push_back({region::kFormatKey, encode(region::kFormat)});
+  changes.push_back({region::kFormatKey, encode(kTwoCopyFormat)});
   apply_changes(std::move(changes), state);
 }
 
@@ -72,22 +74,10 @@ void convert_dossier_in(Bytes& value) {
   value = schema::serialize(*message);
 }
 
-void convert_working_copies(Bytes& value) {
-  auto message = schema::parse<region::pb::WorkingCopies>(value);
-  if (!message) return;
-  Bytes rows;
-  Reader reader(schema::bytes_in(message->rows()));
-  while (reader.ok() && !reader.rest().empty()) {
-    VehicleId vehicle{};
-    std::uint64_t hop = 0;
-    std::string dossier;
-    reader(vehicle, Varint{hop}, dossier);
-    convert_dossier(dossier);
-    Writer{rows}(vehicle, Varint{hop}, dossier);
-  }
-  if (!reader.ok()) return;
-  message->set_rows(schema::field_of(rows));
-  value = schema::serialize(*message);
+void convert_held_dossier(Bytes& value) {
+  std::string dossier = schema::field_of(value);
+  convert_dossier(dossier);
+  value.assign(dossier.begin(), dossier.end());
 }
 
 }  // namespace
@@ -95,14 +85,15 @@ void convert_working_copies(Bytes& value) {
 void convert_values(replica::StoredReplica& replica, const City* map) {
   convert_header(replica.header);
   convert_positional_tables(replica.state);
+  convert_two_copy_tables(replica.state);
   for (auto& [key, value] : replica.state) {
     if (key.table == Table::kFlag) convert_flag(key, value, map);
     if (key.table == Table::kClearance) convert_clearance(key, value);
     if (key.table == Table::kVouch) convert_vouch(value);
-    if (key.table == Table::kHome) convert_dossier_in<custody::pb::Home>(value);
+    if (key.table == Table::kHome || key.table == Table::kParked)
+      convert_dossier_in<custody::pb::Home>(value);
     if (key.table == Table::kOutbox) convert_dossier_in<custody::pb::Parcel>(value);
-    if (key.table == Table::kDossier) convert_dossier_in<region::pb::SavedDossier>(value);
-    if (key == region::kWorkingCopiesKey) convert_working_copies(value);
+    if (key.table == Table::kDossier) convert_held_dossier(value);
   }
 }
 

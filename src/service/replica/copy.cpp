@@ -2,6 +2,7 @@
 
 #include "base/contains.h"
 #include "replica/disk.h"
+#include "replica/stubs.h"
 
 namespace harborline::replica {
 namespace {
@@ -16,8 +17,21 @@ void sort_once_each(std::vector<Key>& keys) {
 
 }  // namespace
 
+Copy::Copy(Version version, State state) : version_(version), state_(std::move(state)) {
+  for (const auto& [key, value] : entries_of(state_, Table::kParked)) {
+    if (is_stub(key, value)) {
+      ++stubs_;
+    } else {
+      at_hand_.emplace_hint(at_hand_.end(), key, Version{});
+    }
+  }
+}
+
 void Copy::advance(Version to, const Changes& changes) {
-  for (const Change& change : changes) apply_change(change, state_);
+  for (const Change& change : changes) {
+    if (change.key.table == Table::kParked) note_parked(change, to);
+    apply_change(change, state_);
+  }
   if (trail_.size() == kTrailSteps) shorten_trail();
   Step& step = trail_.emplace_back(Step{version_, to, std::vector<Key>(changes.size())});
   std::ranges::transform(changes, step.keys.begin(), &Change::key);
@@ -46,26 +60,32 @@ Changes Copy::replace(Version to, Changes whole) {
   }
   for (const auto& [key, value] : next) {
     const auto old = state_.find(key);
-    if (old == state_.end() || old->second != value) difference.push_back({key, value});
+    if (old == state_.end() ||
+        (is_stub(key, old->second) ? old->second != stub_of(value) : old->second != value))
+      difference.push_back({key, value});
   }
   *this = Copy(to, std::move(next));
   return difference;
 }
 
-std::optional<std::vector<Key>> Copy::keys_since(Version base) const {
-  std::vector<Key> keys;
-  if (base == version_) return keys;
+std::deque<Copy::Step>::const_iterator Copy::step_after(Version base) const {
   for (auto step = trail_.rbegin(); step != trail_.rend(); ++step) {
-    keys.insert(keys.end(), step->keys.begin(), step->keys.end());
     // A step may span several commits. One leader wrote each epoch, so its earlier versions are ancestors.
     const bool within =
         base > step->from && base < step->to && base.epoch == step->to.epoch && base.round > 0;
-    if (base == step->from || within) {
-      sort_once_each(keys);
-      return keys;
-    }
+    if (base == step->from || within) return std::prev(step.base());
   }
-  return std::nullopt;
+  return trail_.end();
+}
+
+std::optional<std::vector<Key>> Copy::keys_since(Version base) const {
+  if (!leads_back_to(base)) return std::nullopt;
+  std::vector<Key> keys;
+  if (base == version_) return keys;
+  for (auto step = step_after(base); step != trail_.end(); ++step)
+    keys.insert(keys.end(), step->keys.begin(), step->keys.end());
+  sort_once_each(keys);
+  return keys;
 }
 
 std::vector<Key> Copy::all_keys() const {
@@ -78,6 +98,32 @@ std::vector<Key> Copy::working_keys() const {
   std::vector<Key> keys = all_keys();
   std::erase_if(keys, [](const Key& key) { return key.table != Table::kWorking; });
   return keys;
+}
+
+void Copy::note_parked(const Change& change, Version version) {
+  if (at_hand_.erase(change.key) == 0 && state_.contains(change.key)) --stubs_;
+  if (change.value) at_hand_[change.key] = version;
+}
+
+void Copy::shelve() {
+  const Version before_trail = trail_.empty() ? version_ : trail_.front().from;
+  std::erase_if(at_hand_, [&](const auto& entry) {
+    if (entry.second > before_trail) return false;
+    Bytes& value = state_.at(entry.first);
+    value = stub_of(value);
+    ++stubs_;
+    return true;
+  });
+}
+
+void Copy::fill(Changes found) {
+  for (auto& [key, value] : found) {
+    const auto entry = state_.find(key);
+    if (!value || entry == state_.end() || entry->second != stub_of(*value)) continue;
+    entry->second = std::move(*value);
+    at_hand_[key] = {};
+    --stubs_;
+  }
 }
 
 }  // namespace harborline::replica

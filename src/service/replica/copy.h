@@ -18,11 +18,11 @@ struct Version {
 };
 
 // A region's state in memory, with a short trail of the keys that changed, from which a replica that is a
-// little behind gets only what it lacks.
+// little behind gets only what it lacks. Parked dossiers that are not on the trail may be stubs.
 class Copy {
  public:
   Copy() = default;
-  Copy(Version version, State state) : version_(version), state_(std::move(state)) {}
+  Copy(Version version, State state);
 
   Version version() const { return version_; }
   const State& state() const { return state_; }
@@ -35,8 +35,16 @@ class Copy {
 
   // The keys that may differ from those of `base`, in order. Nothing if the trail doesn't lead back to it.
   std::optional<std::vector<Key>> keys_since(Version base) const;
+  bool leads_back_to(Version base) const { return base == version_ || step_after(base) != trail_.end(); }
   std::vector<Key> all_keys() const;
   std::vector<Key> working_keys() const;
+
+  bool has_stubs() const { return stubs_ > 0; }
+  bool has_parked_at_hand() const { return !at_hand_.empty(); }
+  // Makes stubs of all that may be.
+  void shelve();
+  // Puts back those that match their stubs.
+  void fill(Changes found);
 
  private:
   struct Step {
@@ -46,11 +54,15 @@ class Copy {
   };
 
   void shorten_trail();
+  std::deque<Step>::const_iterator step_after(Version base) const;
+  void note_parked(const Change& change, Version version);
 
   Version version_;
   State state_;
   std::deque<Step> trail_;  // Oldest first.
   std::vector<Version> kept_;
+  std::map<Key, Version> at_hand_;  // The parked dossiers that are no stubs, and the step that changed each.
+  std::size_t stubs_ = 0;
 };
 
 }  // namespace harborline::replica

@@ -30,6 +30,12 @@ struct DiskWrite {
   std::shared_ptr<const DiskWrite> superseded;
 };
 
+// Asks for a region's parked dossiers, as they are after the writes before it.
+struct DiskRead {
+  RegionId region{};
+  std::optional<Key> key{};  // Or all of them.
+};
+
 // The value is copied, into the buffer that the last one left.
 inline void apply_change(const Change& change, State& state) {
   if (change.value) {

@@ -9,8 +9,9 @@
 namespace harborline::tracker {
 namespace {
 
-constexpr float kStepsPerM = 20;
-constexpr float kStepsPerMps = 10;
+// Well inside a restored track's variance. Finer steps add their noise to what every round writes.
+constexpr float kStepsPerM = 10;
+constexpr float kStepsPerMps = 5;
 constexpr Duration kAgeStep = 10ms;
 // A restored track's, since its votes are gone.
 constexpr float kRestoredVariance = 0.1F;

@@ -1,8 +1,11 @@
+#include "trust/stored_dossier.h"
+
 #include <bit>
 #include <span>
 #include <utility>
 
 #include "schema/message.h"
+#include "schema/unknown_fields.h"
 #include "trust/dossier.h"
 #include "trust/dossier.pb.h"
 
@@ -25,9 +28,16 @@ float unpack(char byte) {
   return code == 0 ? 0 : std::bit_cast<float>(static_cast<std::uint32_t>(code + kLeastCode) << 20);
 }
 
+// Every round writes what has changed, and steps that are finer than the noise only add bits to that.
 constexpr float kStepsPerM = 32;
-constexpr float kStepsPerMps = 16;
-constexpr float kCueSteps = 200;
+constexpr float kPairStepsPerM = 8;
+constexpr float kStepsPerMps = 4;
+constexpr std::array<float, 4> kAlignmentSteps{64, 64, 4096, 1024};
+
+constexpr float steps_of(std::size_t cue) {
+  if (cue == kDistanceM || cue == kFirstDistanceM) return 10;
+  return cue == kPassingMps || cue == kLeastPassingMps ? 20 : 200;
+}
 
 // Each is rounded the way that loses no evidence. The allowance keeps a stored number as it is.
 enum class Rounding : std::int8_t { kDown = -1, kNearest, kUp };
@@ -41,7 +51,7 @@ constexpr std::array<std::pair<float Pair::*, Rounding>, 7> kPairNumbers{
      {&Pair::strength, Rounding::kUp},
      {&Pair::piece, Rounding::kUp}}};
 
-constexpr int kLayoutBits = 1 << 12 | 1 << 14;
+constexpr int kLayoutBits = 1 << 12 | 1 << 14 | 1 << 17;
 // Two more numbers follow, which only a fault leaves above zero.
 constexpr int kInDoubt = 1 << 13;
 constexpr int kRelisted = 1 << 15;
@@ -54,18 +64,25 @@ std::size_t cues_of(const Pair& pair) {
 
 using Column = google::protobuf::RepeatedField<std::int32_t>;
 
+std::int32_t in_steps(float value, float steps, Rounding rounding = Rounding::kNearest) {
+  const double scaled = double{value} * steps + kRoundingReach * static_cast<int>(rounding);
+  return static_cast<std::int32_t>(std::floor(std::clamp(scaled, -1e9, 1e9) + 0.5));
+}
+
+Vec2 position_in(const pb::Dossier& in) {
+  if (in.position_size() != 2) return {};
+  return Vec2{static_cast<float>(in.position(0)), static_cast<float>(in.position(1))} * (1 / kStepsPerM);
+}
+
 void write(const Pair& pair, Vec2 vehicle, Column& out) {
-  const auto put = [&](float value, float steps, Rounding rounding = Rounding::kNearest) {
-    const double scaled = double{value} * steps + kRoundingReach * static_cast<int>(rounding);
-    out.Add(static_cast<std::int32_t>(std::floor(std::clamp(scaled, -1e9, 1e9) + 0.5)));
-  };
+  const auto put = [&](auto... number) { out.Add(in_steps(number...)); };
   const bool in_doubt = pair.doubted_s > 0 || pair.adrift_m > 0;
   out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 | (pair.sudden ? 1 : 0) << 9 |
           (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11 | kLayoutBits |
           (in_doubt ? kInDoubt : 0) | (pair.relisted ? kRelisted : 0) | (pair.peak > 0 ? kHasPeak : 0));
   out.Add(static_cast<std::int32_t>(pair.serial));
-  put(pair.position.x - vehicle.x, kStepsPerM);
-  put(pair.position.y - vehicle.y, kStepsPerM);
+  put(pair.position.x - vehicle.x, kPairStepsPerM);
+  put(pair.position.y - vehicle.y, kPairStepsPerM);
   put(pair.velocity.x, kStepsPerMps);
   put(pair.velocity.y, kStepsPerMps);
   for (const auto& [number, rounding] : kPairNumbers) put(pair.*number, kStepsPerUnit, rounding);
@@ -75,7 +92,21 @@ void write(const Pair& pair, Vec2 vehicle, Column& out) {
   }
   if (pair.peak > 0) put(pair.peak, kStepsPerUnit, Rounding::kUp);
   for (std::size_t cue = 0; cue < cues_of(pair); ++cue)
-    put(pair.cues[cue], kCueSteps, static_cast<Rounding>(kRunFeatures[cue].slope));
+    put(pair.cues[cue], steps_of(cue), static_cast<Rounding>(kRunFeatures[cue].slope));
+}
+
+// The order of a last list means nothing, and changes with each report. Sorted, most of it stays the same.
+void write_in_order(const std::string& places, std::string& out) {
+  thread_local std::vector<std::uint16_t> sorted;
+  sorted.clear();
+  for (std::size_t at = 0; at + 1 < places.size(); at += 2)
+    sorted.push_back(static_cast<std::uint8_t>(places[at]) << 8 | static_cast<std::uint8_t>(places[at + 1]));
+  std::ranges::sort(sorted);
+  out.resize(2 * sorted.size());
+  for (std::size_t index = 0; index < sorted.size(); ++index) {
+    out[2 * index] = static_cast<char>(sorted[index] >> 8);
+    out[2 * index + 1] = static_cast<char>(sorted[index]);
+  }
 }
 
 // Damaged state must not put a number that isn't one into the judge.
@@ -112,7 +143,7 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
             .interrupted = (kinds >> 11 & 1) != 0,
             .relisted = (kinds & kRelisted) != 0,
             .serial = static_cast<std::uint32_t>(next())};
-  pair.position = vehicle + Vec2{get(kStepsPerM), get(kStepsPerM)};
+  pair.position = vehicle + Vec2{get(kPairStepsPerM), get(kPairStepsPerM)};
   pair.velocity = {get(kStepsPerMps), get(kStepsPerMps)};
   for (const auto& [number, rounding] : kPairNumbers) pair.*number = get(kStepsPerUnit);
   if ((kinds & kInDoubt) != 0) {
@@ -122,7 +153,8 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
   if ((kinds & kHasPeak) != 0) pair.peak = numbers.from_zero(get(kStepsPerUnit));
   for (const auto& [number, rounding] : kPairNumbers) numbers.require(pair.*number >= 0);
   pair.limit_s = std::max(pair.limit_s, kReportS);
-  for (float& cue : std::span(pair.cues).first(cues_of(pair))) cue = numbers.from_zero(get(kCueSteps));
+  for (std::size_t cue = 0; cue < cues_of(pair); ++cue)
+    pair.cues[cue] = numbers.from_zero(get(steps_of(cue)));
   return pair;
 }
 
@@ -169,17 +201,19 @@ std::optional<Dossier> read(const pb::Dossier& in) {
     dossier.open_flags.push_back({flag.serial(), schema::enum_of<FlagKind>(flag.kind()),
                                   schema::enum_of(flag.hold(), HoldCause::kUpgrade),
                                   numbers.from_zero(flag.agreed_s()), confirmation_of(flag),
-                                  FlagMark{flag.mark()}});
+                                  FlagMark{flag.mark()}, schema::unknown_fields_of(flag)});
   }
   for (int index = 0; index < std::min(in.latest_serials_size(), in.latest_marks_size()); ++index)
     dossier.latest_flags.push_back({in.latest_serials(index), FlagMark{in.latest_marks(index)}});
-  if (const auto& values = in.alignment(); values.size() == 4)
-    dossier.bearings.alignment = {
-        {numbers.any(values[0]), numbers.any(values[1])}, numbers.any(values[2]), numbers.any(values[3])};
+  if (in.alignment_size() == std::ssize(kAlignmentSteps)) {
+    const auto value = [&](int index) {
+      return static_cast<float>(in.alignment(index)) / kAlignmentSteps.at(index);
+    };
+    dossier.bearings.alignment = {{value(0), value(1)}, value(2), value(3)};
+  }
   dossier.bearings.speed_mps = static_cast<float>(in.speed_mps());
   if (in.has_range_m()) dossier.bearings.range_m = static_cast<float>(in.range_m());
-  if (in.position_size() == 2)
-    dossier.bearings.position = Vec2{numbers.any(in.position(0)), numbers.any(in.position(1))};
+  if (in.position_size() == 2) dossier.bearings.position = position_in(in);
   for (std::span<const std::int32_t> column(in.pairs().data(), in.pairs().size());
        !column.empty() && numbers.sound();) {
     dossier.pairs.push_back(read_pair(column, dossier.bearings.position.value_or(Vec2{}), numbers));
@@ -193,10 +227,23 @@ std::optional<Dossier> read(const pb::Dossier& in) {
   dossier.last_list = {in.last_list(), numbers.any(in.last_list_age_s()), in.last_list_is_whole()};
   if (in.slips_size() == 2)
     dossier.tallies[kSlips] = {numbers.from_zero(in.slips(0)), numbers.from_zero(in.slips(1))};
+  dossier.unknown_fields = schema::unknown_fields_of(in);
   return numbers.sound() ? std::optional(std::move(dossier)) : std::nullopt;
 }
 
 }  // namespace
+
+std::size_t numbers_in_first_pair(std::span<const std::uint32_t> column) {
+  constexpr std::size_t kBeforeNumbers = 6;
+  constexpr std::size_t kLeast = kBeforeNumbers + kPairNumbers.size();
+  static_assert(kPairNumbers[1].first == &Pair::length_s);
+  if (column.size() <= kLeast) return column.size();
+  const std::uint32_t kinds = column[0];
+  const std::size_t cues = (kinds & 7) == raw(Lie::kHidden) ? std::size_t{kCueCount} : 1;
+  return std::min(kLeast + ((kinds & kInDoubt) != 0 ? 2 : 0) + ((kinds & kHasPeak) != 0 ? 1 : 0) +
+                      (column[kBeforeNumbers + 1] != 0 ? cues : 0),
+                  column.size());
+}
 
 Bytes stored(const Dossier& dossier) {
   thread_local pb::Dossier out;  // Kept for its memory, since every round stores every dossier.
@@ -211,18 +258,18 @@ Bytes stored(const Dossier& dossier) {
   const Bearings& bearings = dossier.bearings;
   const std::array alignment{bearings.alignment.shift.x, bearings.alignment.shift.y,
                              bearings.alignment.turn_rad, bearings.alignment.lead_s};
-  out.mutable_alignment()->Add(alignment.begin(), alignment.end());
+  for (std::size_t index = 0; index < alignment.size(); ++index)
+    out.add_alignment(in_steps(alignment.at(index), kAlignmentSteps.at(index)));
   if (bearings.position) {
-    out.add_position(bearings.position->x);
-    out.add_position(bearings.position->y);
+    out.add_position(in_steps(bearings.position->x, kStepsPerM));
+    out.add_position(in_steps(bearings.position->y, kStepsPerM));
   }
   out.set_speed_mps(static_cast<std::uint32_t>(bearings.speed_mps));
   if (bearings.range_m)
     out.set_range_m(static_cast<std::uint32_t>(std::min<float>(*bearings.range_m, UINT16_MAX)));
   out.set_recovery_s(bearings.recovery_s);
   out.set_lost_s(bearings.lost_s);
-  for (const Pair& pair : dossier.pairs)
-    write(pair, bearings.position.value_or(Vec2{}), *out.mutable_pairs());
+  for (const Pair& pair : dossier.pairs) write(pair, position_in(out), *out.mutable_pairs());
   out.set_slow_sum(dossier.slow_sum);
   std::string& rates = *out.mutable_rates();
   rates.reserve(3 * std::size_t{kRateCount});
@@ -250,6 +297,7 @@ Bytes stored(const Dossier& dossier) {
     written.set_agreed_s(flag.agreed_s);
     if (flag.confirmed != Confirmed::kPerhaps) written.set_confirmed(flag.confirmed == Confirmed::kYes);
     written.set_mark(raw(flag.mark));
+    if (!flag.unknown_fields.empty()) written.MergeFromString(flag.unknown_fields);
   }
   for (const FlagKey flag : dossier.latest_flags) {
     out.add_latest_serials(flag.serial);
@@ -262,7 +310,7 @@ Bytes stored(const Dossier& dossier) {
   out.set_behind(dossier.behind);
   out.set_confirmed_m(dossier.precedent.confirmed_m);
   out.set_longest_list(dossier.precedent.longest);
-  out.set_last_list(dossier.last_list.places);
+  write_in_order(dossier.last_list.places, *out.mutable_last_list());
   out.set_last_list_age_s(dossier.last_list.age_s);
   out.set_last_list_is_whole(dossier.last_list.is_whole);
   out.set_claimed_m(dossier.precedent.claimed_m);
@@ -270,6 +318,7 @@ Bytes stored(const Dossier& dossier) {
   out.set_inward_large_m(dossier.precedent.inward_large_m);
   out.set_inward_m(dossier.precedent.inward_m);
   out.set_lapses(sight::packed(dossier.precedent.lapses));
+  if (!dossier.unknown_fields.empty()) out.MergeFromString(dossier.unknown_fields);
 
   Bytes bytes(kMark.size() + out.ByteSizeLong());
   out.SerializeWithCachedSizesToArray(std::ranges::copy(kMark, bytes.data()).out);

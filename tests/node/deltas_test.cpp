@@ -1,0 +1,144 @@
+#include "node/deltas.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "base/codec.h"
+#include "node/database.h"
+#include "region/keys.h"
+#include "region/region.pb.h"
+#include "schema/message.h"
+#include "tracker/saved_tracks.pb.h"
+#include "trust/dossier.h"
+
+namespace harborline::node {
+namespace {
+
+// Rounds of twenty vehicles and two hundred tracks, with a little noise.
+class DeltasTest : public testing::Test {
+ protected:
+  Changes next_round() {
+    ++round;
+    Changes changes{{region::kTracksKey, tracks()}};
+    for (std::uint64_t vehicle = 0; vehicle < 20; ++vehicle)
+      changes.push_back({{Table::kDossier, vehicle << 58}, dossier(static_cast<int>(vehicle))});
+    return changes;
+  }
+
+  Bytes dossier(int vehicle) {
+    const float time_s = static_cast<float>(round) / 10;
+    trust::Dossier dossier{.broad = {time_s, noise()}, .judged = WallTime{round * 100ms}};
+    dossier.bearings.position = Vec2{14 * time_s + noise(), static_cast<float>(vehicle)};
+    for (int object = (round + vehicle) / 10; dossier.pairs.size() < 5; ++object) {
+      trust::Pair pair{.position = {static_cast<float>(9 * object) + noise(), 5 * time_s},
+                       .velocity = {0, 5}};
+      if (object % 2 == 0) pair.lengthen(trust::open_view(1 + noise()), time_s);
+      dossier.pairs.push_back(pair);
+    }
+    for (int object = round / 3; object < round / 3 + 40; ++object)
+      dossier.last_list.places +=
+          {static_cast<char>(17 * object + object % 3 * round), static_cast<char>(object)};
+    return trust::stored(dossier);
+  }
+
+  Bytes tracks() {
+    Bytes rows;
+    for (int track = round; track < round + 200; ++track) {
+      std::uint32_t id = track == round ? round : 1;
+      int east = static_cast<int>(track == round ? 64 * round : 50);
+      int north = static_cast<int>(random() % 8 == 0);
+      int speed = 70;
+      Writer{rows}(Varint{id}, Varint{east}, Varint{north}, Varint{speed}, Varint{north},
+                   std::array<std::uint8_t, 8>{21, 35, 32, static_cast<std::uint8_t>(track), 121, 255, 0, 3});
+    }
+    tracker::pb::SavedTracks packed;
+    packed.set_tracks(schema::field_of(rows));
+    region::pb::SavedTracks saved;
+    saved.set_time_of_day_us(round * 100'000L);
+    saved.set_tracks(packed.SerializeAsString());
+    return schema::serialize(saved);
+  }
+
+  float noise() { return static_cast<float>(random() % 100) / 1000; }
+
+  void damage(Bytes& bytes) {
+    const auto at = bytes.begin() + static_cast<std::ptrdiff_t>(random() % (bytes.size() + 1));
+    const auto kind = random() % 8;
+    if (kind == 0) {
+      bytes.erase(at, bytes.end());
+    } else if (kind == 1 || at == bytes.end()) {
+      bytes.insert(at, random() % 12, random());
+    } else {
+      *at = kind == 2 ? 0 : kind == 3 ? *at | 0x80 : random();
+    }
+  }
+
+  Bytes pass(const Changes& changes) {
+    const Bytes header = encode(round);
+    Bytes coded = writer.encode(replica, header, changes);
+    Bytes read_header;
+    Changes read;
+    reader.decode(coded, replica, read_header, read);
+    EXPECT_TRUE(read_header == header && encode(read) == encode(changes)) << "round " << round;
+    replica.header = header;
+    apply_changes(changes, replica.state);
+    return coded;
+  }
+
+  std::mt19937 random{1};  // NOLINT(cert-msc32-c, cert-msc51-cpp)
+  int round = 0;
+  replica::StoredReplica replica;
+  Deltas writer;
+  Deltas reader;
+};
+
+TEST_F(DeltasTest, ARoundOfSteadyTrafficTakesUnderAnEighthOfItsSize) {
+  while (round < 30) pass(next_round());
+  const Changes changes = next_round();
+  EXPECT_LT(pass(changes).size(), encode(changes).size() / 8);
+}
+
+TEST_F(DeltasTest, AnyBytesComeBackExactlyUnderAnyKeysInAnyOrder) {
+  while (round < 600 && !HasFailure()) {
+    Changes changes = next_round();
+    for (auto& [key, value] : changes) {
+      while (random() % 2 == 0) damage(value.value());
+      if (random() % 20 == 0) key.table = static_cast<Table>(random() % 20);
+      if (random() % 20 == 0) key = changes[random() % changes.size()].key;
+      if (random() % 20 == 0) value.reset();
+    }
+    if (random() % 4 == 0) std::ranges::shuffle(changes, random);
+    pass(changes);
+  }
+}
+
+TEST_F(DeltasTest, AFieldOfALaterVersionIsKeptAndCostsNothingWhileItStaysTheSame) {
+  const Bytes field{0xC2, 0x3E, 3, 'n', 'e', 'w'};
+  Changes changes;
+  while (round < 30) {
+    changes = next_round();
+    for (auto& [key, value] : changes) value.value().insert(value.value().end(), field.begin(), field.end());
+    pass(changes);
+  }
+  for (int repeat = 0; repeat < 300; ++repeat) pass(changes);
+  EXPECT_LT(pass(changes).size(), changes.size());
+  const Bytes& stored = changes.back().value.value();
+  trust::Dossier dossier = trust::read_dossier(stored).value();
+  EXPECT_EQ(trust::stored(dossier), stored);
+  dossier.clear_flags();
+  const Bytes cleared = trust::stored(dossier);
+  EXPECT_FALSE(std::ranges::search(cleared, field).empty());
+}
+
+TEST_F(DeltasTest, BytesThatEndTooSoonAreRefused) {
+  const Bytes coded = writer.encode(replica, {}, next_round());
+  for (std::size_t size = 0; size < coded.size() / 2; size += 7) {
+    Bytes header;
+    Changes changes;
+    EXPECT_THROW(Deltas().decode(ByteView(coded).first(size), replica, header, changes), Corruption) << size;
+  }
+}
+
+}  // namespace
+}  // namespace harborline::node
