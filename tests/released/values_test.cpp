@@ -69,7 +69,8 @@ TEST(ReleasedValues, ARunOfMissesWithFewerCuesKeepsItsLengthAndThePairAfterIt) {
   }
   custody::pb::Home home;
   home.set_dossier(std::string("\x80\x00", 2) + old.SerializeAsString());
-  home = schema::parse<custody::pb::Home>(converted({Table::kHome}, schema::serialize(home))).value_or(home);
+  home =
+      schema::parse<custody::pb::Home>(converted({Table::kParked}, schema::serialize(home))).value_or(home);
   const auto pairs = trust::read_dossier(schema::bytes_in(home.dossier())).value_or(trust::Dossier{}).pairs;
   ASSERT_EQ(pairs.size(), 2);
   EXPECT_FLOAT_EQ(pairs[0].length_s, 200 / trust::kStepsPerUnit);

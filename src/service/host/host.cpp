@@ -25,8 +25,12 @@ std::vector<RegionId> expected_regions(const Context& context) {
   return regions;
 }
 
-// A whole number of frame gaps, so that a round adds no wake-up of its own.
-Duration round_phase_of(NodeId node) { return region::kFrameGap * raw(node) % region::kRound; }
+// Rounds end on the tenths of the time of day, so that a node's regions share one sync whoever leads them. A
+// wrong clock costs only writes. It is a whole number of frame gaps, so that a round adds no wake-up.
+Duration round_phase_at(Now now) {
+  const Duration ahead = (now.wall.time_since_epoch() - now.mono.time_since_epoch()) % region::kRound;
+  return (ahead + region::kRound) / region::kFrameGap * region::kFrameGap % region::kRound;
+}
 
 std::map<std::string, std::uint32_t> regions_needing_zone(std::span<const replica::ReplicaStatus> replicas,
                                                           const cluster::Cluster& cluster,
@@ -54,8 +58,7 @@ Host::Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const w
       door_(context_, key),
       feed_(context_),
       relay_(context_, registers_, router_, door_),
-      vitals_(now.mono),
-      round_phase_(round_phase_of(self)) {}
+      vitals_(now.mono) {}
 
 void Host::send(NodeId to, RegionId region, Bytes message) {
   peer::Message wrapped;
@@ -96,6 +99,11 @@ void Host::on_link_lost(NodeId peer, Now now) {
 
 void Host::on_synced(replica::WriteId through, Now now) {
   registers_.synced(through, now.mono);
+  follow_registers(clock_.correct(now));
+}
+
+void Host::on_read(const replica::DiskRead& read, Changes found, Now now) {
+  registers_.on_read(read, std::move(found), now.mono);
   follow_registers(clock_.correct(now));
 }
 
@@ -197,7 +205,7 @@ void Host::follow_register(RegionId region, Now now) {
   unservable_.erase(region);
   if (epoch) {
     try {
-      auto leadership = std::make_unique<Leadership>(services(), region, *epoch, round_phase_, now);
+      auto leadership = std::make_unique<Leadership>(services(), region, *epoch, round_phase_at(now), now);
       leadership->publish_stored_flags(std::nullopt);
       leaderships_[region] = std::move(leadership);
     } catch (const Error& error) {

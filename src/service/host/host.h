@@ -25,6 +25,7 @@ class Host : private replica::Environment {
   // Every lane hears of a link that broke or was refused.
   void on_link_lost(NodeId peer, Now now);
   void on_synced(replica::WriteId through, Now now);
+  void on_read(const replica::DiskRead& read, Changes found, Now now);
   void on_disk_failed(std::string_view cause, Now now);
   // Every lane gets every request, and knows which are its own.
   void on_request(SessionId session, const std::string& operator_name, const OperatorRequest& request,
@@ -52,6 +53,7 @@ class Host : private replica::Environment {
   // host.cpp
   void send(NodeId to, RegionId region, Bytes message) override;
   void write(replica::DiskWrite write) override;
+  void read(const replica::DiskRead& read) override { context_.driver.read(read); }
   std::uint64_t random() override;
   std::vector<NodeId> preferred_nodes(RegionId region) override;
   const Layout& layout() override { return layout_; }
@@ -113,7 +115,6 @@ class Host : private replica::Environment {
   CheckIns check_ins_{context_, clock_};
   std::map<RegionId, peer::Bulletin> bulletins_;  // The latest of each region that is led elsewhere.
   Vitals vitals_;
-  Duration round_phase_;
   std::map<RegionId, std::unique_ptr<Leadership>> leaderships_;
   std::map<RegionId, std::string> unservable_;  // Why regions that were won here could not start.
   std::uint64_t sweeps_ = 0;

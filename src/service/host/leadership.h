@@ -52,6 +52,9 @@ class Leadership : private region::Outlet {
   std::optional<WallTime> surely_past(Now now) const override { return services_.clock.surely_past(now); }
   void publish(const Record& record) override { services_.feed.publish(id_, record); }
   void settle(region::Finding finding) override;
+  custody::Shelf shelf() override {
+    return [this](const Key& key) { return services_.registers.fetch(id_, key); };
+  }
 
   bool has_lease(Instant now) const;
   void watch_predecessors(Instant now);

@@ -156,10 +156,9 @@ void Lane::with_host(std::function<void(host::Host&, Now)> action) {
   asio::post(io_, [this, action = std::move(action)] { action(*host_, clocks()); });
 }
 
-// A handoff or a flag waits for a sync. Working state can wait for the beat.
 void Lane::on_written(replica::WriteId through) {
   with_host([through](host::Host& host, Now now) { host.on_synced(through, now); });
-  if (last_sync_ > written_.exchange(through)) rouse();
+  rouse();
 }
 
 void Lane::rouse() {
@@ -232,8 +231,12 @@ void Lane::send_reply(host::SessionId session, ByteView reply, host::Delivery de
 
 void Lane::write(replica::DiskWrite write) {
   if (!write.changes) awake_until_ = clocks().mono + kVigil;  // A promise, or a step of a recovery.
-  if (write.sync) last_sync_ = write.id;
   writes_.push_back(std::move(write));
+}
+
+void Lane::read(const replica::DiskRead& read) {
+  if (!writes_.empty()) shared_.disk.submit(lane_.index, std::exchange(writes_, {}));
+  shared_.disk.read(lane_.index, read);
 }
 
 std::uint64_t Lane::random() { return wire::random_number(); }

@@ -80,6 +80,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   void send_message(NodeId to, RegionId region, ByteView message, host::Delivery delivery) override;
   void send_reply(host::SessionId session, ByteView reply, host::Delivery delivery) override;
   void write(replica::DiskWrite write) override;
+  void read(const replica::DiskRead& read) override;
   std::uint64_t random() override;
   void log(std::string_view event) override;
   bool has_link(NodeId node) const override { return node == shared_.self || mesh_.has_link(node); }
@@ -103,8 +104,6 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   std::mutex nap_mutex_;
   std::condition_variable nap_ended_;
   bool roused_ = false;
-  std::atomic<replica::WriteId> last_sync_{};
-  std::atomic<replica::WriteId> written_{};
   Instant awake_until_;
   Instant feed_due_;
   VehicleSocket socket_;

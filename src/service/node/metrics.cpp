@@ -185,7 +185,8 @@ std::string metrics_text(const NodeSnapshot& node) {
   if (node.disk_space.available != UINTMAX_MAX)
     page.scalar("disk_free_bytes", "Space left for the store.", node.disk_space.available);
   page.scalar("store_set_aside", "1 if the store was damaged at this start.", node.disk.set_aside ? 1 : 0);
-  page.scalar("disk_written_bytes_total", "State handed to the store.", node.disk.bytes_written);
+  page.scalar("disk_written_bytes_total", "All that the node has written to its disk.",
+              node.disk.bytes_written);
   page.histogram("sync_seconds", "One group of writes and its sync.", node.disk.sync_time);
   page.scalar("cpu_seconds_total", "CPU time of the process.", node.cpu_s);
   page.scalar("resident_bytes", "Resident memory of the process.", node.resident_bytes);

@@ -234,7 +234,12 @@ class Node {
         io_.stop();
       });
     };
-    return {on_synced, on_failed, on_mended};
+    const auto on_read = [this](std::size_t lane, const replica::DiskRead& read, Changes found) {
+      lanes_[lane]->with_host([read, found = std::move(found)](host::Host& host, Now now) mutable {
+        host.on_read(read, std::move(found), now);
+      });
+    };
+    return {on_synced, on_failed, on_mended, on_read};
   }
 
   void with_each_host(const std::function<void(host::Host&, Now)>& action) {

@@ -3,6 +3,7 @@
 #include <span>
 
 #include "base/bytes.h"
+#include "custody/shelf.h"
 #include "model/records.h"
 #include "region/messages.h"
 
@@ -48,6 +49,7 @@ class Outlet {
   virtual std::optional<float> range_in_stopped(RegionId /*region*/, Instant /*now*/) const {
     return std::nullopt;
   }
+  virtual custody::Shelf shelf() { return {}; }
   virtual void publish(const Record& record) = 0;
   virtual void settle(Finding finding) = 0;
 };

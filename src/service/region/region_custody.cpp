@@ -12,6 +12,9 @@ namespace {
 // Enough for a stale hint, the home, and a few handoffs that the home has not heard of.
 constexpr std::uint32_t kMostHops = 8;
 constexpr std::size_t kMostOpenInquiries = 1024;
+// So many messages wait so long for parked dossiers to be read. The senders of the rest try again.
+constexpr std::size_t kMostUnfetched = 256;
+constexpr Duration kLongestFetch = 2s;
 // A vehicle that has sent a report from here this lately is still here. Longer keeps the dossier of one that
 // tells two stories through more lost reports, and leaves one whose position has jumped longer without
 // weight.
@@ -63,6 +66,10 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
       return post_.send(*onward, message.has_inquiry() ? MessageKind::kInquiry : MessageKind::kStray,
                         envelope, now);
     }
+    if (!custody_.fetch(vehicle)) {
+      if (unfetched_.size() < kMostUnfetched) unfetched_.emplace_back(envelope, now.mono);
+      return;
+    }
     // A home that lacks commits may have an old copy, or have forgotten the vehicle.
     const bool creates = (message.has_stray() && !lacks_commits_) || message.inquiry().brings_flag() ||
                          message.has_on_record();
@@ -82,6 +89,25 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
   if (message.has_on_record()) compare_with_record(message, held, now);
   if (message.has_later_stamp() && held->lacks(schema::from_message(message.later_stamp())))
     fall_behind(*held, message.later_stamp().version());
+}
+
+void Region::add_travel(pb::Envelope& envelope, Duration leg) {
+  if (!envelope.for_holder().has_stray()) return;
+  pb::StrayReport& stray = *envelope.mutable_for_holder()->mutable_stray();
+  stray.set_age_us((schema::duration_of(stray.age_us()) + leg).count());
+  stray.set_travelled_us((schema::duration_of(stray.travelled_us()) + leg).count());
+}
+
+void Region::retry_unfetched(Now now) {
+  for (auto& [envelope, since] : std::exchange(unfetched_, {})) {
+    if (custody_.fetch(VehicleId{envelope.for_holder().vehicle()})) {
+      wake(now.mono);
+      add_travel(envelope, now.mono - since);
+      pass_to_holder(envelope, std::nullopt, now);
+    } else if (now.mono - since < kLongestFetch) {
+      unfetched_.emplace_back(std::move(envelope), since);
+    }
+  }
 }
 
 void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& held, Now now) {
@@ -176,7 +202,7 @@ void Region::take_letter(RegionId from, const custody::pb::Letter& letter, Now n
 
 Held* Region::take_in(const custody::Received& received, bool synced, Instant now) {
   const VehicleId vehicle = received.vehicle;
-  Held* held = holdings_.take_in(received, custody_.hop_of(vehicle).value_or(0), synced, now);
+  Held* held = holdings_.take_in(received, synced, now);
   if (held == nullptr) return nullptr;
   coverage_.settle(vehicle);
   if (const auto known = stamps_.highest(vehicle); known && held->lacks(*known))

@@ -33,7 +33,7 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   }
 
   // A vehicle that has just driven out gets one more frame of the segment that it left, with the steering.
-  RegionId next = city.segment(*serving).region;
+  const RegionId next = city.segment(*serving).region;
   const bool is_here = next == setup_.id;
   Visitor& visitor = admission_.visitor(sender.vehicle);
   const auto left = std::exchange(visitor.segment, is_here ? serving : std::nullopt);
@@ -78,9 +78,8 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
     if (is_here) visitor.presence = {position, report.measured, now.mono};
     if (held == nullptr) {
       send_stray(arrival, likely_holder, now);
-    } else {
-      if (is_here) next = region_ahead(arrival, now.mono);
-      if (next != setup_.id && neighbours_.just_heard(next, now.mono)) held->leaving = {next, now.mono};
+    } else if (!is_here && neighbours_.just_heard(next, now.mono)) {
+      held->leaving = {next, now.mono};
     }
   }
   last_input_ = now.mono;
@@ -124,25 +123,6 @@ Reception Region::accept_unbound(const Identity& sender, const Report& report, s
 bool Region::lacks_dossier(VehicleId vehicle, const Held* held) const {
   if (held != nullptr) return !held->is_believed() && !held->dossier.stamp().down_weighted();
   return setup_.durable && !is_down_weighted(vehicle);
-}
-
-// Within a boundary's hysteresis either region may serve a vehicle. So one that would be through it before
-// the next sync beat goes on this one, and its handoff needs no sync of its own.
-RegionId Region::region_ahead(const fusion::Arrival& arrival, Instant now) const {
-  const auto heading = arrival.report.heading();
-  const auto speed = arrival.report.speed();
-  if (next_sync_beat_ - now > kRound || !heading || !speed) return setup_.id;
-  const City& city = setup_.city;
-  const auto serves = [&](Vec2 place, RegionId current) {
-    const auto segment = city.serving_segment(place, current);
-    return segment ? city.segment(*segment).region : setup_.id;
-  };
-  const Vec2 course = direction_of(*heading + city.plane().north_heading_deg(arrival.position));
-  const RegionId ahead =
-      serves(arrival.position + course * (*speed * static_cast<float>(seconds(kSyncBeat))), setup_.id);
-  const bool may_go =
-      ahead != setup_.id && neighbours_.just_heard(ahead, now) && serves(arrival.position, ahead) == ahead;
-  return may_go ? ahead : setup_.id;
 }
 
 void Region::count_refusal(Refusal cause, bool located) {

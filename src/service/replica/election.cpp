@@ -103,6 +103,7 @@ void Replica::on_prepare(const Sender& sender, const pb::Prepare& prepare) {
   // Repeats that piled up during a pause, or cross a patch on a full link, mustn't each draw another.
   const bool is_paced = granted_ && prepare.has_version();
   if (is_paced && context_.now < granted_->patch_again_at) return;
+  if (prepare.has_version() && !fetch_since(read(prepare.version()))) return;  // It will ask again.
   pb::Message reply;
   pb::Promise& promise = *reply.mutable_promise();
   promise.set_nonce(prepare.nonce());

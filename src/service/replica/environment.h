@@ -19,6 +19,8 @@ class Environment {
   virtual void send(NodeId to, RegionId region, Bytes message) = 0;
   // Writes complete in order, each by a later call of Registers::synced or disk_failed.
   virtual void write(DiskWrite write) = 0;
+  // Answered by a later call of Registers::on_read. Only a state with parked dossiers needs it.
+  virtual void read(const DiskRead& /*read*/) {}
   virtual std::uint64_t random() = 0;
   // The nodes that should hold the region, best first: its leader, active followers, standbys and spares.
   virtual std::vector<NodeId> preferred_nodes(RegionId region) = 0;

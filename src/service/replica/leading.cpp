@@ -227,6 +227,7 @@ void Replica::replicate(Leading& leading) {
 
 // Without changes, it draws an answer that says what the follower has.
 void Replica::ask(Leading& leading, Peer& peer, bool with_changes) {
+  if (with_changes && !fetch_since(peer.version)) return;
   pb::Message message;
   pb::Append& append = *message.mutable_append();
   offer_since(with_changes ? peer.version : version(), *append.mutable_patch());

@@ -83,6 +83,10 @@ void Registers::synced(WriteId through, Instant now) {
   }
 }
 
+void Registers::on_read(const DiskRead& read, Changes found, Instant now) {
+  act(read.region, now, [&](Replica& replica) { replica.on_read(read, std::move(found)); });
+}
+
 void Registers::disk_failed(std::string_view cause, Instant now) {
   context_->disk.fail(cause);
   act_on_all(now, [](Replica& replica) { replica.disk_failed(); });
@@ -138,6 +142,10 @@ std::optional<Epoch> Registers::leading(RegionId region) const {
 }
 
 const State& Registers::state(RegionId region) const { return slots_.at(region)->replica.state(); }
+
+std::optional<ByteView> Registers::fetch(RegionId region, const Key& key) {
+  return slots_.at(region)->replica.fetch(key);
+}
 
 Restart Registers::latest_restart(RegionId region) const {
   return replica::latest_restart(slots_.at(region)->replica.lineage());

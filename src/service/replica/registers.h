@@ -36,6 +36,7 @@ class Registers {
   // `region` must be one that preferred_nodes knows.
   void receive(NodeId from, RegionId region, ByteView message, Instant now);
   void synced(WriteId through, Instant now);
+  void on_read(const DiskRead& read, Changes found, Instant now);
   // No write will complete again. This node's replicas step aside.
   void disk_failed(std::string_view cause, Instant now);
   // The link broke or was refused, so messages to it may be lost.
@@ -64,6 +65,8 @@ class Registers {
   std::optional<Epoch> leading(RegionId region) const;
   // While leading: the state, pending changes included. None is pending when an epoch's service begins.
   const State& state(RegionId region) const;
+  // While leading: a parked dossier's value, which is empty if there is none. Nothing while it is being read.
+  std::optional<ByteView> fetch(RegionId region, const Key& key);
   // While leading.
   Restart latest_restart(RegionId region) const;
   // While leading: whether propose may be called now.

@@ -11,7 +11,8 @@ namespace {
 
 // The other region of a handoff would miss custody's changes, and tracks are made again.
 bool would_be_lost_unseen(const Change& change) {
-  constexpr std::array kTables{Table::kHeld, Table::kHome, Table::kOutbox, Table::kChannel, Table::kWorking};
+  constexpr std::array kTables{Table::kHeld,   Table::kHome,    Table::kParked,
+                               Table::kOutbox, Table::kChannel, Table::kWorking};
   return !contains(kTables, change.key.table);
 }
 
@@ -196,6 +197,7 @@ void Replica::started_from_old_placement() {
 }
 
 void Replica::tick() {
+  if (context_.now >= shelve_at_) return shelve();
   if (vouching_ && context_.now >= vouching_->decide_at) {
     VouchRecord record = std::move(vouching_->record);
     vouching_.reset();
@@ -212,7 +214,7 @@ Instant Replica::deadline() const {
   const Instant of_role = std::visit(Overloaded{[this](const Leading& leading) { return deadline(leading); },
                                                 [](const auto& role) { return role.wake_at; }},
                                      role_);
-  return vouching_ ? std::min(of_role, vouching_->decide_at) : of_role;
+  return std::min({of_role, shelve_at_, vouching_ ? vouching_->decide_at : Instant::max()});
 }
 
 std::optional<Version> Replica::version() const {
@@ -322,6 +324,7 @@ void Replica::store(Write kind, Changes changes) {
   if (std::ranges::any_of(changes, would_be_lost_unseen)) unmarked_ = copy_.version().record();
   if (!changes.empty()) write.changes = std::make_shared<const Changes>(std::move(changes));
   last_write_ = context_.disk.write(std::move(write), context_.now);
+  shelve_later();
 }
 
 // A header names a commit only from the next write on, and a region that comes to rest has no next write.

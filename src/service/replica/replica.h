@@ -35,6 +35,7 @@ class Replica {
 
   void receive(NodeId from, const pb::Message& message);
   void synced();
+  void on_read(const DiskRead& read, Changes found);
   void disk_failed();
   void link_lost(NodeId peer);
   void suspect_leader(int unanswered = 0);
@@ -49,6 +50,7 @@ class Replica {
 
   std::optional<Epoch> serving_epoch() const;
   const State& state() const { return copy_.state(); }
+  std::optional<ByteView> fetch(const Key& key);
   const pb::Lineage& lineage() const { return lineage_; }
   bool can_propose() const;
   void propose(Changes changes);
@@ -118,6 +120,12 @@ class Replica {
   void send_roster(NodeId to);
   void refuse(NodeId to, Epoch epoch);
   Sender self() const;
+
+  // shelving.cpp
+  bool fetch_since(std::optional<Version> base);  // False until offer_since may be called.
+  void send_rescue();
+  void shelve_later();
+  void shelve();
 
   // leaving.cpp
   Loss loss_under(const pb::Lineage& lineage) const {
@@ -241,6 +249,9 @@ class Replica {
   std::optional<Version> unmarked_;  // The disk has it, and should say that it is committed once it is.
   std::shared_ptr<const DiskWrite> superseded_;  // For the next write.
   std::vector<Held> held_;                       // At most one of each kind for each node.
+  std::set<std::optional<Key>> reads_;           // That the disk has yet to answer.
+  Instant shelve_at_ = Instant::max();
+  bool owes_rescue_ = false;
 
   std::uint64_t life_ = 0;
   Recovery recovery_ = Recovery::kBlank;

@@ -56,11 +56,7 @@ void Replica::on_vouch(NodeId from, VouchRecord record) {
 
 // Every member within reach gives up, and so tells the others what it has.
 void Replica::start_vouching(VouchRecord record) {
-  if (context_.disk.failure() && has_copy_) {
-    pb::Message message;
-    offer_since(std::nullopt, *message.mutable_rescue());
-    for (const NodeId member : other_members()) send(member, message);
-  }
+  if (context_.disk.failure() && has_copy_) send_rescue();
   if (vouching_ || context_.disk.failure()) return;
   note(fmt::format("{} vouches for the disks within reach: {}", record.by, record.reason));
   vouching_ = {std::move(record), context_.now + kVouchWait};

@@ -68,6 +68,7 @@ struct OpenFlag {
   float agreed_s = 0;  // Of witnessed agreement since. At kWorkOffS it is worked off, unless held.
   Confirmed confirmed = Confirmed::kNo;
   FlagMark mark{};
+  std::string unknown_fields{};  // As a later version stored them.
 
   FlagKey key() const { return {serial, mark}; }
   bool held() const { return hold != HoldCause::kNone; }
@@ -111,6 +112,8 @@ struct Dossier {
   Rates make_rates{};     // Its make's errors, as last learnt. Zero where they never were.
   float unsampled_s = 0;  // Since its views were last tallied.
 
+  std::string unknown_fields{};  // As a later version stored them.
+
   // By the node's time of day, which no vehicle can choose.
   WallTime judged_at() const { return judged + counted_beyond; }
   Stamp stamp() const;
@@ -146,7 +149,8 @@ struct Dossier {
              .flags_raised = flags_raised,
              .skipped = skipped,
              .latest_flags = latest_flags,
-             .decisions = decisions};
+             .decisions = decisions,
+             .unknown_fields = unknown_fields};
   }
   // Takes on the open flags of a rival copy, apart from those that this one has closed.
   void merge_flags(const Dossier& rival);

@@ -347,12 +347,14 @@ class Update {
     if (pair.lie == Lie::kPhantom && !begins) {
       // Ghosts at random places seldom come back so exactly.
       const bool flashes = pair.length_s <= 2 * kReportS && pair.quiet_s > kFlashS &&
+                           !pair.came_back_elsewhere &&
                            distance(pair, finding.position, finding.ago_s) < square(kFlashGateShare);
       const float pause_s = std::min(pair.quiet_s - finding.ago_s, kLongestPauseS - kLongestBlipS);
       const float flash_s = finding.family == Family::kPedestrian ? kPersonFlashS : kFlashS;
       span_s +=
           std::lerp(std::min(pause_s, kLongestBlipS), pause_s + (flashes ? flash_s : 0), finding.isolation);
     }
+    pair.came_back_elsewhere = false;
     pair.object = finding.object;
     pair.family = finding.family;
     pair.position = finding.position + finding.velocity * finding.ago_s;
@@ -472,6 +474,8 @@ class Update {
       // A track that only this vehicle lists has coasted since its last report.
       const Figure& figure = is_lone(*nearest) ? nearest->claim : nearest->reference;
       pair.adrift_m = 0;
+      pair.came_back_elsewhere |=
+          phantom && distance(pair, figure.position, moved_s_) >= square(kFlashGateShare);
       pair.position = figure.position;
       pair.velocity = figure.has_velocity ? figure.velocity : nearest->reference.velocity;
     }
