@@ -13,7 +13,6 @@ constexpr float kBehindDeg = 125;
 
 // Of a precedent. Faster follows fog sooner, and lets a liar shed its range.
 constexpr float kFadeMps = 2;
-constexpr float kConfirmedFadeMps = 0.5F;
 constexpr float kLongestClaimM = 80;  // That is remembered, so that any fades, and can be stored.
 constexpr float kFadeDegPerS = 4;
 constexpr float kRoomFadePerS = 0.0005F;
@@ -158,8 +157,7 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
   }
   reach.range_m = std::max({report.range_m, profile.min_range_m, std::sqrt(confirmed.second)});
   reach.listed_m = std::max(std::sqrt(farthest.second), profile.min_range_m);
-  precedent.confirmed_m =
-      std::max(precedent.confirmed_m - kConfirmedFadeMps * step_s, std::sqrt(confirmed.second));
+  precedent.confirmed_m = std::max(precedent.confirmed_m - kFadeMps * step_s, std::sqrt(confirmed.second));
   precedent.longest = std::max({precedent.longest * (1 - kRoomFadePerS * step_s),
                                 static_cast<float>(listed.size()), kShortestFullList});
   reach.room = static_cast<int>(std::lround(precedent.longest) - std::ssize(listed));

@@ -2,8 +2,6 @@
 // excuse. What tells them apart is how a miss behind it begins.
 #pragma once
 
-#include <vector>
-
 #include "trust/look.h"
 #include "trust/pair.h"
 
@@ -12,34 +10,18 @@ namespace harborline::trust {
 // It has only just appeared in the list, so it explains no miss.
 bool is_new_clutter(const Look& look);
 
-// What one vehicle's last reports said of its clutter.
-struct ClutterMemory {
-  struct Box {
-    ObjectId object{};
-    int reports_ago = 0;
-  };
-  struct Vanishing {
-    ObjectId object{};
-    float ago_s = 0;
-  };
-  std::vector<Box> listed;
-  std::vector<Vanishing> excused;
-};
-
-// The standing clutter that casts no shadow: witnesses have voted it away, or its sensor has just missed it.
-class LoneClutter {
+// The standing clutter in one vehicle's last few reports, whatever witnesses say of it.
+class ClutterMemory {
  public:
-  void gather(const Examination& examination);
-  // Whether it explains the miss of a person or a rider. If an excuse ends at once and the miss goes on, the
-  // look is marked as the vanishing that the excuse put off.
-  bool excuses(const Examination& examination, Look& look, std::span<const Pair> pairs) const;
+  bool is_before(const Look& look, Vec2 sensor) const;
+  // Comes after the report's misses have been weighed.
+  void note(std::span<const Look> looks);
 
  private:
-  // Whether the object is behind it, and was lost as a real box would have it lost.
-  bool hides(const Examination& examination, const Look& look, std::span<const Pair> pairs) const;
-
-  std::vector<Figure> boxes_;
-  std::vector<Figure> listed_;  // All the standing clutter that only it lists, with a shadow or not.
+  std::array<std::vector<Figure>, 3> listed_;  // More lets a sensor miss a booth for longer.
 };
+
+// Whether the object was lost as a real box would have it lost.
+bool could_have_gone_behind(const Examination& examination, const Look& look, std::span<const Pair> pairs);
 
 }  // namespace harborline::trust

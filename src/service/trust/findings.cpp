@@ -1,7 +1,6 @@
 #include "trust/findings.h"
 
 #include "base/ramp.h"
-#include "trust/blinding.h"
 #include "trust/likeness.h"
 #include "trust/occluders.h"
 #include "trust/pose.h"
@@ -227,9 +226,6 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
   count_other_misses(examination);
-  const auto misses = static_cast<float>(std::ranges::count(findings_.against, Lie::kHidden, &Finding::lie));
-  findings_.smothered = misses > 1 && misses >= kGrossShare * (misses + findings_.agreeing) &&
-                        is_said_to_be_covered(examination);
   for (const std::uint16_t index : lone_) {
     find_phantom(examination, looks[index]);
     find_overlap(examination, looks[index], rates);
@@ -284,19 +280,20 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   const Miss& miss = survey_.miss(index);
   const Figure& object = look.reference;
   const Family family = family_of(object).value_or(Family::kPedestrian);
-  // A truck that is lost in a poor view is noted too, so that its run is known to begin with a vanishing.
-  const bool large_lapse = family == Family::kLarge && look.before == Before::kListed;
-  if ((miss.nats == 0 && !large_lapse) || is_own_double(examination, look)) return;
+  // A truck that is lost in a poor view is noted too, and so is a person behind its own clutter. The run is
+  // then known to have begun with a vanishing, if it outlasts that excuse.
+  const bool noted = (family == Family::kLarge || miss.behind_clutter) && look.before == Before::kListed;
+  if ((miss.nats == 0 && !noted) || is_own_double(examination, look)) return;
   const auto is_near = [&](const Pair& pair) {
     return pair.lie == Lie::kHidden && norm_squared(pair.position - object.position) < square(kFarthestMoveM);
   };
-  if (miss.nats < std::min(opening_nats(family, vanished(look)), kOtherMissNats) &&
+  if (!noted && miss.nats < std::min(opening_nats(family, vanished(look)), kOtherMissNats) &&
       std::ranges::none_of(pairs, is_near))
     return;
   const float nats = miss.nats * apartness(examination.looks, look, object, [](const Look& other) {
                        return other.listing != Listing::kNone && (other.others.seen > 0 || !claims(other));
                      });
-  if (nats < kLeastVoteNats && !large_lapse) return;
+  if (nats < kLeastVoteNats && !noted) return;
   Cues cues{nats,
             ramp(look.others.seen_weight / (look.others.seen_weight + look.others.missed_weight), 0.2F, 0.8F),
             norm(object.velocity - velocity_of(examination).value_or(object.velocity)),

@@ -35,8 +35,6 @@ struct Finding {
 
 struct Findings {
   std::vector<Finding> against;
-  // It misses much, and another vehicle says that something stands over its sensor. It may be blind.
-  bool smothered = false;
   float agreeing = 0;  // The objects that it lists as two witnesses do.
 };
 

@@ -23,7 +23,6 @@ float update_broad(const Examination& examination, const Findings& findings, con
   float disagreeing = 0;
   for (const Finding& finding : findings.against) {
     if (finding.margin <= 0 || (examination.in_doubt && may_be_seconded(examination, finding))) continue;
-    if (findings.smothered && finding.lie == Lie::kHidden) continue;
     // Many misses at once in views that could have one thing in the way are a blocked view.
     const float doubt =
         finding.lie == Lie::kHidden ? kBroadMiss * (1 + finding.cues[kShownPastDiscs]) / 2 : 1;
@@ -108,7 +107,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     verdict.lost = dossier.bearings.lost();
     if (verdict.lost) return carry_pairs(examination, scales, dossier);
     // A vehicle that answers for no miss has no say and earns nothing, though its claims are judged.
-    verdict.lost = finder_.survey().blinded() || findings.smothered;
+    verdict.lost = finder_.survey().blinded();
     verdict.reach = finder_.survey().reach();
     verdict.pairs_in_view = finder_.survey().in_view();
 

@@ -172,7 +172,7 @@ enum class Regard : std::uint8_t {
   kMisses,  // It misses it in a view that it claims to have.
 };
 
-struct ClutterMemory;
+class ClutterMemory;
 struct StandingViews;
 class StandingWalls;
 

@@ -236,14 +236,6 @@ std::optional<sight::Box> screen_for(Vec2 centre, Size size, Matter matter, cons
 
 }  // namespace
 
-bool is_listed_over_the_sensor(const Examination& examination, const Look& look) {
-  const Size size = size_or_typical(look.claim.size, look.claim.kind);
-  const Vec2 axis = look.claim.axis != Vec2{} ? look.claim.axis : road_of(examination);
-  return lists(look) &&
-         clear_of_sensor(look.claim.position - examination.position, axis, size.length, size.width)
-                 .holds_sensor != 0;
-}
-
 float van_height_m(const Rates& learnt) {
   const float lost = learnt[kMissBehindLower];
   return std::lerp(kVanHeightM[0], kVanHeightM[1],

@@ -7,19 +7,10 @@
 
 namespace harborline::trust {
 
-// Whether two witnesses see it, and nothing of its box is one vehicle's word.
-inline bool is_agreed(const Look& look) {
-  const Hearsay& hearsay = look.hearsay;
-  return look.others.seen >= 2 && hearsay.axis == Vec2{} && hearsay.size.length == 0 &&
-         hearsay.kind == ObjectClass::kUnknown;
-}
-
 // Adds the likeliest box of each look, in their order, to shadows that have none yet. A box that holds the
 // sensor casts no shadow. `holders` gets the looks of those that are vehicles, and that a witness sees.
 void add_occluders(const Examination& examination, sight::Shadows& shadows,
                    std::vector<std::uint32_t>& holders);
-
-bool is_listed_over_the_sensor(const Examination& examination, const Look& look);
 
 // How high a car may be whose height no two witnesses give, for a make with these learnt rates.
 float van_height_m(const Rates& learnt);

@@ -263,7 +263,8 @@ class Update {
     const float standing_s = std::max(finding.ago_s - kReportS / 2, 0.0F);
     if (nearest >= 0) return finding.ago_s > 0 && pairs_[nearest].quiet_s <= standing_s ? -1 : nearest;
     if (const int adrift = adrift_pair_for(finding); adrift >= 0) return adrift;
-    if (finding.lie == Lie::kHidden && finding.cues[kEvidence] < opening_nats(finding.family, finding.sudden))
+    const float nats = finding.cues[kEvidence];  // With none, a vanishing is only being noted.
+    if (finding.lie == Lie::kHidden && nats > 0 && nats < opening_nats(finding.family, finding.sudden))
       return -1;
     slips_ += finding.pace > 0 ? 1 : 0;
     if (pairs_.size() < kMaxPairs) {

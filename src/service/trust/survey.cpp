@@ -1,7 +1,5 @@
 #include "trust/survey.h"
 
-#include "base/lanes.h"
-#include "base/masks.h"
 #include "base/ramp.h"
 #include "trust/likeness.h"
 #include "trust/occluders.h"
@@ -87,57 +85,29 @@ bool is_its_own_word(const Look& look) {
   return lists(look) && look.others.seen == 0 && look.since_seconded_s > kSecondedS;
 }
 
-// Whether a place is near enough to one of a dossier's pairs to be its object. It tests four at once.
-class NearPairs {
- public:
-  explicit NearPairs(std::span<const Pair> pairs) : used_((pairs.size() + 3) / 4) {
-    for (std::size_t index = 0; index < 4 * used_; ++index) {
-      const Vec2 place = pairs[std::min(index, pairs.size() - 1)].position;
-      x_.at(index / 4)[index % 4] = place.x;
-      y_.at(index / 4)[index % 4] = place.y;
-    }
-  }
-  bool operator()(Vec2 place) const {
-    Ints near{};
-    for (std::size_t four = 0; four < used_; ++four) {
-      const Floats east = x_[four] - place.x;
-      const Floats north = y_[four] - place.y;
-      near |= east * east + north * north < square(kFarthestMoveM);
-    }
-    return any_of(near);
-  }
-
- private:
-  std::size_t used_;
-  std::array<Floats, (kMaxPairs + 3) / 4> x_{}, y_{};
-};
-
 bool is_settled(const Look& look) {
   return look.others.seen - look.others.missed - look.yet_to_speak >= kManyWitnesses;
 }
 
-// A vote on what many see changes nothing, so such a view is worked out only where it may be evidence: here,
-// and near a pair.
-bool matters(const Look& look) {
-  const Figure& figure = look.reference;
-  const bool large = harborline::family_of(apparent_class(figure.kind, figure.size.length)) == Family::kLarge;
-  const bool open = !is_settled(look) | (look.before != Before::kUnlisted) | large;
-  const bool claimed = (look.age_s < kVotedOnForS) | look.awaited | (look.reporters > 0);
-  return choose(mask_if(look.others.seen == 0), int{claimed}, int{open}) != 0;
+// A vote on what many see changes nothing, so such a view is worked out only where it may be evidence.
+bool matters(const Look& missed, std::span<const Pair> pairs) {
+  if (missed.others.seen == 0) return missed.age_s < kVotedOnForS || missed.awaited || missed.reporters > 0;
+  return !is_settled(missed) || missed.before != Before::kUnlisted ||
+         family_of(missed.reference) == Family::kLarge || std::ranges::any_of(pairs, [&](const Pair& pair) {
+           return norm_squared(pair.position - missed.reference.position) < square(kFarthestMoveM);
+         });
 }
 
 }  // namespace
 
 void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   listed_.clear();
-  int shared = 0;
   for (const Look& look : examination.looks) {
     if (!lists(look)) continue;
     listed_.push_back({look.claim.position - examination.position,
                        size_or_typical(look.reference.size, look.reference.kind).length / 2,
                        look.others.seen > 0, norm_squared(look.reference.velocity) < square(kCreepMps),
                        family_of(look.reference) == Family::kLarge});
-    shared += look.others.seen > 0 ? 1 : 0;
   }
   const std::optional<Vec2> ahead = heading_of(examination);
   const float step_s = std::min(examination.elapsed_s, kLongestStepS);
@@ -151,8 +121,6 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
 
   shadows_.stand(height_m);
   add_occluders(examination, shadows_, holders_);
-  blinding_ = blinding_of(examination, holders_, shared);
-  clutter_.gather(examination);
   const Look* body = own_body(examination);
   sensor_m_ = height_m;
   body_m_ = body != nullptr && body->others.seen >= 2
@@ -185,7 +153,7 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   const Vec2 offset = figure.position - examination.position;
   const float range_m = norm(offset);
   const float least_m = std::max(family == Family::kLarge ? blind_.large_m : blind_.other_m, 1.0F);
-  if (range_m > std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM) || range_m < least_m) return false;
+  if (range_m < least_m) return false;
   // A box that holds the sensor, and doesn't blind it, is the vehicle itself or is underneath it.
   if (std::ranges::find(holders_, index) != holders_.end()) return false;
   float inside_deg = reach_.inside_deg(offset);
@@ -226,18 +194,14 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   return true;
 }
 
-const StandingView* Survey::standing_view(const Look& look) {
-  return look.before == Before::kUnlisted && look.listing == Listing::kNone ? standing_.find(look.object)
-                                                                            : nullptr;
-}
-
 // A miss that may be evidence is worked out for every report.
 void Survey::let_stand(const Look& look, Family family, StandingView view) {
   const bool evidence = look.others.sure >= 2 && view.miss.nats >= kCoveredNats;
   view.object = look.object;
   view.left_s =
       evidence ? 0 : (view.hidden ? kHiddenStandsS : kShownStandsS) * (family == Family::kLarge ? 0.5F : 1);
-  standing_.put(view);
+  const auto old = std::ranges::find(*standing_, look.object, &StandingView::object);
+  (old != standing_->end() ? *old : standing_->emplace_back()) = view;
 }
 
 void Survey::vote(Look& look, std::size_t index, const StandingView& view) {
@@ -248,34 +212,39 @@ void Survey::vote(Look& look, std::size_t index, const StandingView& view) {
   in_view_ += view.vote_nats > 0 ? 1 : 0;
 }
 
-// The list is made without branches, since no processor could predict them from look to look.
 void Survey::choose_looks(const Examination& examination, bool sampling, const Dossier& dossier) {
-  const std::span<const Look> looks = examination.looks;
-  const NearPairs near_pairs(dossier.pairs);
-  const Vec2 sensor = examination.position;
-  chosen_.resize(looks.size());
+  const float most_m = std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM);
   int beyond_the_list = 0;
-  std::uint32_t* chosen = chosen_.data();
-  const float most_m2 = square(std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM) + 0.01F);
-  for (std::uint32_t index = 0; index < looks.size(); ++index) {
-    const Look& look = looks[index];
+  chosen_.clear();
+  for (std::uint32_t index = 0; index < examination.looks.size(); ++index) {
+    const Look& look = examination.looks[index];
+    const float range_m = norm(look.reference.position - examination.position);
+    if (range_m > most_m || look.listing == Listing::kOwnBody) continue;
     const bool missed = look.listing == Listing::kNone;
-    if (!missed && !sampling) continue;  // This one is easy to predict, since listed looks come first.
-    const Vec2 offset = look.reference.position - sensor;
-    const bool in_range = norm_squared(offset) <= most_m2;
     const bool sure = look.others.sure >= 2;
-    beyond_the_list += in_range & missed & sure & (norm_squared(offset) > square(reach_.listed_m));
-    *chosen = index;
-    chosen += in_range &
-              ((missed & (matters(look) | ((look.others.seen > 0) & near_pairs(look.reference.position)))) |
-               (sampling & sure));
+    if (missed && sure && range_m > reach_.listed_m) ++beyond_the_list;
+    if ((sampling && sure) || (missed && matters(look, dossier.pairs))) chosen_.push_back(index);
   }
-  chosen_.resize(chosen - chosen_.data());
   // A sensor that lacks much of what lies beyond its list may never have seen so far.
   const int listed = static_cast<int>(listed_.size());
   const bool uncut = reach_.room > 0 && beyond_the_list <= std::min(reach_.room, listed / 2);
   const bool shrunk = reach_.room >= listed && dossier.precedent.confirmed_m > kShrunkTimes * reach_.listed_m;
   uncut_ = uncut || shrunk;
+}
+
+// The weaker the word that a box lies over its sensor, the blinder it must be for that to be believed. It
+// then has no say, so the excuse gains a liar nothing.
+void Survey::weigh_cover(const Examination& examination) {
+  const Cover cover = cover_of(examination, holders_);
+  const auto shared = static_cast<float>(std::ranges::count(listed_, true, &sight::Listed::confirmed));
+  const auto lacked = static_cast<float>(std::ranges::count_if(chosen_, [&](std::size_t index) {
+    return misses_[index].nats > 0 && is_witnessed(examination.looks[index].others);
+  }));
+  const Cover needed = shared < 2                                  ? Cover::kOwnWord
+                       : lacked >= kGrossShare * (lacked + shared) ? Cover::kAnothersWord
+                                                                   : Cover::kWitnessed;
+  blinded_ = lacked > 0 && cover >= needed;
+  entangled_ = cover >= (shared < kGrossLooks ? Cover::kOwnWord : needed);
 }
 
 void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
@@ -289,20 +258,19 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   cast_shadows(examination, dossier);
   in_view_ = static_cast<std::uint32_t>(listed_.size());
   misses_.assign(examination.looks.size(), {});
-  chosen_.clear();
   samples_.clear();
   visibility_.open(examination);
-  if (blinding_.blinded || blinding_.overlapped) return;
   // A flood of reports, or a stopped clock, makes no view stand for more of them.
   unkept_.views.clear();
-  standing_.open(examination.standing != nullptr ? *examination.standing : unkept_,
-                 std::max(examination.elapsed_s, kReportS));
+  standing_ = &(examination.standing != nullptr ? *examination.standing : unkept_).views;
+  for (StandingView& view : *standing_) view.left_s -= std::max(examination.elapsed_s, kReportS);
+  std::erase_if(*standing_, [](const StandingView& view) { return view.left_s <= 0; });
   choose_looks(examination, sampling, dossier);
+  ClutterMemory* clutter = examination.clutter;
   for (const std::size_t index : chosen_) {
     Look& look = examination.looks[index];
     const bool missed = look.listing == Listing::kNone;
-    const bool sampled = sampling && look.others.sure >= 2 && look.listing != Listing::kOwnBody;
-    if (!missed && !sampled) continue;
+    const bool sampled = sampling && look.others.sure >= 2;
     // A box on the sensor that excuses nothing may still be in the way, so this vehicle refutes nothing.
     if (missed && !holders_.empty() && !is_witnessed(look.others)) continue;
     // No make is bound to list clutter. But what has no size either may be a car that this vehicle has
@@ -312,9 +280,14 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const bool sized = look.reference.size.length > 0;
     if (!known && !(missed && (lone || (!sized && is_witnessed(look.others))))) continue;
     const Family family = known.value_or(lone && !sized ? Family::kCar : Family::kPedestrian);
-    if (missed && is_small(family) && clutter_.excuses(examination, look, dossier.pairs)) continue;
-    const StandingView* standing = standing_view(look);
-    if (standing != nullptr && (standing->hidden || !sampled)) {
+    if (missed && is_small(family) && clutter != nullptr && clutter->is_before(look, examination.position)) {
+      misses_[index].behind_clutter = could_have_gone_behind(examination, look, dossier.pairs);
+      if (misses_[index].behind_clutter) continue;
+    }
+    const auto standing = missed && look.before == Before::kUnlisted
+                              ? std::ranges::find(*standing_, look.object, &StandingView::object)
+                              : standing_->end();
+    if (standing != standing_->end() && (standing->hidden || !sampled)) {
       if (standing->open) visibility_.note_lack(examination, look);
       vote(look, index, *standing);
       continue;
@@ -343,6 +316,12 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
     const StandingView seen{.open = open, .vote_nats = known ? nats : unknown_nats, .miss = miss};
     let_stand(look, family, seen);
     vote(look, index, seen);
+  }
+  if (clutter != nullptr) clutter->note(examination.looks);
+  weigh_cover(examination);
+  if (blinded_) {
+    for (const std::size_t index : std::exchange(chosen_, {})) vote(examination.looks[index], index, {});
+    return;
   }
   visibility_.close(examination, dossier);
   for (const auto& [look, rate, counts] : samples_) {

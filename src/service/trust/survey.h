@@ -55,13 +55,13 @@ class Survey {
   // The height of the sensor, and of the vehicle as two witnesses see it, if they do.
   float sensor_m() const { return sensor_m_; }
   float body_m() const { return body_m_; }
-  bool blinded() const { return blinding_.blinded; }
-  bool entangled() const { return blinding_.entangled; }
+  bool blinded() const { return blinded_; }
+  bool entangled() const { return entangled_; }
 
  private:
   void cast_shadows(const Examination& examination, Dossier& dossier);
   void choose_looks(const Examination& examination, bool sampling, const Dossier& dossier);
-  const StandingView* standing_view(const Look& look);
+  void weigh_cover(const Examination& examination);
   void let_stand(const Look& look, Family family, StandingView view);
   void vote(Look& look, std::size_t index, const StandingView& view);
   // False if the vehicle can't be expected to see the object at all.
@@ -80,12 +80,12 @@ class Survey {
   static inline thread_local sight::Shadows shadows_;
   Decks decks_;
   Visibility visibility_;
-  Blinding blinding_;
-  LoneClutter clutter_;
+  bool blinded_ = false;                // By a box over its sensor, so that it has no say.
+  bool entangled_ = false;              // That may be so, and then nobody can say which box is whose.
   std::vector<std::uint32_t> holders_;  // The looks whose boxes hold the sensor.
   std::uint32_t in_view_ = 0;
   std::vector<sight::Listed> listed_;
-  StandingIndex standing_;
+  std::vector<StandingView>* standing_ = nullptr;
   StandingViews unkept_;                           // For a report that comes with none.
   std::vector<std::optional<std::size_t>> twins_;  // By look: its largest box, if it has one.
   std::vector<Miss> misses_;
