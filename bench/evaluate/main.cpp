@@ -83,8 +83,9 @@ void add_sizes(CLI::App& app, Sizes& sizes) {
   app.add_option("--fog", weather.fog_m, "Metres that sensors see in fog")->check(CLI::Range(0.0, 100.0));
   app.add_option("--night", weather.night_m, "Metres at which cameras lose pedestrians")
       ->check(CLI::Range(0.0, 100.0));
-  app.add_option("--onset", weather.onset_s, "Seconds in which either comes down")
-      ->check(CLI::Range(0.0, 1e6));
+  app.add_option("--sun", weather.sun_m, "Metres that sensors see towards a low sun")
+      ->check(CLI::Range(0.0, 100.0));
+  app.add_option("--onset", weather.onset_s, "Seconds in which it comes down")->check(CLI::Range(0.0, 1e6));
   app.add_flag("--patchy", weather.patchy, "The fog lies in banks");
   app.add_flag("--soft", weather.soft, "Each object is lost at a range of its own");
   app.add_option("--lowering", weather.lowering_share, "The share of senders that lower their range in fog")

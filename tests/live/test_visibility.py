@@ -233,11 +233,70 @@ def test_others_cannot_show_that_a_building_is_gone(tmp_path):
     assert not accused(Street(vehicles, [truck, *PARKED], 12, buildings=[SHED]).replay(tmp_path))
 
 
-@open_bug("Q3: a sender that nobody sees, and that lists nobody, may be behind a wall")
-def test_an_inventor_that_is_not_where_it_says_is_caught(tmp_path):
+def nowhere(invents):
+    """A sender that is not at the place that it gives, and three witnesses."""
+
     def detects(second, eye, thing):
         return thing.place != (0, 22)
 
-    ghost = Car("liar", (0, 22), tells=lambda second, seen: [Box("pedestrian", (3, 14))])
-    witnesses = [seeing(one, detects) for one in cars((-9, 0), (0, -4), (10, 1))]
-    assert_caught(Street([ghost, *witnesses], PARKED[2:], 7).replay(tmp_path), "liar")
+    ghost = Car("liar", (0, 22), tells=lambda second, seen: [invents] * (second >= SINCE))
+    return [ghost, *(seeing(one, detects) for one in cars((-9, 0), (0, -4), (10, 1)))]
+
+
+@pytest.mark.parametrize("witnesses", [2, pytest.param(3, marks=open_bug("Q3: three that lack it show fog"))])
+def test_an_inventor_that_is_not_where_it_says_is_caught_on_another_side(tmp_path, witnesses):
+    vehicles = nowhere(Box("pedestrian", (4, -19)))[: 1 + witnesses]
+    assert_caught(Street(vehicles, PARKED[:2], 7).replay(tmp_path), "liar")
+
+
+def test_on_its_own_side_it_sends_the_reports_of_a_car_behind_a_wall(tmp_path):
+    worker, wall = Box("pedestrian", (3, 14)), Box("unknown", (0, 8), size=(90, 3, 4.5))
+    behind = seeing(Car("liar", (0, 22)), lambda second, eye, thing: second >= SINCE)
+    vehicles = beside(wall, [behind, *cars((-9, 0), (0, -4), (10, 1))])
+    plot = Street(nowhere(worker), PARKED[2:], noise_m=0)
+    assert list(Street(vehicles, [worker, *PARKED[2:]], noise_m=0).reports()) == list(plot.reports())
+    log = plot.replay(tmp_path)
+    assert not accused(log) and statuses(log, worker, SINCE + 1) == {"unverified"}
+
+
+def dazzled(vehicles):
+    """They see no more than 8 m towards the west."""
+
+    def detects(second, eye, thing):
+        away_m = math.dist(eye, thing.at(second))
+        return second < SINCE or away_m < 8 or eye[0] - thing.at(second)[0] < 0.9 * away_m
+
+    return [seeing(vehicle, detects) for vehicle in vehicles]
+
+
+FACING_WEST, FACING_EAST = [(20, 1), (22, -6), (24, 8.5), (33, 5.5)], [(-14, 9), (-16, -8), (-2, 17), (0, -18)]
+
+
+def test_a_low_sun_excuses_all_that_face_it(tmp_path):
+    truck, vehicles = Box("truck", (0, 0), heading=0), cars(*FACING_WEST, *FACING_EAST, (-19, 1), (9, -15))
+    assert_no_harm(Street(dazzled(vehicles), [truck, *PARKED], 12).replay(tmp_path), truck)
+
+
+def test_a_low_sun_frees_no_hider_on_another_bearing(tmp_path):
+    truck, aside = Box("truck", (0, 0), heading=0), Box("truck", (14, 24))
+    liar, *honest = cars(*FACING_WEST, *FACING_EAST, (-19, 1), (9, -15))
+    street = Street(dazzled([lying(liar, lacks=[aside]), *honest]), [truck, aside, *PARKED], 12)
+    assert_caught(street.replay(tmp_path), liar.name)
+
+
+def test_two_hiders_cannot_fake_a_low_sun(tmp_path):
+    truck, liars = Box("truck", (0, 0), heading=0), dazzled(cars(*FACING_WEST[:2], prefix="liar"))
+    vehicles = [*liars, *cars(*FACING_WEST[2:], *FACING_EAST)]
+    assert accused(Street(vehicles, [truck, *PARKED], 20).replay(tmp_path)) == {"liar0", "liar1"}
+
+
+@pytest.mark.parametrize("night", [True, False])
+def test_only_a_make_that_is_seen_to_detect_people_refutes_anothers(tmp_path, night):
+    lone, places = Box("pedestrian", (1, 1)), circle(4, 21)
+    lidar = Car("lidar", places[0], fields={"make": "lidar"})
+    cameras = cars(*places[1:], fields={"make": "camera"})
+    if night:
+        street = Street([lidar, *in_the_dark(cameras)], [lone, *PARKED])
+    else:
+        street = Street([lying(lidar, adds=[lone], since=0), *cameras], [Box("pedestrian", (4, -5)), *PARKED])
+    assert statuses(street.replay(tmp_path), lone, 2) == {"unverified" if night else "refuted"}

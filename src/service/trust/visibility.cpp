@@ -14,6 +14,7 @@ struct Memory {
 };
 constexpr Memory kMemory{10, 60, 2.5F};
 constexpr Memory kPatchMemory{3, 10, 2.5F};
+constexpr Memory kGlareMemory{10, 60, 8};
 
 // Others show a horizon where so many groups are blind, and at most so many times as many see. Fewer excuses
 // more hiders in company, and more leaves sparser traffic to its own lapses.
@@ -26,12 +27,18 @@ constexpr std::uint64_t kPollRounds = 3;    // More is cheaper, and later to not
 // Sight is trusted to this share of the range at which it fails, if things are seen so far, and else to that.
 constexpr float kShownShare = 0.8F;
 constexpr float kUnshownShare = 0.5F;
+// Few known objects lie on any one side, so sight may end there far short of the nearest that are lacked.
+constexpr float kBankShare = 0.4F;
+constexpr float kGlareShare = 0.6F;
 // Fog has no sharp edge. So beyond others' horizon, a sighting shows sight to only this share of its range.
 constexpr float kLuckyShare = 0.7F;
 
 // What hides a known object may reach this far round, or that far if it hides two vehicles from each other.
 constexpr float kScreenDeg = 30;
 constexpr float kWallDeg = 50;
+// A long wall cuts off other sides too, but only so many times as far off. Less lets one sender at a false
+// place take away its witnesses' say all round.
+constexpr float kOtherSidesTimes = 3;
 // A sighting shows a side this near to its own line, and two show all between them if they are no wider
 // apart.
 constexpr float kLineDeg = 15;
@@ -42,7 +49,8 @@ constexpr float kNoRoomM = 6.5F;  // So near, a wall is believed only on evidenc
 constexpr float kNarrowestWallDeg = 40;
 // This rounds to nothing, so no ballot counts it. It only tells a connected vehicle that it is not seen.
 constexpr float kNoteNats = 0.01F;
-// A witness that sees something beyond a lone claim, on the same line, denies it by so much more.
+// A witness that sees something beyond a lone claim, on the same line, denies it by so much more. One whose
+// line passes close to something denies it by as much less.
 constexpr float kSameLineDeg = 3.5F;
 constexpr float kSeenPastNats = 0.7F;
 
@@ -85,7 +93,8 @@ class Poll {
 Visibility::Mark Visibility::mark_of(const Look& look) const {
   const Vec2 offset = look.reference.position - sensor_;
   const float range_m = norm(offset);
-  return {offset, range_m, range_m - size_or_typical(look.reference.size, look.reference.kind).length / 2,
+  return {sight::bearing_of(offset), range_m,
+          range_m - size_or_typical(look.reference.size, look.reference.kind).length / 2,
           family_of(look.reference).value_or(Family::kCar), look.object};
 }
 
@@ -99,6 +108,7 @@ void Visibility::open(const Examination& examination) {
     const Mark& mark = listed_.emplace_back(mark_of(look));
     float& seen_m = seen_m_[raw(std::max(mark.family, family_of(look.claim).value_or(Family::kCar)))];
     seen_m = std::max(seen_m, mark.near_m);
+    seen_m_[mark.point()] = std::max(seen_m_[mark.point()], mark.near_m);
   }
   for (std::size_t kind = 1; kind <= kFog; ++kind) seen_m_[kind] = std::max(seen_m_[kind], seen_m_[kind - 1]);
   const Identity& sender = examination.sender;
@@ -108,7 +118,7 @@ void Visibility::open(const Examination& examination) {
     poll(sender, voice);
   }
   horizon_m_ = voice.horizon_m;
-  dark_m_ = voice.dark_m;
+  own_ = &voice;
   foggy_ = horizon_m_[kFog] < INFINITY;
 }
 
@@ -118,24 +128,36 @@ bool Visibility::counts_for(const Identity& sender, GroupId group, const Voice& 
 
 // Its own make's word comes first, since radar sees through fog, and lidar in the dark.
 void Visibility::poll(const Identity& sender, Voice& own) const {
-  std::array<Poll, sight::kLapseKinds> near, alike, near_alike;
+  std::array<Poll, sight::kLapseKinds> near, near_alike;
+  std::array<Poll, std::tuple_size_v<Ranges>> alike;
+  bool mixed = false;
+  own.people_m = seen_m_[raw(Family::kPedestrian)];
   for (const auto& [group, voice] : voices_) {
+    mixed |= voice.make != sender.make;
     if (!counts_for(sender, group, voice)) continue;
-    const auto add_to = [&one = voice](std::array<Poll, sight::kLapseKinds>& polls) {
+    const auto add_to = [&one = voice](auto& polls) {
       for (std::size_t kind = 0; kind < polls.size(); ++kind)
         polls[kind].add(one.seen_m[kind], one.lost_m[kind]);
     };
     const bool is_near = norm_squared(voice.place - sensor_) < square(kNeighbourM);
     if (is_near) add_to(near);
-    if (voice.make == sender.make) add_to(alike);
-    if (is_near && voice.make == sender.make) add_to(near_alike);
+    if (voice.make != sender.make) continue;
+    add_to(alike);
+    if (is_near) add_to(near_alike);
+    own.people_m = std::max(own.people_m, voice.seen_m[raw(Family::kPedestrian)]);
   }
+  if (!mixed) own.people_m = INFINITY;
   Ranges& horizon_m = own.horizon_m;
   for (std::size_t kind = 0; kind <= kFog; ++kind) {
     horizon_m[kind] = std::min({alike[kind].horizon_m(), near_alike[kind].horizon_m(),
                                 std::max(near[kind].horizon_m(), near_alike[kind].shown_m())});
   }
-  horizon_m[kPatches] = near[kPatches].horizon_m(kUnshownShare);
+  // Fog may lie in banks, so to see far on one side says nothing of another.
+  const float fog_m = std::min(horizon_m[kFog], horizon_m[raw(Family::kCar)]);
+  const float bank_m = kShownShare * seen_m_[kFog] > fog_m ? kBankShare * fog_m : INFINITY;
+  horizon_m[kPatches] = std::min(bank_m, near[kPatches].horizon_m(kUnshownShare));
+  for (std::size_t point = kFirstPoint; point < alike.size(); ++point)
+    horizon_m[point] = kGlareShare * alike[point].horizon_m(kUnshownShare, kLeastBlind, 1);
   own.dark_m =
       sender.make == kDefaultMake ? INFINITY : alike[raw(Family::kPedestrian)].horizon_m(kShownShare, 1, 0);
 }
@@ -155,6 +177,7 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
       if (mark.range_m > seen_m_[kind]) nearest_m[kind] = std::min(nearest_m[kind], mark.range_m);
     };
     note(raw(mark.family));
+    note(mark.point());
     if (mark.regard != Regard::kNone) note(kFog);
     if (mark.regard == Regard::kMisses) note(kPatches);
     unseen += mark.regard == Regard::kMisses && mark.range_m > seen_m_[kFog] ? 1 : 0;
@@ -178,9 +201,10 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
   voice.heard_until = dossier.stamp().down_weighted() ? 0 : round_ + kVoiceRounds;
   voice.claimed_m = examination.report.range_m;
   voice.seen_m = seen_m_;
-  for (std::size_t kind = 0; kind <= kPatches; ++kind) {
-    const Memory memory = kind == kPatches ? kPatchMemory : kMemory;
-    sight::Lapse& lapse = dossier.precedent.lapses[kind];
+  for (std::size_t kind = 0; kind < nearest_m.size(); ++kind) {
+    const Memory memory = kind < kPatches ? kMemory : kind == kPatches ? kPatchMemory : kGlareMemory;
+    sight::Lapse& lapse =
+        kind < kFirstPoint ? dossier.precedent.lapses[kind] : voice.glare[kind - kFirstPoint];
     if (nearest_m[kind] == INFINITY) lapse.left_s -= step_s;
     if (lapse.left_s <= 0 || lapse.from_m <= seen_m_[kind]) lapse = {INFINITY, 0};
     if (nearest_m[kind] < INFINITY) {
@@ -203,8 +227,8 @@ bool Visibility::is_beyond(const Mark& mark, const Ranges& limits_m, float seen_
 
 // What hides a known object may reach round as far as the next thing that the vehicle sees so far off.
 Visibility::Side Visibility::side_of(const Mark& mark, bool as_excuse) const {
-  const auto turn_to = [way = sight::bearing_of(mark.offset)](const Mark& other) {
-    const int turn = sight::turn_between(way, sight::bearing_of(other.offset));
+  const auto turn_to = [&](const Mark& other) {
+    const int turn = sight::turn_between(mark.bearing, other.bearing);
     return std::pair(turn > 0 ? 1 : 0, static_cast<float>(std::abs(turn)) / sight::kBearingsPerDegree);
   };
   const auto gaps_deg = [&](float range_m) {
@@ -240,9 +264,16 @@ bool Visibility::is_in_fog(const Mark& mark) const {
   return mark.range_m > std::max(horizon_m_[kFog] / kShownShare, seen_m_[kFog]);
 }
 
+// Glare reaches into the points beside those that it fills.
+bool Visibility::is_in_glare(const Mark& mark) const {
+  return std::ranges::any_of(std::array{mark.point(-1), mark.point(), mark.point(1)}, [&](std::size_t point) {
+    return mark.range_m > std::max(horizon_m_[point], seen_m_[point]);
+  });
+}
+
 bool Visibility::is_out_of_sight(const Look& look) const {
   const Mark mark = mark_of(look);
-  return is_in_fog(mark) || side_of(mark, true) == Side::kBlocked;
+  return is_in_fog(mark) || is_in_glare(mark) || side_of(mark, true) == Side::kBlocked;
 }
 
 bool Visibility::excuses(const Look& look) const {
@@ -250,8 +281,8 @@ bool Visibility::excuses(const Look& look) const {
   const bool patchy = mark.range_m > horizon_m_[kPatches];
   // One other's word will do for this, since it takes away nobody's say.
   const bool dark =
-      mark.family == Family::kPedestrian && mark.range_m > std::max(dark_m_, seen_m_[raw(mark.family)]);
-  return dark || is_beyond(mark, horizon_m_, kLuckyShare) ||
+      mark.family == Family::kPedestrian && mark.range_m > std::max(own_->dark_m, seen_m_[raw(mark.family)]);
+  return dark || is_in_glare(mark) || is_beyond(mark, horizon_m_, kLuckyShare) ||
          ((patchy || !lacked_.empty()) && side_of(mark, true) < (patchy ? Side::kShown : Side::kUnknown));
 }
 
@@ -264,18 +295,23 @@ void Visibility::weigh_votes(std::span<Look> looks) const {
       look.miss_nats =
           contains(lacked_, look.object, &Mark::object) && !is_small(mark.family) ? kNoteNats : 0;
     } else if (look.miss_nats > kSharedNats) {
-      const bool dim = is_beyond(mark, horizon_m_, kLuckyShare) || is_beyond(mark, own_m_, 1);
+      const bool dim =
+          is_in_glare(mark) || is_beyond(mark, horizon_m_, kLuckyShare) || is_beyond(mark, own_m_, 1);
       // Against one vehicle's word, it is able until it is seen not to be. Against several, it must show it.
       const bool several = look.others.seen >= 2;
-      const bool patchy = mark.range_m > std::min(horizon_m_[kPatches], own_m_[kPatches]);
+      const bool patchy = mark.range_m > std::min(horizon_m_[kPatches], kOtherSidesTimes * own_m_[kPatches]);
       const Side side = side_of(mark, false);
       if (side == Side::kSeenPast && !several && mark.family != Family::kLarge)
         look.miss_nats += kSeenPastNats;
+      if (!look.plain && !several) look.miss_nats = std::max(look.miss_nats - kSeenPastNats, kSharedNats);
       if (dim || (several && mark.near_m - kSlackM > seen_m_[raw(mark.family)]) ||
           side < (several || patchy ? Side::kShown : Side::kUnknown))
         look.miss_nats = kSharedNats;
     }
-    look.covered &= look.miss_nats >= kCoveredNats;
+    // Cameras at night miss a lidar's person as they would a liar's. So that miss counts against her lister,
+    // but no scene refutes her on it.
+    look.covered &= look.miss_nats >= kCoveredNats &&
+                    (mark.family != Family::kPedestrian || kShownShare * mark.range_m < own_->people_m);
   }
 }
 

@@ -29,19 +29,26 @@ class Visibility {
   void end_round();
 
  private:
-  // A range is kept for each family, for all of them at once, and for some sides only.
+  // A range is kept for each family, for all of them at once, for some sides only, and for each point of the
+  // compass, since a low sun blinds everybody on one.
   static constexpr std::size_t kFog = kFamilyCount;
   static constexpr std::size_t kPatches = kFog + 1;
-  using Ranges = std::array<float, sight::kLapseKinds>;
+  static constexpr std::size_t kFirstPoint = sight::kLapseKinds;
+  static constexpr std::size_t kPoints = 16;
+  using Ranges = std::array<float, kFirstPoint + kPoints>;
 
   // A known object that the report lists or lacks.
   struct Mark {
-    Vec2 offset;
+    sight::Bearing bearing = 0;
     float range_m = 0;
     float near_m = 0;  // A sensor may reach only its near end.
     Family family{};
     ObjectId object{};
     Regard regard{};
+
+    std::size_t point(int aside = 0) const {
+      return kFirstPoint + ((bearing * kPoints >> 16) + aside) % kPoints;
+    }
   };
   // What a group's last report showed, and its neighbours'.
   struct Voice {
@@ -52,7 +59,9 @@ class Visibility {
     std::uint64_t polled_until = 0;
     float claimed_m = 0;
     Ranges seen_m{}, lost_m{}, horizon_m{};
-    float dark_m = 0;  // From which another of its make lacks people, and none lists any.
+    float dark_m = 0;    // From which another of its make lacks people, and none lists any.
+    float people_m = 0;  // Up to which its make is seen to detect people, if other makes are about.
+    std::array<sight::Lapse, kPoints> glare{};
   };
   enum class Side : std::uint8_t { kBlocked, kUnknown, kShown, kSeenPast };
 
@@ -61,13 +70,14 @@ class Visibility {
   void poll(const Identity& sender, Voice& own) const;
   bool is_beyond(const Mark& mark, const Ranges& limits_m, float seen_share) const;
   bool is_in_fog(const Mark& mark) const;
+  bool is_in_glare(const Mark& mark) const;
   // An excuse rests on others' word alone.
   Side side_of(const Mark& mark, bool as_excuse) const;
 
   absl::flat_hash_map<GroupId, Voice> voices_;
   std::uint64_t round_ = 0;
   Vec2 sensor_;
-  float dark_m_ = 0;
+  const Voice* own_ = nullptr;
   bool foggy_ = false;  // By the poll.
   std::vector<Mark> listed_, lacked_;
   Ranges seen_m_{};     // To its farthest confirmed sighting of that family or a smaller one.
