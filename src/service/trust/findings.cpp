@@ -18,6 +18,8 @@ constexpr float kKnownForS = 20;
 constexpr float kFarthestOwnMoveM = 20;
 // Over these distances between their centres, two vehicles come to have room in one lane.
 constexpr float kRoomForTwoM[]{4.5F, 5.5F};
+// A jump no longer than this may have been a ghost that came just as the object was lost.
+constexpr float kPassingGhostS = 0.75F;
 // A sighting goes to an object that the vehicle has been missing only if it suits that much better.
 constexpr float kMissedRankShare = 0.6F;
 
@@ -220,7 +222,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     const Look& look = looks[index];
     const Pair* jump =
         look.miss_nats >= kMovedMissNats ? jump_of(look, dossier.pairs, examination.moved_s) : nullptr;
-    if (jump != nullptr && lists_its_like_near(look, looks))
+    if (jump != nullptr && (jump->length_s > kPassingGhostS || lists_its_like_near(look, looks)))
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
   count_other_misses(examination);
