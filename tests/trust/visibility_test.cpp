@@ -20,7 +20,6 @@ class VisibilityTest : public testing::Test {
     for (Look& look : looks) {
       if (look.listing != Listing::kNone) continue;
       look.miss_nats = kOpenViewNats;
-      look.plain = true;
       visibility.note_lack(examination, look);
     }
     visibility.close(examination, own);

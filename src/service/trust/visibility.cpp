@@ -49,8 +49,7 @@ constexpr float kNoRoomM = 6.5F;  // So near, a wall is believed only on evidenc
 constexpr float kNarrowestWallDeg = 40;
 // This rounds to nothing, so no ballot counts it. It only tells a connected vehicle that it is not seen.
 constexpr float kNoteNats = 0.01F;
-// A witness that sees something beyond a lone claim, on the same line, denies it by so much more. One whose
-// line passes close to something denies it by as much less.
+// A witness that sees something beyond a lone claim, on the same line, denies it by so much more.
 constexpr float kSameLineDeg = 3.5F;
 constexpr float kSeenPastNats = 0.7F;
 
@@ -303,7 +302,6 @@ void Visibility::weigh_votes(std::span<Look> looks) const {
       const Side side = side_of(mark, false);
       if (side == Side::kSeenPast && !several && mark.family != Family::kLarge)
         look.miss_nats += kSeenPastNats;
-      if (!look.plain && !several) look.miss_nats = std::max(look.miss_nats - kSeenPastNats, kSharedNats);
       if (dim || (several && mark.near_m - kSlackM > seen_m_[raw(mark.family)]) ||
           side < (several || patchy ? Side::kShown : Side::kUnknown))
         look.miss_nats = kSharedNats;
