@@ -269,7 +269,8 @@ def dazzled(vehicles):
     return [seeing(vehicle, detects) for vehicle in vehicles]
 
 
-FACING_WEST, FACING_EAST = [(20, 1), (22, -6), (24, 8.5), (33, 5.5)], [(-14, 9), (-16, -8), (-2, 17), (0, -18)]
+FACING_WEST = [(20, 1), (22, -6), (24, 8.5), (33, 5.5)]
+FACING_EAST = [(-14, 9), (-16, -8), (-2, 17), (0, -18)]
 
 
 def test_a_low_sun_excuses_all_that_face_it(tmp_path):

@@ -32,7 +32,7 @@ bool ClutterMemory::is_before(const Look& look, Vec2 sensor) const {
 }
 
 void ClutterMemory::note(std::span<const Look> looks) {
-  std::ranges::rotate(listed_, listed_.begin() + 1);
+  std::rotate(listed_.begin(), listed_.begin() + 1, listed_.end());
   listed_.back().clear();
   for (const Look& look : looks) {
     if (is_lone_clutter(look) && stands(look.reference.velocity) && look.claim.size.height >= kLowestScreenM)

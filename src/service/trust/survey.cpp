@@ -247,6 +247,58 @@ void Survey::weigh_cover(const Examination& examination) {
   entangled_ = cover >= (shared < kGrossLooks ? Cover::kOwnWord : needed);
 }
 
+void Survey::look_for(const Examination& examination, std::size_t index, const MakeModel& model,
+                      const Rates& rates, bool sampling, std::span<const Pair> pairs) {
+  Look& look = examination.looks[index];
+  const bool missed = look.listing == Listing::kNone;
+  const bool sampled = sampling && look.others.sure >= 2;
+  // A box on the sensor that excuses nothing may still be in the way, so this vehicle refutes nothing.
+  if (missed && !holders_.empty() && !is_witnessed(look.others)) return;
+  // No make is bound to list clutter. But what has no size either may be a car that this vehicle has
+  // dropped, and what only one lists may be its excuse for a miss.
+  const auto known = family_of(look.reference);
+  const bool lone = look.others.seen < 2;
+  const bool sized = look.reference.size.length > 0;
+  if (!known && !(missed && (lone || (!sized && is_witnessed(look.others))))) return;
+  const Family family = known.value_or(lone && !sized ? Family::kCar : Family::kPedestrian);
+  const ClutterMemory* clutter = examination.clutter;
+  if (missed && is_small(family) && clutter != nullptr && clutter->is_before(look, examination.position)) {
+    misses_[index].behind_clutter = could_have_gone_behind(examination, look, pairs);
+    if (misses_[index].behind_clutter) return;
+  }
+  const auto standing = missed && look.before == Before::kUnlisted
+                            ? std::ranges::find(*standing_, look.object, &StandingView::object)
+                            : standing_->end();
+  if (standing != standing_->end() && (standing->hidden || !sampled)) {
+    if (standing->open) visibility_.note_lack(examination, look);
+    vote(look, index, *standing);
+    return;
+  }
+  sight::View view;
+  if (!view_of(examination, index, family, view)) return;
+  const auto [rate, pure] = kind_of(view, family);
+  add_rates(rates, rate, family, view);
+  const bool counts = missed && (rate < kMissOverLower || !may_be_flicker(look, pairs));
+  // What two liars invent must not teach that honest sensors miss such things.
+  const bool undecided = look.yet_to_speak > 0 && look.others.seen <= look.others.missed + look.yet_to_speak;
+  if (sampled && pure && !look.may_stand && !undecided && !is_refuted(look.others))
+    samples_.push_back({&look, rate, counts});
+  if (sampled && observer_ != nullptr) observer_->sample(examination, look, view);
+  if (!missed) return;
+  const float nats = std::min(sight::odds_nats(model.forest, view), kMostNats);
+  const bool open = std::min(view[sight::kExpected], view[sight::kDoubtful]) >= 0.9F;
+  if (open) visibility_.note_lack(examination, look);
+  if (nats < kLeastVoteNats) {
+    let_stand(look, family, {.open = open});
+    return;
+  }
+  const Miss miss = miss_of(view, exposure_.tallest_m, nats);
+  const float unknown_nats = lone && nats >= kCoveredNats ? kClutterNats : 0;
+  const StandingView seen{.open = open, .vote_nats = known ? nats : unknown_nats, .miss = miss};
+  let_stand(look, family, seen);
+  vote(look, index, seen);
+}
+
 void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
                  Dossier& dossier) {
   // Each rule holds as far as views that test it are missed more often than open ones.
@@ -266,58 +318,8 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   for (StandingView& view : *standing_) view.left_s -= std::max(examination.elapsed_s, kReportS);
   std::erase_if(*standing_, [](const StandingView& view) { return view.left_s <= 0; });
   choose_looks(examination, sampling, dossier);
-  ClutterMemory* clutter = examination.clutter;
-  for (const std::size_t index : chosen_) {
-    Look& look = examination.looks[index];
-    const bool missed = look.listing == Listing::kNone;
-    const bool sampled = sampling && look.others.sure >= 2;
-    // A box on the sensor that excuses nothing may still be in the way, so this vehicle refutes nothing.
-    if (missed && !holders_.empty() && !is_witnessed(look.others)) continue;
-    // No make is bound to list clutter. But what has no size either may be a car that this vehicle has
-    // dropped, and what only one lists may be its excuse for a miss.
-    const auto known = family_of(look.reference);
-    const bool lone = look.others.seen < 2;
-    const bool sized = look.reference.size.length > 0;
-    if (!known && !(missed && (lone || (!sized && is_witnessed(look.others))))) continue;
-    const Family family = known.value_or(lone && !sized ? Family::kCar : Family::kPedestrian);
-    if (missed && is_small(family) && clutter != nullptr && clutter->is_before(look, examination.position)) {
-      misses_[index].behind_clutter = could_have_gone_behind(examination, look, dossier.pairs);
-      if (misses_[index].behind_clutter) continue;
-    }
-    const auto standing = missed && look.before == Before::kUnlisted
-                              ? std::ranges::find(*standing_, look.object, &StandingView::object)
-                              : standing_->end();
-    if (standing != standing_->end() && (standing->hidden || !sampled)) {
-      if (standing->open) visibility_.note_lack(examination, look);
-      vote(look, index, *standing);
-      continue;
-    }
-    sight::View view;
-    if (!view_of(examination, index, family, view)) continue;
-    const auto [rate, pure] = kind_of(view, family);
-    add_rates(rates, rate, family, view);
-    const bool counts = missed && (rate < kMissOverLower || !may_be_flicker(look, dossier.pairs));
-    // What two liars invent must not teach that honest sensors miss such things.
-    const bool undecided =
-        look.yet_to_speak > 0 && look.others.seen <= look.others.missed + look.yet_to_speak;
-    if (sampled && pure && !look.may_stand && !undecided && !is_refuted(look.others))
-      samples_.push_back({&look, rate, counts});
-    if (sampled && observer_ != nullptr) observer_->sample(examination, look, view);
-    if (!missed) continue;
-    const float nats = std::min(sight::odds_nats(model.forest, view), kMostNats);
-    const bool open = std::min(view[sight::kExpected], view[sight::kDoubtful]) >= 0.9F;
-    if (open) visibility_.note_lack(examination, look);
-    if (nats < kLeastVoteNats) {
-      let_stand(look, family, {.open = open});
-      continue;
-    }
-    const Miss miss = miss_of(view, exposure_.tallest_m, nats);
-    const float unknown_nats = lone && nats >= kCoveredNats ? kClutterNats : 0;
-    const StandingView seen{.open = open, .vote_nats = known ? nats : unknown_nats, .miss = miss};
-    let_stand(look, family, seen);
-    vote(look, index, seen);
-  }
-  if (clutter != nullptr) clutter->note(examination.looks);
+  for (const std::size_t index : chosen_) look_for(examination, index, model, rates, sampling, dossier.pairs);
+  if (examination.clutter != nullptr) examination.clutter->note(examination.looks);
   weigh_cover(examination);
   if (blinded_) {
     for (const std::size_t index : std::exchange(chosen_, {})) vote(examination.looks[index], index, {});

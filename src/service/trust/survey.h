@@ -61,6 +61,8 @@ class Survey {
  private:
   void cast_shadows(const Examination& examination, Dossier& dossier);
   void choose_looks(const Examination& examination, bool sampling, const Dossier& dossier);
+  void look_for(const Examination& examination, std::size_t index, const MakeModel& model, const Rates& rates,
+                bool sampling, std::span<const Pair> pairs);
   void weigh_cover(const Examination& examination);
   void let_stand(const Look& look, Family family, StandingView view);
   void vote(Look& look, std::size_t index, const StandingView& view);

@@ -153,7 +153,7 @@ void Visibility::poll(const Identity& sender, Voice& own) const {
   }
   // Fog may lie in banks, so to see far on one side says nothing of another.
   const float fog_m = std::min(horizon_m[kFog], horizon_m[raw(Family::kCar)]);
-  const float bank_m = kShownShare * seen_m_[kFog] > fog_m ? kBankShare * fog_m : INFINITY;
+  const float bank_m = kUnshownShare * seen_m_[kFog] > fog_m ? kBankShare * fog_m : INFINITY;
   horizon_m[kPatches] = std::min(bank_m, near[kPatches].horizon_m(kUnshownShare));
   for (std::size_t point = kFirstPoint; point < alike.size(); ++point)
     horizon_m[point] = kGlareShare * alike[point].horizon_m(kUnshownShare, kLeastBlind, 1);
