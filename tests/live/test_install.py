@@ -4,6 +4,7 @@ import subprocess
 
 import pytest
 from rig import DIRECT, ROOT, Cluster, harborline, read_log
+from standard_fleet import bind, town, weights_in
 
 
 @pytest.fixture(scope="module")
@@ -18,8 +19,8 @@ def usr(tmp_path_factory):
 def test_the_packaged_program_runs_the_main_job_and_the_console(usr, tmp_path, monkeypatch):
     program = usr / "bin" / "harborline"
     monkeypatch.chdir(tmp_path)
-    town = usr / "share" / "harborline" / "scenarios" / "town.toml"
-    fleet = ["--scenario", town, "--duration", 2, "--set", "traffic.connected=20", "--set", "liars=[]"]
+    scenario = usr / "share" / "harborline" / "scenarios" / "town.toml"
+    fleet = ["--scenario", scenario, "--duration", 2, "--set", "traffic.connected=20", "--set", "liars=[]"]
     harborline("simulate", *fleet, "--city", "city.geojson", "--reports", "reports.jsonl", program=program)
 
     with Cluster(tmp_path, "city.geojson", nodes=3, program=program) as cluster:
@@ -34,3 +35,13 @@ def test_the_packaged_program_runs_the_main_job_and_the_console(usr, tmp_path, m
                 assert b"Leaflet" in DIRECT.open(address + "leaflet.min.js").read()
             finally:
                 console.terminate()
+
+
+def test_the_packaged_gateway_carries_a_signed_fleet_from_a_broker(usr, tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    assert "harborline gateway" in (usr / "lib/systemd/system/harborline-gateway.service").read_text()
+    installed = {"program": usr / "bin/harborline", "scenarios": usr / "share/harborline/scenarios"}
+    small = ("--duration", 3, "--set", "traffic.connected=20", "--set", "liars=[]")
+    with town(tmp_path, *small, **installed) as (cluster, send):
+        bind(cluster)
+        assert len(weights_in(send("mqtt"))) == 20

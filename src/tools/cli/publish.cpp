@@ -34,8 +34,7 @@ int run(Options& options) {
     options.outcome.published(admin::publish_map(next, remap(*draft.city, read_city(options.city)), detail));
     if (!draft.gateways.empty())
       options.outcome.say(
-          "A gateway learns of new roads from its key's file: run `harborline gateways add` again for each, "
-          "and restart it.");
+          "A gateway learns of new roads from its key's file: run `harborline gateways add` again for each.");
   }
   return options.outcome.print();
 }
