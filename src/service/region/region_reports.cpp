@@ -109,8 +109,7 @@ Reception Region::accept_unbound(const Identity& sender, const Report& report, s
     const Duration age = std::max(now.wall - report.measured, Duration{});
     if (age > kOldestReport) return refuse(Refusal::kLate);
     const fusion::Arrival arrival{sender, report, position, now.mono - age};
-    engine_.fuse_unjudged(arrival, now.mono);
-    const bool whole = true;
+    const bool whole = engine_.hear_rumours(arrival, now.mono);
     neighbours_.share(engine_, arrival, {report.measured}, std::nullopt, true);
     note_rumours(arrival.measured, now.mono);
     if (!whole) return refuse(Refusal::kTooFrequent);
