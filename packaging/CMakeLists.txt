@@ -1,5 +1,5 @@
 # What is installed beside the program, and the two Debian packages that scripts/package makes.
-install(FILES harborline.service DESTINATION lib/systemd/system)
+install(FILES harborline.service harborline-gateway.service DESTINATION lib/systemd/system)
 install(FILES harborline.sysusers DESTINATION lib/sysusers.d RENAME harborline.conf)
 install(FILES harborline.sysctl DESTINATION lib/sysctl.d RENAME 60-harborline.conf)
 install(DIRECTORY prometheus ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/harborline)

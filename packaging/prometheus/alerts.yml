@@ -156,3 +156,19 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Unknown or revoked keys keep calling {{ $labels.instance }}"
+
+      - alert: HarborlineGatewayDown
+        expr: up{job="harborline-gateway"} == 0 or harborline_gateway_healthy == 0
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "The gateway {{ $labels.instance }} does not answer, or its /health names a fault"
+
+      - alert: HarborlineGatewayUnanswered
+        expr: >-
+          rate(harborline_gateway_unanswered_reports_total[1m])
+          > 0.1 * rate(harborline_gateway_answered_reports_total[1m]) + rate(harborline_gateway_unbound_reports_total[1m])
+        for: 2m
+        labels: {severity: page}
+        annotations:
+          summary: "A tenth of the reports of {{ $labels.instance }}'s vehicles get no fresh answer from the cluster"

@@ -112,3 +112,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="HarborlineLaneHung", instance="hung"}', value: 1}
           - {labels: '{alertname="HarborlineNodeUnhealthy", instance="ailing"}', value: 1}
+
+  - name: a gateway pages when it is down or its vehicles are unanswered, and not for unbound senders
+    interval: 15s
+    input_series:
+      - {series: 'harborline_regions_led{instance="node"}', values: 1x40}
+      - {series: 'up{job="harborline-gateway", instance="dead"}', values: 0x40}
+      - {series: 'harborline_gateway_healthy{instance="restarted"}', values: 1x18 0 1x20}
+      - {series: 'harborline_gateway_answered_reports_total{instance="cut"}', values: 0+500x40}
+      - {series: 'harborline_gateway_unanswered_reports_total{instance="cut"}', values: 0+500x40}
+      - {series: 'harborline_gateway_unbound_reports_total{instance="cut"}', values: 0x40}
+      - {series: 'harborline_gateway_answered_reports_total{instance="flooded"}', values: 0+500x40}
+      - {series: 'harborline_gateway_unanswered_reports_total{instance="flooded"}', values: 0+500x40}
+      - {series: 'harborline_gateway_unbound_reports_total{instance="flooded"}', values: 0+600x40}
+    promql_expr_test:
+      - expr: count by (alertname, instance) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="HarborlineGatewayDown", instance="dead"}', value: 1}
+          - {labels: '{alertname="HarborlineGatewayUnanswered", instance="cut"}', value: 1}
