@@ -11,9 +11,6 @@ namespace {
 // A seed, a follower, a leader whose region the vehicle has left, and the same again. More is a loop.
 constexpr std::uint8_t kMostRelays = 5;
 
-// A stranger's report is taken only by a lane that is less behind than this, so that it takes nobody's turn.
-constexpr Duration kSpareTimeWithin = 2 * region::kFrameGap;
-
 RegionId region_hint(ByteView datagram) {
   Reader reader(datagram);
   reader.take(wire::kRegionHintOffset);
@@ -123,12 +120,9 @@ void Host::direct(PendingReport report, Instant now) {
 void Host::enqueue(PendingReport report, Instant now) {
   report.queued = now;
   const RegionId region = report.region;
-  // No scene is marked for it, as one is for overload.
-  const bool is_behind = !report.caller.from_front && now - report.caller.arrived > kSpareTimeWithin;
-  if (is_stranger(report.request.sender.vehicle) && (is_behind || queue_.is_overloaded()))
-    return refuse(region, Refusal::kTooFrequent);
   const VehicleId vehicle = report.request.sender.vehicle;
-  if (Leadership* leadership = queue_.is_overloaded() ? leadership_of(region) : nullptr)
+  if (Leadership* leadership =
+          queue_.is_overloaded() && !is_unbound(vehicle) ? leadership_of(region) : nullptr)
     leadership->region().locate(report.request.report, now);
   const auto refusal = queue_.add(std::move(report));
   if (refusal && !count_missed_turn(region, vehicle, *refusal, now)) refuse(region, *refusal);

@@ -1,5 +1,6 @@
 #include "host/report_queue.h"
 
+#include "model/unbound.h"
 #include "region/rhythm.h"
 
 namespace harborline::host {
@@ -20,10 +21,17 @@ constexpr std::size_t kMostWaiting = 4096;
 constexpr Duration kServiceMemory = 1s;
 // A report has lost at least this much of its deadline when it is resent.
 constexpr Duration kLostByResend = 35ms;
+// More rides out a larger burst of strangers, and serves older ones when there is little time to spare.
+constexpr std::size_t kMostStrangers = 32;
 
 }  // namespace
 
 std::optional<Refusal> ReportQueue::add(PendingReport report) {
+  if (is_stranger(report.request.sender.vehicle)) {
+    if (strangers_.size() == kMostStrangers) return Refusal::kTooFrequent;
+    strangers_.push_back(std::move(report));
+    return std::nullopt;
+  }
   if (waiting_.size() + turns_.size() == kMostWaiting) return Refusal::kOverloaded;
   if (overloaded_) {
     const Instant now = report.queued;
@@ -38,6 +46,11 @@ std::optional<Refusal> ReportQueue::add(PendingReport report) {
 }
 
 ReportQueue::Turn ReportQueue::take(Instant now) {
+  if (!has_others()) {
+    Turn turn{std::move(strangers_.front())};
+    strangers_.pop_front();
+    return turn;
+  }
   Turn turn{waiting_.empty() ? turns_.take() : std::move(waiting_.front())};
   if (!waiting_.empty()) waiting_.pop_front();
   const wire::Request& request = turn.report.request;
@@ -59,7 +72,7 @@ ReportQueue::Turn ReportQueue::take(Instant now) {
 }
 
 void ReportQueue::end_overload_if_calm(Instant now) {
-  overloaded_ &= !empty() || now - last_shed_ < kCalmAfter;
+  overloaded_ &= has_others() || now - last_shed_ < kCalmAfter;
 }
 
 void ReportQueue::expire(Instant now, const std::function<void(const PendingReport&)>& on_drop) {

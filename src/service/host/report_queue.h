@@ -31,7 +31,7 @@ class ReportQueue {
 
   // Returns why not, if there is no room or it is not the vehicle's turn.
   std::optional<Refusal> add(PendingReport report);
-  bool empty() const { return waiting_.empty() && turns_.size() == 0; }
+  bool empty() const { return !has_others() && strangers_.empty(); }
   // Removes the first. There must be one.
   Turn take(Instant now);
   // Removes the reports that have waited too long for a turn.
@@ -49,6 +49,8 @@ class ReportQueue {
   void sweep(Instant now);
 
  private:
+  bool has_others() const { return waiting_.size() + turns_.size() > 0; }
+
   struct Served {
     WallTime measured;
     Instant at;
@@ -59,7 +61,8 @@ class ReportQueue {
   void note_wait(Duration waited, Instant now);
   void end_overload_if_calm(Instant now);
 
-  std::deque<PendingReport> waiting_;  // Those that came before any overload.
+  std::deque<PendingReport> waiting_;    // Those that came before any overload.
+  std::deque<PendingReport> strangers_;  // They get only spare time, so their loss marks no scene.
   Turns turns_;
   bool overloaded_ = false;
   Instant last_shed_;
