@@ -20,6 +20,9 @@ I did not mark a scene as truncated when it is full, since anyone could then mar
 
 **Telling them apart.** A flag in the sender's identity would have had to travel in every view and queue. They have a range of ids instead, 2^-32 of all, which enrolment refuses.
 
+**Turns.** I first refused a stranger while its lane was overloaded or 20 ms behind. That was too late: they brought the overload about. In tests/host/strangers_test.cpp, vehicles take 80% of a node. With 500 strangers that rule
+left them 7,097 fresh scenes of 10,000. With 200 strangers and no rule they had 6,745. Strangers now wait apart, and are served only when nobody else waits. The vehicles then keep over 9,800, and no scene is marked.
+
 **Listeners** only ask for a frame. They keep a region awake, so it renews its lease each round, but they don't count as input, so those commits are empty. In the test, 5 s of listening changes no stored value.
 
 **One message by two gateways.** Admission names a report by its date and a hash of its places, and takes a second report of one date for backdating, which soon costs all weight. Two gateways can place one message

@@ -1,5 +1,6 @@
 #include "tests/host/busy_node.h"
 
+#include "model/unbound.h"
 #include "tests/cluster/sample.h"
 
 namespace harborline::host {
@@ -16,6 +17,7 @@ constexpr float kRoadM = kSegmentsOfARoad * kSegmentM;
 constexpr float kRoadGapM = 1000;
 constexpr std::array<Vec2, BusyNode::kParty> kPlaces{{{-15, -6}, {15, -6}, {-15, 8}, {15, 8}, {0, -20}}};
 constexpr Vec2 kPhantom{-8, -14};
+constexpr wire::SecretKey kGatewaysKey{{0, 0, 0, 1}};
 
 Endpoint endpoint_of(std::uint16_t port) {
   return {{0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0xFF, 0xFF, 192, 0, 2, 1}, port};
@@ -35,6 +37,7 @@ std::shared_ptr<const cluster::Cluster> cluster_of_parallel_roads() {
   }
   cluster->city = std::make_shared<const City>(std::move(plan));
   cluster->nodes[0].endpoint = endpoint_of(UINT16_MAX);
+  cluster->gateways[kGatewaysKey.public_key()] = {"city"};
   cluster->place_regions();
   return cluster;
 }
@@ -47,7 +50,11 @@ std::vector<replica::StoredReplica> first_disk() {
   return disk;
 }
 
-wire::Credentials credentials_of(std::uint16_t index, const cluster::Cluster& cluster) {
+wire::Credentials credentials_of(std::uint16_t index, bool is_bound, const cluster::Cluster& cluster) {
+  if (!is_bound)
+    return {kGatewaysKey,
+            {{unbound_id(index)}, kGatewaysKey.public_key(), {}, true},
+            {cluster.nodes[0].contact()}};
   const wire::SecretKey key{{2, static_cast<std::uint8_t>(index), static_cast<std::uint8_t>(index >> 8)}};
   return wire::make_credentials(cluster::sample_authority(), {VehicleId{index}, GroupId{index + 1U}}, key,
                                 {cluster.nodes[0].contact()});
@@ -55,12 +62,13 @@ wire::Credentials credentials_of(std::uint16_t index, const cluster::Cluster& cl
 
 }  // namespace
 
-BusyNode::Car::Car(BusyNode& its_node, std::uint16_t number, RegionId its_region, Vec2 its_truck)
+BusyNode::Car::Car(BusyNode& its_node, std::uint16_t number, RegionId its_region, Vec2 its_truck,
+                   bool is_bound)
     : node(its_node),
       index(number),
       region(its_region),
       truck(its_truck),
-      core(credentials_of(number, *node.cluster_), *this),
+      core(credentials_of(number, is_bound, *node.cluster_), *this),
       next_report(node.now() + Duration{node.random() % interval.count()}) {}
 
 void BusyNode::Car::send(const Endpoint& /*to*/, ByteView datagram) {
@@ -84,12 +92,12 @@ BusyNode::BusyNode()
   host_.on_request({}, "admin", {1, Subscribe{.scenes = false}}, now_);
 }
 
-void BusyNode::add_parties(RegionId region, std::size_t count) {
+void BusyNode::add_parties(RegionId region, std::size_t count, bool are_bound) {
   for (; count > 0; --count) {
     const auto place = static_cast<float>(parties_.at(raw(region))++);
     const Vec2 truck{(place + 0.5F) * kPartyGapM - kRoadM / 2, kRoadGapM * static_cast<float>(raw(region))};
     for (std::size_t member = 0; member < kParty; ++member)
-      cars.emplace_back(*this, cars.size(), region, truck);
+      cars.emplace_back(*this, cars.size(), region, truck, are_bound);
   }
 }
 

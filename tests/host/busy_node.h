@@ -21,7 +21,7 @@ class BusyNode : Driver {
   enum class Lie : std::uint8_t { kNone, kHides, kInvents };
 
   struct Car final : client::Driver {
-    Car(BusyNode& its_node, std::uint16_t number, RegionId its_region, Vec2 its_truck);
+    Car(BusyNode& its_node, std::uint16_t number, RegionId its_region, Vec2 its_truck, bool is_bound);
 
     void send(const Endpoint& to, ByteView datagram) override;
     std::uint64_t random() override { return node.random(); }
@@ -49,7 +49,7 @@ class BusyNode : Driver {
 
   BusyNode();
 
-  void add_parties(RegionId region, std::size_t count);
+  void add_parties(RegionId region, std::size_t count, bool are_bound = true);
   void run(Duration span);
   // Runs with each car's counts begun afresh.
   void measure(Duration span);

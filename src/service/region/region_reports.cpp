@@ -112,6 +112,7 @@ Reception Region::accept_unbound(const Identity& sender, const Report& report, s
     const bool whole = engine_.hear_rumours(arrival, now.mono);
     neighbours_.share(engine_, arrival, {report.measured}, std::nullopt, true);
     note_rumours(arrival.measured, now.mono);
+    ++counters_.reports;
     if (!whole) return refuse(Refusal::kTooFrequent);
   }
   last_unbound_ = now.mono;
