@@ -1,5 +1,6 @@
 """Fresh, unmarked scenes keep what only a slow or thinned sender sees. `trigger=False` is the control."""
 
+import math
 import time
 from contextlib import ExitStack, nullcontext
 
@@ -52,7 +53,7 @@ def test_what_slow_senders_see_stays_when_a_cut_heals(tmp_path, rank, trigger=Tr
     sketch = Sketch([], roads={"main": [(-250, 0), (250, 0)]})
     sketch.write_with_a_region_for_each_road(tmp_path)
     easts = [-220 + 35 * turn for turn in range(10)]
-    answered = [False] * len(easts)
+    answered_at = [math.inf] * len(easts)
 
     def send(client, east, objects):
         at = sketch.ground.under(east, 0)
@@ -65,10 +66,10 @@ def test_what_slow_senders_see_stays_when_a_cut_heals(tmp_path, rank, trigger=Tr
             send(slow[turn], easts[turn], [kit.Detection(0, 8, kit.Kind.PEDESTRIAN)])
             send(watcher, 200, [])
             scene = watcher.read(timeout=0.06)
-            # A scene owes the walker of each sender whose last report was answered, by any node.
-            owed = sum(answered)
-            answered[turn] = slow[turn].read(timeout=0.02) is not None
+            answered_at[turn] = time.time() if slow[turn].read(timeout=0.02) else math.inf
             if scene and not (scene.stale or scene.degraded or scene.truncated):
+                # It owes the walker of each sender whose last report any node answered 100 ms before.
+                owed = sum(when <= scene.time - 0.1 for when in answered_at)
                 yield sum(one.kind == kit.Kind.PEDESTRIAN for one in scene.objects), owed
 
     with WiredCluster(tmp_path, tmp_path / "city.geojson", nodes=3) as cluster, ExitStack() as closer:
