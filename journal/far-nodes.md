@@ -15,7 +15,8 @@ Node processes were linked through relays that hold data for 30 ms each way (`te
 | --- | --- | --- |
 | before | 71% | 81% |
 | a far leader counts on a confirmation for 100 ms longer | 68% | 72% |
-| **and a far neighbour gets a batch every 20 ms** | 0 | under 0.1% |
+| a far neighbour gets a batch every 20 ms | 19% | not run |
+| **both** | 0 | under 0.1% |
 
 Neither changes the promise. Allowing a scene to be 100 ms and a round trip behind would have, and was not built. Nor was the longer allowance for every leader, which would add 100 ms to each
 takeover on a quick network. Each Append and poll says whether its leader is far, so the voters tell a successor. `NO_WORD_OF_DISTANCE` in `spec/leases.pml` breaks without that.

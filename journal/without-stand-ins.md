@@ -48,3 +48,6 @@ So they went, with the loans of frame numbers, farewells, followers' leases and 
 - Storing a running lease in the state at every change of members failed 19 seeds of 600 on the simulator's rules for commits. Its ledger follows the host's proposals, and this write was the register's own. A change now waits out the lease, unless a member is revoked.
 - `ASlowNetworkDoesNotMakeEveryNodeDialEveryOther` reached its limit of 55 links, and gave 54 or 55 on five seeds. A narrower window of dials gained 0.3. Dialling no more members while one names a leader gave 50.
 - One rolling restart of three nodes left 62 reports of 560 unanswered, on a busy machine. Its logs were lost, and 160 repeats, 72 of them on one crowded core, did not show it again. Nor did 152 with stand-ins. It is not traced.
+- After three nodes had each been alone for 6 s, a liar was caught late in 2 runs of 17, and in 2 of 12 with stand-ins. In the one that was read, its dossier took 1.8 s to come. A recovering leader passed on one
+  report in six, at random, to ask for a dossier. Vehicles now take turns, and none of 36 runs was late.
+- In one run of about 70, the test of a second program got no frame from the node that was vouched for. That is not traced either.

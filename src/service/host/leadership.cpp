@@ -12,9 +12,9 @@ constexpr Duration kOutOfTouch = 2 * region::kRound;
 // more that have parked.
 constexpr Duration kCutLasts = 8s;
 // After an outage most vehicles are far from their dossiers, and their reports would fill the network that
-// must bring those. One in this many is enough to ask for a dossier. Fewer are later to give a vehicle
-// weight.
-constexpr std::uint64_t kReportsPerStray = 6;
+// must bring those. So each asks for its dossier in one round of this many, which is prime so that slow
+// senders have their turns too. More are later to give a vehicle weight.
+constexpr std::uint64_t kRoundsPerStray = 7;
 
 std::optional<DialWindow::Purpose> purpose_if_repeated(region::MessageKind kind) {
   using enum region::MessageKind;
@@ -65,9 +65,9 @@ void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now 
   services_.router.send(to, mail, delivery, now.mono);
 }
 
-bool Leadership::may_send_stray(Instant now) {
+bool Leadership::may_send_stray(VehicleId vehicle, Instant now) {
   return !services_.registers.unrest(id_).is_acute(now) ||
-         services_.context.driver.random() % kReportsPerStray == 0;
+         (raw(vehicle) + now.time_since_epoch() / region::kRound) % kRoundsPerStray == 0;
 }
 
 void Leadership::settle(region::Finding finding) {

@@ -41,7 +41,7 @@ class Leadership : private region::Outlet {
  private:
   void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override;
   void send(RegionId to, region::MessageKind kind, Bytes message, Now now) override;
-  bool may_send_stray(Instant now) override;
+  bool may_send_stray(VehicleId vehicle, Instant now) override;
   std::optional<float> range_in_stopped(RegionId region, Instant now) const override {
     return services_.router.stoppages().range_in_stopped(region, now);
   }

@@ -43,7 +43,7 @@ class Outlet {
   // The latest time of day that is known to have come.
   virtual std::optional<WallTime> surely_past(Now /*now*/) const { return std::nullopt; }
   // Whether the network has room for one more report on its way to its holder.
-  virtual bool may_send_stray(Instant /*now*/) { return true; }
+  virtual bool may_send_stray(VehicleId /*vehicle*/, Instant /*now*/) { return true; }
   // If that region is known to have no leader, how far those of its vehicles see that are trying to reach
   // one.
   virtual std::optional<float> range_in_stopped(RegionId /*region*/, Instant /*now*/) const {

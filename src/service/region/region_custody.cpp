@@ -37,7 +37,7 @@ Bytes inquiry(VehicleId vehicle, ByteView return_address, const std::optional<Fl
 }
 
 void Region::send_stray(const fusion::Arrival& arrival, std::optional<RegionId> likely_holder, Now now) {
-  if (!outlet_.may_send_stray(now.mono)) return;
+  if (!outlet_.may_send_stray(arrival.sender.vehicle, now.mono)) return;
   pb::Envelope envelope;
   envelope.mutable_for_holder()->set_vehicle(raw(arrival.sender.vehicle));
   pb::StrayReport& stray = *envelope.mutable_for_holder()->mutable_stray();
