@@ -36,3 +36,8 @@ A mark on each object would cost six bytes as an addition, and a plain receiver 
 Vanetza's decoder (commit 6aabc601, built outside the project) read every message of scenes with 0, 1, 7, 40, 200, 201, 1,700 and 6,000 objects, passed its own check of
 constraints, and gave each object. In the same process and in turn, a CPM of 40 objects (1,213 B) took its asn1c code 56.3, 56.4 and 56.5 us, and ours 3.9, 2.4 and 2.4.
 Each is the best of 20 passes, on a busy machine. No outside stack has read scenes in the older dictionary.
+
+## A wrong guess about the deadline
+
+`late_after` first came from the gateway's time of day alone. The independent check stepped that clock forward, and 93 scenes went out that claimed another hour.
+It is now the earlier of that and the frame's own time plus 150 ms, so the gateway and the leader must both be fast.

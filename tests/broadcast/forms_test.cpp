@@ -127,12 +127,14 @@ TEST(AScenesCpm, IsNoWitnessWhenItComesBack) {
 TEST(ABulletin, IsMadeOnlyOfAFreshSceneWithTrust) {
   const Plane plane({53.54, 9.97});
   const Instant due{1h};
-  const auto made = [&](Duration age, bool marked_stale, bool degraded) {
+  const auto made = [&](Duration age, bool marked_stale, bool degraded, Duration fast_by = {}) {
     const auto held = std::make_shared<wire::HeldFrame>();
     held->frame.head.degraded = degraded;
-    return bulletin_of({held, {due, marked_stale}}, plane, {}, {due + age, kNoon});
+    held->frame.head.time = kNoon - 20ms;
+    return bulletin_of({held, {due, marked_stale}}, plane, {}, {due + age, kNoon + fast_by});
   };
   EXPECT_EQ(made(30ms, false, false).value().late_after, kNoon + 120ms);
+  EXPECT_EQ(made(30ms, false, false, 1h).value().late_after, kNoon + 130ms);
   EXPECT_FALSE(made(145ms, false, false));
   EXPECT_FALSE(made(30ms, true, false));
   EXPECT_FALSE(made(30ms, false, true));

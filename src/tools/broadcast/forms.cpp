@@ -107,8 +107,9 @@ std::optional<Bulletin> bulletin_of(const client::Delivered& delivered, const Pl
                                     Now now) {
   const auto& [setting, frame] = *delivered.held;
   if (delivered.freshness.stale(now.mono + kLeastTimeLeft) || frame.head.degraded) return std::nullopt;
+  // By whichever time of day is earlier, so that one fast clock makes no late scene pass for fresh.
   const WallTime late_after = std::chrono::floor<std::chrono::milliseconds>(
-      now.wall + (delivered.freshness.due + kDeadline - now.mono));
+      std::min(now.wall + (delivered.freshness.due - now.mono), frame.head.time) + kDeadline);
   return Bulletin{setting.segment_name, plane, wire::scene_of(frame), late_after, centre};
 }
 
