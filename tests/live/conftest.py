@@ -6,8 +6,9 @@ import pytest
 from rig import Cluster
 
 # The tests of a file go to one worker, since they may share a cluster. These files are too long for that.
-SPREAD = {f"test_{name}" for name in ("continuity", "faults", "fronts", "partitions", "lone_members",
-                                       "upgrade")}
+SPREAD = {
+    f"test_{name}" for name in ("continuity", "faults", "fronts", "lone_members", "partitions", "upgrade")
+}
 
 
 def pytest_configure(config):
