@@ -19,3 +19,7 @@ and the cluster file 132 bytes larger. A restored ledger would forget that a pse
 
 **Left open.** Each independent vehicle behind a gateway votes on the time with that gateway's stamp, if its own date is within half a second before it. Counting a gateway as one vote would leave a city
 with one gateway unable to correct a node's clock, which takes three.
+
+**The pilot's load is not yet shown.** `bench/gateway/run` sent 639,779 messages in 16 s, on a machine whose load was 30 to 60 on 32 cores, with the gateway's cores shared. Unsigned, the gateway got 1.04 of its two cores, passed on 76%
+and took 34 us for each. Signed, it got 1.69 of its four and passed on 0.6%, at about 79 us for each that it verified. That run says little, since the fleet itself was up to 4 s late. The same traffic with no gateway had a p99 of 468 ms to a node,
+so no latency can be read from these.
