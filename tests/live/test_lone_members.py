@@ -89,7 +89,7 @@ def test_a_follower_that_restarts_alone_still_answers_nothing(cluster, traffic):
     assert_unanswered(trial, killed, killed + 1.7)
 
 
-def test_a_follower_that_keeps_restarting_costs_no_scene(tmp_path):
+def test_a_follower_that_keeps_restarting_stops_no_service_and_never_answers_alone(tmp_path):
     traffic = Platoons(tmp_path, seconds=71, count=2)
     with Cluster(tmp_path, traffic.city, nodes=3) as cluster:
         with Trial(cluster, traffic) as trial:

@@ -6,12 +6,11 @@ from contextlib import ExitStack
 import pytest
 from client_kit import enrol, kit
 from network import VEHICLES, WiredCluster
-from rig import eventually
 from sketch import Sketch
 
 
-@pytest.mark.parametrize("rank", [0, 1], ids=["leader", "follower"])
-def test_a_member_that_wakes_alone_answers_nothing_that_whole_scenes_lack(tmp_path, rank):
+@pytest.mark.parametrize("rank, wakes_first", [(0, False), (0, True), (1, True)])
+def test_a_member_that_wakes_alone_answers_nothing_that_whole_scenes_lack(tmp_path, rank, wakes_first):
     sketch = Sketch([], roads={"main": [(-250, 0), (250, 0)]})
     sketch.write_with_a_region_for_each_road(tmp_path)
 
@@ -37,5 +36,9 @@ def test_a_member_that_wakes_alone_answers_nothing_that_whole_scenes_lack(tmp_pa
         time.sleep(14)
         time.sleep(1.02 - time.clock_gettime(time.CLOCK_BOOTTIME) % 1)
         with cluster.split([lone], [*cluster.others(lone), VEHICLES]):
-            eventually(lambda: (one := ask(watcher, 150)) and not (one.degraded or one.truncated), timeout=6)
+            answered = []
+            while not (scene := ask(watcher, 150)) or scene.degraded or scene.truncated:
+                assert len(answered) < 60, "nobody woke"
+                answered.append(see() if wakes_first else time.sleep(0.05))
+            assert not any(answered[-2:]) or kit.Kind.PEDESTRIAN in [one.kind for one in scene.objects]
             assert not any(see() for _ in range(20))

@@ -83,10 +83,10 @@ def test_what_slow_senders_see_stays_when_a_cut_heals(tmp_path, rank, trigger=Tr
             for _ in range(2):
                 with cluster.split([lone], cluster.others(lone)) if trigger else nullcontext():
                     walkers += scenes_for(4 if trigger else 0)
-                walkers += scenes_for(4 if trigger else 2)
-    if not walkers:
-        raise RuntimeError("no scene to judge")
-    assert all(shown >= owed for shown, owed in walkers) and max(walkers)[0] >= len(slow)
+                healed = list(scenes_for(4 if trigger else 2))
+                assert any(shown >= len(slow) for shown, _ in healed), "the senders were not served again"
+                walkers += healed
+    assert all(shown >= owed for shown, owed in walkers)
 
 
 def test_what_a_sender_of_changing_rate_sees_stays_in_the_scene(tmp_path, trigger=True):
