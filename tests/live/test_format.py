@@ -12,11 +12,11 @@ from pathlib import Path
 import convoy
 import liars
 import pytest
+from kept_records import KEPT, PORT, assert_migrated_whole
 from liars import states
 from rig import Cluster
 
 HERE = Path(__file__).parent
-PORT = 10900  # It is part of the signed cluster file.
 DECIDED = {"hider-1": "cleared", "hider-2": "held", "inventor-1": "confirmed", "newcomer-1": "open"}
 
 
@@ -26,6 +26,11 @@ def test_a_kept_directory_still_serves_and_remembers_its_liars(tmp_path, city, k
     with Cluster(tmp_path, city, nodes=1, base_port=PORT) as cluster:
         convoy.assert_liars_remembered(cluster)
         assert cluster.run("flags show", "hider-1").stdout
+
+
+@pytest.mark.parametrize("kept", KEPT)
+def test_every_dossier_and_flag_is_migrated_whole(tmp_path, kept):
+    assert_migrated_whole(kept, tmp_path)
 
 
 @pytest.mark.parametrize("kept", ["format-1", "format-2"])
