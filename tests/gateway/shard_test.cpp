@@ -35,7 +35,7 @@ class AShard : public testing::Test, Outlet {
       .seeds = {samples::contact(0)},
       .members = {{"a", {}, true, {"a"}}, {"b", {}, true, {"b"}}, {"c", {}, true, {"c"}}}};
   Sorter sorter_{key_, false};
-  Losses losses_{Instant{}};
+  Losses losses_{key_.members.size(), Instant{}};
   Shard shard_{key_, {{}, {}}, 5, losses_, *this, Instant{}};
 };
 

@@ -20,7 +20,6 @@ enum class Fate : std::uint8_t {
   kLate,
   kEarly,
   kUnbound,
-  kTooFrequent,
   kOverloaded,
   // In the order of geonet::Verdict.
   kCertificateNotSeen,
@@ -32,16 +31,26 @@ enum class Fate : std::uint8_t {
 };
 
 inline constexpr std::array<std::string_view, static_cast<std::size_t>(Fate::kLast) + 1> kFateNames{
-    "reported",       "segment",
-    "repeated",       "other_service",
-    "warming_up",     "malformed",
-    "wrong_format",   "unusable",
-    "late",           "early",
-    "unbound",        "too_frequent",
-    "overloaded",     "certificate_not_seen",
-    "unknown_issuer", "certificate_out_of_date",
-    "not_permitted",  "bad_signature"};
+    "reported",
+    "segment",
+    "repeated",
+    "other_service",
+    "warming_up",
+    "malformed",
+    "wrong_format",
+    "unusable",
+    "late",
+    "early",
+    "unbound",
+    "overloaded",
+    "certificate_not_seen",
+    "unknown_issuer",
+    "certificate_out_of_date",
+    "not_permitted",
+    "bad_signature"};
 
+// Its sender is then only a claim.
+constexpr bool is_unverified(Fate fate) { return fate >= Fate::kCertificateNotSeen; }
 constexpr bool is_refusal(Fate fate) { return fate >= Fate::kMalformed; }
 
 }  // namespace harborline::gateway

@@ -157,7 +157,7 @@ class Gateway {
   roster::GatewayKey key_;
   WatchedFile key_file_, bindings_file_;
   Sorter sorter_;
-  Losses losses_{BootClock::now()};
+  Losses losses_{key_.members.size(), BootClock::now()};
   broadcast::Riders riders_;
   broadcast::Service scenes_;
   std::deque<Worker> workers_;

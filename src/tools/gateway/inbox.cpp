@@ -3,9 +3,18 @@
 namespace harborline::gateway {
 namespace {
 
-// The first is about what a shard can translate within the longest wait.
-constexpr std::size_t kMostBoundBytes = 64 << 20;
-constexpr std::size_t kMostUnboundBytes = 4 << 20;
+// Longer lets a forger jump the queue more seldom, and keeps an honest unit behind for longer.
+constexpr Duration kSuspectFor = 5s;
+
+// A port is too easily changed to count.
+std::size_t hash_of(const Origin& origin) {
+  const auto* topic = std::get_if<std::string>(&origin);
+  const auto* from = std::get_if<Endpoint>(&origin);
+  return std::hash<std::string_view>{}(
+      topic != nullptr
+          ? std::string_view(*topic)
+          : std::string_view(reinterpret_cast<const char*>(from->address.data()), from->address.size()));
+}
 
 std::size_t bytes_of(const Parcel& parcel) {
   const auto* topic = std::get_if<std::string>(&parcel.origin);
@@ -17,40 +26,50 @@ std::size_t bytes_of(const Parcel& parcel) {
 
 void Inbox::add(Parcel parcel) {
   const std::lock_guard lock(mutex_);
-  const bool is_bound = parcel.sender.is_bound();
-  Queue& queue = is_bound ? bound_ : unbound_;
-  if (queue.bytes > (is_bound ? kMostBoundBytes : kMostUnboundBytes)) return shed(parcel, parcel.arrived);
-  int& waiting = waiting_[parcel.sender];
-  if (waiting == kMostOfOneSender) {
-    ++too_frequent_;
-    return;
-  }
-  ++waiting;
+  Queue& queue = queue_for(parcel);
+  if (queue.bytes > queue.most_bytes) return shed(parcel, parcel.arrived);
+  if (&queue == &bound_) ++waiting_[parcel.sender];
   queue.bytes += bytes_of(parcel);
   queue.parcels.push_back(std::move(parcel));
+}
+
+Inbox::Queue& Inbox::queue_for(const Parcel& parcel) {
+  if (!parcel.sender.is_bound()) return unbound_;
+  const auto waiting = waiting_.find(parcel.sender);
+  const bool is_one_of_many = waiting != waiting_.end() && waiting->second == kManyOfOneSender;
+  const bool is_suspect =
+      parcel.envelope.seal && parcel.arrived < suspect_until_[hash_of(parcel.origin) % suspect_until_.size()];
+  return is_one_of_many || is_suspect ? doubtful_ : bound_;
+}
+
+void Inbox::suspect(const Origin& origin, Instant now) {
+  const std::lock_guard lock(mutex_);
+  suspect_until_[hash_of(origin) % suspect_until_.size()] = now + kSuspectFor;
 }
 
 void Inbox::take(std::size_t most, Instant now, std::vector<Parcel>& out) {
   out.clear();
   const std::lock_guard lock(mutex_);
-  for (Queue* queue : {&bound_, &unbound_}) {
-    for (; out.size() < most && !queue->parcels.empty(); queue->parcels.pop_front()) {
+  for (Queue* queue : {&bound_, &doubtful_, &unbound_}) {
+    for (; !queue->parcels.empty(); queue->parcels.pop_front()) {
       Parcel& parcel = queue->parcels.front();
+      const bool is_overdue = now - parcel.arrived > queue->longest_wait;
+      if (!is_overdue && out.size() == most) break;
       queue->bytes -= bytes_of(parcel);
-      if (const auto entry = waiting_.find(parcel.sender); --entry->second == 0) waiting_.erase(entry);
-      now - parcel.arrived > kLongestWait ? shed(parcel, now) : out.push_back(std::move(parcel));
+      if (queue == &bound_ && --waiting_[parcel.sender] == 0) waiting_.erase(parcel.sender);
+      is_overdue ? shed(parcel, now) : out.push_back(std::move(parcel));
     }
   }
 }
 
 bool Inbox::is_empty() const {
   const std::lock_guard lock(mutex_);
-  return waiting_.empty();
+  return bound_.parcels.empty() && doubtful_.parcels.empty() && unbound_.parcels.empty();
 }
 
 void Inbox::shed(const Parcel& parcel, Instant now) {
   ++overloaded_;
-  if (parcel.sender.is_bound()) losses_.note(now);
+  if (parcel.sender.is_bound()) losses_.note(parcel.sender.number, now);
 }
 
 }  // namespace harborline::gateway

@@ -7,14 +7,17 @@
 
 namespace harborline::gateway {
 
-// The messages that wait for one shard. Bound senders' go first, and no one sender can crowd out the rest.
+// The messages that wait for one shard. Bound senders' go first, and unbound ones' last. Between them go the
+// doubtful: those of a sender that has many waiting, and signed ones from where forgeries have just come.
 // Any thread may call it.
 class Inbox {
  public:
   // A list of eight segments, from eight roadside units.
-  static constexpr int kMostOfOneSender = 64;
+  static constexpr int kManyOfOneSender = 64;
   // Longer rides out a longer stall, and makes every report that much older in an overload.
   static constexpr Duration kLongestWait = 250ms;
+  // A doubtful message must be taken or known lost before its sender's next can overtake it.
+  static constexpr Duration kLongestDoubtfulWait = 80ms;
 
   explicit Inbox(Losses& losses) : losses_(losses) {}
 
@@ -22,23 +25,30 @@ class Inbox {
   // Replaces `out` with the oldest.
   void take(std::size_t most, Instant now, std::vector<Parcel>& out);
   bool is_empty() const;
+  // A forgery came from there.
+  void suspect(const Origin& origin, Instant now);
 
   std::uint64_t overloaded() const { return overloaded_; }
-  std::uint64_t too_frequent() const { return too_frequent_; }
 
  private:
   struct Queue {
+    std::size_t most_bytes;
+    Duration longest_wait;
     std::deque<Parcel> parcels;
     std::size_t bytes = 0;
   };
 
+  Queue& queue_for(const Parcel& parcel);
   void shed(const Parcel& parcel, Instant now);
 
   Losses& losses_;
   mutable std::mutex mutex_;
-  Queue bound_, unbound_;
-  absl::flat_hash_map<SenderKey, int> waiting_;
-  std::atomic<std::uint64_t> overloaded_ = 0, too_frequent_ = 0;
+  Queue bound_{64 << 20, kLongestWait};  // About what a shard can translate in that time.
+  Queue doubtful_{4 << 20, kLongestDoubtfulWait};
+  Queue unbound_{4 << 20, kLongestWait};
+  std::array<Instant, 4096> suspect_until_{};    // By a hash of the origin.
+  absl::flat_hash_map<SenderKey, int> waiting_;  // In bound_.
+  std::atomic<std::uint64_t> overloaded_ = 0;
 };
 
 }  // namespace harborline::gateway

@@ -14,11 +14,12 @@ namespace harborline::gateway {
 // in those, and must not be taken to hide it. All of a gateway's threads share one.
 class Losses {
  public:
-  explicit Losses(Instant started) : last_(started) {}
+  Losses(std::size_t members, Instant started) : last_(started), of_members_(members) {}
 
   // Any sender's may have been lost, up to now.
   void note(Instant now) { last_ = now; }
-  Instant last() const { return last_; }
+  void note(std::size_t member, Instant now) { of_members_[member] = now; }
+  Instant last(std::size_t member) const { return std::max(last_.load(), of_members_[member].load()); }
 
   // A message came too late. One sender can bring that about, so it takes several in a region to show a
   // stall.
@@ -32,6 +33,7 @@ class Losses {
   };
 
   std::atomic<Instant> last_;
+  std::vector<std::atomic<Instant>> of_members_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<RegionId, Lateness> regions_;
 };

@@ -106,12 +106,18 @@ Fate Shard::take(const Parcel& parcel, Now now) {
   now_ = now;
   const auto [fate, cause] = receive(parcel);
   ++tally_.messages[raw(fate)];
-  if (is_refusal(fate)) {
-    const bool is_bound = parcel.sender.is_bound();
-    complaints_.note(is_bound ? key_.members[parcel.sender.number].name : text_of(parcel.origin), is_bound,
-                     kFateNames[raw(fate)], cause, now.mono);
-  }
+  if (is_refusal(fate)) complain(parcel, fate, cause);
   return fate;
+}
+
+void Shard::complain(const Parcel& parcel, Fate fate, std::string cause) {
+  const std::string_view check = kFateNames[raw(fate)];
+  if (parcel.sender.is_bound()) {
+    const std::string& name = key_.members[parcel.sender.number].name;
+    if (!is_unverified(fate)) return complaints_.note(name, true, check, cause, now_.mono);
+    cause += fmt::format(". It claims to be {}'s", name);
+  }
+  complaints_.note(text_of(parcel.origin), false, check, cause, now_.mono);
 }
 
 Shard::Outcome Shard::receive(const Parcel& parcel) {
@@ -207,7 +213,7 @@ Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sen
 }
 
 bool Shard::follows_loss(const Sender& sender) const {
-  return sender.reported <= losses_.last() + kLossIsToldFor ||
+  return sender.reported <= losses_.last(sender.key.number) + kLossIsToldFor ||
          (sender.came_late && losses_.was_stalled(sender.core->steering().region, *sender.came_late));
 }
 
@@ -215,7 +221,7 @@ bool Shard::follows_loss(const Sender& sender) const {
 
 std::optional<std::string_view> Shard::submit(const Report& report, Instant due, Sender& sender) {
   if (!sender.core) {
-    const client::CoreOptions options{.declines_objects = true};
+    const client::CoreOptions options{.declines_objects = true, .revoked_keys = revoked_keys_};
     sender.core = std::make_unique<client::Core>(key_.credentials_of(sender.id), sender, options);
     by_run_[sender.core->run()] = &sender;
   }
@@ -243,7 +249,10 @@ void Shard::on_datagram(ByteView datagram, Now now) {
   const auto run = client::run_of(datagram);
   const auto known = run ? by_run_.find(*run) : by_run_.end();
   if (known == by_run_.end()) return;
-  known->second->core->on_datagram(datagram, now.mono);
+  client::Core& core = *known->second->core;
+  core.on_datagram(datagram, now.mono);
+  if (core.revoked_keys().size() > revoked_keys_.size())
+    revoked_keys_.assign(core.revoked_keys().begin(), core.revoked_keys().end());
   set_alarm(*known->second);
 }
 

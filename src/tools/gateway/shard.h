@@ -56,6 +56,7 @@ class Shard {
   using Alarm = std::pair<Instant, wire::RunId>;
 
   Outcome receive(const Parcel& parcel);
+  void complain(const Parcel& parcel, Fate fate, std::string cause);
   std::optional<Outcome> check_seal(const geonet::Seal& seal);
   Outcome translate(const Parcel& parcel, Sender& sender);
   std::optional<Outcome> check_date(WallTime date, Sender& sender);
@@ -83,6 +84,7 @@ class Shard {
   absl::flat_hash_map<SenderKey, std::unique_ptr<Sender>> senders_;
   absl::flat_hash_map<wire::RunId, Sender*> by_run_;
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
+  std::vector<wire::PublicKey> revoked_keys_;  // The most that any sender has learnt of.
   Complaints complaints_;
   Tally tally_;
 };

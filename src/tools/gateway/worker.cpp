@@ -30,7 +30,6 @@ Tally Worker::tally() const {
   const std::lock_guard lock(mutex_);
   Tally tally = published_;
   tally.messages[raw(Fate::kOverloaded)] = inbox_.overloaded();
-  tally.messages[raw(Fate::kTooFrequent)] = inbox_.too_frequent();
   return tally;
 }
 
@@ -55,7 +54,9 @@ bool Worker::turn(Instant began) {
     has_answers = socket_.receive(on_datagram);
   shard_.tick(read_clocks());
   inbox_.take(kMessagesPerTurn, began, parcels_);
-  for (const Parcel& parcel : parcels_) shard_.take(parcel, read_clocks());
+  for (const Parcel& parcel : parcels_) {
+    if (shard_.take(parcel, read_clocks()) == Fate::kBadSignature) inbox_.suspect(parcel.origin, began);
+  }
   socket_.flush();
   if (began >= publish_at_) publish_tally(began);
   return has_answers || parcels_.size() == kMessagesPerTurn;

@@ -1,0 +1,57 @@
+#include "gateway/inbox.h"
+
+#include <gtest/gtest.h>
+
+namespace harborline::gateway {
+namespace {
+
+class AnInbox : public testing::Test {
+ protected:
+  void add_signed(std::size_t member, const std::string& topic, int count = 1) {
+    for (; count > 0; --count)
+      inbox_.add({std::make_unique<const Bytes>(1200),
+                  {.seal = geonet::Seal{}},
+                  {SenderKey::kMember, member},
+                  topic,
+                  now_});
+  }
+  std::ptrdiff_t taken_from(const std::string& topic, std::size_t most) {
+    std::vector<Parcel> taken;
+    inbox_.take(most, now_, taken);
+    return std::ranges::count(taken, Origin(topic), &Parcel::origin);
+  }
+
+  Instant now_{1h};
+  Losses losses_{2, Instant{}};
+  Inbox inbox_{losses_};
+};
+
+TEST_F(AnInbox, KeepsAVehiclesMessageBehindABurstOfForgeriesInItsName) {
+  add_signed(0, "forger", 200);
+  add_signed(0, "unit");
+  EXPECT_EQ(taken_from("unit", 1000), 1);
+  EXPECT_EQ(inbox_.overloaded(), 0);
+}
+
+TEST_F(AnInbox, LetsNoOneSenderHoldUpAnother) {
+  add_signed(0, "flood", 1000);
+  add_signed(1, "unit");
+  EXPECT_EQ(taken_from("unit", Inbox::kManyOfOneSender + 1), 1);
+}
+
+TEST_F(AnInbox, PutsAForgersFloodLastAndNotesALossOnlyOfThoseThatItNames) {
+  inbox_.suspect("forger", now_);
+  add_signed(0, "forger", 50'000);
+  add_signed(0, "unit");
+  EXPECT_EQ(taken_from("unit", 1), 1);
+
+  now_ += 100ms;
+  add_signed(1, "unit");
+  EXPECT_EQ(taken_from("unit", 1), 1);
+  EXPECT_EQ(inbox_.overloaded(), 50'000);
+  EXPECT_EQ(losses_.last(0), now_);
+  EXPECT_EQ(losses_.last(1), Instant{});
+}
+
+}  // namespace
+}  // namespace harborline::gateway
