@@ -156,6 +156,15 @@ TEST(Translator, WhatASenderHeardFromOthersIsNotItsWord) {
   EXPECT_THAT(street.send(drop_sensors).cause, HasSubstr("fused from others"));
 }
 
+TEST(Translator, ASenderWithNoSensorOfItsOwnDeniesNothing) {
+  Street street{speaking(Format::kCpm241)};
+  const Translation relayed = street.send([](cpm::Payload& payload) {
+    sensors_in(payload).front() = {9, cpm::Sensor::kOthersMessagesFused};
+    for (cpm::Object& object : objects_in(payload)) object.sensors = cpm::SensorIds(1, 9);
+  });
+  EXPECT_EQ(relayed.outcome, Translation::kRefused);
+}
+
 TEST(Outlook, ASectorComesBackInEitherDictionaryAndIsRemembered) {
   for (const Format format : {Format::kCpm211, Format::kCpm241}) {
     for (const Station station : {Station::kVehicle, Station::kRoadside}) {

@@ -56,9 +56,11 @@ void CpmReader::read_outlook(const cpm::Payload& payload, const Outfit& outfit, 
   };
   Outlook of_sensors(dictionary_of(outfit.format));
   std::optional<std::bitset<256>> relaying;
+  bool has_own_sensor = false;
   for_each<cpm::Sensors>(payload, [&](const cpm::Sensors& sensors) {
     if (!relaying) relaying.emplace();
     for (const cpm::Sensor& sensor : sensors) {
+      has_own_sensor |= sensor.type != cpm::Sensor::kOthersMessagesFused;
       if (sensor.type == cpm::Sensor::kOthersMessagesFused) {
         relaying->set(sensor.id);
       } else if (sensor.shape && sensor.confidence.value_or(kLeastPercentSeen) >= kLeastPercentSeen) {
@@ -68,7 +70,12 @@ void CpmReader::read_outlook(const cpm::Payload& payload, const Outfit& outfit, 
       }
     }
   });
-  if (relaying) relaying_ = *relaying;
+  if (relaying) {
+    relaying_ = *relaying;
+    only_relays_ = !has_own_sensor;
+  }
+  // Its list would be left empty, and so deny all that others see.
+  if (only_relays_) refuse("its list is fused from others' messages");
   if (!of_sensors.is_empty()) sector_ = largest(of_sensors);
   if (sector_) turn_to(*sector_);
 

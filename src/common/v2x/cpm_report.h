@@ -30,6 +30,7 @@ class CpmReader {
 
   std::optional<Sector> sector_;
   std::bitset<256> relaying_;  // The ids of its sensors that are others' messages.
+  bool only_relays_ = false;
 };
 
 // The most that common stacks can read.

@@ -113,6 +113,9 @@ void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives
   const sdsm::Message message = sdsm::decode(
       envelope.message, envelope.syntax == Syntax::kBareSdsm ? sdsm::Framing::kBare : sdsm::Framing::kFramed);
   result.flaw = Translation::kUnusable;
+  if (!is_enrolled_)
+    outfit_.station =
+        message.equipment.value == sdsm::Message::kRoadside ? Station::kRoadside : Station::kVehicle;
   Report report = report_of(message, outfit_, arrives);
   if (admits(report.measured, is_timely, result)) finish(std::move(report), envelope, result);
 }
@@ -130,6 +133,8 @@ void SenderTranslator::finish(Report report, const Envelope& envelope, Translati
   if (outfit_.station == Station::kVehicle) {
     if (envelope.fix) complete_from(*envelope.fix, report);
     motion_.complete(report);
+    // An unbound sender is itself an object only if it has a size.
+    if (!is_enrolled_) report.size = size_or_typical({}, ObjectClass::kCar);
   }
   result.outcome = Translation::kReport;
   result.left_out = fit_to_limits(report.objects);
