@@ -4,6 +4,7 @@
 #include "cli/arrivals_option.h"
 #include "cli/command.h"
 #include "console/plain_text.h"
+#include "convert/convert.h"
 #include "diagnosis/diagnosis.h"
 #include "records/report_reader.h"
 
@@ -11,6 +12,13 @@ namespace harborline::cli {
 namespace {
 
 using console::Json;
+
+struct Options {
+  std::string path;
+  std::string senders;  // With these, `path` is a capture.
+  records::Arrivals arrivals = records::Arrivals::kUsed;
+  bool as_json = false;
+};
 
 // Returns the number of broken lines.
 std::size_t read_into(diagnosis::Diagnosis& diagnosis, const std::string& path, records::Arrivals arrivals) {
@@ -24,13 +32,32 @@ std::size_t read_into(diagnosis::Diagnosis& diagnosis, const std::string& path, 
   return broken.count();
 }
 
-int diagnose(const std::string& path, records::Arrivals arrivals, bool as_json) {
-  diagnosis::Diagnosis diagnosis;
-  const std::size_t broken = read_into(diagnosis, path, arrivals);
-  const auto results = diagnosis.results();
-  if (results.empty()) throw Error("{}: it has no usable report", path);
+// The same for a capture. It adds what is wrong with each sender's messages to `faults`.
+std::size_t read_capture_into(diagnosis::Diagnosis& diagnosis, const Options& options, Json& faults) {
+  const std::vector<convert::Sender> senders = convert::read_senders(options.senders);
+  records::LineReader lines(options.path);
+  const convert::CaptureSummary summary = convert::read_capture(
+      senders, lines, [&](const RecordedReport& recorded) { diagnosis.add(recorded, true); });
+  for (std::size_t index = 0; index < senders.size(); ++index) {
+    const auto add = [&](const char* check, const std::vector<std::string>& phrases) {
+      for (const std::string& phrase : phrases)
+        faults.push_back({{"vehicle", senders[index].identity.vehicle}, {"check", check}, {"fault", phrase}});
+    };
+    add("messages", summary.senders[index].losses);
+    add("omission", summary.senders[index].omissions);
+  }
+  return summary.broken_lines;
+}
 
+int diagnose(const Options& options) {
+  const auto& [path, senders, arrivals, as_json] = options;
+  diagnosis::Diagnosis diagnosis;
   Json faults = Json::array();
+  const std::size_t broken =
+      senders.empty() ? read_into(diagnosis, path, arrivals) : read_capture_into(diagnosis, options, faults);
+  const auto results = diagnosis.results();
+  if (results.empty() && faults.empty()) throw Error("{}: it has no usable report", path);
+
   std::map<std::string, std::size_t> checked;
   std::size_t unexamined = 0;
   for (const auto& [vehicle, checks] : results) {
@@ -54,12 +81,16 @@ int diagnose(const std::string& path, records::Arrivals arrivals, bool as_json) 
 }
 
 Action declare(CLI::App& app) {
-  auto path = std::make_shared<std::string>();
-  app.add_option("--reports", *path, "The recording, or - for standard input")->required();
-  const CLI::Option* json = app.add_flag("--json")->description("Print JSON");
-  auto arrivals = std::make_shared<records::Arrivals>(records::Arrivals::kUsed);
-  add_arrivals_option(app, *arrivals);
-  return [path, arrivals, json] { return diagnose(*path, *arrivals, json->count() > 0); };
+  auto options = std::make_shared<Options>();
+  CLI::Option_group* input = app.add_option_group("Input");
+  input->add_option("--reports", options->path, "The recording, or - for standard input");
+  CLI::Option* messages = input->add_option("--messages", options->path, "A capture of standard messages");
+  input->require_option(1);
+  messages->needs(app.add_option("--senders", options->senders, "The capture's senders, as for convert")
+                      ->needs(messages));
+  app.add_flag("--json", options->as_json, "Print JSON");
+  add_arrivals_option(app, options->arrivals);
+  return [options] { return diagnose(*options); };
 }
 
 const Command kDiagnose("diagnose", "Name the usual integration faults in a recording", declare);

@@ -8,7 +8,7 @@
 #include "records/json_fields.h"
 #include "records/report_reader.h"
 #include "records/report_writer.h"
-#include "v2x/translator.h"
+#include "v2x/omissions.h"
 
 namespace harborline::convert {
 namespace {
@@ -32,39 +32,40 @@ Captured parse_captured(std::string_view line) {
   return captured;
 }
 
-// What one sender's messages lost.
+// What one sender's messages lost or lacked.
 struct Losses {
   std::size_t refused = 0;
   std::size_t objects = 0;
   std::string last_cause;
+  v2x::Omissions omissions;
 };
 
-void print_losses(std::span<const Sender> senders, std::span<const Losses> all,
-                  const v2x::Translator& translator) {
+SenderFaults faults_of(const Losses& losses, const v2x::SenderTranslator& translator) {
+  std::vector<std::string> lost;
+  if (losses.refused > 0)
+    lost.push_back(fmt::format("{} refused ({})", counted(losses.refused, "message"), losses.last_cause));
+  if (const std::size_t lists = translator.incomplete_lists(); lists > 0)
+    lost.push_back(counted(lists, "list") + " left out for want of a segment");
+  if (losses.objects > 0) lost.push_back(counted(losses.objects, "object") + " beyond a report's limits");
+  return {lost, losses.omissions.phrases(translator)};
+}
+
+void print_losses(std::span<const Sender> senders, std::span<const SenderFaults> faults) {
   std::size_t troubled = 0;
   for (std::size_t index = 0; index < senders.size(); ++index) {
-    const Losses& losses = all[index];
-    std::vector<std::string> parts;
-    if (losses.refused > 0)
-      parts.push_back(fmt::format("{} refused ({})", counted(losses.refused, "message"), losses.last_cause));
-    if (const std::size_t lists = translator.incomplete_lists(index); lists > 0)
-      parts.push_back(counted(lists, "list") + " left out for want of a segment");
-    if (losses.objects > 0) parts.push_back(counted(losses.objects, "object") + " beyond a report's limits");
-    if (!parts.empty() && troubled++ < kMostSendersNamed)
+    if (!faults[index].losses.empty() && troubled++ < kMostSendersNamed)
       fmt::print(stderr, "{}: {}\n", admin::printable(senders[index].identity.vehicle),
-                 fmt::join(parts, "; "));
+                 fmt::join(faults[index].losses, "; "));
   }
   if (troubled > kMostSendersNamed) fmt::print(stderr, "and {} more senders\n", troubled - kMostSendersNamed);
 }
 
 }  // namespace
 
-bool write_recording(std::span<const Sender> senders, const std::filesystem::path& capture,
-                     const std::filesystem::path& out) {
+CaptureSummary read_capture(std::span<const Sender> senders, records::LineReader& lines,
+                            const std::function<void(const RecordedReport&)>& on_report) {
   v2x::Translator translator;
   for (const Sender& sender : senders) translator.add_sender(sender.outfit, sender.station_ids);
-  records::LineReader lines(capture);
-  records::ReportWriter writer(out);
   records::BrokenLines broken;
   std::vector<Losses> losses(senders.size());
   std::size_t reports = 0;
@@ -87,18 +88,31 @@ bool write_recording(std::span<const Sender> senders, const std::filesystem::pat
       ++lost.refused;
       lost.last_cause = std::move(result.cause);
     } else if (result.outcome == v2x::Translation::kReport) {
+      lost.omissions.note(result);
       RecordedReport recorded = senders[*result.sender].identity;
       recorded.arrives = captured.arrives;
       recorded.report = std::move(result.report);
-      writer.write(recorded);
+      on_report(recorded);
       ++reports;
     }
   }
+  CaptureSummary summary{reports, repeats, broken.count()};
+  for (std::size_t index = 0; index < senders.size(); ++index)
+    summary.senders.push_back(faults_of(losses[index], translator.sender(index)));
+  return summary;
+}
+
+bool write_recording(std::span<const Sender> senders, const std::filesystem::path& capture,
+                     const std::filesystem::path& out) {
+  records::LineReader lines(capture);
+  records::ReportWriter writer(out);
+  const CaptureSummary summary =
+      read_capture(senders, lines, [&](const RecordedReport& recorded) { writer.write(recorded); });
   writer.flush();
-  print_losses(senders, losses, translator);
-  fmt::print(stderr, "Wrote {}. Refused {}, and passed over {}.\n", counted(reports, "report"),
-             counted(broken.count(), "line"), counted(repeats, "repeat"));
-  return reports > 0;
+  print_losses(senders, summary.senders);
+  fmt::print(stderr, "Wrote {}. Refused {}, and passed over {}.\n", counted(summary.reports, "report"),
+             counted(summary.broken_lines, "line"), counted(summary.repeats, "repeat"));
+  return summary.reports > 0;
 }
 
 bool write_capture(std::span<const Sender> senders, const std::filesystem::path& recording,
