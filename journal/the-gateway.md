@@ -1,0 +1,51 @@
+# The gateway: its threads, its time and its losses
+
+**The problem.** Standard messages reach us through roadside units and brokers. They echo no frame, come several times over, and are thinned, so whatever loses one also removes
+objects from its sender's list. The pilot sends 40,000 a second, which leaves 50 µs each on two cores.
+
+## One client for each sender
+
+Each sender gets a `client::Core`, so steering, resends and failover are those of any vehicle. A second protocol that batches reports for each node would save datagrams, and would need all of that
+again. It was not built.
+
+An intake thread opens only the envelope and finds the vehicle. A shard verifies, decodes and reports. Letting the kernel spread datagrams over threads was rejected unbuilt: it goes by
+roadside unit, and one vehicle is heard by several.
+
+## Losses
+
+Three witnesses with full lists stood beside two thinned senders, which list a truck once a second. For nine seconds the gateway was killed and restarted, or paused for 580 ms, across
+each of those listings (tests/live/test_gateway_faults.py).
+
+| option | result |
+| --- | --- |
+| rely on the node's allowance of two lost listings in a row | the honest thinned sender is flagged as a hider, under both faults |
+| after a loss, send a range of 0 | not built: a narrowed range excuses nothing that the sender goes on seeing past |
+| after a loss, hold the sender back for 2 s, which a node takes as a break | not built: every dropped datagram would cost 2 s of service |
+| **a bit in the report, which only a gateway's key may set** | nobody is framed, and a hider that begins a second after the last fault is caught |
+
+The node treats the bit as a drop of its own, but for that sender alone, and only if its dates show a gap. So a restart beside a second gateway excuses nothing.
+
+The bit must not be a liar's to set. So a late message or a missing segment doesn't set it, unless three senders in one region are late together with messages newer than their last.
+Without "newer", a liar could replay two neighbours' messages to make up the three.
+
+**The cost.** While a gateway really keeps losing a thinned sender's messages, that sender can't be caught hiding. A fleet that runs its own gateway can claim that at will.
+
+## Forgeries
+
+The first inbox gave each sender 64 places, and dropped the rest. That was wrong: a packet's signer is a claim until 56 µs have been spent on it, and pseudonyms are public. Anyone could
+fill a vehicle's places, and `status` blamed the vehicle. This was found by reading. The excess now waits in a second queue, with all that is signed and comes from where a forgery
+just came. A forger who can vary his address, or fill the kernel's buffer, still causes losses.
+
+## The time
+
+| option | why not, or why |
+| --- | --- |
+| the gateway's clock alone | one wrong clock silences a fleet. A slow one passes delayed messages as fresh |
+| the senders' dates | a slow broker or a replay looks just like a fast gateway |
+| the cluster's frames alone | the gateway would repeat one node's wrong clock back to it, as its vehicles' word |
+| **its own, unless frames and senders agree on another** | chosen. It takes two of the three to be wrong |
+
+When its clock is wrong no message passes, so none brings a frame. A weightless listener then asks for one. Gateways 5 s fast and 5 s slow both find the time, and then refuse a stream that is
+delayed by 5 s, which the slow one's own clock would call fresh. Before its first frame, that one has only the node's check to fall back on.
+
+A message dated over 500 ms ahead is refused, though a node takes a postdated report as fresh. With no echo, nothing could show that it had been delayed.
