@@ -53,5 +53,19 @@ TEST_F(AnInbox, PutsAForgersFloodLastAndNotesALossOnlyOfThoseThatItNames) {
   EXPECT_EQ(losses_.last(1), Instant{});
 }
 
+TEST_F(AnInbox, RidesOutABurstAndServesFreshMessagesInAnOverload) {
+  add_signed(0, "unit", 10);
+  now_ += 200ms;
+  EXPECT_EQ(taken_from("unit", 10), 10);
+
+  std::vector<Parcel> taken;
+  for (int turn = 0; turn < 100; ++turn, now_ += 10ms) {
+    add_signed(0, "unit", 2);
+    inbox_.take(1, now_, taken);
+    ASSERT_EQ(taken.size(), 1);
+  }
+  EXPECT_LT(now_ - taken.front().arrived, kDeadline);
+}
+
 }  // namespace
 }  // namespace harborline::gateway

@@ -26,6 +26,7 @@ std::size_t bytes_of(const Parcel& parcel) {
 
 void Inbox::add(Parcel parcel) {
   const std::lock_guard lock(mutex_);
+  if (bound_.parcels.empty()) behind_since_ = parcel.arrived;
   Queue& queue = queue_for(parcel);
   if (queue.bytes > queue.most_bytes) return shed(parcel, parcel.arrived);
   if (&queue == &bound_) ++waiting_[parcel.sender];
@@ -50,6 +51,7 @@ void Inbox::suspect(const Origin& origin, Instant now) {
 void Inbox::take(std::size_t most, Instant now, std::vector<Parcel>& out) {
   out.clear();
   const std::lock_guard lock(mutex_);
+  bound_.longest_wait = now - behind_since_ > kLongestWait ? kShortWait : kLongestWait;
   for (Queue* queue : {&bound_, &doubtful_, &unbound_}) {
     for (; !queue->parcels.empty(); queue->parcels.pop_front()) {
       Parcel& parcel = queue->parcels.front();

@@ -14,10 +14,11 @@ class Inbox {
  public:
   // A list of eight segments, from eight roadside units.
   static constexpr int kManyOfOneSender = 64;
-  // Longer rides out a longer stall, and makes every report that much older in an overload.
+  // Longer rides out a longer burst, and is slower to see an overload.
   static constexpr Duration kLongestWait = 250ms;
-  // A doubtful message must be taken or known lost before its sender's next can overtake it.
-  static constexpr Duration kLongestDoubtfulWait = 80ms;
+  // A doubtful message must be taken or known lost before its sender's next can overtake it. In an
+  // overload no message waits longer, so that those which are taken can still be answered in time.
+  static constexpr Duration kShortWait = 80ms;
 
   explicit Inbox(Losses& losses) : losses_(losses) {}
 
@@ -44,8 +45,9 @@ class Inbox {
   Losses& losses_;
   mutable std::mutex mutex_;
   Queue bound_{64 << 20, kLongestWait};  // About what a shard can translate in that time.
-  Queue doubtful_{4 << 20, kLongestDoubtfulWait};
+  Queue doubtful_{4 << 20, kShortWait};
   Queue unbound_{4 << 20, kLongestWait};
+  Instant behind_since_;                         // bound_ has not been empty since.
   std::array<Instant, 4096> suspect_until_{};    // By a hash of the origin.
   absl::flat_hash_map<SenderKey, int> waiting_;  // In bound_.
   std::atomic<std::uint64_t> overloaded_ = 0;
