@@ -36,6 +36,13 @@ The first inbox gave each sender 64 places, and dropped the rest. That was wrong
 fill a vehicle's places, and `status` blamed the vehicle. This was found by reading. The excess now waits in a second queue, with all that is signed and comes from where a forgery
 just came. A forger who can vary his address, or fill the kernel's buffer, still causes losses.
 
+## Overload and strangers
+
+On a starved machine the inbox stayed full, so every message waited its whole 250 ms and few were answered in time. Once it has not been empty for that long, it now sheds what has waited 80 ms.
+
+Limiting the number of unbound senders did not bound memory: each could leave 28 segments of any size waiting. They now have 8 KiB each. Their sensors' shapes are not searched, since they answer for no miss.
+A bound sender's are, and 256 polygons can hold up its shard.
+
 ## The time
 
 | option | why not, or why |

@@ -72,6 +72,24 @@ TEST_F(AShard, BoundsTheUnboundAndStillTakesItsOwn) {
   EXPECT_EQ(take(message({}, 50), "other"), Fate::kReported);
 }
 
+TEST_F(AShard, JoinsAStrangersSegmentsButHoldsFewerThanOfItsOwn) {
+  const auto fate_of_first_list = [&](int lists, const std::string& topic) {
+    pass(10s);
+    Report report = v2x::samples::report_with(255);
+    std::vector<Bytes> endings;
+    for (int list = 0; list < lists; ++list) {
+      report.measured = now_.wall + list * 100ms;
+      const std::vector<Bytes> segments = v2x::messages_of(report, {}, 1);
+      EXPECT_EQ(take(segments.front(), topic), Fate::kSegment);
+      endings.push_back(segments.back());
+    }
+    return take(endings.front(), topic);
+  };
+  EXPECT_EQ(fate_of_first_list(3, "a"), Fate::kReported);
+  EXPECT_EQ(fate_of_first_list(1, "other"), Fate::kReported);
+  EXPECT_EQ(fate_of_first_list(3, "other"), Fate::kSegment);
+}
+
 TEST_F(AShard, ExcusesALossOfItsOwnOrAStallButNotOneSendersLateness) {
   const auto excuses_after = [&](std::initializer_list<const char*> late) {
     const std::uint64_t before = shard_.tally().reports_after_loss;

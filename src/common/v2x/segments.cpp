@@ -1,5 +1,7 @@
 #include "v2x/segments.h"
 
+#include <numeric>
+
 #include "v2x/bits.h"
 
 namespace harborline::v2x {
@@ -10,27 +12,37 @@ constexpr std::size_t kMostWaiting = 4;
 
 }  // namespace
 
-std::optional<cpm::Payload> Segments::join(cpm::Payload part) {
+std::optional<cpm::Payload> Segments::join(cpm::Payload part, std::size_t bytes) {
   const auto [count, number] = part.management.segment.value_or(cpm::Segmentation{});
   if (number > count) refuse("its segment's number is over the count");
   if (count == 1) return part;
 
   auto list = std::ranges::find(waiting_, part.management.time.value, &Waiting::time);
   if (list == waiting_.end()) {
-    if (waiting_.size() == kMostWaiting) {
-      waiting_.pop_front();
-      ++abandoned_;
-    }
     list = waiting_.insert(waiting_.end(), {part.management.time, decltype(Waiting::parts)(count)});
   }
   if (std::ssize(list->parts) != count) refuse("its segments disagree on their count");
+  if (list->parts[number - 1]) return std::nullopt;
   list->parts[number - 1] = std::move(part);
-  if (!std::ranges::all_of(list->parts, &std::optional<cpm::Payload>::has_value)) return std::nullopt;
+  if (!std::ranges::all_of(list->parts, &std::optional<cpm::Payload>::has_value)) {
+    list->bytes += bytes;
+    keep_within_bounds();
+    return std::nullopt;
+  }
 
   cpm::Payload whole{list->parts.front()->management};
   for (auto& each : list->parts) std::ranges::move(each->containers, std::back_inserter(whole.containers));
   waiting_.erase(list);
   return whole;
+}
+
+void Segments::keep_within_bounds() {
+  const auto add_bytes = [](std::size_t sum, const Waiting& list) { return sum + list.bytes; };
+  while (waiting_.size() > kMostWaiting ||
+         std::accumulate(waiting_.begin(), waiting_.end(), std::size_t{}, add_bytes) > most_bytes_) {
+    waiting_.pop_front();
+    ++abandoned_;
+  }
 }
 
 }  // namespace harborline::v2x

@@ -10,8 +10,11 @@ namespace harborline::v2x {
 // would seem to hide the rest.
 class Segments {
  public:
+  // The parts that wait may have had this many bytes in all. Past that, the oldest list is given up.
+  explicit Segments(std::size_t most_bytes) : most_bytes_(most_bytes) {}
+
   // The whole list, once this completes it. Throws Error if the numbering is wrong.
-  std::optional<cpm::Payload> join(cpm::Payload part);
+  std::optional<cpm::Payload> join(cpm::Payload part, std::size_t bytes);
   // How many lists have lacked a part, with those that still wait.
   std::size_t incomplete() const { return abandoned_ + waiting_.size(); }
 
@@ -19,8 +22,12 @@ class Segments {
   struct Waiting {
     std::int64_t time = 0;
     std::vector<std::optional<cpm::Payload>> parts;
+    std::size_t bytes = 0;
   };
 
+  void keep_within_bounds();
+
+  std::size_t most_bytes_;
   std::deque<Waiting> waiting_;
   std::size_t abandoned_ = 0;
 };

@@ -13,6 +13,22 @@ namespace {
 // Several roadside units may pass one message on. This covers 3 s, after which a copy is refused as late.
 constexpr std::size_t kRememberedReports = 32;
 
+// Of segments that wait, in UPER. They take far more once decoded, and anyone can make up a stranger.
+constexpr std::size_t kMostWaitingBytes = 128 << 10;
+constexpr std::size_t kMostWaitingBytesOfAStranger = 8 << 10;
+constexpr std::size_t kJsonBytesForOne = 16;
+
+// A stranger answers for no miss, and its shapes could take a long time to search.
+void drop_shapes(cpm::Payload& payload) {
+  std::erase_if(payload.containers,
+                [](const cpm::Container& one) { return std::holds_alternative<cpm::Regions>(one.content); });
+  for (cpm::Container& container : payload.containers) {
+    if (auto* sensors = std::get_if<cpm::Sensors>(&container.content)) {
+      for (cpm::Sensor& sensor : *sensors) sensor.shape.reset();
+    }
+  }
+}
+
 template <class Content>
 bool has(const cpm::Payload& payload) {
   return std::ranges::any_of(payload.containers, [](const cpm::Container& container) {
@@ -51,6 +67,11 @@ std::size_t fit_to_limits(std::vector<Detection>& objects) {
 }
 
 }  // namespace
+
+SenderTranslator::SenderTranslator(const std::optional<Outfit>& outfit)
+    : outfit_(outfit.value_or(Outfit{})),
+      is_enrolled_(outfit),
+      segments_(outfit ? kMostWaitingBytes : kMostWaitingBytesOfAStranger) {}
 
 Translation SenderTranslator::translate(const Envelope& envelope, WallTime arrives, IsTimely is_timely) {
   Translation result{.sender = envelope.sender};
@@ -101,7 +122,10 @@ void SenderTranslator::translate_cpm(const Envelope& envelope, IsTimely is_timel
   cpm::Payload payload = decode_cpm(envelope, result);
   result.flaw = Translation::kUnusable;
   if (!admits(time_of(payload), is_timely, result)) return;
-  const auto whole = segments_.join(std::move(payload));
+  if (!is_enrolled_) drop_shapes(payload);
+  const std::size_t bytes =
+      envelope.message.size() / (envelope.syntax == Syntax::kJson ? kJsonBytesForOne : 1);
+  const auto whole = segments_.join(std::move(payload), bytes);
   if (!whole) return;
   if (!is_enrolled_) outfit_.station = has<cpm::FromVehicle>(*whole) ? Station::kVehicle : Station::kRoadside;
   knows_sensors_ |= has<cpm::Sensors>(*whole);

@@ -29,8 +29,7 @@ class SenderTranslator {
   using IsTimely = absl::FunctionRef<bool(WallTime date)>;
 
   // Without an outfit, it takes the format and the kind of station from the messages.
-  explicit SenderTranslator(const std::optional<Outfit>& outfit)
-      : outfit_(outfit.value_or(Outfit{})), is_enrolled_(outfit) {}
+  explicit SenderTranslator(const std::optional<Outfit>& outfit);
 
   Translation translate(const Envelope& envelope, WallTime arrives, IsTimely is_timely);
 
