@@ -18,6 +18,13 @@ constexpr std::size_t kMostWaitingBytes = 128 << 10;
 constexpr std::size_t kMostWaitingBytesOfAStranger = 8 << 10;
 constexpr std::size_t kJsonBytesForOne = 16;
 
+std::optional<cpm::Payload> decode_as(Format format, ByteView bytes, std::string& first_fault) try {
+  return cpm::decode(bytes, dictionary_of(format)).payload;
+} catch (const Error& fault) {
+  if (first_fault.empty()) first_fault = fault.what();
+  return std::nullopt;
+}
+
 // A stranger answers for no miss, and its shapes could take a long time to search.
 void drop_shapes(cpm::Payload& payload) {
   std::erase_if(payload.containers,
@@ -100,22 +107,16 @@ cpm::Payload SenderTranslator::decode_cpm(const Envelope& envelope, Translation&
   const ByteView bytes = envelope.message;
   if (envelope.syntax == Syntax::kJson)
     return orange::decode({reinterpret_cast<const char*>(bytes.data()), bytes.size()}).payload;
-  try {
-    return cpm::decode(bytes, dictionary_of(outfit_.format)).payload;
-  } catch (const Error& fault) {
-    const Format other = outfit_.format == Format::kCpm211 ? Format::kCpm241 : Format::kCpm211;
-    cpm::Payload payload;
-    try {
-      payload = cpm::decode(bytes, dictionary_of(other)).payload;
-    } catch (const Error&) {
-      refuse(fault.what());
-    }
-    result.flaw = Translation::kWrongFormat;
-    if (is_enrolled_)
-      throw Error("it is enrolled as {}, and the message is {}", name_of(outfit_.format), name_of(other));
-    outfit_.format = other;
-    return payload;
-  }
+  std::string fault;
+  if (auto payload = decode_as(outfit_.format, bytes, fault)) return std::move(*payload);
+  const Format other = outfit_.format == Format::kCpm211 ? Format::kCpm241 : Format::kCpm211;
+  auto payload = decode_as(other, bytes, fault);
+  if (!payload) throw Error("{}", fault);
+  result.flaw = Translation::kWrongFormat;
+  if (is_enrolled_)
+    throw Error("it is enrolled as {}, and the message is {}", name_of(outfit_.format), name_of(other));
+  outfit_.format = other;
+  return std::move(*payload);
 }
 
 void SenderTranslator::translate_cpm(const Envelope& envelope, IsTimely is_timely, Translation& result) {
