@@ -128,7 +128,7 @@ TEST_F(DeltasTest, AFieldOfALaterVersionIsKeptAndCostsNothingWhileItStaysTheSame
   EXPECT_EQ(trust::stored(dossier), stored);
   dossier.clear_flags();
   const Bytes cleared = trust::stored(dossier);
-  EXPECT_FALSE(std::ranges::search(cleared, field).empty());
+  EXPECT_NE(std::search(cleared.begin(), cleared.end(), field.begin(), field.end()), cleared.end());
 }
 
 TEST_F(DeltasTest, BytesThatEndTooSoonAreRefused) {

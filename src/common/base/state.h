@@ -5,7 +5,6 @@
 #include <compare>
 #include <map>
 #include <optional>
-#include <ranges>
 
 #include "base/bytes.h"
 
@@ -43,9 +42,17 @@ struct Key {
 
 using State = std::map<Key, Bytes>;
 
-inline auto entries_of(const State& state, Table table) {
-  return std::ranges::subrange(state.lower_bound({table}),
-                               state.upper_bound({table, UINT64_MAX, UINT64_MAX}));
+// One table's part of a state.
+struct TableEntries {
+  State::const_iterator first;
+  State::const_iterator last;
+
+  State::const_iterator begin() const { return first; }
+  State::const_iterator end() const { return last; }
+};
+
+inline TableEntries entries_of(const State& state, Table table) {
+  return {state.lower_bound({table}), state.upper_bound({table, UINT64_MAX, UINT64_MAX})};
 }
 
 struct Change {

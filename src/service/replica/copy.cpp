@@ -117,11 +117,11 @@ void Copy::shelve() {
 }
 
 void Copy::fill(Changes found) {
-  for (auto& [key, value] : found) {
-    const auto entry = state_.find(key);
-    if (!value || entry == state_.end() || entry->second != stub_of(*value)) continue;
-    entry->second = std::move(*value);
-    at_hand_[key] = {};
+  for (Change& change : found) {
+    const auto entry = state_.find(change.key);
+    if (!change.value || entry == state_.end() || entry->second != stub_of(*change.value)) continue;
+    entry->second = std::move(*change.value);
+    at_hand_[change.key] = {};
     --stubs_;
   }
 }
