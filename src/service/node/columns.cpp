@@ -90,15 +90,18 @@ void pack_tracks(const Numbers& numbers, Bytes& out) {
   }
 }
 
-// Takes from `free` the nearest place that `old` can have moved to, and returns the two symbols for that.
-std::pair<std::uint32_t, std::uint32_t> take_move(Number old, Numbers& free) {
+// Takes from `free` the place nearest to `likely` that `old` can have moved to, and returns the two symbols
+// for that.
+std::pair<std::uint32_t, std::uint32_t> take_move(Number old, Number likely, Numbers& free) {
   auto best = free.end();
-  Number least = 2 * kReach + 1;
+  Number least = kReach - 1;
   for (auto place = free.begin(); place != free.end(); ++place) {
     const Number east = distance(*place >> 8, old >> 8);
     const Number north = distance(*place & 255, old & 255);
-    if (east + north < least && std::max(east, north) <= kReach) {
-      least = east + north;
+    if (std::max(east, north) > kReach) continue;
+    if (const Number off = distance(*place >> 8, likely >> 8) + distance(*place & 255, likely & 255);
+        off < least) {
+      least = off;
       best = place;
     }
   }
@@ -201,22 +204,31 @@ void ColumnModel::code_pair(Coder& coder, Drift drift, Row old, std::span<Number
   }
   for (std::size_t column = 0; column < now.size(); ++column) {
     if (column == kPairPlace && !old.empty()) column = kPairVelocity;
-    Context& context = pairs_.columns[kind][column];
+    Context& context = pairs_.columns[column >= old.size() ? 0 : kind][column];
     Number& step = steps[column];
     // Several cues follow one thing, and the numbers before them go back to zero.
-    const Number hint = column < kShortPair ? 0 - guesses[column] : steps[context.twin];
+    // A new run is much like the vehicle's last.
+    const Number hint = column >= old.size() && context.twin == 0 ? pairs_.last_run[column]
+                        : column < kShortPair                     ? 0 - guesses[column]
+                                                                  : steps[context.twin];
     step = now[column] - guesses[column];
-    code_step(coder, context, step, hint);
+    code_step(coder, context, step, hint, column >= old.size() ? &pairs_.leads[column] : nullptr);
     now[column] = guesses[column] + step;
-    if (column <= kShortPair || step == hint || step == context.favourite || zigzag(step) < kShortSteps)
-      continue;
-    const std::size_t twin = std::find(&steps[kShortPair], &step, step) - steps.data();
-    if (twin < column) context.twin = twin;
+    if (column <= kShortPair || zigzag(step) < kShortSteps) continue;
+    if (step == hint) {
+      context.twin_votes = std::min(context.twin_votes + 4, 16);
+    } else if (context.twin_votes > 0) {
+      --context.twin_votes;
+    } else {
+      const std::size_t twin = std::find(&steps[kShortPair], &step, step) - steps.data();
+      if (twin < column || step == pairs_.last_run[column]) context.twin = twin < column ? twin : 0;
+    }
   }
   for (std::size_t axis = 0; axis < 2 && !old.empty(); ++axis) {
     Number& place = now[kPairPlace + axis];
     place = code(coder, pairs_.columns[kind][kPairPlace + axis], place, pair_place(old, now, drift, axis));
   }
+  if (now.size() > 2 * std::size_t{kShortPair}) std::ranges::copy(now, pairs_.last_run.begin());
 }
 
 // Each old place stays, moves or goes, and then come the new ones. Several vehicles list one object, and
@@ -230,15 +242,17 @@ void ColumnModel::code_places(Coder& coder, const Numbers& old, Numbers& now) {
   }
   std::size_t next = 0;
   for (const Number place : old) {
+    Move& known = places_.moves[place];
     std::uint32_t east = 0;
     std::uint32_t north = 0;
     if constexpr (Coder::kEncodes) {
       while (next < now.size() && now[next] < place) ++next;
       const bool stays = next < now.size() && now[next] == place;
       next += stays ? 1 : 0;
-      if (!stays) std::tie(east, north) = take_move(place, added);
+      if (!stays)
+        std::tie(east, north) =
+            take_move(place, place + (unzigzag(known.east) << 8) + unzigzag(known.north), added);
     }
-    Move& known = places_.moves[place];
     coder.symbol(places_.east[known.ended_here][known.east], east);
     if (east == kGone) continue;
     coder.symbol(places_.north[known.ended_here][east == known.east][known.north], north);

@@ -80,6 +80,8 @@ class ColumnModel {
     std::array<Context, 2> old_size;  // By whether it has a run.
     std::array<Context, 3> size;
     std::array<std::array<Context, kPairColumns>, 7> columns;
+    std::array<Leads, kPairColumns> leads;
+    std::array<Number, kPairColumns> last_run{};
   } pairs_;
   struct {
     std::array<Move, 1 << 16> moves{};

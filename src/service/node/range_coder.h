@@ -121,15 +121,19 @@ struct Context {
   Number favourite = 0;  // A long step that keeps coming, by majority vote.
   std::uint8_t votes = 0;
   std::uint8_t twin = 0;  // In a row, an earlier column whose step was last the same.
+  std::uint8_t twin_votes = 0;
   Odds odds;
 };
 
 // A symbol is a short step, or one of two likely ones, or the step's count of bits.
 inline constexpr Number kShortSteps = 8;
 
+// The odds of a long step's leading bits, by its width. They pay where steps have a narrow spread far from 0.
+using Leads = std::array<Odds, 12>;
+
 // `hint` is another step that is likely.
 template <class Coder>
-void code_step(Coder& coder, Context& context, Number& step, Number hint = 0) {
+void code_step(Coder& coder, Context& context, Number& step, Number hint = 0, Leads* leads = nullptr) {
   constexpr std::uint32_t kHint = kShortSteps;
   constexpr std::uint32_t kFavourite = kHint + 1;
   constexpr std::uint32_t kWidths = kFavourite + 1 - std::bit_width(kShortSteps);
@@ -149,7 +153,18 @@ void code_step(Coder& coder, Context& context, Number& step, Number hint = 0) {
     context.votes = std::min(context.votes + 8, 64);
   } else {
     const int width = symbol == kWhole ? 32 : static_cast<int>(symbol - kWidths) - 1;
-    coder.bits(width, code);
+    if (constexpr int kLeadBits = 5;
+        leads != nullptr && width >= kLeadBits && width - kLeadBits < std::ssize(*leads)) {
+      // The sign goes with them.
+      const int rest_bits = width - kLeadBits;
+      Number lead = ((code >> rest_bits & ~1U) | (code & 1)) % Odds::kSymbols;
+      Number rest = code >> 1 & ((1U << rest_bits) - 1);
+      coder.symbol((*leads)[rest_bits], lead);
+      coder.bits(rest_bits, rest);
+      code = (lead & ~1U) << rest_bits | rest << 1 | (lead & 1);
+    } else {
+      coder.bits(width, code);
+    }
     step = unzigzag(symbol == kWhole ? code : code | 1U << width);
     if (context.votes == 0) context.favourite = step;
     context.votes -= context.votes > 0 ? 1 : 0;
