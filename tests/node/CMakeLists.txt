@@ -1,1 +1,4 @@
 harborline_test(node hl_node)
+
+add_executable(park_many ../parked/park_many.cpp)
+target_link_libraries(park_many PRIVATE hl_node)
