@@ -13,6 +13,7 @@ struct Context {
     scratch.resize(message.ByteSizeLong());
     message.SerializeWithCachedSizesToArray(scratch.data());
     driver.send_message(to, region, scratch, delivery);
+    if (constexpr std::size_t kMostKeptBytes = 1 << 20; scratch.size() > kMostKeptBytes) scratch = Bytes{};
   }
 
   bool is_here(NodeId node, RegionId region) const { return node == self && lane.has(region); }

@@ -42,17 +42,23 @@ class Mailbox {
         mailbox->open(batch);
         mailbox->backlog_bytes_ -= batch.size();
       });
-      batch_.clear();
+      clear(batch_);
     }
 
     // For a sender on the mailbox's own thread. The handler may add more, which waits for the next call.
     void deliver_now() {
       opening_.swap(batch_);
       mailbox_->open(opening_);
-      opening_.clear();
+      clear(opening_);
     }
 
    private:
+    // A buffer is used again, unless a whole copy has passed through it.
+    static void clear(Bytes& buffer) {
+      buffer.clear();
+      if (buffer.capacity() > kMostKeptBytes) buffer.shrink_to_fit();
+    }
+
     Mailbox* mailbox_;
     Bytes batch_;
     Bytes opening_;
@@ -63,6 +69,7 @@ class Mailbox {
   // longer stall, and costs memory.
   static constexpr std::size_t kMaxBytes = 256 << 20;
   static constexpr std::size_t kMaxFleetingBytes = 4 << 20;
+  static constexpr std::size_t kMostKeptBytes = 1 << 20;
 
   void open(ByteView batch) const {
     for (Reader reader(batch); !reader.rest().empty();) {

@@ -27,10 +27,12 @@ constexpr const char* kSetUp = R"(
 )";
 
 Database open_database(const std::filesystem::path& path) {
-  if (std::filesystem::exists(path)) sync_path(path);  // It may have just been copied here.
+  // They may have just been copied here, or a crash may have left a commit unsynced.
+  for (const std::string& file : {path.string(), path.string() + "-wal"}) {
+    if (std::filesystem::exists(file)) sync_path(file);
+  }
   Database database(path);
   database.execute(kSetUp);
-  database.execute("PRAGMA wal_checkpoint(TRUNCATE)");  // A crash may have left its last commit unsynced.
   return database;
 }
 
@@ -96,15 +98,22 @@ Bytes Shelf::find(const replica::StoredReplica& logged, const Key& key) {
 }
 
 void Shelf::for_each(const replica::StoredReplica& logged, const auto& visit) const {
-  for (const auto& [key, value] : entries_of(logged.state, Table::kParked)) {
-    if (is_dossier(key) && !value.empty()) visit(key, value);
+  std::uint64_t sum = 0;
+  const auto count = [&](const Key& key, ByteView value) {
+    sum += share_of_sum(key, value);
+    visit(key, value);
+  };
+  for (const auto& entry : entries_of(logged.state, Table::kParked)) {
+    if (is_dossier(entry.first) && !entry.second.empty()) count(entry.first, entry.second);
   }
-  if (logged.state.contains(kWipedKey)) return;
   Statement rows(database_, "SELECT vehicle, value FROM parked WHERE region = ?");
-  for (rows.bind_all(raw(logged.region)); rows.next_row();) {
+  const bool is_wiped = logged.state.contains(kWipedKey);
+  for (rows.bind_all(raw(logged.region)); !is_wiped && rows.next_row();) {
     const Key key{Table::kParked, static_cast<std::uint64_t>(rows.number(0))};
-    if (!logged.state.contains(key)) visit(key, rows.bytes(1));
+    if (!logged.state.contains(key)) count(key, rows.bytes(1));
   }
+  if (sum != sum_in(logged.state))
+    throw Corruption("the parked dossiers of region r{} don't match its log", raw(logged.region));
 }
 
 replica::StoredReplica Shelf::with_stubs(const replica::StoredReplica& logged) const {
@@ -112,13 +121,7 @@ replica::StoredReplica Shelf::with_stubs(const replica::StoredReplica& logged) c
   for (const auto& entry : logged.state) {
     if (entry.first.table != Table::kParked) replica.state.insert(replica.state.end(), entry);
   }
-  std::uint64_t sum = 0;
-  for_each(logged, [&](const Key& key, ByteView value) {
-    sum += share_of_sum(key, value);
-    replica.state[key] = replica::stub_of(value);
-  });
-  if (sum != sum_in(logged.state))
-    throw Corruption("the parked dossiers of region r{} don't match its log", raw(logged.region));
+  for_each(logged, [&](const Key& key, ByteView value) { replica.state[key] = replica::stub_of(value); });
   return replica;
 }
 

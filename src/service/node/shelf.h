@@ -22,7 +22,7 @@ class Shelf {
   std::vector<replica::DiskWrite> to_log(std::span<const replica::DiskWrite> writes, const Logged& logged);
   // With a stub for each parked dossier. Throws Corruption unless those are all as they were written.
   replica::StoredReplica with_stubs(const replica::StoredReplica& logged) const;
-  // Those that are parked, of all or of the one that is asked for.
+  // Those that are parked, of all or of the one that is asked for. A read of all checks them in the same way.
   Changes read(const replica::DiskRead& read, const Logged& logged);
 
   // The changes that wait in the log, counted up to this many.

@@ -1,7 +1,10 @@
 #include "released/store.h"
 
+#include <spdlog/spdlog.h>
+
 #include "base/codec.h"
 #include "base/replace_file.h"
+#include "region/keys.h"
 #include "released/log.h"
 #include "released/stored.pb.h"
 #include "released/values.h"
@@ -84,7 +87,9 @@ replica::DiskWrite converted(replica::StoredReplica replica, const replica::Disk
   try {
     convert_values(replica, map);
   } catch (const Error& error) {
-    throw Corruption("region r{}: {}", raw(replica.region), error.what());
+    // Every member has the same value. Its old format stops this region, and the others are served.
+    spdlog::error("region r{} can't be converted: {}", raw(replica.region), error.what());
+    replica.state.try_emplace(region::kFormatKey, encode(std::uint32_t{1}));
   }
   auto changes = std::make_shared<Changes>();
   for (auto& [key, value] : replica.state) changes->push_back({key, std::move(value)});

@@ -26,11 +26,19 @@ bool Replica::fetch_since(std::optional<Version> base) {
 }
 
 void Replica::on_read(const DiskRead& read, Changes found) {
-  reads_.erase(read.key);
   copy_.fill(std::move(found));
   if (!read.key) shelve_at_ = Instant::max();
   shelve_later();
-  if (read.key || copy_.has_stubs()) return;
+  if (read.key) {
+    const auto entry = state().find(*read.key);
+    if (entry != state().end() && is_stub(entry->first, entry->second)) {
+      fetch_since(std::nullopt);  // The store checks them all as it reads them, and fails if one is damaged.
+    } else {
+      reads_.erase(read.key);
+    }
+    return;
+  }
+  reads_.clear();
   if (std::exchange(owes_rescue_, false)) send_rescue();
   if (auto* leading = std::get_if<Leading>(&role_)) progress(*leading);
 }
