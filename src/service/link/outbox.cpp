@@ -34,7 +34,7 @@ Bytes Outbox::pop(Stream& stream, bool fleeting) {
 }
 
 std::optional<Message> Outbox::take(Instant now) {
-  taken_ = {};
+  taken_ = Bytes{};
   for (auto& [region, stream] : streams_) {
     for (; !stream.fleeting.empty() && now - stream.fleeting.front().added > kFleetingLife; ++dropped_)
       pop(stream, true);

@@ -14,6 +14,7 @@
 #include "node/lane.h"
 #include "node/monitor.h"
 #include "node/process_lock.h"
+#include "node/spare_memory.h"
 #include "node/watchdog.h"
 #include "region/neighbours.h"
 
@@ -116,6 +117,7 @@ class Node {
     signals_.async_wait([this](asio::error_code, int signal) { signal == SIGTERM ? retire() : io_.stop(); });
     keeper_.on_stored([this] { asio::post(io_, [this] { sessions_.announce(); }); });
     every(1s, [this] { disk_->watch(); });
+    every(1s, [memory = SpareMemory()]() mutable { memory.trim(); });
     every(1s, [this] { watchdog_->watch(); });
     every(kStayInTouchInterval, [this] { lanes_.front()->stay_in_touch(); });
     // Counting from its own id keeps the nodes from all calling on the same peers at once.
