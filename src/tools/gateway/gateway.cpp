@@ -18,6 +18,7 @@ namespace {
 
 constexpr timespec kLookAtFilesEvery{0, 250'000'000};
 constexpr Duration kStuckAfter = 5s;
+constexpr Duration kLacksScenesAfter = 2s;  // Longer than a failover.
 
 class WatchedFile {
  public:
@@ -87,6 +88,7 @@ class Gateway {
           newer = std::move(key);
       });
       if (!newer) read_bindings();
+      note_scenes();
       scenes_.set_clock_offset(snapshot().tally.clock_offset);
       if (const std::string fault = file_fault(); !fault.empty() && fault != old_fault)
         spdlog::error("{}. The last good file stays in use", fault);
@@ -105,6 +107,11 @@ class Gateway {
       sorter_.replace(bindings);
       spdlog::info("read {} bindings", bindings->size());
     });
+  }
+
+  void note_scenes() {
+    const std::uint64_t count = scenes_.counters().scenes;
+    if (std::exchange(scene_count_, count) != count) last_scene_ = BootClock::now();
   }
 
   std::string file_fault() const {
@@ -138,6 +145,7 @@ class Gateway {
     Snapshot snapshot{.name = key_.name,
                       .vehicles = key_.members.size(),
                       .bindings = sorter_.bindings()->size(),
+                      .lacks_scenes = !config_.scenes.empty() && now - last_scene_.load() > kLacksScenesAfter,
                       .file_fault = file_fault(),
                       .scenes = &scenes_.counters()};
     for (const Worker& worker : workers_) {
@@ -160,6 +168,8 @@ class Gateway {
   Losses losses_{key_.members.size(), BootClock::now()};
   broadcast::Riders riders_;
   broadcast::Service scenes_;
+  std::uint64_t scene_count_ = 0;
+  std::atomic<Instant> last_scene_ = BootClock::now();
   std::deque<Worker> workers_;
   std::deque<UdpIntake> ports_;
   std::deque<mqtt::Session> sessions_;

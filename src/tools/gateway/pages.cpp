@@ -15,6 +15,8 @@ std::vector<std::string> troubles_of(const Snapshot& snapshot) {
   std::vector<std::string> troubles;
   if (snapshot.is_stuck) troubles.emplace_back("A thread is stuck.");
   if (snapshot.is_warming_up) troubles.emplace_back("It has just started.");
+  if (snapshot.lacks_scenes)
+    troubles.emplace_back("It gets no fresh scene to publish. Check its clock, and the cluster.");
   for (const auto& [address, is_connected] : snapshot.brokers) {
     if (!is_connected)
       troubles.push_back(fmt::format("The broker {} is not connected. The log says why.", address));

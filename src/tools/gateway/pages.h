@@ -23,6 +23,7 @@ struct Snapshot {
   std::vector<Broker> brokers;
   bool is_stuck = false;
   bool is_warming_up = false;
+  bool lacks_scenes = false;
   std::string file_fault;  // Why a newer file of the key or the bindings is not in use.
   const broadcast::Service::Counters* scenes = nullptr;
 };
