@@ -1,14 +1,14 @@
 """A gateway that only publishes, and whose time of day is wrong."""
 
+import pytest
 from exchange import BROKER, Exchange, page
-from open_bug import with_control
 from rig import BASE_PORT, eventually
 from test_client_clock import SHIFTED_CLOCK, preloadable
 
 PORT = BASE_PORT + 50
 
 
-@with_control("GW1: only senders can correct a gateway's clock, and withheld scenes are no trouble")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_fast_gateway_with_no_senders_publishes_or_says_why_not(trio, tmp_path, trigger):
     config = tmp_path / "gateway.toml"
     config.write_text(f'key = "city.key"\nmetrics = "127.0.0.1:{PORT}"\n[[scenes]]\nbroker = "{BROKER}"\n')
