@@ -56,3 +56,9 @@ When its clock is wrong no message passes, so none brings a frame. A weightless 
 delayed by 5 s, which the slow one's own clock would call fresh. Before its first frame, that one has only the node's check to fall back on.
 
 A message dated over 500 ms ahead is refused, though a node takes a postdated report as fresh. With no echo, nothing could show that it had been delayed.
+
+## A refusal that ended the process
+
+After an unrelated edit, a message in the wrong dictionary aborted the program, though its exception had a handler. The first guess was nested handlers, and unnesting them
+did make the test pass, but only by moving the fault to another function. g++ 12 gives some visits of a variant an empty cold part, whose unwinding entry starts where the next function's does.
+lld's index keeps one entry for an address. The codecs are now built without cold parts. `readelf -wf` shows such pairs.
