@@ -52,3 +52,10 @@ Seed 32009693 came from a trial of 12,000. No campaign of 100,000 has passed who
 
 - Seed 42082685 at 23c2e9d flags an honest car. Its one-off ghosts, about a second apart, are joined into a run of 3.4 s by the credit for pauses.
   That credit is what catches a phantom that flashes once a second, so it was left.
+
+## With zones and a narrow backhaul
+
+| found by | broken rule | cause | mend |
+| --- | --- | --- | --- |
+| `--narrow --seed 62002624`, before stand-ins were removed | a fresh scene had the truck 6.2 m out | A new leader with no round trip and an unconfirmed clock takes a neighbour's quickest message to have come at once. Here all had waited 0.83 s. The cause was read from the code, and a test of it gave 6.6 m | Where the two times of day belie that guess, scenes are marked stale |
+| `--crowd 3 --seed 63003939` | a commit took 60 ms, over a second after a node was lost | It was the first commit of a sleeping region since the loss, so its leader had yet to find the follower late | None. The limit is 55 ms, and no scene was degraded |
