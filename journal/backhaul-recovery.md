@@ -95,9 +95,9 @@ It keeps the early figure for the five seconds of recovery, and then gives 1.5 t
 
 A second reader found that looser, since more bandwidth could itself end a collapse. So the test also demands a whole second of 99% before the step.
 
-What set off each dip was not traced. One run at the old limit with no outage had none, so the outage may well be the cause. **At 1.2 times the usual bandwidth, scenes are not reliably 99% fresh.**
+[Standbys that were called in too soon](standbys-on-a-nearly-full-backhaul.md) caused the dips.
 
 ## Slow disks passed a region round
 
 Measuring a follower's lateness against its fellows made equally slow disks look dependable, so a leader on a slow disk handed over to another. `SlowDisksMarkNoSceneAndOnlyDelayACatch` failed on 8 seeds of 100, one of them its own.
-A successor must now be quick by the fixed 55 ms. One seed of the 100 (23) still fails, and was not traced.
+A successor must now be quick by the fixed 55 ms. One seed of the 100 had [another cause](standbys-on-a-nearly-full-backhaul.md#slow-disks-that-still-passed-a-region-round).

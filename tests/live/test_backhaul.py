@@ -97,7 +97,7 @@ def usual_bandwidth(folder, traffic, nodes, since_s):
     [(8, 2, 120, 2), pytest.param(24, 3, 400, 30, marks=SLOW)],
 )
 def test_scenes_are_fresh_again_soon_after_an_outage(
-    tmp_path, request, nodes, columns, vehicles, outage_s, follows_traffic
+    tmp_path, nodes, columns, vehicles, outage_s, follows_traffic
 ):
     back_s = OUT_AT_S + outage_s
     traffic = traffic_of(tmp_path, columns, vehicles, back_s + HEALS_WITHIN_S + WATCHED_S)
@@ -128,7 +128,4 @@ def test_scenes_are_fresh_again_soon_after_an_outage(
     recovering = range(back_s, back_s + HEALS_WITHIN_S)
     assert max(fresh_share(second, second + 1) for second in recovering) >= 0.99, "it needed more bandwidth"
     trial.assert_healed_within(traffic.seconds)
-    if not follows_traffic:
-        reason = "scenes dip after an outage in some runs, where the bandwidth stays as it was"
-        request.applymarker(pytest.mark.xfail(strict=False, raises=AssertionError, reason=reason))
     assert fresh_share(watched_from_s, traffic.seconds) >= 0.99

@@ -18,10 +18,11 @@ std::vector<RegionId> DiskQueue::synced(WriteId through, Instant now) {
     regions.push_back(write.region);
     if (now - write.started < kStall) continue;
     if (!stalled_lately(now)) stalls_ = 0;
-    // Writes that waited behind one stall are not stalls of their own.
-    if (stalls_ == 0 || now - last_stall_ended_ >= kStall) ++stalls_;
-    last_stall_ended_ = now;
+    // A write that only waited behind another is no stall of its own.
+    if (stalls_ == 0 || now - last_synced_ >= kStall) ++stalls_;
+    last_stall_ended_ = last_synced_ = now;
   }
+  last_synced_ = now;
   return regions;
 }
 

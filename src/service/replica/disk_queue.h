@@ -38,6 +38,7 @@ class DiskQueue {
   std::deque<Unsynced> unsynced_;  // A replica waits for its writes before it makes many more.
   int stalls_ = 0;                 // Since the disk last was not slow.
   Instant last_stall_ended_;
+  Instant last_synced_;
   std::optional<std::string> failure_;
 };
 
