@@ -74,4 +74,4 @@ Overload accused 2 to 5 of the 2,785 honest vehicles in a run, all of hiding. A 
 no vehicle has once its turns are 200 ms apart. And by an estimate from these shares, 40% of the core goes to work that does not fall with the reports that are served: refusals, frames, renewals, stamps, the feed's lists of contributors, checkpoints.
 No order of service can win that back. Either those lists are kept as changes, or a dense crowd keeps only some of its vehicles as witnesses at a time. The second needs a proof that it can't hand a place to colluders.
 
-A full region still marks its neighbours' scenes truncated, even where none of its vehicles is near them. Attesting to each neighbour apart, by where the unserved vehicles may be, would end that.
+A full region still marked its neighbours' scenes truncated. [The next step](shown-turns-and-located-drops.md) ended that.
