@@ -35,6 +35,7 @@ The district of [the earlier runs](turns-in-overload.md#on-a-real-node). The mac
 | all turns within 700 ms of a judged one are | 2,000 | 6,660 | 1.0 s | 14 of 14 | |
 
 The chosen rule is like the last, but goes by how long the vehicle has just waited. One that misses no turn is judged five times a second as before, and no vehicle's judged turn is put off until its votes would lapse.
+Side by side with the program from before these changes, at a load of 60 to 75, it gave 8,390 against 5,580 to 1,400 vehicles, 6,140 against 3,580 to 2,000, and 1,430 against 1,450 to 2,800.
 It does nothing beyond the cliff, where every turn is judged.
 
 **Runs of 64 reports from one region,** to keep its tracks in the cache, gave 7% less in one pair of runs and 9% more in another. They stay at 16.

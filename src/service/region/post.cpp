@@ -58,7 +58,7 @@ Departure Post::read(RegionId from, const pb::Postmark& postmark, Now now) {
   } else if (best.epoch == lead.epoch && now.mono - best.learnt >= kSettledAfter &&
              !(postmark.time_confirmed() && outlet_.time_confirmed(now.mono))) {
     // It may as well be a link that stalled, but one of the two times of day is not to be trusted.
-    departure.likeliest = latest;
+    departure.is_guessed = latest - std::exchange(departure.likeliest, latest) > kDeadline;
   }
   return departure;
 }
