@@ -14,6 +14,7 @@ struct Departure {
   std::optional<Instant> earliest;  // For leases. It is certain, and known only after a round trip.
   WallTime time_of_day;             // By the sender's.
   bool time_confirmed = false;      // The sender's.
+  bool is_guessed = false;          // The times of day say that it left much earlier than `likeliest`.
 };
 
 // Postmarks a region's messages, and reads those of others. Each leader keeps a bound on the others'

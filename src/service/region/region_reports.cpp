@@ -219,7 +219,8 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
       continue;
     }
     // Two confirmed clocks may differ a little for good, and neither is far wrong.
-    if (view.age_is_guessed()) time_line_.note(date_of(view), measured, false, now.mono);
+    if (view.age_is_guessed() || departure.is_guessed)
+      time_line_.note(date_of(view), measured, false, now.mono);
     follow_time_line(date_of(view), measured, view.age_is_guessed(), now);
     fuse_view(from, view, measured, until, now);
   }

@@ -24,6 +24,14 @@ bool is_behind(const Peer& peer, const Leading& leading) {
   return peer.beat != leading.beat || may_admit(peer, leading);
 }
 
+// What held one follower up most likely holds those that were asked with it, and would hold a standby too.
+void allow_fellows_as_long(Leading& leading, const Peer& answering, Instant now) {
+  for (Peer& fellow : leading.peers) {
+    if (fellow.asked_at && fellow.asked_at == answering.asked_at && &fellow != &answering)
+      fellow.late_at = std::max(fellow.late_at, now + std::min(now - *fellow.asked_at, kLate));
+  }
+}
+
 // Each standby has its own phase, or a start or an outage would have them all refreshed at once for good.
 Instant next_refresh(RegionId region, NodeId standby, Instant now) {
   constexpr double kGoldenRatio = std::numbers::phi;
@@ -203,7 +211,7 @@ void Replica::replicate(Leading& leading) {
   // A newcomer may be active, and is no part of the old roster's quorum.
   const bool is_changing = leading.pending && !membership_.next.empty();
   // When every follower is late, the cause may well be a full network, which large patches would fill more.
-  // So a standby first shows that it answers.
+  // So a standby first shows that it can overtake them.
   const bool all_are_late =
       leading.peers.size() > kActiveFollowers &&
       std::ranges::all_of(std::span(leading.peers).first(kActiveFollowers),
@@ -217,7 +225,7 @@ void Replica::replicate(Leading& leading) {
     if (peer.asked_at) {
       if (context_.now >= peer.remind_at) ask(leading, peer, false);
     } else if (is_behind(peer, leading) && ((is_needed && has_disk) || context_.now >= peer.refresh_at)) {
-      const bool is_untried = all_are_late && context_.now - peer.reached_at > kServed;
+      const bool is_untried = all_are_late && peer.reached_at <= leading.peers.front().asked_at;
       ask(leading, peer, peer.life && has_disk && !is_untried);
     } else if (is_called || (peer.may_be_active && has_disk && !is_needed)) {
       ask(leading, peer, false);  // Only for its answer, or to tell it that it is a standby.
@@ -266,6 +274,7 @@ void Replica::on_ack(Leading& leading, const Sender& sender, const pb::Ack& ack)
   peer->heard(sender, leading.beat);
   peer->beat = held == version() ? ack.beat() : 0;
   if (peer->asked_at) peer->late_at = std::max(peer->late_at, *peer->asked_at + late_after(leading));
+  allow_fellows_as_long(leading, *peer, context_.now);
   peer->answered(held, context_.now);
   peer->may_be_active = !peer->told_standby;
   // Where an answer takes longer than a round, a standby that had to draw level would be asked for ever.
