@@ -21,6 +21,7 @@ the register's protocol. The price is that a copy is still one message, of at mo
 Three nodes were given 500,000 parked dossiers of about 450 bytes, in six regions. Each then lost its disk in turn, and had all of them again within 2 s of its start.
 Afterwards the nodes were 155, 168 and 176 bytes larger for each vehicle, in one run. Before the buffers below were let go, it was 167 to 394.
 With 200,000 it was 216 to 416 bytes, so up to about 60 MB of it does not depend on the count. I had guessed 24, and did not trace the rest.
+One node's size crept up again in steps of about 12 MB, which looks like the kernel joining purged pages into huge ones. So the first figures may rise in the same way over minutes.
 
 The allocator never gave pages back, so one whole copy would have undone it all. It now does once over 24 MB has lain idle for 5 s, and keeps 16 for a takeover. Mailboxes, outboxes and hosts kept
 buffers as large as the largest copy that had passed through them.

@@ -6,7 +6,7 @@ A pilot node wrote 85 GB a day. It had to write 10, and the aim was 5. Every fig
 16 nodes, counted by the kernel's `write_bytes`, on a machine that was busy with other work. Bytes don't depend on that, and times do.
 
 A capture of each write showed 686 KB/s a node in 26 syncs: 461 of working copies of dossiers, 137 of tracks and 73 of recorded dossiers. Of a dossier's 466 bytes,
-230 are its pairs and 78 its last list, and 93% of dossiers change in every round. The kernel counted 148 GB a day for those 59, since a small write dirties a whole large page.
+230 are its pairs and 78 its last list, and 93% of dossiers change in every round. The kernel counts 89 GB a day for those 59, since a small write dirties a whole large page.
 
 ## The roofline
 
@@ -36,8 +36,19 @@ These were run offline, on the captured writes of four nodes. Each row adds one 
 
 No sum, Beta, belief or flag is rounded more than it was. On the four generators, catches were the same in every cell, and 19 honest vehicles were accused where 0.5.0 accuses 20.
 
-On real nodes, before the last row, a node wrote 9.7 GB a day in 10.4 syncs a second, and the metric agreed within 1%. In KB/s, that was 79 of rounds, 6 of standbys' refreshes, 3 of copies and 22 of padding.
-A commit took 18 to 21 ms, and none of 15,700 scenes was truncated in any of four runs.
+These three ran on real nodes at the same time, for 30 s, with the machine's load at over twice its cores.
+
+| | GB a day, mean | busiest node | syncs a second | a commit, ms | truncated | CPU a report, µs |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0.5.0 | 90.6 | 135 | 28.1 | 20.6 | 0 | 208 |
+| just before this work | 88.6 | 152 | 28.3 | 21.5 | 0 | 230 |
+| now | 9.7 | 15.9 | 10.9 | 21.0 | 0 | 263 |
+
+Another seed gave 9.5. The metric agrees within 1%, where it said 54. In KB/s, an earlier run had 79 of rounds, 6 of standbys' refreshes, 3 of copies and 22 of padding.
+Ending all rounds at one time of day, by itself, halves the syncs from 21.6 and saves 3.1 GB a day. That was measured while the last list was still unsorted.
+
+**The price is CPU.** The coder takes 8 ms a second offline, or about 23 µs a report. The last row also has other changes to the judge. A lane is now woken after
+every sync, ten times a second. At 54 µs a wake that is at most 1.6 µs a report, which was not measured apart.
 
 ## What did not work, and wrong guesses
 
