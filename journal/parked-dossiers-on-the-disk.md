@@ -14,7 +14,7 @@ Only the last was built. The log overrides the table until it has dropped a chan
 from another moment is noticed. A replica keeps each key with a hash of its value. So a home knows without the disk who is a newcomer, and a whole copy rewrites only what differs.
 
 A whole copy reads the region's dossiers back first, and is then sent as ever. Filling in a message on its way out would have let reminders overtake it, and sending in parts would have changed
-the register's protocol. The price is that a copy is still one message, of at most 256 MB, or about half a million dossiers in one region, and that its lane is busy while it is made.
+the register's protocol. The price is that a copy is still one message, of at most 1 GiB, and that its lane is busy while it is made.
 
 ## What it took to get the memory back
 
