@@ -22,8 +22,7 @@ std::span<const Subject> sighted_by(const Voter& voter) {
 bool is_settled(const Track& track, int accounts) {
   const Ballot& ballot = track.tally.ballot;
   return ballot.seen >= kManyWitnesses && ballot.seen > ballot.missed &&
-         3 * std::abs(track.tally.seen_with_trials() - accounts) <= accounts && !track.rests_on_outvoted &&
-         !track.size_is_outvoted;
+         3 * std::abs(track.tally.seen_with_trials() - accounts) <= accounts && !track.rests_on_outvoted;
 }
 
 }  // namespace
