@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "base/contains.h"
+#include "fusion/witnesses.h"
 
 namespace harborline::fusion {
 namespace {
@@ -12,17 +13,11 @@ using trust::Look;
 
 // A flood of reports doesn't shorten a clip.
 constexpr Duration kLeastSampleGap = 80ms;
-// Few vehicles see farther, so the search for testimony skips those beyond.
-constexpr float kFarthestWitnessM = 100;
 // A pair is of a track or a clip this near, and a moved object's claim is within the second.
 constexpr float kSamePlaceM = 3;
 constexpr float kMovedWithinM = 10;
 // A box this near the line of sight may have blocked it.
 constexpr float kNearSightLineM = 1.5F;
-
-bool is_listed(const Look& look) {
-  return look.listing == Listing::kListed || look.listing == Listing::kOwnBody;
-}
 
 Sighting box_of(const trust::Figure& figure) {
   return {figure.kind, figure.position, size_or_typical(figure.size, figure.kind),
@@ -57,7 +52,7 @@ std::vector<Sighting> occluders(const trust::Examination& examination, Vec2 plac
     const Size size = size_or_typical(figure.size, figure.kind);
     const float clearance_m =
         std::abs(cross(offset, ahead)) - (std::abs(cross(figure.axis, ahead)) * size.length + size.width) / 2;
-    if (&look != subject && look.listing != Listing::kOwnBody && (look.others.seen > 0 || is_listed(look)) &&
+    if (&look != subject && look.listing != Listing::kOwnBody && (look.others.seen > 0 || claims(look)) &&
         dot(offset, ahead) > 0 && dot(offset, ahead) < range_m && clearance_m < kNearSightLineM)
       near.emplace_back(clearance_m, &look);
   }
@@ -73,7 +68,7 @@ EvidenceSample sample_of(const Moment& moment, Vec2 place, FlagKind kind) {
   const trust::Examination& examination = moment.examination;
   const sight::Reach& reach = moment.verdict.reach;
   const auto is_real = [](const Look& look) { return look.others.seen > look.others.missed; };
-  const auto is_lone = [&](const Look& look) { return is_listed(look) && !is_real(look); };
+  const auto is_lone = [&](const Look& look) { return claims(look) && !is_real(look); };
   const float within_m = kind == FlagKind::kAltered ? kMovedWithinM : kSamePlaceM;
   const Look* subject = nearest(examination.looks, place, within_m, [&](const Look& look) {
     return is_real(look) != (kind == FlagKind::kPhantom);
@@ -85,12 +80,10 @@ EvidenceSample sample_of(const Moment& moment, Vec2 place, FlagKind kind) {
                         .fov_deg = 2 * reach.half_fov_deg,
                         .occluders = occluders(examination, place, subject)};
   if (subject == nullptr) return sample;
-  const Denial* denial = is_listed(*subject) ? moment.denials.find(subject->claim.position) : nullptr;
-  sample.witnesses = denial != nullptr
-                         ? denial->witnesses
-                         : testimonies(moment.tracker, moment.tracker.voter().sender, *subject, kind);
+  const Denial* denial = claims(*subject) ? moment.denials.find(subject->claim.position) : nullptr;
+  sample.witnesses = denial != nullptr ? denial->witnesses : testimonies(moment.tracker, *subject, kind);
   if (is_real(*subject)) sample.reference = sighting_of(subject->reference);
-  const Look* claimed = is_listed(*subject)          ? subject
+  const Look* claimed = claims(*subject)             ? subject
                         : kind == FlagKind::kAltered ? nearest(examination.looks, place, within_m, is_lone)
                                                      : nullptr;
   if (claimed != nullptr) sample.claimed = sighting_of(claimed->claim);
@@ -110,36 +103,6 @@ std::vector<VehicleId> latest_witnesses(const auto& samples, FlagKind kind, auto
 }
 
 }  // namespace
-
-std::vector<Testimony> testimonies(const tracker::Tracker& tracker, const tracker::Sender& suspect,
-                                   const Look& subject, FlagKind kind) {
-  const tracker::Tracks& tracks = tracker.tracks();
-  const tracker::Slot slot = tracks.find(subject.object);
-  std::vector<Testimony> against;
-  std::vector<Testimony> along;
-  for (const tracker::Voter& voter : tracker.voters().all()) {
-    if (!voter.counted || voter.sender.group == suspect.group ||
-        (voter.sender.on_trial && !suspect.on_trial) ||
-        norm_squared(voter.standpoint - subject.reference.position) > square(kFarthestWitnessM))
-      continue;
-    const auto is_on_it = [&](const tracker::Vote& one) {
-      return one.slot == slot && tracks.holds(slot, one.generation);
-    };
-    const auto sighting = std::ranges::find_if(voter.sightings, is_on_it);
-    const auto miss = std::ranges::find_if(voter.misses, is_on_it);
-    const tracker::Vote* vote = sighting != voter.sightings.end() ? &*sighting
-                                : miss != voter.misses.end()      ? &*miss
-                                                                  : nullptr;
-    if (vote == nullptr || vote->standing < tracker::Standing::kWitness || (!vote->seen && vote->nats == 0))
-      continue;
-    (vote->seen == (kind != FlagKind::kPhantom) ? against : along)
-        .push_back({voter.sender.vehicle, voter.standpoint, vote->seen});
-    if (against.size() == kMaxTestimonies) break;
-  }
-  along.resize(std::min(along.size(), kMaxTestimonies - against.size()));
-  against.insert(against.end(), along.begin(), along.end());
-  return against;
-}
 
 std::vector<Clips::Clip>::iterator Clips::find(Vec2 position, FlagKind kind) {
   const auto distance_m = [&](const Clip& clip) {

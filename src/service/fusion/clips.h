@@ -20,11 +20,6 @@ struct Moment {
   Instant now;
 };
 
-// The witnesses of a look's object, outside the suspect's group. Those that contradict the suspect come
-// first.
-std::vector<Testimony> testimonies(const tracker::Tracker& tracker, const tracker::Sender& suspect,
-                                   const trust::Look& subject, FlagKind kind);
-
 // One vehicle's clips.
 class Clips {
  public:

@@ -1,10 +1,8 @@
 #include "fusion/engine.h"
 
 #include "base/codec.h"
-#include "fusion/layouts.h"
-#include "fusion/listers.h"
-#include "fusion/regard.h"
 #include "fusion/view_codec.h"
+#include "fusion/witnesses.h"
 #include "tracker/saved_tracks.h"
 #include "tracker/scene.h"
 #include "tracker/timing.h"
@@ -37,6 +35,12 @@ bool is_denied_unheard(const trust::Look& look) {
   return claims(look) ? look.unheard_missed >= std::max(look.others.seen + 1, 2)
                       : look.listing == trust::Listing::kNone && look.before == trust::Before::kListed &&
                             look.others.seen < 2 && look.unheard_seen >= 2;
+}
+
+// Marks the claims that are where two things could be one above the other.
+void mark_stacked(const LevelIndex& map, tracker::View& view) {
+  if (!map.any_near(view.standpoint, kTrackingMarginM)) return;
+  for (tracker::Claim& claim : view.claims) claim.stacked = !map.at(claim.position).is_one();
 }
 
 }  // namespace
@@ -115,9 +119,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   examination.in_doubt =
       coverage_.could_see(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()), 1) ||
       std::ranges::any_of(examination.looks, is_denied_unheard);
-  examination.listers = [this, &view](const trust::Look& look) {
-    return listers_of(tracker_, look, view.instant());
-  };
+  examination.listers = [&](const trust::Look& look) { return listers_of(tracker_, look, view.instant()); };
   examination.among_decks = trust::is_among_decks(city_.levels(), examination);
   examination.layouts = [this] { return layouts_near(tracker_, last_view_); };
   examination.regard = [&](const trust::Look& look) { return regard_of(tracker_, view, look, now); };
@@ -233,7 +235,7 @@ void Engine::write_denials(const tracker::View& view, RegionId holder, Instant n
     if (!is_denied(look, all) || !is_ours_alone(look.claim.position)) continue;
     last_denials_.push_back(
         encode(Denial{look.claim.position, look.claim.velocity, look.others, look.since_witnessed_s,
-                      look.may_be_misplaced, testimonies(tracker_, view.sender, look, FlagKind::kPhantom)}));
+                      look.may_be_misplaced, testimonies(tracker_, look, FlagKind::kPhantom)}));
   }
 }
 

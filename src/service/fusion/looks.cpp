@@ -231,11 +231,7 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
   const Instant instant = view.instant();
   const trust::Before unlisted = has_last ? trust::Before::kUnlisted : trust::Before::kUnknown;
   const Onlooker onlooker{tracker, instant, now, view.standpoint, tracks.forecast(instant), unlisted};
-  tracks.within(view.standpoint, trust::kLookRangeM, onlooker.instant, slots_, [&](tracker::Marks& marks) {
-    for (const Claim& claim : view.claims) {
-      if (claim.slot != tracker::kNoSlot) marks[claim.slot] = 0;
-    }
-  });
+  tracks.within(view.standpoint, trust::kLookRangeM, onlooker.instant, slots_, view.claims);
   const tracker::Associator& matches = tracker.matches();
   room_.resize(std::max(room_.size(), view.claims.size() + slots_.size()));
   Look* end = room_.data();

@@ -54,8 +54,7 @@ bool is_listed(const Look& look) { return claims(look) || lists(look); }
 bool is_borne_out(const Look& look) { return look.others.seen >= 2 && look.others.seen > look.others.missed; }
 
 bool move_alike(const Figure& one, const Figure& other) {
-  return !one.has_velocity || !other.has_velocity ||
-         norm_squared(one.velocity - other.velocity) < square(tracker::kLoneSpeedErrorMps);
+  return !one.has_velocity || !other.has_velocity || tracker::move_alike(one.velocity, other.velocity);
 }
 
 // Whether the part is of the box's sort, and stands on its ground. Of a train, each sees another stretch.

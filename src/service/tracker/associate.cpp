@@ -69,10 +69,6 @@ std::optional<float> squared_overhang(const Claim& claim, const Track& track, Ve
   return squared_overhang(offset, claim_leads ? kDirections[claim.heading] : track.axis(), slack_m);
 }
 
-bool move_alike(Vec2 one, Vec2 other, float variance) {
-  return norm_squared(one - other) < square(kLoneSpeedErrorMps) + kScaleVariances * variance;
-}
-
 // Whether a report may list the track more than once, with this claim as one of the parts.
 bool is_part(const Claim& claim, const Track& track, Vec2 velocity) {
   const Ballot& ballot = track.tally.ballot;

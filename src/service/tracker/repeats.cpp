@@ -3,14 +3,10 @@
 namespace harborline::tracker {
 namespace {
 
-Family family_of(const Claim& claim) {
-  return harborline::family_of(apparent_class(claim.kind, claim.size.length));
-}
-
 // Whether they are like vehicles on the same ground, where there is room for only one.
 bool are_one_vehicle(const Claim& one, const Claim& other) {
-  const Family family = family_of(one);
-  if (is_small(family) || family != family_of(other) || one.own_body || other.own_body || one.stacked ||
+  const Family family = one.family();
+  if (is_small(family) || family != other.family() || one.own_body || other.own_body || one.stacked ||
       other.stacked)
     return false;
   const Vec2 offset = one.position - other.position;
@@ -23,40 +19,42 @@ bool are_one_vehicle(const Claim& one, const Claim& other) {
   return overlap &&
          std::abs(size_or_typical(one.size, one.kind).length - size.length) < kSameBoxShare * size.length &&
          (!headed || std::abs(cross(kDirections[one.heading], axis)) < kCrossingSine) &&
-         (!one.has_velocity || !other.has_velocity ||
-          norm_squared(one.velocity - other.velocity) < square(kLoneSpeedErrorMps));
+         (!one.has_velocity || !other.has_velocity || move_alike(one.velocity, other.velocity));
+}
+
+// A vehicle that is listed in the wrong place may come to lie on another, and the judge needs its track.
+bool may_be_moved(const Claim& claim, bool just_now, Instant time, const Associator& matches,
+                  Tracks& tracks) {
+  thread_local std::vector<Slot> near;
+  tracks.near(Bounds::around(claim.position, kMovedWithinM), time, near);
+  return std::ranges::any_of(near, [&](Slot slot) {
+    const Track& track = tracks[slot];
+    return matches.claim_on(slot) < 0 && track.tally.ballot.seen >= 2 && track.family == claim.family() &&
+           (!just_now || matches.was_listed(slot));
+  });
 }
 
 }  // namespace
 
-// A vehicle that is listed in the wrong place may come to lie on another, and the judge needs its track.
-bool Repeats::may_be_moved(const Claim& claim, bool just_now) const {
-  thread_local std::vector<Slot> near;
-  tracks_.near(Bounds::around(claim.position, kMovedWithinM), view_.instant(), near);
-  return std::ranges::any_of(near, [&](Slot slot) {
-    const Track& track = tracks_[slot];
-    return matches_.claim_on(slot) < 0 && track.tally.ballot.seen >= 2 && track.family == family_of(claim) &&
-           (!just_now || matches_.was_listed(slot));
-  });
-}
-
-bool Repeats::is_repeat(const Claim& claim) const {
-  const float spot_m = kByFamily[raw(family_of(claim))].merge_m;
+bool is_repeat(const Claim& claim, const View& view, const Associator& matches, Tracks& tracks) {
+  const float spot_m = kByFamily[raw(claim.family())].merge_m;
   int tracked = 0;
   bool doubled = false;
-  for (const Claim& other : view_.claims) {
+  for (const Claim& other : view.claims) {
     if (other.slot == kNoSlot) continue;
     tracked += norm_squared(other.position - claim.position) < square(spot_m);
     doubled |= are_one_vehicle(claim, other);
   }
-  return tracked >= kMostOnOneSpot || (doubled && !may_be_moved(claim, true));
+  return tracked >= kMostOnOneSpot ||
+         (doubled && !may_be_moved(claim, true, view.instant(), matches, tracks));
 }
 
-bool Repeats::tells_apart(Rivals rivals) const {
-  const int other = matches_.claim_on(rivals.other);
+bool tells_apart(Rivals rivals, const View& view, const Associator& matches, Tracks& tracks) {
+  const int other = matches.claim_on(rivals.other);
   if (other < 0) return false;
-  const Claim& claim = view_.claims[matches_.claim_on(rivals.taken)];
-  return !are_one_vehicle(claim, view_.claims[other]) || may_be_moved(claim, false);
+  const Claim& claim = view.claims[matches.claim_on(rivals.taken)];
+  return !are_one_vehicle(claim, view.claims[other]) ||
+         may_be_moved(claim, false, view.instant(), matches, tracks);
 }
 
 }  // namespace harborline::tracker

@@ -6,23 +6,9 @@
 
 namespace harborline::tracker {
 
-class Repeats {
- public:
-  // The view has been matched, and all three must outlive this.
-  Repeats(const View& view, const Associator& matches, Tracks& tracks)
-      : view_(view), matches_(matches), tracks_(tracks) {}
-
-  // Whether a sighting that has no track should start none.
-  bool is_repeat(const Claim& claim) const;
-  // Whether the report lists both tracks, and so shows that they are two objects.
-  bool tells_apart(Rivals rivals) const;
-
- private:
-  bool may_be_moved(const Claim& claim, bool just_now) const;
-
-  const View& view_;
-  const Associator& matches_;
-  Tracks& tracks_;
-};
+// Whether a sighting that the view's match has given no track should start none.
+bool is_repeat(const Claim& claim, const View& view, const Associator& matches, Tracks& tracks);
+// Whether the view lists both tracks, and so shows that they are two objects.
+bool tells_apart(Rivals rivals, const View& view, const Associator& matches, Tracks& tracks);
 
 }  // namespace harborline::tracker

@@ -13,7 +13,7 @@ float fit_at(Instant time, const View& view, Tracks& tracks) {
   std::vector<Slot> near;
   float total = 0;
   for (const Claim& claim : view.claims) {
-    tracks.within(claim.position, 3 * kHalfFitM, time, near, [](Marks&) {});
+    tracks.within(claim.position, 3 * kHalfFitM, time, near);
     float best = 0;
     for (const Slot slot : near) {
       if (tracks[slot].needs_dating()) continue;

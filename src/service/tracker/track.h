@@ -146,6 +146,11 @@ struct alignas(kCacheLineBytes) Track {
 
 static_assert(offsetof(Track, tally.names.classes) <= Track::kStandingBytes);
 
+// `variance` is that of the two velocities, beyond one sensor's error.
+inline bool move_alike(Vec2 one, Vec2 other, float variance = 0) {
+  return norm_squared(one - other) < square(kLoneSpeedErrorMps) + kScaleVariances * variance;
+}
+
 // Some detectors list people who walk together as one box.
 inline bool is_group(ObjectClass kind, Size size) {
   return (mask_if(kind == ObjectClass::kPedestrian) &

@@ -131,7 +131,7 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
       // Keeping tracks alive by turns takes as much of a share as starting them.
       const bool takes_up = !track.shared && associator_.last_vote(claim.slot) == nullptr;
       track.surplus = takes_up ? ++voter_->lone_tracks > kShareOfTracks : track.surplus && !track.shared;
-    } else if (!Repeats(view, associator_, tracks_).is_repeat(claim)) {
+    } else if (!is_repeat(claim, view, associator_, tracks_)) {
       if (now < dating_until_)
         claim.slot = find_restored_track(claim, view.instant(), misdated_s, associator_, tracks_);
       if (claim.slot != kNoSlot) {
@@ -156,7 +156,7 @@ void Tracker::note_rivals(const View& view) {
   associator_.rivals(view, rivals_);
   for (const auto [taken, other] : rivals_) {
     if (!are_duplicates(tracks_, taken, other, view.instant())) continue;
-    if (Repeats(view, associator_, tracks_).tells_apart({taken, other})) {
+    if (tells_apart({taken, other}, view, associator_, tracks_)) {
       tracks_[taken].rounds_apart = tracks_[other].rounds_apart = kRoundsApart;
     } else if (tracks_[taken].rounds_apart == 0 || tracks_[other].rounds_apart == 0) {
       duplicates_.push_back({{taken, other}, {tracks_[taken].id, tracks_[other].id}});

@@ -177,9 +177,11 @@ void Tracks::near(const Bounds& bounds, Instant time, std::vector<Slot>& out) {
 }
 
 void Tracks::within(Vec2 centre, float radius_m, Instant time, std::vector<Slot>& out,
-                    absl::FunctionRef<void(Marks&)> leave_out) {
+                    std::span<const Claim> but) {
   mark_within(columns_, in_seconds(time - epoch_), centre, radius_m, marks_.data());
-  leave_out(marks_);
+  for (const Claim& claim : but) {
+    if (claim.slot != kNoSlot) marks_[claim.slot] = 0;
+  }
   list_marked(marks_, out);
 }
 

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/functional/function_ref.h>
 
 #include <span>
 
@@ -89,9 +88,9 @@ class Tracks {
   void expect_search() const { hint_items(columns_); }
   // Lists the tracks that reach into `bounds` at that time.
   void near(const Bounds& bounds, Instant time, std::vector<Slot>& out);
-  // The same for those whose centres are within `radius_m`, apart from the ones that `leave_out` unmarks.
+  // The same for those whose centres are within `radius_m`, apart from the tracks of these claims.
   void within(Vec2 centre, float radius_m, Instant time, std::vector<Slot>& out,
-              absl::FunctionRef<void(Marks&)> leave_out);
+              std::span<const Claim> but = {});
   // Tells whether a slot's track is in `area` at that time. Valid until the next call.
   struct Inside {
     const Area& area;

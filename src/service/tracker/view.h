@@ -56,6 +56,8 @@ struct Claim {
   bool in_parts = false;   // It is the box round several that the vehicle listed.
   bool stacked = false;    // The map has more than one level at its place.
   bool apart = false;      // The holder knows its track from another on nearly the same spot.
+
+  Family family() const { return family_of(apparent_class(kind, size.length)); }
 };
 
 // The vehicle had some view of a track, and listed nothing there.

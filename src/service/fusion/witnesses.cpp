@@ -1,0 +1,113 @@
+#include "fusion/witnesses.h"
+
+#include "base/contains.h"
+#include "city/city.h"
+
+namespace harborline::fusion {
+namespace {
+
+using tracker::Slot;
+using tracker::Standing;
+using tracker::Tracker;
+using tracker::Vote;
+using tracker::Voter;
+
+// Of layouts. More lets more that share an error be outnumbered, and costs more.
+constexpr std::size_t kMostGroups = 24;
+// Few vehicles see farther, so the search for testimony skips those beyond.
+constexpr float kFarthestWitnessM = 100;
+
+std::vector<const Voter*> others_within(float radius_m, Vec2 place, const Tracker& tracker) {
+  std::vector<const Voter*> others;
+  for (const Voter& voter : tracker.voters().all()) {
+    if (&voter != &tracker.voter() && norm_squared(voter.standpoint - place) <= square(radius_m))
+      others.push_back(&voter);
+  }
+  return others;
+}
+
+bool is_independent(const Voter& voter, const tracker::Sender& of) {
+  return voter.counted && voter.sender.group != of.group && (!voter.sender.on_trial || of.on_trial);
+}
+
+const Vote* vote_on(Slot slot, const Voter& voter, const tracker::Tracks& tracks) {
+  const auto is_on_it = [&](const Vote& vote) {
+    return vote.slot == slot && tracks.holds(slot, vote.generation);
+  };
+  if (const auto seen = std::ranges::find_if(voter.sightings, is_on_it); seen != voter.sightings.end())
+    return &*seen;
+  const auto missed = std::ranges::find_if(voter.misses, is_on_it);
+  return missed != voter.misses.end() ? &*missed : nullptr;
+}
+
+}  // namespace
+
+std::vector<trust::Lister> listers_of(const Tracker& tracker, const trust::Look& look, Instant instant) {
+  const tracker::Tracks& tracks = tracker.tracks();
+  const Slot slot = tracks.find(look.object);
+  std::vector<trust::Lister> listers;
+  for (const Voter* voter : others_within(kTrackingMarginM, look.reference.position, tracker)) {
+    const Vote* vote = vote_on(slot, *voter, tracks);
+    if (vote == nullptr || !vote->seen) continue;
+    trust::Lister& lister = listers.emplace_back();
+    lister.standpoint.place = voter->standpoint;
+    lister.is_witness =
+        is_independent(*voter, tracker.voter().sender) && vote->standing >= Standing::kWitness;
+    for (const tracker::SeenVote& other : voter->sightings) {
+      const tracker::Claim& claim = other.claim;
+      if (claim.own_body && claim.has_heading) lister.standpoint.direction = kDirections[claim.heading];
+      if (!tracks.holds(other.slot, other.generation) || is_small(family_of(claim.kind))) continue;
+      const Vec2 moved = tracks.position(other.slot, instant) - tracks.position(other.slot, voter->instant);
+      if (claim.own_body) lister.standpoint.place += moved;
+      if (!claim.own_body && other.slot != slot) lister.vehicles.push_back(claim.position + moved);
+    }
+  }
+  return listers;
+}
+
+std::vector<trust::Layout> layouts_near(const Tracker& tracker, const tracker::View& view) {
+  std::vector<const Voter*> voters = others_within(2 * trust::kLookRangeM, view.standpoint, tracker);
+  std::ranges::sort(voters, {},
+                    [&](const Voter* one) { return norm_squared(one->standpoint - view.standpoint); });
+  std::vector<GroupId> groups;
+  std::vector<trust::Layout> layouts;
+  for (const Voter* voter : voters) {
+    if (!is_independent(*voter, view.sender) || contains(groups, voter->sender.group)) continue;
+    groups.push_back(voter->sender.group);
+    const float since_s = tracker::in_seconds(view.instant() - voter->instant);
+    trust::Layout& layout = layouts.emplace_back();
+    for (const tracker::SeenVote& vote : voter->sightings)
+      layout.push_back(vote.claim.position + vote.claim.velocity * since_s);
+    if (layouts.size() == kMostGroups) break;
+  }
+  return layouts;
+}
+
+trust::Regard regard_of(Tracker& tracker, const tracker::View& view, const trust::Look& look, Instant now) {
+  const tracker::Track& track = tracker.tracks()[tracker.tracks().find(look.object)];
+  if (!track.is_occupied_by_another(view.sender.vehicle, now)) return trust::Regard::kNone;
+  const auto body = std::ranges::find_if(view.claims, &tracker::Claim::own_body);
+  const Voter* other = tracker.voters().find(track.occupant);
+  if (body == view.claims.end() || body->slot == tracker::kNoSlot || other == nullptr ||
+      other->sender.group == view.sender.group)
+    return trust::Regard::kNone;
+  const Vote* vote = vote_on(body->slot, *other, tracker.tracks());
+  return vote == nullptr ? trust::Regard::kOmits : vote->seen ? trust::Regard::kNone : trust::Regard::kMisses;
+}
+
+std::vector<Testimony> testimonies(const Tracker& tracker, const trust::Look& look, FlagKind kind) {
+  const Slot slot = tracker.tracks().find(look.object);
+  std::vector<Testimony> all;
+  std::ptrdiff_t against = 0;
+  for (const Voter* voter : others_within(kFarthestWitnessM, look.reference.position, tracker)) {
+    if (against == kMaxTestimonies || !is_independent(*voter, tracker.voter().sender)) continue;
+    const Vote* vote = vote_on(slot, *voter, tracker.tracks());
+    if (vote == nullptr || vote->standing < Standing::kWitness || (!vote->seen && vote->nats == 0)) continue;
+    all.insert(vote->seen == (kind != FlagKind::kPhantom) ? all.begin() + against++ : all.end(),
+               {voter->sender.vehicle, voter->standpoint, vote->seen});
+    if (all.size() > kMaxTestimonies) all.pop_back();
+  }
+  return all;
+}
+
+}  // namespace harborline::fusion
