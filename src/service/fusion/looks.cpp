@@ -187,18 +187,6 @@ void take_denial(const Denial& denial, Look& look) {
   look.may_be_misplaced = denial.may_be_misplaced;
 }
 
-// A sighting between two long vehicles may be matched to each by turns. Neither has then vanished from the
-// list.
-bool went_to_a_neighbour(const Look& missed, std::span<const Look> listed) {
-  const Vec2 last_place = missed.reference.position + missed.last_error;
-  return missed.others.seen >= 2 && std::ranges::any_of(listed, [&](const Look& look) {
-           return norm_squared(look.claim.position - last_place) < square(trust::kJumpM) &&
-                  look.before == trust::Before::kUnlisted && look.others.seen >= 2 &&
-                  family_of(look.claim.kind) == Family::kLarge &&
-                  family_of(missed.reference.kind) == Family::kLarge;
-         });
-}
-
 // Such an object may be too far from the vehicle to have a look of its own.
 [[gnu::noinline]] bool may_be_misplaced(tracker::Tracker& tracker, const tracker::View& view,
                                         const Claim& claim) {
@@ -284,8 +272,6 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     settle(slot, look);
     if (may_have_moved_on(onlooker.forecast.tracks[slot], look)) look.listing = Listing::kExcused;
     look.last_error = last_error(onlooker, slot, look);
-    if (matches.was_listed(slot) && went_to_a_neighbour(look, {room_.data(), unlisted_.data()}))
-      look.before = trust::Before::kUnlisted;
     look.may_be_misplaced = true;
     look.was_own_body = matches.was_listed(slot) && matches.last_vote(slot)->claim.own_body;
   }

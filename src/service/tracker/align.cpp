@@ -10,8 +10,6 @@ namespace {
 using Column [[gnu::vector_size(4 * sizeof(float))]] = float;
 // In matches. It brings a vehicle that meets nobody back to no correction.
 constexpr float kLeastAnchor = 0.15F;
-// A fit with this many sightings astray, and no more than twice as many close, is searched afresh.
-constexpr int kLeastAstray = 3;
 
 Column column_of(const Alignment& alignment) {
   return Column{alignment.shift.x, alignment.shift.y, alignment.turn_rad * kLeverM,
@@ -228,67 +226,16 @@ void Aligner::time_by_own_body(View& view, Instant now) {
   }
 }
 
-void Aligner::search(View& view) {
-  associator_.match(view, kSearchSlackM);
-  for (const float tolerance_m : kSearchTolerancesM) refit(view, tolerance_m);
-  associator_.match(view);
-}
-
-Fit Aligner::fit_of(const View& view) {
-  const Tracks::Forecast forecast = tracks_.forecast(view.instant());
-  Fit fit;
-  lone_.resize(view.claims.size());
-  const Claim** end = lone_.data();
-  for (const Claim& claim : view.claims) {
-    const int witnesses = claim.slot == kNoSlot ? 0 : witnesses_for(view, forecast.tracks[claim.slot]);
-    if (claim.slot != kNoSlot) fit.close += (witnesses >= 2) & is_close(claim, forecast[claim.slot]);
-    *end = &claim;
-    // What it has kept listing since another witness saw it too has not gone astray.
-    const bool borne_out = claim.slot != kNoSlot && associator_.was_listed(claim.slot) &&
-                           forecast.tracks[claim.slot].seen_by_two > kLongAgo;
-    end += (witnesses == 0) & !borne_out;
-  }
-  lone_.resize(end - lone_.data());
-  // So few astray would decide nothing, and finding them means a search of the table.
-  if (lone_.empty() || 2 * std::ssize(lone_) < fit.close) return fit;
-  Bounds bounds;
-  for (const Claim* claim : lone_) bounds.add(claim->position);
-  tracks_.near(bounds.widened(kAstrayWithinM), view.instant(), near_);
-  for (const Slot slot : near_) {
-    if (associator_.claim_on(slot) >= 0 || (view.sender.thinned && associator_.last_vote(slot) != nullptr))
-      continue;
-    const Vec2 position = forecast[slot];
-    const auto partner = std::ranges::find_if(lone_, [&](const Claim* claim) {
-      return norm_squared(claim->position - position) < square(kAstrayWithinM) &&
-             confusable(claim->kind, tracks_[slot].kind);
-    });
-    if (partner == lone_.end() || witnesses_for(view, tracks_[slot]) < 2) continue;
-    ++fit.astray;
-    *partner = lone_.back();
-    lone_.pop_back();
-  }
-  return fit;
-}
-
-Fit Aligner::align(View& view, bool searching, Instant now) {
+void Aligner::align(View& view, bool searching, Instant now) {
   view.weight = weight_of(view.alignment, {});
   choose_clock(view, now);
   if (searching) {
-    search(view);
-  } else {
-    associator_.match(view);
+    associator_.match(view, kSearchSlackM);
+    for (const float tolerance_m : kSearchTolerancesM) refit(view, tolerance_m);
   }
+  associator_.match(view);
   time_by_own_body(view, now);
   refit(view, kFollowToleranceM);
-  const Fit fit = fit_of(view);
-  if (searching || fit.astray < kLeastAstray || 2 * fit.astray < fit.close) return fit;
-
-  const Alignment followed = view.alignment;
-  search(view);
-  if (const Fit found = fit_of(view); found.close > fit.close) return found;
-  view.realign(followed);
-  associator_.match(view);
-  return fit;
 }
 
 }  // namespace harborline::tracker

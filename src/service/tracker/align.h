@@ -5,20 +5,12 @@
 
 namespace harborline::tracker {
 
-// How a whole report fits the objects that two witnesses see.
-struct Fit {
-  int close = 0;
-  // Sightings on no other vehicle's track, near an object that the report lacks. Zero if they must be under
-  // half of `close`.
-  int astray = 0;
-};
-
 class Aligner {
  public:
   Aligner(Tracks& tracks, Associator& associator) : tracks_(tracks), associator_(associator) {}
 
   // Matches the view and refines its alignment. With `searching`, that may be far out.
-  Fit align(View& view, bool searching, Instant now);
+  void align(View& view, bool searching, Instant now);
 
  private:
   // The witnesses that see a track close to each of a view's claims.
@@ -31,13 +23,10 @@ class Aligner {
   Support support_with(const Alignment& alignment, View& view);
   void choose_clock(View& view, Instant now);
   void time_by_own_body(View& view, Instant now);
-  void search(View& view);
   void refit(View& view, float tolerance_m) const;
-  Fit fit_of(const View& view);
 
   Tracks& tracks_;
   Associator& associator_;
-  std::vector<const Claim*> lone_;
   std::vector<Slot> near_;
 };
 

@@ -141,13 +141,11 @@ void settle(Witnesses witnesses, Vec2 velocity, Track& track) {
   // The mean is steadier than the median, which saves scenes bytes.
   Poll sizes = poll_size(witnesses, track.size);
   track.shown_size = track.size;
-  const bool mean_carries = sizes.carries(track);
-  if (sizes.agreeing < 3 || !mean_carries || !is_central(witnesses, track.size)) {
+  if (sizes.agreeing < 3 || !sizes.carries(track) || !is_central(witnesses, track.size)) {
     track.shown_size = median_box(witnesses, track);
     sizes = poll_size(witnesses, track.shown_size);
   }
   borne_out.size = sizes.carries(track);
-  track.size_is_outvoted = borne_out.size && !mean_carries;
   if (borne_out.size) track.agreed_size = track.shown_size;
   track.shown_by_several = track.tally.ballot.seen >= 2;
   borne_out.kind = poll_class(witnesses, track.kind).carries(track);

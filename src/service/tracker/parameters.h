@@ -154,8 +154,6 @@ inline constexpr float kMaybeSlowClockS = 0.2F;
 inline constexpr float kDoubtfulLeadS = 0.1F;
 // One with this shift is tried as it was sent. Less matches more reports twice.
 inline constexpr float kDoubtfulShiftM = 1.2F;
-// A lone sighting is astray if the report lacks a witnessed object this near.
-inline constexpr float kAstrayWithinM = 10;
 
 // A sighting shows what its sender keeps from the judge if no vote has been on its track for this long.
 inline constexpr Duration kUnvotedFor = 250ms;

@@ -80,7 +80,6 @@ struct alignas(kCacheLineBytes) Track {
   bool rumoured_box : 1 = false;
   bool rumoured_axis : 1 = false;
   bool shown_by_several : 1 = false;   // Two witnesses saw it when `shown_size` was settled.
-  bool size_is_outvoted : 1 = false;   // Most of them bear out that box, and not `size`.
   bool rests_on_outvoted : 1 = false;  // It is missed, and no two see it but those who lost other counts.
   Sort other_sort = kSortCount;        // That no detector would take its class for, if there is one.
 

@@ -42,19 +42,18 @@ void Tracker::begin(const View& view, const Recall& recall, Instant now) {
   for (const Slot slot : tracks_.in_id_order()) tracks_[slot].misdated &= views_to_date_ > 0;
 }
 
-Fit Tracker::locate(View& view, bool searching, Instant now, const Recall& recall) {
+void Tracker::locate(View& view, bool searching, Instant now, const Recall& recall) {
   begin(view, recall, now);
   Voter& voter = *voter_;
   tracks_.expect_search();
   voters_.withdraw(voter);
   voter.judged_here = true;
   associator_.begin(voter, now);
-  const Fit fit = aligner_.align(view, searching, now);
+  aligner_.align(view, searching, now);
   follow_strays(view, voter, tracks_, associator_);
   spawn_unmatched(view, now);
   note_rivals(view);
   associator_.join_parts(view);
-  return fit;
 }
 
 void Tracker::locate_aligned(View& view, Instant now) {

@@ -16,7 +16,7 @@ class Tracker {
   Tracker(RegionId region, std::size_t regions, RollCall& roll);
 
   // Aligns a vehicle's own report, starting from the view's alignment, and gives each claim a track.
-  Fit locate(View& view, bool searching, Instant now, const Recall& recall = {});
+  void locate(View& view, bool searching, Instant now, const Recall& recall = {});
   // The same for a view that its holder has aligned, whose misses also find their tracks.
   void locate_aligned(View& view, Instant now);
   // Makes the view its sender's votes. With no stamp, or a down-weighted one, they have no weight.

@@ -147,11 +147,7 @@ struct Weights {
 Comparison comparison_of(const SeenVote& vote, const Track& track, Floats at_epoch) {
   const Claim& claim = vote.claim;
   const Tally& others = track.tally;
-  // A box that most witnesses bear out comes before a mean that is only that of whoever came first.
-  const Floats sizes =
-      track.size_is_outvoted
-          ? lanes_of(track.shown_size) * (Tally::kValueSteps * static_cast<float>(others.weights[kSize]))
-          : __builtin_convertvector(others.sizes, Floats);
+  const Floats sizes = __builtin_convertvector(others.sizes, Floats);
   const Floats axes = __builtin_convertvector(others.headings, Floats);
   const Size size = size_or_typical(claim.size, claim.kind);
   const Vec2 axis = kHeadingTerms[claim.heading][0];

@@ -1,5 +1,7 @@
 #include "trust/misfit.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/contains.h"
 #include "trust/likeness.h"
 
@@ -9,6 +11,10 @@ namespace {
 // A sighting lies on an object less and less up to this far off. More allows for poorer sensors, and tells
 // the cars of a queue apart less well.
 constexpr float kReachM = 1.6F;
+// A sighting this near its object is close. A lone one is astray if the report lacks an object within the
+// second.
+constexpr float kCloseM = 1.3F;
+constexpr float kAstrayWithinM = 10;
 // The largest shift of a quick search, or with a turn, and the turns of a thorough one. More costs more.
 constexpr float kUsualShiftM = 32;
 constexpr std::array<float, 11> kTurnsDeg{0, 4, -4, 8, -8, 12, -12, 16, -16, 20, -20};
@@ -292,6 +298,31 @@ float shared_by(const Layout& places, const Layout& layout) {
 }
 
 }  // namespace
+
+Fit fit_of(std::span<const Look> looks) {
+  Fit fit;
+  absl::InlinedVector<const Figure*, kMostSightings> lone;
+  for (const Look& look : looks) {
+    if (!claims(look)) continue;
+    fit.close += look.others.seen >= 2 && norm_squared(error_of(look.claim, look)) < square(kCloseM) ? 1 : 0;
+    // What it has kept listing since another witness saw it too has not gone astray.
+    if (look.others.seen == 0 && (look.before != Before::kListed || look.since_seconded_s > kStillSeenS))
+      lone.push_back(&look.claim);
+  }
+  // So few astray would decide nothing.
+  if (2 * std::ssize(lone) < fit.close) return fit;
+  for (const Look& look : looks) {
+    if (claims(look) || lists(look) || look.others.seen < 2) continue;
+    const auto* partner = std::ranges::find_if(lone, [&](const Figure* claim) {
+      return norm_squared(claim->position - look.reference.position) < square(kAstrayWithinM) &&
+             confusable(claim->kind, look.reference.kind);
+    });
+    if (partner == lone.end()) continue;
+    ++fit.astray;
+    lone.erase(partner);
+  }
+  return fit;
+}
 
 bool owns_to_a_poor_position(const Examination& examination) {
   return examination.report.sigma_m > std::min(examination.sender.profile.max_sigma_m, kPoorSigmaM);

@@ -13,6 +13,8 @@ struct Misfit {
       explained;  // The sightings that fit better, and the objects that they come to lie on.
 };
 
+Fit fit_of(std::span<const Look> looks);
+
 // By its sigma, whatever its profile allows.
 bool owns_to_a_poor_position(const Examination& examination);
 
