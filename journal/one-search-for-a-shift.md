@@ -42,3 +42,17 @@ vehicle lost. On the four generators the same honest vehicles were accused. One 
 **What is left.** In a single lane or a very even queue, an error of exactly one car changes only the two ends, as two lies would. It is still flagged in about one layout in 20.
 A car that is 41 m out along a street with five objects is still flagged, since two of them then lie beyond the 56 m that the judge looks at.
 A vehicle that fakes a shift and lies as well gets no flag, only no weight. To judge it in the mended place would need a second match of each lost report, and was not built.
+
+## One car out in one lane
+
+A vehicle that sees no farther than the lane's end then differs from the witnesses by one car, which is all that an inventor does. One report can't tell them apart, but its past can:
+an inventor stays where witnesses saw it, and this one now lists that body as another car. So the engine keeps the id of each vehicle's body, and a move that puts the vehicle back on it needs only one gain.
+
+| of 16 layouts, those with a flag | before | now |
+| --- | --- | --- |
+| it jumps by one car; it drifts there in 3 s | 1; 1 | 0; 0 |
+| it is out from its first report | 1 | 1 |
+| it is in place, and invents a car at the end | 16 | 16 |
+
+A car that is 25 to 50 m out in a queue now has no weight for 92% of the time, where it was 67%. A liar that changes places with a car has no weight, as after any faked shift.
+The id is not stored, so after a handoff or a takeover the vehicle is as one that was always out.

@@ -4,7 +4,6 @@ import math
 import random
 
 import pytest
-from open_bug import with_control
 from sketch import START, Sketch, Thing, Vehicle, lying
 
 SINCE = 2
@@ -49,12 +48,11 @@ def test_it_has_no_weight_until_it_is_back_and_nobody_is_accused(tmp_path, names
     assert all(has_weight(log, f"v{index}", 5, 5.3) for index in range(2, 6))
 
 
-@with_control("Q6: only the ends of an even lane differ, as they would for two lies")
-def test_one_that_is_a_car_out_in_a_single_lane_is_not_flagged(tmp_path, trigger):
+@pytest.mark.parametrize("error", [{"east": 7.5}, {"north": 5}], ids=["along", "across"])
+def test_one_that_is_a_car_out_in_a_single_lane_is_not_flagged(tmp_path, error):
     beside = [Vehicle(f"w{index}", place) for index, place in enumerate([(-20, 25), (0, -25), (20, 25)])]
     vehicles = [Vehicle("v0", (0, 0), fields={"range": 24}), *beside]
     sketch = Sketch(vehicles, [Thing("car", (7.5 * row, 0)) for row in (-3, -2, -1, 1, 2, 3)], seconds=9)
-    error = {"east": 7.5} if trigger else {"north": 5}
     assert not replay_with_an_error(tmp_path, sketch, {"v0"}, **error).flags
 
 

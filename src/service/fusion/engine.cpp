@@ -7,16 +7,15 @@
 #include "tracker/scene.h"
 #include "tracker/timing.h"
 #include "trust/misfit.h"
+#include "trust/pose.h"
 
 namespace harborline::fusion {
 namespace {
 
 using tracker::in_seconds;
 
-// After a longer silence than this, a vehicle's alignment may be far out. So it may with this many sightings
-// astray, and half as many as fit.
+// After a longer silence than this, a vehicle's alignment may be far out.
 constexpr float kAlignmentHoldsS = 1.5F;
-constexpr int kLeastAstray = 3;
 
 // A report that was held up is judged by the lapsed votes of so many vehicles, from so near. Each costs as
 // much as a report's own votes. The rest keep their last words, so a minority still convicts nobody.
@@ -103,7 +102,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
     return recalled < kMostRecalled && norm(voter.standpoint - view.standpoint) <= kRecalledWithinM &&
            (voter.judged_here || !coverage_.lacks_region_at(voter.standpoint)) && ++recalled > 0;
   };
-  const bool searching = dossier.bearings.lost() || held.strayed || elapsed_s > kAlignmentHoldsS;
+  const bool searching = dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS;
   tracker_.locate(view, searching, now, std::ref(recall));
   source.take(view, tracker_, upsets_, now, elapsed_s);
   held.denials.begin(view, now);
@@ -118,8 +117,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                  .walls = &held.walls,
                                  .unheard = coverage_};
   source.examine(examination, view, tracker_.tracks(), dossier, upsets_, now);
+  trust::follow_body(examination, held.body);
   examination.fit = trust::fit_of(examination.looks);
-  held.strayed = examination.fit.astray >= std::max(kLeastAstray, examination.fit.close / 2);
   examination.in_doubt =
       coverage_.could_see(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()), 1) ||
       std::ranges::any_of(examination.looks, is_denied_unheard);

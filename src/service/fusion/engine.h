@@ -127,7 +127,7 @@ class Engine {
   // What is kept beside a held dossier. Losing it loses no evidence.
   struct Held {
     Instant measured;
-    bool strayed = false;  // So its next report is aligned afresh.
+    ObjectId body{};  // As witnesses see it.
     Load load;
     Clips clips;
     Denials denials;

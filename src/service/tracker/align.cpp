@@ -10,6 +10,10 @@ namespace {
 using Column [[gnu::vector_size(4 * sizeof(float))]] = float;
 // In matches. It brings a vehicle that meets nobody back to no correction.
 constexpr float kLeastAnchor = 0.15F;
+// A view may have jumped if so many of its claims, and one in so many, have no track. Fewer matches more
+// twice.
+constexpr int kLeastUnmatched = 3;
+constexpr int kClaimsPerUnmatched = 3;
 
 Column column_of(const Alignment& alignment) {
   return Column{alignment.shift.x, alignment.shift.y, alignment.turn_rad * kLeverM,
@@ -229,11 +233,16 @@ void Aligner::time_by_own_body(View& view, Instant now) {
 void Aligner::align(View& view, bool searching, Instant now) {
   view.weight = weight_of(view.alignment, {});
   choose_clock(view, now);
+  if (!searching) {
+    associator_.match(view);
+    const auto unmatched = std::ranges::count(view.claims, kNoSlot, &Claim::slot);
+    searching = unmatched >= kLeastUnmatched && unmatched * kClaimsPerUnmatched >= std::ssize(view.claims);
+  }
   if (searching) {
     associator_.match(view, kSearchSlackM);
     for (const float tolerance_m : kSearchTolerancesM) refit(view, tolerance_m);
+    associator_.match(view);
   }
-  associator_.match(view);
   time_by_own_body(view, now);
   refit(view, kFollowToleranceM);
 }

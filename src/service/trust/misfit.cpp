@@ -245,12 +245,15 @@ class Search {
     float laid = 0;
     float count = 0;
     float moved_m = 0;
+    bool puts_it_back = false;
     lay(move, [&](const Sighting& sighting, const Look* object, float gain) {
       sum += gain;
       greatest = std::max(greatest, gain);
       squares += square(gain);
       laid += object != nullptr ? 1 : 0;
       count += 1;
+      puts_it_back |=
+          sighting.look->listing == Listing::kOwnBody && object != nullptr && object->was_own_body;
       moved_m += norm(move(sighting.place) - sighting.place);
     });
     const bool owned = moved_m < owned_m_ * count;
@@ -258,9 +261,11 @@ class Search {
                              ? 0
                              : norm_squared(move.shift) / square(kChanceShiftM) *
                                    std::min(static_cast<float>(targets_.all().size()) / kChanceObjects, 1.0F);
-    const bool better =
-        sum > (owned || effort_.lenient ? kLeniently : kClearly) * std::sqrt(squares + chance) &&
-        sum - greatest > kLeastSum;
+    // In an even lane only one end gains. That is no chance if the vehicle has changed places with a car.
+    const bool better = puts_it_back ? sum > kLeastSum / 2
+                                     : sum > (owned || effort_.lenient ? kLeniently : kClearly) *
+                                                   std::sqrt(squares + chance) &&
+                                           sum - greatest > kLeastSum;
     return better && laid >= kLaidShare * count && moved_m >= kLeastMoveM * count ? sum : 0;
   }
 

@@ -21,6 +21,15 @@ const Look* own_body(const Examination& examination) {
   return found == examination.looks.end() ? nullptr : &*found;
 }
 
+void follow_body(const Examination& examination, ObjectId& body) {
+  const auto known = std::ranges::find(examination.looks, body, &Look::object);
+  if (known != examination.looks.end() && known->others.seen >= 2) {
+    known->was_own_body |= lists(*known);
+  } else if (const Look* own = own_body(examination); own != nullptr) {
+    body = own->object;
+  }
+}
+
 std::optional<Vec2> heading_of(const Examination& examination) {
   Vec2 ahead = examination.ahead;
   if (const Look* body = own_body(examination); body != nullptr && body->others.seen >= 2) {
