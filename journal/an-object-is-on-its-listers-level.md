@@ -51,4 +51,17 @@ The release before left her unverified. Now a vehicle that seems to be off the g
 Asked of every object, that freed the hider of a truck among witnesses that look only ahead. So it is not asked of a vehicle with a heading, which is placed as it was before.
 
 **Three that share an error of 7 m, on a street along a tunnel,** keep their weight, and their copies of seven cars are verified. Letting a found shift take their weight there, outside car parks, changed nothing.
-The likely cause is that the search begins from a dispute, and the doubt about levels leaves none. That was not confirmed, and the change was not kept.
+The likely cause is that the search begins from a dispute, and the doubt about levels leaves none. That was half of it, as [its mending](bug-WD1-to-WD4-what-the-new-doubts-cost.md) showed.
+
+## A second try at queues and car parks
+
+Each cell has 30 random layouts along a tunnel, with five connected cars on a level, or four in a car park. It gives the phantom people that were caught, and then the layouts in which the other level refuted a real one.
+
+| companions | one lane queues | all three do | car park, 60% full |
+| --- | --- | --- | --- |
+| never, if the lister is in a queue | 0; 0 | 0; 0 | 0; 0 |
+| **also there, if they share two vehicles that are in none** | 10; 0 | 0; 0 | 0; 0 |
+| everywhere | 10; 0 | 6; 1 | 0; 0 |
+| everywhere, if they share 90% of the vehicles | 0; 0 | 0; 0 | 0; 0 |
+
+In a full jam, six catches cost a refuted person and a flag on her witness, so the doubt stays. Car parks gained nothing, probably since each car there sees other bays.

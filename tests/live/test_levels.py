@@ -179,4 +179,10 @@ def test_the_decks_of_a_car_park_do_not_judge_each_other(tmp_path, mapped, facin
 @with_control("Q13: one queue looks like another, so nothing shows who is on which level")
 def test_a_phantom_in_a_queue_along_a_tunnel_is_caught(tmp_path, trigger):
     vehicles = [liar((-14, -2), adds=[Box("pedestrian", (10, 1))]), *cars((-8, 5), (-21, -2), (-4, -5))]
-    assert_caught(play(tmp_path, STACKED, {"other": TUNNEL} if trigger else {}, (vehicles, [])))
+    behind = [Box("car", (-15, 5)), Box("car", (-11, -5))]
+    assert_caught(play(tmp_path, STACKED, {"other": TUNNEL} if trigger else {}, (vehicles, behind)))
+
+
+def test_so_is_one_from_a_queue_beside_which_traffic_is_free(tmp_path):
+    vehicles = [liar((-14, -2), adds=[Box("pedestrian", (10, 1))]), *cars((-8, 5), (-21, -2), (-4, -5))]
+    assert_caught(play(tmp_path, STACKED, {"other": TUNNEL}, (vehicles, [])))

@@ -16,6 +16,8 @@ constexpr float kSharedShare = 0.66F;
 // A vehicle with another this near in its lane is in a queue, and one queue looks like another.
 constexpr float kQueueGapM = 9;
 constexpr float kHalfLaneM = 1.5F;
+// So a companion in one must share this many vehicles that are in none. Fewer joins two levels by chance.
+constexpr int kLeastUnqueued = 2;
 
 bool is_among(Levels some, Levels all) { return (some & all) == some; }
 
@@ -70,17 +72,27 @@ bool Decks::keeps_company(const Examination& examination, const Lister& lister) 
   if (!standpoint_.direction || !map_->at(there).meets(own_)) return false;
   const Vec2 ahead = *standpoint_.direction;
   if (is_car_park(*map_, standpoint_.place, ahead)) return false;
+  const auto is_in_a_queue = [&](Vec2 place) {
+    const auto is_next = [&](Vec2 other) {
+      return other != place && norm(other - place) < kQueueGapM &&
+             std::abs(cross(other - place, ahead)) < kHalfLaneM;
+    };
+    return is_next(there) || std::ranges::any_of(lister.vehicles, is_next);
+  };
   float others = 0;
   float shared = 0;
+  int unqueued = 0;
   for (const Vec2 place : lister.vehicles) {
-    if (norm(place - there) < kQueueGapM && std::abs(cross(place - there, ahead)) < kHalfLaneM) return false;
     const float range_m = norm(place - standpoint_.place);
-    if (range_m < kSameVehicleM || range_m > kComparedWithinM) continue;
-    others += 1;
-    shared += is_listed_at(examination, place) ? 1.0F : 0.0F;
+    if (range_m > kComparedWithinM) continue;
+    const bool is_this_one = range_m < kSameVehicleM;
+    const bool is_shared = !is_this_one && is_listed_at(examination, place);
+    others += is_this_one ? 0.0F : 1.0F;
+    shared += is_shared ? 1.0F : 0.0F;
+    unqueued += (is_this_one || is_shared) && !is_in_a_queue(place) ? 1 : 0;
   }
   return sees(lister, standpoint_.place) && is_listed_at(examination, there) && shared > 0 &&
-         shared >= kSharedShare * others;
+         shared >= kSharedShare * others && (unqueued >= kLeastUnqueued || !is_in_a_queue(there));
 }
 
 // Every lister counts, with weight or without, since a miss is held against each of them.
