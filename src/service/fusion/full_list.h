@@ -18,7 +18,7 @@ class FullList {
   // Comes first for each view. `gap` is since the sender's last one here.
   void begin(const tracker::View& view, Duration gap);
   // Adds the sightings that still stand, and excuses those that were due in a report that never came. With
-  // `after_drop`, the node itself may have dropped that.
+  // `after_drop`, the node or a gateway may have dropped that.
   void complete(tracker::View& view, tracker::Tracker& tracker, bool after_drop);
   // Its holder has done that, but knows nothing of what it listed beyond that region's tracked area.
   void complete_foreign(tracker::View& view, tracker::Tracker& tracker);

@@ -93,6 +93,7 @@ HARBORLINE_VECTORISED void place_report(const Identity& sender, const Report& re
   view.standpoint = position;
   view.ahead = heading_from_degrees(report.heading().value_or(0) + north_deg);
   view.displaced = false;
+  view.follows_loss = report.follows_loss;
   view.misses.clear();
   view.claims.clear();
   if (sender.station == Station::kVehicle)

@@ -87,6 +87,7 @@ struct View {
   Duration next_within = interval;        // The same at its likely longest, while that is unsure.
   Duration lists_within = interval;       // In this time it lists all that it sees.
   bool displaced = false;                 // Another vehicle already holds the spot that this one claims.
+  bool follows_loss = false;  // Its gateway lost the reports before it. It doesn't reach neighbours.
   std::vector<Claim> claims;
   std::vector<Miss> misses;
 

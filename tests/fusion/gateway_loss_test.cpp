@@ -1,0 +1,57 @@
+// A thinned sender does not answer for the listings that its gateway lost.
+#include <gtest/gtest.h>
+
+#include "tests/fusion/junction.h"
+
+namespace harborline::fusion {
+namespace {
+
+class GatewayLoss : public testing::Test, protected Junction {
+ protected:
+  // It lists the truck once a second. For eight seconds, that report and the next two are lost.
+  void lose_listings_of(Driver& driver, bool gateway_says_so) {
+    driver.identity.thinned = true;
+    driver.tamper = [=, this, offset = kTruck - driver.place](Report& report, int round) {
+      report.follows_loss = std::exchange(has_lost_, false) && gateway_says_so;
+      std::erase_if(report.objects,
+                    [&](const Detection& one) { return one.offset == offset && round % 10 != 0; });
+    };
+    run(3s);
+    for (int second = 0; second < 8; ++second) {
+      driver.every = 1000;
+      run(300ms);
+      driver.every = 1;
+      has_lost_ = true;
+      run(700ms);
+    }
+  }
+
+ private:
+  bool has_lost_ = false;
+};
+
+TEST_F(GatewayLoss, GetsNobodyFlaggedAndFreesNoHiderAfterwards) {
+  lose_listings_of(liar(), true);
+  EXPECT_TRUE(flags.empty());
+  EXPECT_GE(liar().dossier.stamp().trust, 0.9F);
+  run(1s);
+  liar().tamper = [this](Report& report, int) { hide(report, kTruck); };
+  EXPECT_TRUE(time_to_catch(3s));
+}
+
+TEST_F(GatewayLoss, PassesForHidingUnlessTheGatewayOwnsToIt) {
+  lose_listings_of(liar(), false);
+  EXPECT_FALSE(flags.empty());
+}
+
+TEST_F(GatewayLoss, ExcusesNoOtherSender) {
+  liar().identity.thinned = true;
+  liar().tamper = [this](Report& report, int round) {
+    if (round >= 75) hide(report, kTruck);
+  };
+  lose_listings_of(drivers.at("a"), true);
+  EXPECT_TRUE(liar().dossier.stamp().down_weighted());
+}
+
+}  // namespace
+}  // namespace harborline::fusion
