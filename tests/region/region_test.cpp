@@ -408,8 +408,9 @@ TEST_P(Successor, LetsNoNewcomerInALaneTakeTheBeliefsOfThoseBehindIt) {
                             .velocity = Vec2{14, 0}});
   street.send(0, "passer", report);
   watch_lane(street, 3, second);
+  // The watchers themselves stand 25 m off the lane.
   const auto is_believed_in_place = [&](const SceneObject& object) {
-    return object.kind == ObjectClass::kTruck && object.existence > 0.9F &&
+    return std::abs(object.position.y - 25) > 1 && object.existence > 0.9F &&
            object.position.x < -300 + 14 * (second + kTrucksInLane);
   };
   EXPECT_EQ(std::ranges::count_if(street.sites[0].answers.back().second.objects, is_believed_in_place),
