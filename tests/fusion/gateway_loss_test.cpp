@@ -44,6 +44,16 @@ TEST_F(GatewayLoss, PassesForHidingUnlessTheGatewayOwnsToIt) {
   EXPECT_FALSE(flags.empty());
 }
 
+TEST_F(GatewayLoss, ExcusesNoSenderWhoseDatesHaveNoGap) {
+  liar().identity.thinned = true;
+  run(3s);
+  liar().tamper = [this](Report& report, int) {
+    report.follows_loss = true;
+    hide(report, kTruck);
+  };
+  EXPECT_TRUE(time_to_catch(4s));
+}
+
 TEST_F(GatewayLoss, ExcusesNoOtherSender) {
   liar().identity.thinned = true;
   liar().tamper = [this](Report& report, int round) {

@@ -129,7 +129,7 @@ void Source::take(tracker::View& view, tracker::Tracker& tracker, const Upsets& 
   // again, weight that outlasted its next report would be for time that no judge counts.
   if (may_lack_some && 2 * std::max(gap, last_gap_) > 3 * kShortestInterval)
     view.interval = as_interval(std::max(longest_gap(), view.interval));
-  list_.complete(view, tracker, view.follows_loss || (may_lack_some && 2 * gap > 3 * kShortestInterval));
+  list_.complete(view, tracker, (view.follows_loss || may_lack_some) && 2 * gap > 3 * kShortestInterval);
   if (!std::isinf(elapsed_s)) return;
   was_unjudged_ = true;
   resumed_ = view.measured;
