@@ -28,13 +28,13 @@ That is 450 reports a second, so the load is light. An operator decides a flag e
 Faults came singly or two at a time: kills, pauses, cuts, loss, delay and wrong clocks, for nodes, zones, gateways and the broker; new maps and drains; old, blank, damaged, full, slow and failing disks; and a `parked.db` that is missing or old.
 A power cut undid some or all sectors of each write that had not been synced. It undid no change to a folder or to a file's length.
 
-| in 11 runs | |
+| in 13 runs | |
 | --- | --- |
-| faults drawn (one on a disk is skipped while another disk is bad) | 625 |
-| reports; scenes read by vehicles; scenes from the broker | 638,000; 440,000; 290,000 |
-| flags; decisions | 1,008; 793 |
-| unsynced writes undone | 197 |
-| rolling upgrades | 3 |
+| faults drawn (one on a disk is skipped while another disk is bad) | 783 |
+| reports; scenes read by vehicles; scenes from the broker | 754,000; 522,000; 342,000 |
+| flags; decisions | 1,208; 958 |
+| unsynced writes undone | 220 |
+| rolling upgrades | 4 |
 
 A clean record was doctored in 49 ways, and the checker named 47. The other two doctorings fell on a liar whose flag the operator later cleared, and so were no breach. With the feed cut before that, it named both.
 
@@ -44,11 +44,11 @@ No frame fell, no flag, decision or dossier was lost, no phantom was verified, a
 
 | breach | how it showed | now |
 | --- | --- | --- |
-| A gateway whose clock stepped forward gave scenes a `late_after` up to an hour ahead | 115 scenes. A paused broker then delivered 2 s old ones as fresh | Mended. None in three later runs that drew this fault |
+| A gateway whose clock stepped forward gave scenes a `late_after` up to an hour ahead | 115 scenes. A paused broker then delivered 2 s old ones as fresh | Mended. None in 20 later faults of a gateway's clock |
 | One flipped bit in a running leader's `parked.db` kept it from sending any whole copy, in silence | With 32,000 parked, a blank member was still recovering after 20 s. With no flip it recovered | Mended: that disk fails and is set aside |
 | A node that restarted on a full disk could not open `parked.db`, so `vouch` refused | 0.5.0 served again, with the flag | Mended |
 | One unreadable value of a release set aside the whole store of each member | By reading. 0.5.0 stopped only its region | Mended |
-| A gateway with no senders and a clock 1 s fast publishes nothing, and is "healthy" (GW1) | `tests/live/test_gateway_clock.py` | See that test |
+| A gateway with no senders and a clock 1 s fast publishes nothing, and is "healthy" (GW1) | `tests/live/test_gateway_clock.py` | It now calls itself unhealthy, and still publishes nothing |
 
 Eight liars kept their weight for over 3.8 judged seconds, and five of them ended a 6 s lie unflagged. Five of the eight were thinned and met outages, which is a known bug. The other three were not thinned, and began to lie during two faults at once.
 Their hidden truck stayed unverified for 5 to 6 s before three witnesses, so the judge was waiting for missing witnesses. Vehicles nearby had just parked, which fits YC2, but that was not traced, and 18 staged outages did not repeat it.
@@ -75,7 +75,7 @@ One lead was not tried. A gateway refuses older bindings only while it runs, so 
 | `upgrade_test.cpp` no longer shows that an unreadable value stops only its region | The store does so again. A test of that is still owed |
 | The test of slow senders after a cut passed even if they were never served again | It now demands all ten walkers after each cut |
 | The test of a sleeping leader no longer let the lone member wake first | It now tries both orders |
-| WD2's test was removed, though its very case still fails | It is back, as `test_open_accomplice.py` |
+| WD2's test was removed, though its very case still fails | It is back, in `test_silent_accomplices.py` |
 
 `supervised.py` gave each node a session of its own after a failed run. That is sound: no limit changed, and systemd and `up` do the same.
 `WorkingStateThatIsOlderThanTheRecordIsPassedOver` can no longer fail, since dossiers have left the working table.
