@@ -73,11 +73,9 @@ class Shadows {
   using Lanes = std::array<T, kLanes>;
 
   // Boxes, laid out for vector instructions.
-  struct alignas(64) Boxes {
+  struct alignas(64) Block {
     Lanes<float> x, y, axis_x, axis_y, half_length, half_width, height_m, slack_m;
     Lanes<std::int32_t> matter;
-  };
-  struct Block : Boxes {
     Lanes<float> right_x, right_y, left_x, left_y, near_m, far_m;
     Lanes<std::int32_t> first, span, centre;  // Bearings. The last is counted from the first.
     Lanes<std::int32_t> wide, wider, round;   // How far it is widened on each side, and its disc's half span.
@@ -87,9 +85,10 @@ class Shadows {
   // Starts again, with no boxes.
   void stand(float sensor_height_m);
   // Boxes are numbered from zero as they are added.
-  void add(const Box& box) {
+  std::size_t add(const Box& box) {
     const std::size_t lane = count_ % kLanes;
-    Boxes& block = add_block(1);
+    if (count_ == blocks_.size() * kLanes) blocks_.emplace_back();
+    Block& block = blocks_[count_ / kLanes];
     block.x[lane] = box.centre.x;
     block.y[lane] = box.centre.y;
     block.axis_x[lane] = box.axis.x;
@@ -99,21 +98,10 @@ class Shadows {
     block.height_m[lane] = box.size.height;
     block.slack_m[lane] = box.slack_m;
     block.matter[lane] = static_cast<std::int32_t>(box.matter);
+    return count_++;
   }
-  // Adds `count` boxes to the last block, which must have room, or to a new one. The caller fills in their
-  // lanes.
-  Boxes& add_block(std::size_t count) {
-    if (count_ == blocks_.size() * kLanes) blocks_.emplace_back();
-    return blocks_[std::exchange(count_, count_ + count) / kLanes];
-  }
-  std::size_t count() const { return count_; }
   // The box casts no shadow.
   void remove_matter(std::size_t box) { blocks_[box / kLanes].matter[box % kLanes] = 0; }
-  // If the box is a person's, it becomes a lone one's.
-  void make_lone(std::size_t box) {
-    std::int32_t& matter = blocks_[box / kLanes].matter[box % kLanes];
-    if (matter == static_cast<int>(Matter::kPerson)) matter = static_cast<int>(Matter::kLonePerson);
-  }
   void add_wall(Vec2 from, Vec2 to, float height_m);
   // Works out the bearings. Call it once, after the last box is added.
   void project();

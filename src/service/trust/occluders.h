@@ -7,10 +7,12 @@
 
 namespace harborline::trust {
 
-// Adds the likeliest box of each look, in their order, to shadows that have none yet. A box that holds the
-// sensor casts no shadow. `holders` gets the looks of those that are vehicles, and that a witness sees.
-void add_occluders(const Examination& examination, sight::Shadows& shadows,
-                   std::vector<std::uint32_t>& holders);
+struct Occluder {
+  sight::Box box;             // One that holds the sensor casts no shadow.
+  bool holds_sensor = false;  // And is a vehicle that a witness sees.
+};
+
+Occluder likeliest_box(const Examination& examination, const Look& look);
 
 // How high a car may be whose height no two witnesses give, for a make with these learnt rates.
 float van_height_m(const Rates& learnt);

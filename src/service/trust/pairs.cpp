@@ -132,16 +132,12 @@ class Update {
         scales_(scales),
         dossier_(dossier),
         pairs_(dossier.pairs),
-        elapsed_s_(examination.elapsed_s),
         moved_s_(examination.moved_s),
-        least_interval_s_(examination.least_interval_s),
-        unheard_(examination.unheard),
-        in_doubt_(examination.in_doubt),
-        resuming_(examination.resuming),
         returned_(examination.unheard_s > 0) {}
 
   std::vector<Charge> run(const Findings& findings) {
-    for (Pair& pair : pairs_) pair.interrupted |= pair.length_s > 0 && elapsed_s_ > kLongestPauseS;
+    for (Pair& pair : pairs_)
+      pair.interrupted |= pair.length_s > 0 && examination_.elapsed_s > kLongestPauseS;
     for (const Finding& finding : findings.against) {
       const int index = pair_for(finding);
       if (index >= 0) disagree(index, finding);
@@ -150,17 +146,17 @@ class Update {
       if (!tracks_[index]) follow(pairs_[index]);
       if (!witnessed_[index]) hear_deniers(pairs_[index]);
     }
-    const float agreeing = in_doubt_ ? 0 : findings.agreeing;
+    const float agreeing = examination_.in_doubt ? 0 : findings.agreeing;
     dossier_.slow_sum = std::max(dossier_.slow_sum - kSlowDrain * agreeing * scales_.heard_s, 0.0F);
     for (const Rate rate : {kLongLapses, kLongGhosts, kLongErrors})
       dossier_.tallies[rate].add(long_s_[rate], agreeing > 0 ? scales_.step_s : 0, kRateTraits[rate].memory);
-    if (!in_doubt_)
+    if (!examination_.in_doubt)
       dossier_.tallies[kSlips].add(slips_, agreeing * scales_.step_s, kRateTraits[kSlips].memory);
 
     std::size_t kept = 0;
     for (std::size_t index = 0; index < pairs_.size(); ++index) {
       Pair& pair = pairs_[index];
-      pair.uncontradicted_s = witnessed_[index] ? 0 : pair.uncontradicted_s + elapsed_s_;
+      pair.uncontradicted_s = witnessed_[index] ? 0 : pair.uncontradicted_s + examination_.elapsed_s;
       if (pair.length_s > 0 && pair.second_tier()) pair.peak = std::max(pair.peak, as_stored(pair.guilt()));
       const bool spent = pair.serial != 0 ? pair.quiet_s > kFlaggedMemoryS
                                           : pair.length_s == 0 && pair.peak == 0 && pair.sum() <= 0;
@@ -184,14 +180,14 @@ class Update {
 
   // A witness that has yet to report says nothing against a run that witnesses upheld before the outage.
   bool awaits_witnesses(const Pair& pair) const {
-    return resuming_ && pair.length_s > 0 && pair.length_s + pair.doubted_s >= kUpheldS &&
+    return examination_.resuming && pair.length_s > 0 && pair.length_s + pair.doubted_s >= kUpheldS &&
            pair.strength > kLoneRefusal;
   }
 
   // A phantom that witnesses have refuted does not wait for them to get another view of its place.
   bool stands_refuted(const Pair& pair) const {
     if (pair.lie != Lie::kPhantom || pair.uncontradicted_s > kRefutationStandsS || pair.run_guilt() < 1 ||
-        in_doubt_)
+        examination_.in_doubt)
       return false;
     const Look* look = nearest_look(pair, 0);
     return look != nullptr && is_lone(*look) && look->since_witnessed_s >= kCorroboratedS;
@@ -301,20 +297,22 @@ class Update {
     const bool hidden = finding.lie == Lie::kHidden;
     int needed = majority_on(finding) - (hidden && finding.pace > 0 ? 0 : late);
     // The silent keep a majority that they had, but a tie ends as it would if one of them had driven off.
-    if (needed == 0 && late > 0 && unheard_.has_fallen_silent(finding.track, !hidden)) needed = 1;
-    return unheard_.could_side(hidden, finding.position, 0, needed);
+    if (needed == 0 && late > 0 && examination_.unheard.has_fallen_silent(finding.track, !hidden)) needed = 1;
+    return examination_.unheard.could_side(hidden, finding.position, 0, needed);
   }
 
   // Its finding may have lain a little way off.
   bool is_in_doubt(const Pair& pair, const Look* nearest) const {
-    return in_doubt_ && unheard_.could_side(pair.lie == Lie::kHidden, pair.position, kFarthestMoveM,
-                                            nearest != nullptr ? majority_of(*nearest) : 1);
+    return examination_.in_doubt &&
+           examination_.unheard.could_side(pair.lie == Lie::kHidden, pair.position, kFarthestMoveM,
+                                           nearest != nullptr ? majority_of(*nearest) : 1);
   }
 
   // Whether the report may repeat the claim, and goes uncontradicted only for want of votes that have lapsed.
   bool lacks_its_accusers(const Pair& pair, const Look* look) const {
     if (look == nullptr)
-      return pair.lie != Lie::kPhantom && pair.peak > 0 && unheard_.accounts_of(pair.position).size() >= 2;
+      return pair.lie != Lie::kPhantom && pair.peak > 0 &&
+             examination_.unheard.accounts_of(pair.position).size() >= 2;
     if (pair.lie == Lie::kPhantom)
       return claims(*look) && look->unheard_missed > 0 && is_unproved(look, pair.lie) &&
              look->others.missed + look->unheard_missed >= 2;
@@ -330,7 +328,7 @@ class Update {
     if (finding.lie != Lie::kPhantom || finding.ago_s > 0) return own_s;
     // A ghost is as old as its first sighting.
     const bool seldom = finding.listed_before && own_s < step_s && (scales_.flawless || scales_.spotless);
-    return std::max(seldom ? std::min(own_s, least_interval_s_) + step_s : own_s + kReportS,
+    return std::max(seldom ? std::min(own_s, examination_.least_interval_s) + step_s : own_s + kReportS,
                     finding.unanswered_s);
   }
 
@@ -421,7 +419,7 @@ class Update {
   bool fell_due_unheard(const Pair& pair) const {
     const float period_s = examination_.relisted_s[raw(pair.family)];
     return returned_ && pair.length_s > 0 && pair.quiet_s < period_s + kReportS / 2 &&
-           pair.quiet_s + elapsed_s_ > period_s;
+           pair.quiet_s + examination_.elapsed_s > period_s;
   }
 
   // Whether something that is not heard may be why the report has nothing against the pair. If so, the pair
@@ -432,7 +430,7 @@ class Update {
     if (is_in_doubt(pair, nearest)) {
       pair.interrupted |= pair.length_s > 0;
       // Just after a gap, a report may go uncontradicted only because the witnesses have yet to be heard.
-      const bool after_gap = resuming_ || elapsed_s_ > 2 * kReportS;
+      const bool after_gap = examination_.resuming || examination_.elapsed_s > 2 * kReportS;
       if (!after_gap || speaks_for_vehicle(nearest, pair.lie))
         pair.doubted_s = std::max(pair.doubted_s - scales_.heard_s, 0.0F);
       else if (pair.lie == Lie::kHidden && examination_.recalled && pair.quiet_s < kLongestBlipS)
@@ -490,7 +488,8 @@ class Update {
     pair.quiet_s += scales_.heard_s;
     pair.flooded |= is_flood();
     // An outage may have taken the last of its evidence, and the tracks that would renew it.
-    if (!listed && pair.lie == Lie::kHidden && examination_.recalled && elapsed_s_ > kSlowestStepS)
+    if (!listed && pair.lie == Lie::kHidden && examination_.recalled &&
+        examination_.elapsed_s > kSlowestStepS)
       carry(pair, kLongestBlipS);
     // One seconder does not end a run in the moment for which those that refuted it lose their view.
     const int seconders = pair.uncontradicted_s <= kRefutationStandsS ? 1 : 0;
@@ -505,7 +504,8 @@ class Update {
       return;
     }
     // An object that is gone may be one that only the missing witnesses see.
-    if (nearest == nullptr && in_doubt_ && unheard_.could_see(pair.position, 0, 1)) return;
+    if (nearest == nullptr && examination_.in_doubt && examination_.unheard.could_see(pair.position, 0, 1))
+      return;
     const float patience_s = pair.lie == Lie::kPhantom  ? (listed ? 0 : kLongestPauseS)
                              : !listed                  ? kPairMemoryS
                              : pair.flooded             ? kLongestPauseS
@@ -572,12 +572,7 @@ class Update {
   const Scales& scales_;
   Dossier& dossier_;
   std::vector<Pair>& pairs_;
-  float elapsed_s_;
   float moved_s_;
-  float least_interval_s_;
-  const Unheard& unheard_;
-  bool in_doubt_;
-  bool resuming_;
   bool returned_;  // This is its first judged report after an outage or a silence.
   std::array<std::optional<ObjectId>, kMaxPairs>
       tracks_{};  // Of the pairs that this report has a finding for.

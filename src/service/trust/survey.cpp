@@ -120,7 +120,6 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   decks_ = Decks(city_.levels(), examination);
 
   shadows_.stand(height_m);
-  add_occluders(examination, shadows_, holders_);
   const Look* body = own_body(examination);
   sensor_m_ = height_m;
   body_m_ = body != nullptr && body->others.seen >= 2
@@ -129,17 +128,21 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   // A person beside a vehicle is hard to refute, and would be a free excuse for a truck.
   const bool people_hide = optics_.people_hide && dossier.make_rates[kMissBehindPeople] > 0;
   const float van_m = van_height_m(dossier.make_rates);
-  twins_.assign(examination.looks.size(), std::nullopt);
-  for (std::size_t index = 0; index < examination.looks.size(); ++index) {
-    const Look& look = examination.looks[index];
+  holders_.clear();
+  boxes_.clear();
+  for (const Look& look : examination.looks) {
+    auto [box, holds_sensor] = likeliest_box(examination, look);
+    if (holds_sensor) holders_.push_back(boxes_.size());
+    std::optional<sight::Box> largest;
     if (decks_.is_out_of_the_way(look) || is_impossible(look, body) || is_new_clutter(look)) {
-      shadows_.remove_matter(index);
-    } else if (!people_hide && is_its_own_word(look)) {
-      shadows_.make_lone(index);
-    } else if (const std::optional<sight::Box> box = largest_box(examination, look, van_m)) {
-      twins_[index] = shadows_.count();
-      shadows_.add(*box);
+      box.matter = sight::Matter::kNone;
+    } else if (people_hide || !is_its_own_word(look)) {
+      largest = largest_box(examination, look, van_m);
+    } else if (box.matter == sight::Matter::kPerson) {
+      box.matter = sight::Matter::kLonePerson;
     }
+    const std::size_t first = shadows_.add(box);
+    boxes_.push_back({first, largest ? shadows_.add(*largest) : first});
   }
   StandingWalls unkept;
   StandingWalls& walls = examination.walls != nullptr ? *examination.walls : unkept;
@@ -161,7 +164,7 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   if (inside_deg > kFieldMarginDeg ? !reach_.is_shown(offset, listed_) : blind_deg > kWidestSpannedDeg)
     return false;
   Exposure& exposure = exposure_;
-  if (!shadows_.expose(index, optics_, exposure, twins_[index])) {
+  if (!shadows_.expose(boxes_[index][0], optics_, exposure, boxes_[index][1])) {
     let_stand(examination.looks[index], family, {.hidden = true});
     return false;
   }
@@ -355,8 +358,7 @@ void Survey::vote_past_denied_boxes(const Examination& examination, const MakeMo
   for (const std::size_t index : chosen_) {
     looks[index].contested = is_doubted_box(index);
     if (!looks[index].contested) continue;
-    shadows_.remove_matter(index);
-    if (twins_[index]) shadows_.remove_matter(*twins_[index]);
+    for (const std::size_t box : boxes_[index]) shadows_.remove_matter(box);
   }
   for (const std::size_t index : chosen_) {
     Look& look = looks[index];

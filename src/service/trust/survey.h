@@ -89,7 +89,7 @@ class Survey {
   std::vector<sight::Listed> listed_;
   std::vector<StandingView>* standing_ = nullptr;
   StandingViews unkept_;                           // For a report that comes with none.
-  std::vector<std::optional<std::size_t>> twins_;  // By look: its largest box, if it has one.
+  std::vector<std::array<std::size_t, 2>> boxes_;  // By look: its likeliest and its largest.
   std::vector<Miss> misses_;
   std::vector<std::tuple<const Look*, Rate, bool>>
       samples_;                        // Of each kind of view, and whether it was missed.
