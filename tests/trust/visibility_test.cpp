@@ -20,6 +20,7 @@ class VisibilityTest : public testing::Test {
     for (Look& look : looks) {
       if (look.listing != Listing::kNone) continue;
       look.miss_nats = kOpenViewNats;
+      look.plain = plain;
       visibility.note_lack(examination, look);
     }
     visibility.close(examination, own);
@@ -43,6 +44,7 @@ class VisibilityTest : public testing::Test {
 
   Visibility visibility;
   Dossier dossier;
+  bool plain = true;
   Look known = hidden(agreed(ObjectClass::kPedestrian, {0, -18}, 2));
   Look lone = [] {
     Look look = hidden(agreed(ObjectClass::kPedestrian, {0, 15}, 1));
@@ -54,6 +56,21 @@ class VisibilityTest : public testing::Test {
 TEST_F(VisibilityTest, ASightingBeyondOnTheSameLineStrengthensAMiss) {
   EXPECT_EQ(vote_beside({agreed(ObjectClass::kPedestrian, {5, 8}, 2)}), kOpenViewNats);
   EXPECT_GT(vote_beside({agreed(ObjectClass::kCar, {1, 30}, 2)}), kOpenViewNats);
+}
+
+TEST_F(VisibilityTest, AViewThatIsNotPlainWeakensAMiss) {
+  plain = false;
+  EXPECT_LT(vote_beside({}), kOpenViewNats);
+  EXPECT_GT(vote_beside({}), kCoveredNats);
+}
+
+TEST_F(VisibilityTest, ALapseOnOneBearingOutlastsItsObjectThoughOtherSidesAreSeen) {
+  for (int round = 0; round < 5; ++round)
+    vote_beside({hidden(agreed(ObjectClass::kCar, {-1, 10}, 3)), Bench::parked(4)});
+  lone.reference.position = {-2, 15};
+  EXPECT_LE(vote_beside({Bench::parked(4)}), kSharedNats);
+  lone.reference.position = {15, 2};
+  EXPECT_EQ(vote_beside({Bench::parked(4)}), kOpenViewNats);
 }
 
 TEST_F(VisibilityTest, AVehicleThatLacksWhatWitnessesSeeOnThatSideRefutesNothing) {

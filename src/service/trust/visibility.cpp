@@ -49,7 +49,8 @@ constexpr float kNoRoomM = 6.5F;  // So near, a wall is believed only on evidenc
 constexpr float kNarrowestWallDeg = 40;
 // This rounds to nothing, so no ballot counts it. It only tells a connected vehicle that it is not seen.
 constexpr float kNoteNats = 0.01F;
-// A witness that sees something beyond a lone claim, on the same line, denies it by so much more.
+// A witness that sees something beyond a lone claim, on the same line, denies it by so much more. One whose
+// view is not plain denies it by as much less.
 constexpr float kSameLineDeg = 3.5F;
 constexpr float kSeenPastNats = 0.7F;
 
@@ -294,14 +295,15 @@ void Visibility::weigh_votes(std::span<Look> looks) const {
       look.miss_nats =
           contains(lacked_, look.object, &Mark::object) && !is_small(mark.family) ? kNoteNats : 0;
     } else if (look.miss_nats > kSharedNats) {
-      const bool dim =
-          is_in_glare(mark) || is_beyond(mark, horizon_m_, kLuckyShare) || is_beyond(mark, own_m_, 1);
+      const bool dim = kUnshownShare * mark.range_m > own_m_[mark.point()] || is_in_glare(mark) ||
+                       is_beyond(mark, horizon_m_, kLuckyShare) || is_beyond(mark, own_m_, 1);
       // Against one vehicle's word, it is able until it is seen not to be. Against several, it must show it.
       const bool several = look.others.seen >= 2;
       const bool patchy = mark.range_m > std::min(horizon_m_[kPatches], kOtherSidesTimes * own_m_[kPatches]);
       const Side side = side_of(mark, false);
       if (side == Side::kSeenPast && !several && mark.family != Family::kLarge)
         look.miss_nats += kSeenPastNats;
+      if (!several && !look.plain) look.miss_nats = std::max(look.miss_nats - kSeenPastNats, kSharedNats);
       if (dim || (several && mark.near_m - kSlackM > seen_m_[raw(mark.family)]) ||
           side < (several || patchy ? Side::kShown : Side::kUnknown))
         look.miss_nats = kSharedNats;
