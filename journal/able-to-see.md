@@ -72,6 +72,8 @@ A truck behind a wall was missed by a vehicle that listed everything else throug
 
 ## What is left
 
+[Later work](glare-and-banks-of-fog.md) took up most of these.
+
 - One lidar among cameras that have lacked no known person sends a liar's reports, and is flagged. So is a lone camera that drops a person among lidars.
 - A sender that nobody sees, and that lists none of those that miss it, is behind a wall as far as anyone can tell. Its phantom stays unverified and it is not flagged. In 40 random streets 19 such were caught, and 27 in 0.5.0.
 - Heads make a run of misses less firm. Where over a fifth of the votes on a truck come from behind a wall, its hider is caught late.

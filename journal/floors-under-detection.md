@@ -20,4 +20,4 @@ build/evaluate --only '(simulator|validation|flatland|raycast)/production/defaul
 | moved cars, of 1,323 | 1,259 | 1,259 |
 | CPU for a report, µs, on a busy machine | 31 to 53 | 41 to 74 |
 
-The worst cell for catches is raycast's trucks, from 53.8 to 51.3%. Flatland's eight more accused have not been traced to a change.
+The worst cell for catches is raycast's trucks, from 53.8 to 51.3%. Flatland's eight more accused are [traced here](who-was-newly-accused.md).
