@@ -20,6 +20,9 @@ Each of 16 points of the compass now has lapses and a horizon, by the same poll 
 
 The last three rows drew the horizon in too. Streets run along a few bearings, so moments of flicker add up to a false glare unless each lapse must last.
 
+That version had a hole, which the tests of overload found. Three hiders of trucks on one bearing, anywhere in a region, excused each other, though dozens listed trucks just as far off.
+A sighting counted only to its near end, so none reached the lapses. Now trucks are no evidence of glare, and a sighting half as far off counts against it. The other figures here are from before that.
+
 ## Banks
 
 The accused saw 90 m one way, and lacked a car at 15 m the other way. Their neighbours' horizon was known, but their own far sighting overruled it on every side.

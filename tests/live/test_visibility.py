@@ -285,6 +285,14 @@ def test_a_low_sun_frees_no_hider_on_another_bearing(tmp_path):
     assert_caught(street.replay(tmp_path), liar.name)
 
 
+def test_three_hiders_of_a_truck_on_one_bearing_show_no_low_sun(tmp_path):
+    truck = Box("truck", (0, 0), heading=0)
+    liars = [lying(one, lacks=[truck]) for one in cars((20, 0.7), (21, 7.8), (27, 5.2), prefix="liar")]
+    honest = cars(*FACING_EAST, (-19, 1), (9, -15), (8, 14), (-9, -16))
+    log = Street([*liars, *honest], [truck, *PARKED], 12).replay(tmp_path)
+    assert accused(log) == {one.name for one in liars}
+
+
 def test_two_hiders_cannot_fake_a_low_sun(tmp_path):
     truck, liars = Box("truck", (0, 0), heading=0), dazzled(cars(*FACING_WEST[:2], prefix="liar"))
     vehicles = [*liars, *cars(*FACING_WEST[2:], *FACING_EAST)]

@@ -177,7 +177,8 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
       if (mark.range_m > seen_m_[kind]) nearest_m[kind] = std::min(nearest_m[kind], mark.range_m);
     };
     note(raw(mark.family));
-    note(mark.point());
+    // Hiders pick trucks, and a few that face one way must not excuse each other.
+    if (mark.family != Family::kLarge) note(mark.point());
     if (mark.regard != Regard::kNone) note(kFog);
     if (mark.regard == Regard::kMisses) note(kPatches);
     unseen += mark.regard == Regard::kMisses && mark.range_m > seen_m_[kFog] ? 1 : 0;
@@ -211,6 +212,8 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
       lapse = {std::min(lapse.from_m, nearest_m[kind]),
                std::min(lapse.left_s + memory.times * step_s, memory.most_s)};
     }
+    // Glare would excuse misses from far nearer than its lapses, so nearer sightings count against it too.
+    if (kind >= kFirstPoint) voice.seen_m[kind] /= kUnshownShare;
     own_m_[kind] = kUnshownShare * lapse.from_m;
     voice.lost_m[kind] = lapse.left_s >= memory.told_s ? lapse.from_m : INFINITY;
   }
