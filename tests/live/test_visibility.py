@@ -271,23 +271,26 @@ def dazzled(vehicles):
 
 FACING_WEST = [(20, 1), (22, -6), (24, 8.5), (33, 5.5)]
 FACING_EAST = [(-14, 9), (-16, -8), (-2, 17), (0, -18)]
+# Trucks alone show no glare.
+AGAINST_THE_SUN = [Box("car", (7, -1.5)), Box("pedestrian", (5, 4))]
 
 
 def test_a_low_sun_excuses_all_that_face_it(tmp_path):
     truck, vehicles = Box("truck", (0, 0), heading=0), cars(*FACING_WEST, *FACING_EAST, (-19, 1), (9, -15))
-    assert_no_harm(Street(dazzled(vehicles), [truck, *PARKED], 12).replay(tmp_path), truck)
+    assert_no_harm(Street(dazzled(vehicles), [truck, *AGAINST_THE_SUN, *PARKED], 12).replay(tmp_path), truck)
 
 
 def test_a_low_sun_frees_no_hider_on_another_bearing(tmp_path):
     truck, aside = Box("truck", (0, 0), heading=0), Box("truck", (14, 24))
     liar, *honest = cars(*FACING_WEST, *FACING_EAST, (-19, 1), (9, -15))
-    street = Street(dazzled([lying(liar, lacks=[aside]), *honest]), [truck, aside, *PARKED], 12)
+    things = [truck, aside, *AGAINST_THE_SUN, *PARKED]
+    street = Street(dazzled([lying(liar, lacks=[aside]), *honest]), things, 12)
     assert_caught(street.replay(tmp_path), liar.name)
 
 
 def test_three_hiders_of_a_truck_on_one_bearing_show_no_low_sun(tmp_path):
     truck = Box("truck", (0, 0), heading=0)
-    liars = [lying(one, lacks=[truck]) for one in cars((20, 0.7), (21, 7.8), (27, 5.2), prefix="liar")]
+    liars = [lying(one, lacks=[truck]) for one in cars((26, 0.7), (26, 5.5), (26, 10.2), prefix="liar")]
     honest = cars(*FACING_EAST, (-19, 1), (9, -15), (8, 14), (-9, -16))
     log = Street([*liars, *honest], [truck, *PARKED], 12).replay(tmp_path)
     assert accused(log) == {one.name for one in liars}
