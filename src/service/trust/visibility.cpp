@@ -298,8 +298,8 @@ void Visibility::weigh_votes(std::span<Look> looks) const {
       look.miss_nats =
           contains(lacked_, look.object, &Mark::object) && !is_small(mark.family) ? kNoteNats : 0;
     } else if (look.miss_nats > kSharedNats) {
-      const bool dim = kUnshownShare * mark.range_m > own_m_[mark.point()] || is_in_glare(mark) ||
-                       is_beyond(mark, horizon_m_, kLuckyShare) || is_beyond(mark, own_m_, 1);
+      const bool dim =
+          is_in_glare(mark) || is_beyond(mark, horizon_m_, kLuckyShare) || is_beyond(mark, own_m_, 1);
       // Against one vehicle's word, it is able until it is seen not to be. Against several, it must show it.
       const bool several = look.others.seen >= 2;
       const bool patchy = mark.range_m > std::min(horizon_m_[kPatches], kOtherSidesTimes * own_m_[kPatches]);
@@ -307,7 +307,9 @@ void Visibility::weigh_votes(std::span<Look> looks) const {
       if (side == Side::kSeenPast && !several && mark.family != Family::kLarge)
         look.miss_nats += kSeenPastNats;
       if (!several && !look.plain) look.miss_nats = std::max(look.miss_nats - kSeenPastNats, kSharedNats);
-      if (dim || (several && mark.near_m - kSlackM > seen_m_[raw(mark.family)]) ||
+      // What several list may be the very lack that made this lapse.
+      const bool screened = !several && kUnshownShare * (mark.range_m - kSlackM) > own_m_[mark.point()];
+      if (dim || screened || (several && mark.near_m - kSlackM > seen_m_[raw(mark.family)]) ||
           side < (several || patchy ? Side::kShown : Side::kUnknown))
         look.miss_nats = kSharedNats;
     }
