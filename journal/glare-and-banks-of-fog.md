@@ -48,3 +48,11 @@ From 1.5 times its range, which is kept, 49 of 80 are caught, against 43 before 
 Trusting sight twice as far when three neighbours are cut off caught 52 and accused 18, so it is not kept. Narrower walls, and sightings near the sender's line, gained two catches of 40 at most.
 
 The rest can't all be won back. `test_on_its_own_side_it_sends_the_reports_of_a_car_behind_a_wall` shows that the old failing test's liar sends exactly the reports of an honest street.
+
+## On a seed that guided nothing
+
+These are of 580 drives on the simulator, flatland and raycast, with `--seed 5800000 --drives 2 --lie-runs 1 --seconds 100`. At most 0.01% of real objects were refuted in any cell.
+
+| fog at 15 m | at 25 m | night | low sun | banks |
+| --- | --- | --- | --- | --- |
+| 1 accused | 0 | 1 | 4 | 6, of which 5 are among raycast's 175 |

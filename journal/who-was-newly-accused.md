@@ -58,3 +58,8 @@ Boxes are now made one look at a time, and not in columns. By a profile of one r
 We switched off 19 rules of the pairs, the findings and the broad score, one at a time. The unit tests alone noticed 13, so visibility has not made those needless.
 The other six were not tried against the live tests, and stay: `missed_for_s`, `is_flood`, `hear_deniers`, `awaits_verdict`, `limit_creep` and `hides_in_bulk`.
 Without standing views a report cost 5 to 18% more, in one run each on a busy machine. They stay, without their hash table.
+
+## On a seed that guided nothing
+
+With `--seed 5900000 --drives 40 --lie-runs 30`, 52 were accused, and 51 by 0.5.0. In 3 s, 371 trucks of 546 were caught (0.5.0: 372), 773 phantoms of 804 (777), and 772 moved cars of 814 (776).
+That was one step before the last: a lapse on a point at first also took away the say against what several list, so colluders' phantom silenced its own deniers.
