@@ -59,6 +59,8 @@ We switched off 19 rules of the pairs, the findings and the broad score, one at 
 The other six were not tried against the live tests, and stay: `missed_for_s`, `is_flood`, `hear_deniers`, `awaits_verdict`, `limit_creep` and `hides_in_bulk`.
 Without standing views a report cost 5 to 18% more, in one run each on a busy machine. They stay, without their hash table.
 
+In the end the large set accuses 77: 20, 12, 26 and 19 on the simulator, flatland, raycast and validation. That includes other changes to the tracker made meanwhile.
+
 ## On a seed that guided nothing
 
 With `--seed 5900000 --drives 40 --lie-runs 30`, 52 were accused, and 51 by 0.5.0. In 3 s, 371 trucks of 546 were caught (0.5.0: 372), 773 phantoms of 804 (777), and 772 moved cars of 814 (776).
