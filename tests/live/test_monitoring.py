@@ -6,6 +6,7 @@ import subprocess
 import urllib.error
 
 import convoy
+from exchange import Exchange
 from rig import BASE_PORT, DIRECT, ROOT, eventually
 
 RULES = ROOT / "packaging" / "prometheus"
@@ -44,7 +45,12 @@ def test_metrics_and_status_give_the_version_each_makes_model_and_the_share_of_n
     trio.run("enrol", "bus-7", "--make", 'say "cheese"', "--out", tmp_path / "keys")
     convoy.drive_honestly(trio, 4).finish()
     page = get(trio, "n0", "/metrics")[1]
-    subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
+    with Exchange(trio) as exchange:
+        exchange.add_key("city", "--no-senders")
+        exchange.gateway("city", BASE_PORT + 50)
+        gateways = DIRECT.open(f"http://127.0.0.1:{BASE_PORT + 50}/metrics").read().decode()
+    for each in (page, gateways):
+        subprocess.run(["promtool", "check", "metrics"], input=each, text=True, check=True)
     assert f'harborline_build_info{{version="{trio.node("n0")["software"]}"}} 1' in page
     assert r'harborline_sensor_model_info{make="say \"cheese\"",model="default",version="built-in"} 1' in page
     assert [make["make"] for make in trio.status()["makes"]] == ["default", 'say "cheese"']
@@ -65,9 +71,14 @@ def test_health_fails_while_a_region_has_no_majority(trio):
 
 def test_metrics_are_well_formed_and_have_all_that_the_rules_and_docs_name(trio):
     page = get(trio, "n0", "/metrics")[1]
-    subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
+    with Exchange(trio) as exchange:
+        exchange.add_key("city", "--no-senders")
+        exchange.gateway("city", BASE_PORT + 50)
+        gateways = DIRECT.open(f"http://127.0.0.1:{BASE_PORT + 50}/metrics").read().decode()
+    for each in (page, gateways):
+        subprocess.run(["promtool", "check", "metrics"], input=each, text=True, check=True)
     names = re.compile(r"harborline_\w+")
-    assert set(names.findall((RULES / "alerts.yml").read_text())) <= set(names.findall(page))
+    assert set(names.findall((RULES / "alerts.yml").read_text())) <= set(names.findall(page + gateways))
     manual = (ROOT / "docs" / "monitoring.md").read_text()
     assert [name for name in re.findall(r"# TYPE harborline_(\w+)", page) if f"`{name}`" not in manual] == []
 
