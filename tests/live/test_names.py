@@ -54,6 +54,7 @@ class Cabinets(ExitStack):
         self.dir, self.hosts, listing = folder / "cluster", folder / "hosts", folder / "nodes.txt"
         listing.write_text("".join(f"n{index} cabinet{index}:{BASE_PORT + index}\n" for index in range(3)))
         self.hosts.write_text("".join(f"127.0.0.{10 + index} cabinet{index}\n" for index in range(3)))
+        self.log = folder / "nodes.log"  # pytest's capture drops what is written while it is being read.
         self.run("init", "--city", city, "--nodes-file", listing)
 
     def command(self, name, *arguments):
@@ -66,7 +67,8 @@ class Cabinets(ExitStack):
 
     def start(self, name, threads):
         command = self.command("node", "--name", name, "--threads", threads)
-        node = self.enter_context(subprocess.Popen(command))
+        with open(self.log, "a") as log:
+            node = self.enter_context(subprocess.Popen(command, stderr=log))
         self.callback(node.kill)
         return node
 
@@ -94,24 +96,22 @@ def test_peers_find_a_node_whose_name_comes_to_mean_another_address(tmp_path, ci
 
 
 @needs_namespace
-def test_peers_learn_a_new_address_though_no_link_has_failed(tmp_path, city, capfd):
+def test_peers_learn_a_new_address_though_no_link_has_failed(tmp_path, city):
     with Cabinets(tmp_path, city) as cabinets:
         for name in ("n0", "n1", "n2"):
             cabinets.start(name, threads="1")
         cabinets.run("status", "--wait", "20")
         time.sleep(5)  # The dials that failed at the start have had their look-ups.
         cabinets.move_n2()
-        logged = []
 
         def all_know():
-            logged.append(capfd.readouterr().err)
-            return "".join(logged).count("n2 is now at 127.0.0.13") >= 3
+            return cabinets.log.read_text().count("n2 is now at 127.0.0.13") >= 3
 
         eventually(all_know, timeout=45)
 
 
 @needs_namespace
-def test_a_node_keeps_its_ipv4_address_while_only_that_look_up_fails(tmp_path, city, capfd):
+def test_a_node_keeps_its_ipv4_address_while_only_that_look_up_fails(tmp_path, city):
     (tmp_path / "nsswitch.conf").write_text("hosts: files dns\n")
     (tmp_path / "resolv.conf").write_text("nameserver 127.0.0.1\n")  # Nothing listens there.
     with ExitStack() as closer, Namespace(closer).entered(), Cabinets(tmp_path, city) as cabinets:
@@ -119,17 +119,15 @@ def test_a_node_keeps_its_ipv4_address_while_only_that_look_up_fails(tmp_path, c
         for name in ("n0", "n1", "n2"):
             cabinets.start(name, threads="1")
         cabinets.run("status", "--wait", "20")
-        logged = []
 
         def knows_of(address):
-            logged.append(capfd.readouterr().err)
-            return "".join(logged).count(f"n2 is now at {address}") >= 3
+            return cabinets.log.read_text().count(f"n2 is now at {address}") >= 3
 
         # By the second move, a whole turn of look-ups has found n1 with only an IPv6 address.
         for address in ("127.0.0.13", "127.0.0.14"):
             cabinets.hosts.write_text(f"127.0.0.10 cabinet0\nfd00::11 cabinet1\n{address} cabinet2\n")
             eventually(lambda: knows_of(address), timeout=45)
-        assert "n1 is now at" not in "".join(logged)
+        assert "n1 is now at" not in cabinets.log.read_text()
 
 
 @needs_namespace
