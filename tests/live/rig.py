@@ -12,7 +12,8 @@ ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = ROOT / "build" / "harborline"
 # Tests that run side by side get a hundred ports each.
 WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
-BASE_PORT = int(os.environ.get("HARBORLINE_TEST_PORT", "10000")) + 100 * WORKER
+# The kept clusters of earlier formats have those from 10900.
+BASE_PORT = int(os.environ.get("HARBORLINE_TEST_PORT", "10000")) + 100 * WORKER + (2000 if WORKER >= 9 else 0)
 # Opens a page whatever proxy the environment names.
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
