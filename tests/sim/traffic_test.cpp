@@ -1,4 +1,5 @@
 #include <map>
+#include <set>
 
 #include "base/error.h"
 #include "city/city_file.h"
@@ -84,6 +85,34 @@ TEST(Traffic, ASaturatedIntersectionQueuesButEveryVehicleMovesAndSomeTurnLeft) {
   EXPECT_GT(most_standing, 150);
   for (const auto& [id, distance_m] : travelled_m) EXPECT_GT(distance_m, 5) << id;
   EXPECT_GT(std::ranges::count_if(turned_left, [](const auto& entry) { return entry.second; }), 5);
+}
+
+TEST(Traffic, InTheYardMostStandAndSomeBoardAndNoneJumpsOrRunsIntoAnother) {
+  Scenario scenario = load_scenario(shipped("yard.toml"));
+  scenario.traffic = {0, 0, 0, 0, 0, 0, 0};
+  Snapshot before;
+  Snapshot now;
+  std::set<BodyId> boarded;
+  watch(scenario, 1200, [&](const std::vector<Body>& bodies) {
+    std::swap(before, now);
+    now.assign(bodies);
+    int standing = 0;
+    for (const Body& body : bodies) {
+      if (const Body* last = before.find(body.id)) {
+        ASSERT_LT(norm(body.position - last->position_after(kStepS)), 0.25);
+      }
+      if (!body.connected) continue;
+      standing += body.velocity == Vec2{};
+      if (body.facing.x < 0) boarded.insert(body.id);
+      now.for_each_near(body.position, 12, [&](const Body& other) {
+        ASSERT_TRUE(other.id == body.id || gap_to(other, body.position) > 0.5);
+      });
+    }
+    ASSERT_EQ(bodies.size(), 1600);
+    ASSERT_GT(standing, 700);
+    ASSERT_LT(standing, 1000);
+  });
+  EXPECT_GT(boarded.size(), 20);
 }
 
 TEST(Traffic, AHotSpotHasAsManyPedestriansAsAskedFor) {

@@ -8,6 +8,7 @@
 #include "base/contains.h"
 #include "sim/floating_cars.h"
 #include "sim/grid_city.h"
+#include "sim/yard.h"
 
 namespace harborline::sim {
 namespace {
@@ -48,6 +49,8 @@ District::District(const Scenario& scenario, const City& city, int index, const 
   const StreetPlan plan(scenario.grid, city.plane().to_plane(scenario.grid.origin), index, scenario.seed);
   if (scenario.hot_spot)
     hot_spot_ = Circle{plan.junctions[plan.middle_junction].centre, scenario.hot_spot->radius_m};
+  if (const auto& yard = scenario.yard)
+    hot_spot_ = Circle{YardPlan(*yard, plan).centre, norm({yard->length_m, yard->width_m}) / 2 + 10};
   traffic_ = grid_traffic(scenario, city, plan, seed_);
 }
 

@@ -6,6 +6,7 @@
 #include "city/shapes.h"
 #include "sim/drivers.h"
 #include "sim/kerbside.h"
+#include "sim/yard.h"
 
 namespace harborline::sim {
 namespace {
@@ -99,6 +100,15 @@ void add_buildings(const StreetPlan& plan, Random random, std::vector<Building>&
   }
 }
 
+// The service's own rule cuts it into regions, which come first.
+void add_yard(const YardPlan& yard, CityPlan& city) {
+  std::vector<Segment> segments = yard.segments();
+  const std::uint16_t regions = assign_regions(segments);
+  for (Segment& street : city.segments) street.region = static_cast<RegionId>(raw(street.region) + regions);
+  city.region_count += regions;
+  city.segments.insert(city.segments.begin(), segments.begin(), segments.end());
+}
+
 class GridTraffic final : public Traffic {
  public:
   GridTraffic(const Scenario& scenario, const City& city, StreetPlan plan, std::uint64_t seed)
@@ -106,6 +116,8 @@ class GridTraffic final : public Traffic {
         drivers_(plan_, scenario, 0, Random(seed, Stream::kDrivers)),
         kerbside_(plan_, city, scenario, scenario.traffic.connected + scenario.traffic.unconnected,
                   Random(seed, Stream::kKerbside)) {
+    if (scenario.yard)
+      yard_.emplace(YardPlan(*scenario.yard, plan_), kerbside_.next_id(), Random(seed, Stream::kYard));
     while (steps_ < kWarmUpSteps) step();
   }
 
@@ -114,6 +126,7 @@ class GridTraffic final : public Traffic {
     bodies.clear();
     drivers_.append_bodies(bodies);
     kerbside_.append_bodies(bodies);
+    if (yard_) yard_->append_bodies(bodies);
     return true;
   }
 
@@ -122,11 +135,13 @@ class GridTraffic final : public Traffic {
     const double time_s = seconds(kTruthStep * ++steps_);
     drivers_.advance(time_s);
     kerbside_.advance(time_s);
+    if (yard_) yard_->advance();
   }
 
   StreetPlan plan_;
   Drivers drivers_;
   Kerbside kerbside_;
+  std::optional<Yard> yard_;
   std::int64_t steps_ = 0;
 };
 
@@ -144,6 +159,7 @@ City grid_city(const Scenario& scenario) {
       group_round_hot_spot(plan, std::span(city.segments).subspan(first), city.region_count);
   }
   if (!scenario.draws_regions()) city.region_count = assign_regions(city.segments);
+  if (scenario.yard) add_yard(YardPlan(*scenario.yard, StreetPlan(grid, {}, 0, 0)), city);
   return City(std::move(city));
 }
 

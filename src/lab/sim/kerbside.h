@@ -13,6 +13,7 @@ class Kerbside {
   Kerbside(const StreetPlan& plan, const City& city, const Scenario& scenario, BodyId first_id,
            Random random);
 
+  BodyId next_id() const { return next_id_; }
   void advance(double time_s);
   void append_bodies(std::vector<Body>& bodies) const;
 

@@ -10,7 +10,6 @@ constexpr float kWatchedFirstS = 1.5F;
 constexpr std::size_t kCandidatesTried = 3;
 constexpr float kBeyondSightM = 105;  // Farther than any family's range.
 constexpr float kGivenUpM = 125;
-constexpr float kPhantomRoomM = 2.5F;
 constexpr float kBoundaryAheadS = 1;
 constexpr float kTwinAwayM = 1000;  // Or as far as the district allows.
 
@@ -164,7 +163,7 @@ std::optional<Body> Plot::place_phantom(const Snapshot& snapshot, const Body& le
   phantom.velocity = phantom.facing * random_.uniform(0, 1);
   bool has_room = true;
   snapshot.for_each_near(phantom.position, 15, [&](const Body& body) {
-    has_room = has_room && gap_to(body, phantom.position) > kPhantomRoomM;
+    has_room = has_room && gap_to(body, phantom.position) > spec().room_m;
   });
   return has_room && is_in_plain_view(snapshot, leader, phantom, sight) ? std::optional(phantom)
                                                                         : std::nullopt;

@@ -30,6 +30,7 @@ enum class Stream : std::uint8_t {
   kMake,
   kTruck,
   kRoadside,
+  kYard,
 };
 
 // SplitMix64.

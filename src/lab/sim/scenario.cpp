@@ -72,6 +72,17 @@ void read_hot_spot(TomlSection& section, Scenario& scenario) {
   scenario.hot_spot = hot;
 }
 
+void read_yard(TomlSection& section, Scenario& scenario) {
+  YardSpec yard = scenario.yard.value_or(YardSpec{});
+  section.number("length_m", yard.length_m, 50, 1000);
+  section.number("width_m", yard.width_m, 10, 1000);
+  section.number("connected", yard.connected, 0, kMaxVehicles);
+  section.number("unconnected", yard.unconnected, 0, kMaxVehicles);
+  section.number("pedestrians", yard.pedestrians, 0, 5000);
+  section.number("truck_share", yard.truck_share, 0, 1);
+  scenario.yard = yard;
+}
+
 void read_trace(TomlSection& section, const Path& folder, Scenario& scenario) {
   TraceSpec trace = scenario.trace.value_or(TraceSpec{});
   for (const std::string& file : section.texts("city")) trace.city = folder / file;
@@ -133,6 +144,7 @@ LiarSpec read_liars(TomlSection& section) {
   section.number("count", liar.count, 0, kMaxVehicles);
   section.choice("cast", liar.cast, kCasts);
   section.number("within_m", liar.within_m, 10, 50);
+  section.number("room_m", liar.room_m, 0, 10);
   section.choice("cue", liar.cue, kCues);
   section.number("start_s", liar.start_s, 0, kMaxSeconds);
   section.number("spread_s", liar.spread_s, 0, kMaxSeconds);
@@ -170,6 +182,7 @@ void read_document(const toml::table& document, const Path& folder, int bases_le
     top.table("city", [&](TomlSection& section) { read_grid(section, scenario.grid); });
     top.table("traffic", [&](TomlSection& section) { read_traffic(section, scenario.traffic); });
     top.table("hot_spot", [&](TomlSection& section) { read_hot_spot(section, scenario); });
+    top.table("yard", [&](TomlSection& section) { read_yard(section, scenario); });
     top.table("trace", [&](TomlSection& section) { read_trace(section, folder, scenario); });
     top.table("sensors", [&](TomlSection& section) { read_sensors(section, folder, scenario.sensors); });
     std::vector<SensorSpec> makes;
@@ -205,6 +218,8 @@ std::optional<std::string_view> fault_in(const Scenario& scenario) {
     }
     if (scenario.grid.districts > 1) return "a trace is one district";
   }
+  if (scenario.yard && (scenario.trace || scenario.grid.districts > 1))
+    return "a yard needs a generated city of one district";
   float shares = 0;
   for (const SensorSpec& make : scenario.makes) shares += make.share;
   if (shares > 1.001F) return "the shares of the makes add up to more than 1";

@@ -46,6 +46,16 @@ struct HotSpotSpec {
   int pedestrians = 0;
 };
 
+// Its vehicles are besides the streets', and are counted apart in place of the hot spot's.
+struct YardSpec {
+  float length_m = 200;  // Along the lanes.
+  float width_m = 150;
+  int connected = 1000;
+  int unconnected = 0;
+  int pedestrians = 600;
+  float truck_share = 0.2F;
+};
+
 // SUMO floating-car data in place of the grid and its traffic.
 struct TraceSpec {
   std::filesystem::path city;
@@ -121,6 +131,7 @@ struct LiarSpec {
   LieKind lie = LieKind::kHidden;
   ObjectClass target = ObjectClass::kTruck;
   float within_m = 40;
+  float room_m = 2.5F;  // Between a phantom and everything real.
   Cue cue = Cue::kAny;
 
   float start_s = 5;  // Each liar starts to look for a target at a time drawn from start_s + [0, spread_s).
@@ -152,6 +163,7 @@ struct Scenario {
   GridSpec grid;
   TrafficSpec traffic;
   std::optional<HotSpotSpec> hot_spot;
+  std::optional<YardSpec> yard;
   std::optional<TraceSpec> trace;
   SensorSpec sensors;  // Of every vehicle that `makes` leave.
   std::vector<SensorSpec> makes;
