@@ -127,9 +127,11 @@ void Replica::propose(Changes changes) {
     copy_.advance({promise_, copy_.version().sequence, copy_.version().round + 1}, changes);
     store(Write::kHold, std::move(changes));
   }
+  const bool ends_rest = is_idle(leading, context_.now);
   leading.last_proposed = context_.now;
   start_commit(leading, true);
   leading.pending->to_confirm = to_confirm;
+  leading.pending->ends_rest = ends_rest;
   progress(leading);
 }
 
@@ -216,9 +218,12 @@ void Replica::replicate(Leading& leading) {
       leading.peers.size() > kActiveFollowers &&
       std::ranges::all_of(std::span(leading.peers).first(kActiveFollowers),
                           [this](const Peer& peer) { return peer.is_late(context_.now); });
+  const std::size_t in_reserve = leading.pending && leading.pending->ends_rest ? 1 : 0;
+  const auto asked =
+      std::span(leading.peers).first(std::min(leading.active + in_reserve, leading.peers.size()));
   for (Peer& peer : leading.peers) {
     const bool is_successor = leading.handing && leading.handing->to == peer.node;
-    const bool is_needed = contains(peers(), peer.node, &Peer::node) || is_overdue || is_changing ||
+    const bool is_needed = contains(asked, peer.node, &Peer::node) || is_overdue || is_changing ||
                            is_successor || peer.awaits_admission();
     const bool has_disk = peer.fitness != Fitness::kFailedDisk;
     const bool is_called = leading.roll_call && !leading.roll_call->has_heard(peer);

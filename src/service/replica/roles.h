@@ -59,6 +59,7 @@ struct Leading {
     bool proposed = false;    // The host's, not the register's own.
     bool to_confirm = false;  // The host hears of it only after one more,
     bool confirms = false;    // in which a quorum writes down that it was committed.
+    bool ends_rest = false;   // The followers were last asked up to a pulse ago, so one may be gone.
   };
   struct Handing {
     NodeId to{};
