@@ -129,6 +129,27 @@ TEST_F(TwoTakeovers, FreeNoHiderOfAPersonWhoCameBetweenThem) {
   EXPECT_TRUE(std::ranges::any_of(liar().dossier.pairs, &trust::Pair::sudden));
 }
 
+// The parameter is the number of rounds between the liar's sightings of its phantom.
+class BrokenJudging : public testing::TestWithParam<int>, protected Junction {};
+
+TEST_P(BrokenJudging, ChargesNoVehicleWithAnothersSightingsWhereItOnceHadAGhost) {
+  // The liar has lost its weight before its phantom appears.
+  liar().tamper = [this](Report& report, int round) {
+    hide(report, kTruck);
+    if (round >= 60 && round % GetParam() == 0) report.objects.push_back(phantom(kEmptyPlace));
+  };
+  drivers.at("a").tamper = [this](Report& report, int round) {
+    if (round == 60) report.objects.push_back(phantom(kEmptyPlace, "a"));
+    judging = round <= 60 || round % 3 != 1;
+  };
+  drivers.at("b").tamper = [this](Report&, int) { judging = true; };
+  run(6s);
+  ASSERT_TRUE(liar().dossier.stamp().down_weighted());
+  run(10s);
+  EXPECT_GT(drivers.at("a").dossier.stamp().trust, 0.75F);
+}
+
+INSTANTIATE_TEST_SUITE_P(SteadyOrFlashing, BrokenJudging, testing::Values(1, 2, 5));
 INSTANTIATE_TEST_SUITE_P(OrAfterASilence, LastList, testing::Bool());
 
 }  // namespace

@@ -48,6 +48,12 @@ bool has(const LastList& list, const Look& look) {
   return false;
 }
 
+// A vehicle answers for the latest sighting of what it has dropped and no witness sees. One that is newer
+// than the list is another vehicle's.
+bool is_anothers_claim(const LastList& list, const Look& look) {
+  return look.others.seen == 0 && look.unheard_seen < 2 && look.age_s + kReportS < list.age_s;
+}
+
 // For each place in a list, the object that came from it, if any.
 using Seats = std::vector<std::optional<Origin>>;
 
@@ -129,7 +135,7 @@ void recall(const LastList& list, std::span<Look> looks, Vec2 sensor) {
                norm(look.reference.position - sensor) <= kJudgedRangeM) {
       const Origin origin(list, look, kManoeuvreMps2);
       if (std::ranges::any_of(to_be_had, [&](std::size_t place) { return origin.may_be(list, place); }))
-        look.before = has(list, look) ? Before::kListed : Before::kPerhaps;
+        look.before = has(list, look) && !is_anothers_claim(list, look) ? Before::kListed : Before::kPerhaps;
     }
   }
 }
