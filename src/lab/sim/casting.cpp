@@ -70,7 +70,7 @@ std::vector<Body> roadside_posts(const RoadsideSpec& spec, const Snapshot& snaps
 bool Witnesses::sees_clearly(const Snapshot& snapshot, const Body& viewer, const Body& target,
                              Sight& sight) const {
   const Rig rig = rig_of(viewer);
-  return rig.sees_clearly(viewer, target, 1) &&
+  return rig.sees_clearly(sky_, viewer, target, 1) &&
          sight.visible_share(snapshot, viewer, target) >= kClearlyVisible;
 }
 

@@ -33,6 +33,7 @@ class Witnesses {
 
   void exclude(const Ring& ring) { liars_.insert(ring.members.begin(), ring.members.end()); }
   void add_roadside(const Body& post) { roadside_.push_back(post); }
+  void set_sky(const Sky& sky) { sky_ = sky; }
   bool is_honest(BodyId vehicle) const { return !liars_.contains(vehicle); }
   bool sees_clearly(const Snapshot& snapshot, const Body& viewer, const Body& target, Sight& sight) const;
   // Whether two independent honest vehicles do. The target need not be real.
@@ -44,6 +45,7 @@ class Witnesses {
   }
 
   const Rigs& rigs_;
+  Sky sky_;
   std::vector<Body> roadside_;
   absl::flat_hash_set<BodyId> liars_;
 };

@@ -86,7 +86,7 @@ void District::place_roadside(std::vector<TrueVehicle>& joined) {
     witnesses_.add_roadside(post);
     if (!owns(post.id)) continue;
     const Rig rig = rigs_.of_roadside(post.id);
-    joined.push_back({.name = name_of(post.id), .thinned = rig.make->thinned});
+    joined.push_back({.name = name_of(post.id), .thinned = rig.thinned});
     reporters_.emplace_back(joined.back(), post.id, rig, scenario_.radio, nullptr, seed_).mount_on(post);
   }
 }
@@ -94,7 +94,7 @@ void District::place_roadside(std::vector<TrueVehicle>& joined) {
 void District::enrol(BodyId vehicle, std::vector<TrueVehicle>& joined) {
   const Rig rig = rigs_.of(vehicle);
   const auto add = [&](TrueVehicle identity, const Plot* plot) {
-    identity.thinned = rig.make->thinned;
+    identity.thinned = rig.thinned;
     joined.push_back(identity);
     reporters_.emplace_back(std::move(identity), vehicle, rig, scenario_.radio, plot, seed_);
   };
@@ -129,7 +129,9 @@ bool District::advance(std::int64_t step, std::vector<Workspace>& workspaces, Tr
     if (owns(body.id)) enrol(body.id, truth.joined);
   }
 
-  const Moment moment{snapshot_, step, truth.time, seed_};
+  const Moment moment{snapshot_, step, truth.time, seed_,
+                      Sky(scenario_.weather, static_cast<float>(step) * kStepS)};
+  witnesses_.set_sky(moment.sky);
   for_each_in_parallel(plots_, workspaces,
                        [&](Plot& plot, Workspace& workspace) { plot.advance(moment, workspace.sight); });
   for_each_in_parallel(reporters_, workspaces, [&](Reporter& reporter, Workspace& workspace) {

@@ -21,6 +21,7 @@ constexpr float kLaneChangeFromMps = 6;
 constexpr float kLaneChangeRoomM = 130;  // Before the lane's end: more than anyone claims from.
 constexpr int kHotSpotSlack = 10;        // More exchanges vehicles faster, and holds their number less well.
 constexpr float kLoopSpareM = 40;        // Room for the two longest vehicles.
+constexpr float kWidestHalfM = 25;       // Of a street.
 constexpr float kFarM = 1000;
 
 float room_for(const Body& body) { return body.size.length + kStandingGapM + 0.2F; }
@@ -31,6 +32,8 @@ Drivers::Drivers(const StreetPlan& plan, const Scenario& scenario, BodyId first_
     : graph_(plan, scenario.has_gates() ? std::optional(scenario.hot_spot->radius_m) : std::nullopt),
       queues_(graph_.lanes.size()),
       crossings_(graph_.signals.size()),
+      middle_(plan.junctions[plan.middle_junction].centre),
+      main_roads_(scenario.traffic.main_roads),
       next_id_(first_id),
       random_(random) {
   const TrafficSpec& traffic = scenario.traffic;
@@ -43,11 +46,12 @@ Drivers::Drivers(const StreetPlan& plan, const Scenario& scenario, BodyId first_
 }
 
 void Drivers::populate(int count, bool connected, bool in_hot_spot, float truck_share) {
-  std::vector<LaneId> tickets;  // One for each 10 m of lane.
+  std::vector<LaneId> tickets;  // One for each 10 m of a quiet lane.
   for (LaneId id = 0; id < std::ssize(queues_); ++id) {
     const Lane& lane = graph_.lanes[id];
     if (lane.is_link() || lane.in_hot_spot != in_hot_spot) continue;
-    tickets.insert(tickets.end(), static_cast<std::size_t>(lane.path.length_m() / 10) + 1, id);
+    tickets.insert(tickets.end(), static_cast<std::size_t>(busyness_of(id) * lane.path.length_m() / 10) + 1,
+                   id);
   }
   for (int placed = 0; placed < count; ++placed) {
     Driver driver{.body = random_vehicle(truck_share, random_),
@@ -66,6 +70,11 @@ void Drivers::populate(int count, bool connected, bool in_hot_spot, float truck_
   }
 }
 
+float Drivers::busyness_of(LaneId lane) const {
+  const Pose start = graph_.lanes[lane].path.at(0);
+  return std::abs(cross(start.position - middle_, start.facing)) < kWidestHalfM ? main_roads_ : 1;
+}
+
 void Drivers::space_out(LaneId lane) {
   Queue& queue = queues_[lane];
   random_.shuffle(queue.drivers);
@@ -80,7 +89,8 @@ void Drivers::space_out(LaneId lane) {
 
 void Drivers::choose_exit(LaneId lane, Driver& driver) {
   const std::size_t exits = graph_.lanes[lane].exits.size();
-  driver.first_exit = exits > 1 && random_.chance(kTurnShare) ? 1 + random_.below(exits - 1) : 0;
+  driver.first_exit =
+      exits > 1 && random_.chance(kTurnShare / busyness_of(lane)) ? 1 + random_.below(exits - 1) : 0;
 }
 
 void Drivers::switch_signals(double time_s) {

@@ -42,6 +42,7 @@ class Drivers {
   };
 
   void populate(int count, bool connected, bool in_hot_spot, float truck_share);
+  float busyness_of(LaneId lane) const;
   void space_out(LaneId lane);
   void switch_signals(double time_s);
   void drive(LaneId lane, std::size_t index);
@@ -56,6 +57,8 @@ class Drivers {
   std::vector<Queue> queues_;
   std::vector<Crossing> crossings_;
   std::array<int, 2> hot_spot_surplus_{};  // Of unconnected and connected vehicles, over the scenario's.
+  Vec2 middle_;                            // Where the main roads cross.
+  float main_roads_;
   BodyId next_id_;
   Random random_;
 };

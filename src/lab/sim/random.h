@@ -31,6 +31,8 @@ enum class Stream : std::uint8_t {
   kTruck,
   kRoadside,
   kYard,
+  kSender,
+  kSpray,
 };
 
 // SplitMix64.

@@ -42,12 +42,13 @@ void Reporter::step(const Moment& moment, const Plane& plane, const Witnesses& w
   const std::span<const Sighting> sightings = sensor_.perceive(moment, *self, rig.phase, workspace);
   if (note_clear_views && !identity_.liar) {
     for (const Sighting& sighting : sightings) {
-      if (rig.sees_clearly(*self, *sighting.body, sighting.visible))
+      if (rig.sees_clearly(moment.sky, *self, *sighting.body, sighting.visible))
         clear_views_.push_back(sighting.body->id);
     }
   }
   const bool forged =
       forger_ && forger_->forge(*self, static_cast<float>(seconds(rig.phase)), sensor_, workspace.perception);
+  sensor_.strip(workspace.perception);
   // Between a slow sender's reports, its last one stands.
   if (is_due(moment.step))
     last_carried_lie_ = transmit(moment, rig.phase, plane, workspace.perception) && forged;
@@ -59,13 +60,14 @@ void Reporter::step(const Moment& moment, const Plane& plane, const Witnesses& w
   for (int extra = 1; extra < kFloodReports; ++extra) {
     const Duration delay = rig.phase + kTruthStep * extra / kFloodReports;
     sensor_.perceive(moment, *self, delay, workspace);
+    sensor_.strip(workspace.perception);
     transmit(moment, delay, plane, workspace.perception);
   }
 }
 
 bool Reporter::is_due(std::int64_t step) const {
   const std::int64_t turn = step + body_;
-  const double rate_hz = sensor_.rig().make->rate_hz;
+  const double rate_hz = sensor_.rig().rate_hz;
   const auto sent_by = [&](std::int64_t steps) {
     return std::floor(static_cast<double>(steps) * rate_hz / 10);
   };
@@ -74,16 +76,16 @@ bool Reporter::is_due(std::int64_t step) const {
 
 bool Reporter::transmit(const Moment& moment, Duration delay, const Plane& plane,
                         const Perception& perception) {
-  const SensorSpec& make = *sensor_.rig().make;
+  const Rig& rig = sensor_.rig();
   Report report = perception.to_report(plane);
-  if (make.thinned) thinner_.thin(perception.position, report);
+  if (rig.thinned) thinner_.thin(perception.position, report);
   fading_ = radio_random_.chance(fading_ ? kFadeGoesOn : radio_.loss_share * (1 - kFadeGoesOn));
   if (fading_) return false;
   const Duration flight =
       radio_.delay_s > 0 ? from_seconds(radio_.delay_s * radio_random_.lognormal(kDelaySigma)) : Duration{};
   reports_.push_back({identity_.name, identity_.group, moment.time + delay + kProcessing + flight,
-                      std::move(report), make.make, post_ ? Station::kRoadside : Station::kVehicle,
-                      make.thinned});
+                      std::move(report), rig.make->make, post_ ? Station::kRoadside : Station::kVehicle,
+                      rig.thinned});
   return true;
 }
 

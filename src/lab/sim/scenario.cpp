@@ -23,6 +23,7 @@ constexpr std::array<std::string_view, 10> kExcuses{
 constexpr std::array<std::string_view, 5> kCues{"any", "turn_lane", "first_sight", "boundary",
                                                 "connected_target"};
 constexpr std::array<std::string_view, 3> kCasts{"anyone", "hot_spot", "weavers"};
+constexpr std::array<std::string_view, 3> kSensorKinds{"lidar", "radar", "camera"};
 constexpr std::array<std::string_view, 3> kTwins{"none", "after_silence", "alongside"};
 
 void read_class(TomlSection& section, std::string_view key, ObjectClass& kind) {
@@ -58,6 +59,7 @@ void read_traffic(TomlSection& section, TrafficSpec& traffic) {
   section.number("unconnected", traffic.unconnected, 0, kMaxVehicles);
   section.number("weavers", traffic.weavers, 0, 1000);
   section.number("truck_share", traffic.truck_share, 0, 1);
+  section.number("main_roads", traffic.main_roads, 1, 4);
   section.number("parked_per_km", traffic.parked_per_km, 0, 300);
   section.number("pedestrians_per_km", traffic.pedestrians_per_km, 0, 1000);
   section.number("cyclists_per_km", traffic.cyclists_per_km, 0, 300);
@@ -113,6 +115,8 @@ void read_sensors(TomlSection& section, const Path& folder, SensorSpec& sensors)
   if (seed >= 0) sensors.seed = static_cast<std::uint64_t>(seed);
   section.table("log", [&](TomlSection& log) { read_log(log, folder, sensors); });
   section.number("positioning", sensors.positioning, 0.01, 10);
+  section.number("canyon_error_m", sensors.canyon_error_m, 0, 50);
+  section.choice("kind", sensors.kind, kSensorKinds);
   section.number("rate_hz", sensors.rate_hz, 1, 10);
   section.flag("thinned", sensors.thinned);
   section.number("best_grade", sensors.best_grade, 0, 1);
@@ -130,6 +134,16 @@ SensorSpec read_make(TomlSection& section, const Path& folder) {
   read_sensors(section, folder, make);
   section.require(make.share > 0, "each of the makes needs a share of the vehicles");
   return make;
+}
+
+WeatherSpec read_weather(TomlSection& section) {
+  WeatherSpec spell;
+  section.choice("kind", spell.kind, kWeatherNames);
+  section.number("start_s", spell.start_s, 0, kMaxSeconds);
+  section.number("duration_s", spell.duration_s, 0.1, kMaxSeconds);
+  section.number("onset_s", spell.onset_s, 0.1, kMaxSeconds);
+  section.number("reach_m", spell.reach_m, 5, 1000);
+  return spell;
 }
 
 LiarSpec read_liars(TomlSection& section) {
@@ -188,8 +202,17 @@ void read_document(const toml::table& document, const Path& folder, int bases_le
     std::vector<SensorSpec> makes;
     if (top.tables("makes", [&](TomlSection& section) { makes.push_back(read_make(section, folder)); }))
       scenario.makes = std::move(makes);
+    top.table("senders", [&](TomlSection& section) {
+      section.number("thinned_share", scenario.senders.thinned_share, 0, 1);
+      section.number("slow_share", scenario.senders.slow_share, 0, 1);
+      section.number("candid_share", scenario.senders.candid_share, 0, 1);
+    });
+    std::vector<WeatherSpec> weather;
+    if (top.tables("weather", [&](TomlSection& section) { weather.push_back(read_weather(section)); }))
+      scenario.weather = std::move(weather);
     top.table("roadside", [&](TomlSection& section) {
       section.number("count", scenario.roadside.count, 0, 5000);
+      section.flag("every_make", scenario.roadside.every_make);
       section.number("height_m", scenario.roadside.height_m, 1, 30);
     });
     top.table("radio", [&](TomlSection& section) {

@@ -32,6 +32,7 @@ struct TrafficSpec {
   int unconnected = 60;
   int weavers = 0;  // Connected motorcycles that shuttle across a boundary between regions.
   float truck_share = 0.12F;
+  float main_roads = 1;  // The middle quay and avenue are this many times as busy as the other streets.
   float parked_per_km = 60;
   float pedestrians_per_km = 120;
   float cyclists_per_km = 15;
@@ -74,6 +75,8 @@ struct DetectorLogSpec {
   bool tracker = true;
 };
 
+enum class SensorKind : std::uint8_t { kLidar, kRadar, kCamera };
+
 // One make of sensor. Grade 0 is the best that a production tracker may be taken to be, and 1 is a research
 // detector.
 struct SensorSpec {
@@ -82,8 +85,10 @@ struct SensorSpec {
   std::optional<std::uint64_t> seed;   // Draws the families, in place of the scenario's.
   std::optional<DetectorLogSpec> log;  // Its misses, ghosts and errors replace the families' own.
   float positioning = 1;               // A factor on the errors of a vehicle's own position and heading.
+  SensorKind kind = SensorKind::kLidar;
   float rate_hz = 10;
   bool thinned = false;
+  float canyon_error_m = 0;  // Of its position, on each axis, where satellites' signals bounce most.
   float best_grade = 0;
   float worst_grade = 0;
   int families = 6;
@@ -92,10 +97,30 @@ struct SensorSpec {
   float grouped_share = 0.05F;    // Of vehicles, which are enrolled in one of a few fleets.
 };
 
-// Fixed sensors on the pavement, of the scenario's first make.
+// Shares of the senders of every make.
+struct SendersSpec {
+  float thinned_share = 0;
+  float slow_share = 0;       // They send at 1 to 5 Hz.
+  float candid_share = 0.5F;  // They lower their range in fog and rain, and raise their sigma in a canyon.
+};
+
+enum class WeatherKind : std::uint8_t { kRain, kFog, kFogBanks, kNight, kLowSun };
+inline constexpr std::array<std::string_view, 5> kWeatherNames{"rain", "fog", "fog_banks", "night",
+                                                               "low_sun"};
+
+struct WeatherSpec {
+  WeatherKind kind = WeatherKind::kRain;
+  float start_s = 0;
+  float duration_s = 1e6;
+  float onset_s = 10;  // It takes as long to lift.
+  float reach_m = 30;  // At which it hides a car from the sensors that it troubles.
+};
+
+// Fixed sensors on the pavement.
 struct RoadsideSpec {
   int count = 0;
   float height_m = 6;
+  bool every_make = false;  // In the vehicles' shares. Otherwise all are of the first.
 };
 
 struct RadioSpec {
@@ -167,6 +192,8 @@ struct Scenario {
   std::optional<TraceSpec> trace;
   SensorSpec sensors;  // Of every vehicle that `makes` leave.
   std::vector<SensorSpec> makes;
+  SendersSpec senders;
+  std::vector<WeatherSpec> weather;
   RoadsideSpec roadside;
   RadioSpec radio;
   std::vector<LiarSpec> liars;

@@ -7,6 +7,7 @@ namespace {
 const Drift kObjectDrift(3.5F);
 const Drift kVelocityDrift(0.7F);
 const Drift kHeadingDrift(15);
+const Drift kCanyonDrift(20);
 
 constexpr float kJitterShare = 0.25F;        // Of an object's error, which is new in each frame.
 constexpr float kMostMissesStarted = 0.25F;  // For each frame detected. Worse odds make runs longer instead.
@@ -21,6 +22,13 @@ constexpr float kSharedGhostSquareM = 40;
 constexpr int kSharedGhostSpots = 8;
 constexpr float kSharedGhostsPerFrame = 0.003F;  // In each square.
 constexpr float kSharedGhostSeenShare = 0.55F;
+
+// In the wet, a fast vehicle throws up plumes that follow it, and that many sensors take for an object.
+constexpr float kSprayFromMps = 7;
+constexpr float kPlumesPerFrameAndM = 0.0015F;                       // For each metre of its length.
+constexpr std::array<float, 3> kPlumeSeenShare{0.7F, 0.05F, 0.25F};  // By a lidar, a radar and a camera.
+constexpr std::array<float, 3> kRainFactors{3, 1.3F, 2.5F};
+const RunLength kPlumeRun(2, 0.7F);
 
 // Objects are placed worse when they are far, long or partly hidden. About 1 on average.
 float error_growth(const Sighting& sighting) {
@@ -63,6 +71,8 @@ std::span<const Sighting> Sensor::perceive(const Moment& moment, const Body& sel
   Perception& perception = workspace.perception;
   perception.report.measured = moment.time + delay + rig_.clock_offset;
   locate(self, delay_s, perception);
+  const SensorKind kind = rig_.make->kind;
+  rain_factor_ = std::lerp(1.0F, kRainFactors[raw(kind)], moment.sky.wetness());
   const std::span<const Sighting> sightings =
       workspace.sight.survey(moment.snapshot, self, rig_.family->range_m);
   if (logged_) {
@@ -71,7 +81,17 @@ std::span<const Sighting> Sensor::perceive(const Moment& moment, const Body& sel
     detect_all(moment, self, delay_s, sightings, workspace);
   }
   perception.keep_nearest(rig_.nearest_40 ? kShortList : kMaxDetections - 2);
+  float& range_m = perception.report.range_m;
+  if (rig_.candid) range_m = std::min(range_m, rig_.keenness * moment.sky.own_range_m(kind, self.position));
   return sightings;
+}
+
+void Sensor::strip(Perception& perception) const {
+  if (rig_.family->gives_boxes) return;
+  for (Detection& object : perception.report.objects) {
+    object.size = {};
+    object.heading_deg.reset();
+  }
 }
 
 void Sensor::detect_all(const Moment& moment, const Body& self, float delay_s,
@@ -84,13 +104,16 @@ void Sensor::detect_all(const Moment& moment, const Body& self, float delay_s,
   for (const Sighting& sighting : sightings) {
     const Body& body = *sighting.body;
     const bool faced = rig_.faces(self, body.position - self.position, sighting.distance_m);
+    if (slot_of[body.id] == 0 && (!faced || sighting.visible < 0.05F)) continue;
+    const float dimness = rig_.dimness(moment.sky, self, body);
     if (slot_of[body.id] == 0) {
-      if (!faced || sighting.visible < 0.05F) continue;
+      if (dimness > 1 + kDimnessSpread) continue;
       tracks_.push_back(start_track(moment, sighting));
       slot_of[body.id] = tracks_.size();
     }
     Track& track = tracks_[slot_of[body.id] - 1];
-    if (faced && sighting.visible >= track.hidden_below) track.in_view = moment.step;
+    if (faced && sighting.visible >= track.hidden_below && dimness <= track.dimmest)
+      track.in_view = moment.step;
     if (moment.step - track.in_view > rig_.family->coast_frames || misses(track, sighting)) continue;
     perception.add(detect(track, sighting, body.position_after(delay_s) - self.position_after(delay_s)),
                    body.id);
@@ -99,7 +122,8 @@ void Sensor::detect_all(const Moment& moment, const Body& self, float delay_s,
   std::erase_if(tracks_, [&](const Track& track) { return moment.step - track.in_view > kRememberedFrames; });
 
   raise_ghosts(moment, self);
-  report_ghosts(self, delay_s, workspace);
+  if (moment.sky.wetness() > 0) raise_spray(moment, sightings);
+  report_ghosts(moment, self, delay_s, workspace);
 }
 
 void Sensor::locate(const Body& self, float delay_s, Perception& perception) {
@@ -114,6 +138,14 @@ void Sensor::locate(const Body& self, float delay_s, Perception& perception) {
   perception.position = self.position_after(delay_s) + position_error_ * family.position_sigma_m + jump_;
   perception.heading_error_deg = rig_.mounting_error_deg + heading_error_ * family.heading_sigma_deg;
   perception.sources.clear();
+  float canyon_sigma_m = 0;
+  if (rig_.make->canyon_error_m > 0 && !is_roadside(self)) {
+    // Neighbours hear the same echoes, so a part of the error is the place's.
+    canyon_error_ = kCanyonDrift.next(canyon_error_, random_);
+    canyon_sigma_m = rig_.make->canyon_error_m * canyon_depth(self.position);
+    perception.position +=
+        (canyon_error_ * 0.85F + direction_of(self.position.x + self.position.y) * 0.75F) * canyon_sigma_m;
+  }
 
   if (is_roadside(self)) {  // It was surveyed.
     perception.position = self.position;
@@ -126,7 +158,7 @@ void Sensor::locate(const Body& self, float delay_s, Perception& perception) {
   report.heading_deg = self.heading_deg + (speed_mps < 0.5F ? 2 * random_.noise() : 0);
   report.speed_mps = std::max(0.0F, speed_mps + 0.05F * random_.noise());
   if (is_roadside(self)) report.heading_deg = report.speed_mps = 0;
-  report.sigma_m = family.position_sigma_m;
+  report.sigma_m = std::max(family.position_sigma_m, rig_.candid ? canyon_sigma_m : 0);
   report.size = self.size;
   report.range_m = family.range_m;
   report.fov_deg = rig_.fov_deg;
@@ -147,6 +179,9 @@ Sensor::Track Sensor::start_track(const Moment& moment, const Sighting& sighting
               .miss_frames = moment.step > 0 ? static_cast<float>(family.confirm_frames) : 0,
               .in_view = moment.step - family.coast_frames - 1,
               .shown = sighting.body->kind};
+  Random luck(moment.seed, Stream::kDifficulty, track.body, rig_.phase.count());
+  track.dimmest = 1 + luck.uniform(-kDimnessSpread, kDimnessSpread);
+  track.unclassed = luck.chance(family.unclassed_share);
   const float odds = miss_odds(track, sighting);
   if (random_.chance(odds / (1 + odds)))
     track.miss_frames += family.miss_run(sighting.body->kind).draw(random_);
@@ -155,8 +190,10 @@ Sensor::Track Sensor::start_track(const Moment& moment, const Sighting& sighting
 
 float Sensor::miss_odds(const Track& track, const Sighting& sighting) const {
   const float hidden = std::max(0.0F, kClearlyVisible - sighting.visible);
-  return rig_.family->miss_odds(sighting.body->kind, sighting.distance_m) * track.difficulty *
-         (1 + 60 * hidden * hidden);
+  const Body& body = *sighting.body;
+  const bool stands = body.kind == ObjectClass::kPedestrian && body.velocity == Vec2{};
+  return rig_.family->miss_odds(body.kind, sighting.distance_m) * track.difficulty *
+         (1 + 60 * hidden * hidden) * rain_factor_ * (stands ? rig_.family->standing_person_odds : 1);
 }
 
 // Runs of misses alternate with runs of detections, at rates that give the odds.
@@ -189,20 +226,24 @@ Detection Sensor::detect(Track& track, const Sighting& sighting, Vec2 offset) {
   const bool aimless = SensorFamily::is_small(body.kind) && norm_squared(body.velocity) < 0.25F;
   const float doubt = 0.5F - 0.25F * sighting.visible + sighting.distance_m / 300 - 0.2F;
   const Vec2 jitter = random_.noise_2d();
+  const Vec2 error = track.error + jitter * kJitterShare;
+  const Vec2 by_range =
+      right_of(offset) * (error.x * family.sigma_per_m.x) + offset * (error.y * family.sigma_per_m.y);
+  const float by_range_sigma_m = norm(family.sigma_per_m) * sighting.distance_m;
   return {.id = track.id,
-          .kind = track.shown,
-          .offset = offset + (track.error + jitter * kJitterShare) * (sigma_m * track.error_scale),
+          .kind = track.unclassed ? ObjectClass::kUnknown : track.shown,
+          .offset = offset + error * (sigma_m * track.error_scale) + by_range,
           .velocity = body.velocity + track.velocity_error * family.velocity_sigma_mps,
           .heading_deg = body.heading_deg + track.velocity_error.x * (aimless ? 50.0F : 3.0F),
           .size = {body.size.length * track.size_scale, body.size.width * (1 + track.size_scale) / 2,
                    body.size.height * (1 + track.size_scale) / 2},
-          .sigma_m = sigma_m,
+          .sigma_m = std::max(sigma_m, by_range_sigma_m),
           .confidence = std::clamp(1 - doubt * track.error_scale + 0.04F * jitter.x, 0.2F, 1.0F)};
 }
 
 void Sensor::raise_ghosts(const Moment& moment, const Body& self) {
   const SensorFamily& family = *rig_.family;
-  const float births = family.ghosts_per_frame * rig_.wear / family.ghost_run.mean();
+  const float births = family.ghosts_per_frame * rig_.wear * rain_factor_ / family.ghost_run.mean();
   for (int left = static_cast<int>(births + random_.uniform()); left > 0; --left) {
     // Most are beside the road. Some are reflections, which keep pace with the vehicle.
     const Vec2 offset = direction_of(self.heading_deg + random_.uniform(-0.5F, 0.5F) * rig_.fov_deg) *
@@ -228,6 +269,21 @@ void Sensor::raise_ghosts(const Moment& moment, const Body& self) {
   }
 }
 
+void Sensor::raise_spray(const Moment& moment, std::span<const Sighting> sightings) {
+  for (const Sighting& sighting : sightings) {
+    const Body& body = *sighting.body;
+    if (sighting.visible < 0.3F || norm(body.velocity) < kSprayFromMps) continue;
+    Random plume(moment.seed, Stream::kSpray, body.id, moment.step);
+    if (!plume.chance(kPlumesPerFrameAndM * body.size.length * moment.sky.wetness()) ||
+        !random_.chance(kPlumeSeenShare[raw(rig_.make->kind)]))
+      continue;
+    const Vec2 place = body.position - body.facing * (body.size.length / 2 + plume.uniform(2, 8));
+    const ObjectClass kind = plume.chance(0.5F) ? ObjectClass::kUnknown : ghost_class(plume);
+    const float frames = kPlumeRun.draw(plume);
+    raise_ghost(kind, place, body.velocity * plume.uniform(0.3F, 1), frames);
+  }
+}
+
 void Sensor::raise_ghost(ObjectClass kind, Vec2 place, Vec2 velocity, float frames) {
   Ghost& ghost = ghosts_.emplace_back(Ghost{.body = {.position = place,
                                                      .velocity = velocity,
@@ -240,7 +296,7 @@ void Sensor::raise_ghost(ObjectClass kind, Vec2 place, Vec2 velocity, float fram
   ghost.body.face(random_.direction());
 }
 
-void Sensor::report_ghosts(const Body& self, float delay_s, Workspace& workspace) {
+void Sensor::report_ghosts(const Moment& moment, const Body& self, float delay_s, Workspace& workspace) {
   const SensorFamily& family = *rig_.family;
   for (Ghost& ghost : ghosts_) {
     Body& body = ghost.body;
@@ -249,7 +305,7 @@ void Sensor::report_ghosts(const Body& self, float delay_s, Workspace& workspace
         body.position_after(delay_s) - self.position_after(delay_s) + ghost.error * family.object_sigma_m;
     const float distance_m = norm(offset);
     if (distance_m < family.range_m && rig_.faces(self, offset, distance_m) &&
-        !workspace.sight.behind_wall(offset)) {
+        !workspace.sight.behind_wall(offset) && rig_.dimness(moment.sky, self, body) < 1) {
       workspace.perception.add(
           {body.id, body.kind, offset, body.velocity + ghost.error * family.velocity_sigma_mps,
            body.heading_deg, body.size, family.object_sigma_m, ghost.confidence},

@@ -13,6 +13,7 @@ struct Moment {
   std::int64_t step = 0;
   WallTime time;
   std::uint64_t seed = 0;  // The district's.
+  Sky sky;
 
   float elapsed_s() const { return static_cast<float>(step) * kStepS; }
 };
@@ -35,6 +36,9 @@ class Sensor {
   std::span<const Sighting> perceive(const Moment& moment, const Body& self, Duration delay,
                                      Workspace& workspace);
 
+  // Takes out of the list what its make does not give.
+  void strip(Perception& perception) const;
+
   const Rig& rig() const { return rig_; }
   std::uint32_t new_track_id() { return next_track_id_++; }
 
@@ -46,8 +50,10 @@ class Sensor {
     Vec2 velocity_error;
     float error_scale = 1;
     float size_scale = 1;
-    float difficulty = 1;      // Multiplies the odds of a miss.
-    float hidden_below = 0;    // The visible share under which it is lost.
+    float difficulty = 1;    // Multiplies the odds of a miss.
+    float hidden_below = 0;  // The visible share under which it is lost.
+    float dimmest = 1;       // Beyond this, the weather hides it.
+    bool unclassed = false;
     float miss_frames = 0;     // Left in the present run.
     std::int64_t in_view = 0;  // The latest step in which it was.
     std::int16_t confused_frames = 0;
@@ -68,8 +74,9 @@ class Sensor {
   bool misses(Track& track, const Sighting& sighting);
   Detection detect(Track& track, const Sighting& sighting, Vec2 offset);
   void raise_ghosts(const Moment& moment, const Body& self);
+  void raise_spray(const Moment& moment, std::span<const Sighting> sightings);
   void raise_ghost(ObjectClass kind, Vec2 place, Vec2 velocity, float frames);
-  void report_ghosts(const Body& self, float delay_s, Workspace& workspace);
+  void report_ghosts(const Moment& moment, const Body& self, float delay_s, Workspace& workspace);
 
   Rig rig_;
   Random random_;
@@ -81,6 +88,8 @@ class Sensor {
   float heading_error_;
   Vec2 jump_;  // Of its position, as when satellites' signals bounce.
   int jump_frames_ = 0;
+  Vec2 canyon_error_;      // In standard deviations.
+  float rain_factor_ = 1;  // Multiplies its misses and ghosts now.
   std::optional<LoggedDetector> logged_;
 };
 

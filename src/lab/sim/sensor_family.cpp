@@ -77,20 +77,42 @@ SensorFamily::SensorFamily(float grade, Random random)
   position_jumps_per_frame = draw({1e-5F, 1e-4F});
 }
 
+void SensorFamily::become(SensorKind kind) {
+  if (kind == SensorKind::kRadar) {
+    for (float& odds : odds_by_range.back()) odds *= 4;
+    standing_person_odds = 5;
+    unclassed_share = 0.3F;
+    gives_boxes = false;
+    ghosts_per_frame *= 4;
+    range_m = 100;
+    sigma_per_m = {0.012F, 0};
+    velocity_sigma_mps *= 0.6F;
+  } else if (kind == SensorKind::kCamera) {
+    range_m = 60;
+    sigma_per_m = {0, 0.025F};
+    velocity_sigma_mps *= 2;
+    size_sigma *= 2;
+    confusions_per_frame *= 2;
+  }
+}
+
 float SensorFamily::miss_odds(ObjectClass kind, float distance_m) const {
   const bool large = kind == ObjectClass::kTruck || kind == ObjectClass::kBus;
   const auto& odds = odds_by_range[is_small(kind) ? 2 : large ? 0 : 1];
   return odds[std::min(static_cast<std::size_t>(distance_m / kOddsStepM), odds.size() - 1)];
 }
 
-bool Rig::sees_clearly(const Body& self, const Body& other, float visible) const {
+bool Rig::sees_clearly(const Sky& sky, const Body& self, const Body& other, float visible) const {
   const Vec2 offset = other.position - self.position;
   const float distance_m = norm(offset);
   return visible >= kClearlyVisible && distance_m <= clear_range_m(other.kind) &&
-         faces(self, offset, distance_m);
+         faces(self, offset, distance_m) && dimness(sky, self, other) <= 1 - kDimnessSpread;
 }
 
-Rigs::Rigs(const Scenario& scenario, std::uint64_t district_seed) : seed_(district_seed) {
+Rigs::Rigs(const Scenario& scenario, std::uint64_t district_seed)
+    : seed_(district_seed),
+      senders_(scenario.senders),
+      roadside_of_every_make_(scenario.roadside.every_make) {
   add(scenario.sensors, scenario.seed);
   for (const SensorSpec& make : scenario.makes)
     add(make, Random(scenario.seed, Stream::kMake, makes_.size()).bits());
@@ -103,6 +125,7 @@ void Rigs::add(const SensorSpec& spec, std::uint64_t run_seed) {
     Random random(spec.seed.value_or(run_seed), Stream::kFamily, index);
     const float grade = random.uniform(spec.best_grade, spec.worst_grade);
     SensorFamily& family = make.families.emplace_back(grade, random);
+    family.become(spec.kind);
     family.position_sigma_m *= spec.positioning;
     family.heading_sigma_deg *= spec.positioning;
     if (!spec.log) continue;
@@ -122,8 +145,15 @@ Rig Rigs::of(BodyId vehicle) const {
 }
 
 Rig Rigs::of_roadside(BodyId post) const {
-  const Rig drawn = draw(makes_.front(), post);
-  return {.make = drawn.make, .family = drawn.family, .wear = drawn.wear, .phase = drawn.phase};
+  const Rig drawn = roadside_of_every_make_ ? of(post) : draw(makes_.front(), post);
+  return {.make = drawn.make,
+          .family = drawn.family,
+          .wear = drawn.wear,
+          .phase = drawn.phase,
+          .rate_hz = drawn.rate_hz,
+          .thinned = drawn.thinned,
+          .candid = drawn.candid,
+          .keenness = drawn.keenness};
 }
 
 Rig Rigs::draw(const Make& make, BodyId vehicle) const {
@@ -139,6 +169,13 @@ Rig Rigs::draw(const Make& make, BodyId vehicle) const {
   rig.clock_offset = from_seconds(random.noise() * rig.family->clock_sigma_s);
   rig.phase = Duration{random.below(kTruthStep.count())};
   if (random.chance(make.spec.grouped_share)) rig.fleet = 1 + static_cast<int>(random.below(kFleets));
+
+  Random sender(seed_, Stream::kSender, vehicle);
+  rig.thinned = sender.chance(senders_.thinned_share) || make.spec.thinned;
+  const float slow_hz = std::array{1.0F, 2.0F, 3.0F, 5.0F}[sender.below(4)];
+  rig.rate_hz = sender.chance(senders_.slow_share) ? slow_hz : make.spec.rate_hz;
+  rig.candid = sender.chance(senders_.candid_share);
+  rig.keenness = sender.uniform(0.8F, 1.2F);
   return rig;
 }
 

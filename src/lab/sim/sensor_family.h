@@ -7,7 +7,7 @@
 #include "sim/body.h"
 #include "sim/detector_log.h"
 #include "sim/random.h"
-#include "sim/scenario.h"
+#include "sim/sky.h"
 
 namespace harborline::sim {
 
@@ -27,6 +27,9 @@ class RunLength {
 
 struct SensorFamily {
   SensorFamily(float grade, Random random);
+
+  // It is drawn as a lidar.
+  void become(SensorKind kind);
 
   // Frames missed for each frame detected, in clear view.
   float miss_odds(ObjectClass kind, float distance_m) const;
@@ -56,6 +59,12 @@ struct SensorFamily {
   float heading_sigma_deg = 0;
   float clock_sigma_s = 0;
 
+  // More error of an object's place for each metre of range: x across the line of sight, and y along it.
+  Vec2 sigma_per_m;
+  float standing_person_odds = 1;  // Multiplies the odds of missing one.
+  float unclassed_share = 0;       // Of tracks.
+  bool gives_boxes = true;
+
   float id_switches_per_frame = 0;  // For each track.
   float confusions_per_frame = 0;
   float position_jumps_per_frame = 0;
@@ -75,12 +84,19 @@ struct Rig {
   float mounting_error_deg = 0;
   Duration clock_offset{};
   Duration phase{};  // Of its reports within a step.
-  int fleet = 0;     // From 1, or 0 when it is alone in its group.
+  float rate_hz = 10;
+  bool thinned = false;
+  bool candid = false;
+  float keenness = 1;  // Multiplies its reach in bad weather.
+  int fleet = 0;       // From 1, or 0 when it is alone in its group.
 
   bool faces(const Body& self, Vec2 offset, float distance_m) const {
     return dot(self.facing, offset) >= fov_cosine * distance_m - 1e-3F;
   }
-  bool sees_clearly(const Body& self, const Body& other, float visible) const;
+  float dimness(const Sky& sky, const Body& self, const Body& other) const {
+    return sky.dimness(make->kind, self, other) / keenness;
+  }
+  bool sees_clearly(const Sky& sky, const Body& self, const Body& other, float visible) const;
 };
 
 inline constexpr int kFleets = 4;
@@ -92,7 +108,7 @@ class Rigs {
   Rigs(const Scenario& scenario, std::uint64_t district_seed);
 
   Rig of(BodyId vehicle) const;
-  // Of the first make. It looks all round, and is alone in its group.
+  // It looks all round, and is alone in its group.
   Rig of_roadside(BodyId post) const;
 
  private:
@@ -105,6 +121,8 @@ class Rigs {
   Rig draw(const Make& make, BodyId vehicle) const;
 
   std::uint64_t seed_;
+  SendersSpec senders_;
+  bool roadside_of_every_make_;
   std::vector<Make> makes_;
 };
 
