@@ -53,7 +53,7 @@ void measure(Arguments arguments) {
   std::optional<OutputFile> json;
   if (!arguments.json.empty()) json.emplace(arguments.json);
   run_cells(chosen_cells(arguments), arguments.method, [&](const Result& result) {
-    fmt::print("{}", text_of(result, arguments.most_listed));
+    fmt::print("{}", text_of(result, arguments.most_listed, arguments.sizes.apart));
     std::fflush(stdout);
     if (!json) return;
     json->write(json_of(result).dump() + "\n");
@@ -79,6 +79,7 @@ void add_sizes(CLI::App& app, Sizes& sizes) {
   app.add_option("--slow", sizes.slow_share, "The share that send at 1 to 5 Hz")->check(CLI::Range(0.0, 1.0));
   app.add_option("--roadside", sizes.roadside, "Roadside sensors in each recording")
       ->check(CLI::Range(0, 5000));
+  app.add_flag("--apart", sizes.apart, "Give each make, way of sending and view apart, and list late liars");
   Weather& weather = sizes.weather;
   app.add_option("--fog", weather.fog_m, "Metres that sensors see in fog")->check(CLI::Range(0.0, 100.0));
   app.add_option("--night", weather.night_m, "Metres at which cameras lose pedestrians")

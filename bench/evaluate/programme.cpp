@@ -4,6 +4,8 @@
 
 #include <regex>
 
+#include "evaluate/conditions.h"
+
 namespace harborline::evaluate {
 namespace {
 
@@ -48,6 +50,17 @@ std::vector<Row> rows(const Sizes& sizes) {
   rows.push_back({"town/mixed",
                   {.settings = {"sensors.make = 'production'\n"
                                 "makes = [{make = 'research', share = 0.25, best_grade = 1}]"}}});
+  for (const std::string_view name : kConditions) {
+    const std::string conditions(name);
+    rows.push_back({"fleet/simulator/" + conditions, {.scenario = "mixed-fleet", .conditions = conditions}});
+    if (name == "yard") continue;
+    rows.push_back({"fleet/raycast/" + conditions,
+                    {.source = Source::kRaycast,
+                     .thinned_share = 0.4F,
+                     .slow_share = 0.25F,
+                     .roadside = 8,
+                     .conditions = conditions}});
+  }
   if (sizes.kitti.empty()) return rows;
   for (const bool tracker : {true, false}) {
     rows.push_back({tracker ? "real/tracked" : "real/untracked",
@@ -65,9 +78,9 @@ Cell cell_of(const Row& row, bool calibrated, const Sizes& sizes) {
     order.duration_s = duration_s;
     if (order.source == Source::kSimulator)
       order.settings.insert(order.settings.end(), sizes.settings.begin(), sizes.settings.end());
-    order.thinned_share = sizes.thinned_share;
-    order.slow_share = sizes.slow_share;
-    order.roadside = sizes.roadside;
+    order.thinned_share = std::max(order.thinned_share, sizes.thinned_share);
+    order.slow_share = std::max(order.slow_share, sizes.slow_share);
+    order.roadside = std::max(order.roadside, sizes.roadside);
     order.weather = sizes.weather;
     order.true_objects = false;
     return order;
@@ -91,7 +104,8 @@ Cell cell_of(const Row& row, bool calibrated, const Sizes& sizes) {
     Order& order = cell.lies.emplace_back(run(kFirstLieSeed, index, sizes.lie_run_s)).order;
     order.scripts = scripts;
     order.liar_share = kLiarShare;
-    order.true_objects = index < kRunsWithScenes && sizes.lie_run_s <= kLongestWithScenesS;
+    order.checks_scenes = index < kRunsWithScenes && sizes.lie_run_s <= kLongestWithScenesS;
+    order.true_objects = order.checks_scenes || sizes.apart;
   }
   return cell;
 }

@@ -19,6 +19,7 @@ struct Sizes {
   float slow_share = 0;
   int roadside = 0;
   Weather weather;
+  bool apart = false;           // Every run of lies has true objects, which tell a liar's view.
   std::filesystem::path kitti;  // A checkout of AB3DMOT. With none, there are no cells of real errors.
   std::vector<int> fit_sequences{0, 2, 4, 6, 8, 10, 12, 14, 16, 17, 18, 20};
   std::vector<int> test_sequences{1, 3, 5, 7, 9, 11, 13, 15, 19};

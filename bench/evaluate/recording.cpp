@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "city/city_file.h"
+#include "evaluate/conditions.h"
 #include "evaluate/roadside.h"
 #include "evaluate/senders.h"
 #include "flatland/world.h"
@@ -29,7 +30,8 @@ sim::LiarSpec liar_called(const std::string& script) {
 
 // Casts the scripts in turn, from a place in the list that the seed decides, until there are enough liars.
 void cast_liars(const Order& order, sim::Scenario& scenario) {
-  auto left = static_cast<int>(order.liar_share * static_cast<float>(scenario.traffic.connected));
+  const int connected = scenario.traffic.connected + (scenario.yard ? scenario.yard->connected : 0);
+  auto left = static_cast<int>(order.liar_share * static_cast<float>(connected));
   for (std::size_t turn = order.seed * 17; left > 0 && !order.scripts.empty(); ++turn) {
     const std::string& script = order.scripts[turn % order.scripts.size()];
     sim::LiarSpec liar = liar_called(script);
@@ -37,6 +39,7 @@ void cast_liars(const Order& order, sim::Scenario& scenario) {
     liar.count = 1;
     if (liar.every_s == 0) liar.spread_s = kLieSpreadShare * static_cast<float>(order.duration_s);
     liar.duration_s = std::min(liar.duration_s, kLongestLieS);
+    if (scenario.yard) liar.room_m = 0.7F;  // Between two lanes.
 
     left -= 1 + liar.accomplices;
     scenario.liars.push_back(liar);
@@ -52,6 +55,7 @@ sim::Scenario scenario_for(const Order& order) {
     scenario.makes[index].seed = sim::Random(order.make_seed, sim::Stream::kMake, index).bits();
   if (order.research) scenario.sensors.best_grade = scenario.sensors.worst_grade = 1;
   if (order.roadside > 0) scenario.roadside.count = order.roadside;
+  impose(order.conditions, scenario);
   scenario.liars.clear();
   cast_liars(order, scenario);
   return scenario;
@@ -94,6 +98,18 @@ Plan plain_plan_for(const Order& order) {
           order.duration_s, order.scripts,   order.scripts.empty() ? 0 : order.liar_share};
 }
 
+raycast::Plan raycast_plan_for(const Order& order) {
+  auto plan = plain_plan_for<raycast::Plan>(order);
+  plan.mixed = !order.conditions.empty();
+  plan.jammed = order.conditions == "jam";
+  if (const auto spell = spell_of(order.conditions, order.seed, order.duration_s)) {
+    plan.climate = {static_cast<raycast::Climate::Kind>(spell->kind), spell->start_s,
+                    spell->start_s + spell->duration_s, spell->onset_s, spell->reach_m};
+  }
+  plan.climate.echoes = order.conditions == "canyon";
+  return plan;
+}
+
 template <class World>
 class Generated final : public Recording {
  public:
@@ -131,7 +147,7 @@ std::string Order::key() const {
   const std::string all = fmt::format("{} {} {} {} {} {} {} {} {} {} {} {}", raw(source), research, seed,
                                       make_seed, duration_s, fmt::join(scripts, ","), liar_share, scenario,
                                       fmt::join(settings, "\n"), thinned_share, slow_share, true_objects);
-  return fmt::format("{}-{:016x}", seed, std::hash<std::string>{}(all) + roadside);
+  return fmt::format("{}-{:016x}", seed, std::hash<std::string>{}(all + conditions) + roadside);
 }
 
 std::unique_ptr<Recording> make_recording(const Order& order) {
@@ -139,7 +155,7 @@ std::unique_ptr<Recording> make_recording(const Order& order) {
   if (order.source == Source::kFlatland)
     return std::make_unique<Generated<flatland::World>>(order, plain_plan_for<flatland::Plan>(order));
   if (order.source == Source::kRaycast)
-    return std::make_unique<Generated<raycast::World>>(order, plain_plan_for<raycast::Plan>(order));
+    return std::make_unique<Generated<raycast::World>>(order, raycast_plan_for(order));
   return std::make_unique<Generated<holdout::World>>(order, plan_for(order));
 }
 

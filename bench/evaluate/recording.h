@@ -25,11 +25,13 @@ struct Order {
   float liar_share = 0;
   std::string scenario = "crossroads";  // The simulator's, and lines of TOML to read after it.
   std::vector<std::string> settings;
-  float thinned_share = 0;   // Of the senders, like the next.
-  float slow_share = 0;      // They send at 1 to 5 Hz.
-  int roadside = 0;          // Fixed sensors.
-  bool true_objects = true;  // False lets a generator leave them out of the truth.
-  Weather weather;           // A trial applies it, so it is no part of the key.
+  float thinned_share = 0;    // Of the senders, like the next.
+  float slow_share = 0;       // They send at 1 to 5 Hz.
+  int roadside = 0;           // Fixed sensors.
+  bool true_objects = true;   // False lets a generator leave them out of the truth.
+  Weather weather;            // A trial applies it, so it is no part of the key.
+  std::string conditions;     // One of kConditions, for a mixed fleet.
+  bool checks_scenes = true;  // If it has true objects. No part of the key either.
 
   // A file name that no other order has.
   std::string key() const;

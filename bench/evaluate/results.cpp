@@ -68,15 +68,21 @@ std::string drives_text(const Outcome& drives) {
                      1000 * static_cast<double>(score.honest_flags) / score.driving_hours,
                      score.held_per_1000_hours(), score.honest_held) +
          counts_text("causes", count_by(drives, &Accusation::cause)) +
-         counts_text("makes", count_by(drives, &Accusation::make));
+         counts_text("makes", count_by(drives, &Accusation::make)) +
+         counts_text("sent", count_by(drives, &Accusation::cadence));
 }
 
-std::string lies_text(const Outcome& lies) {
+std::string lies_text(const Outcome& lies, bool apart) {
   if (lies.runs == 0) return "";
-  std::string text = fmt::format("  {:<36}{:>6}{:>7}{:>8}{:>8}{:>13}{:>8}{:>6}\n", "lie", "told", "in 3 s",
+  std::string text = fmt::format("  {:<40}{:>6}{:>7}{:>8}{:>8}{:>13}{:>8}{:>6}\n", "lie", "told", "in 3 s",
                                  "in 10 s", "median", "unwitnessed", "before", "held");
-  for (const auto& [script, catches] : lies.score.by_script) {
-    text += fmt::format("  {:<36}{:>6}{:>6.0f}%{:>7.0f}%{:>8.1f}{:>13}{:>8}{:>6}\n", script,
+  std::map<std::string, check::Catches> rows = lies.score.by_script;
+  if (apart) {
+    rows.insert(lies.apart.begin(), lies.apart.end());
+    for (const auto& [script, catches] : lies.score.by_script) rows["all"].merge(catches);
+  }
+  for (const auto& [script, catches] : rows) {
+    text += fmt::format("  {:<40}{:>6}{:>6.0f}%{:>7.0f}%{:>8.1f}{:>13}{:>8}{:>6}\n", script,
                         catches.times_s.size(), percent(catches.within(check::kCatchWithinS)),
                         percent(catches.within(10)),
                         catches.times_s.empty() ? NAN : check::quantile(catches.times_s, 0.5),
@@ -92,8 +98,11 @@ std::string lies_text(const Outcome& lies) {
              percent(accuracy.people_refuted), percent(accuracy.id_kept));
 }
 
-std::string cases_text(const Outcome& outcome, std::size_t most_listed) {
+std::string cases_text(const Outcome& outcome, std::size_t most_listed, bool apart) {
   std::string text;
+  for (std::size_t listed = 0; const std::string& line : outcome.late) {
+    if (apart && listed++ < most_listed) text += fmt::format("    late: {}\n", line);
+  }
   const std::span accusations(outcome.accusations);
   for (const Accusation& one : accusations.first(std::min(most_listed, accusations.size()))) {
     text += fmt::format("    {:<22}--run {} --vehicle {} --at {:.1f}", one.cause, one.seed, one.vehicle,
@@ -120,16 +129,16 @@ Json json_of(const Result& result) {
       {"lies", json_of(result.lies)}};
 }
 
-std::string text_of(const Result& result, std::size_t most_listed) {
+std::string text_of(const Result& result, std::size_t most_listed, bool apart) {
   Outcome all = result.drives;
   all.merge(result.lies);
   return fmt::format("{} ({}, {:g})\n", result.cell->name, result.contender.name(),
                      result.contender.setting) +
-         drives_text(result.drives) + lies_text(result.lies) +
+         drives_text(result.drives) + lies_text(result.lies, apart) +
          fmt::format("  CPU {:.1f} us a report; second tier {:.2f}% of pairs\n", cpu_us(all),
                      percent({all.load.second_tier, all.load.pairs})) +
          counts_text("BREACHES", breaches_in(all)) +
-         cases_text(all, result.cell->source == Source::kValidation ? 0 : most_listed);
+         cases_text(all, result.cell->source == Source::kValidation ? 0 : most_listed, apart);
 }
 
 }  // namespace harborline::evaluate

@@ -2,15 +2,20 @@
 
 #include <fmt/format.h>
 
+#include "evaluate/conditions.h"
+
 namespace harborline::evaluate {
 
 Roadside::Roadside(const Order& order, const City& city)
     : city_(city),
       scenario_{.seed = order.make_seed,
-                .sensors = {.make = fmt::format("roadside-{}", order.make_seed), .families = 1},
+                .sensors = {.make = "roadside", .families = 1},
                 .roadside = {.count = order.roadside}},
       rigs_(scenario_, order.seed),
-      workspace_(city) {}
+      workspace_(city) {
+  if (const auto spell = spell_of(order.conditions, order.seed, order.duration_s))
+    scenario_.weather = {*spell};
+}
 
 void Roadside::apply(TruthFrame& truth, std::vector<RecordedReport>& reports) {
   if (!truth.objects) return;
@@ -29,7 +34,8 @@ void Roadside::apply(TruthFrame& truth, std::vector<RecordedReport>& reports) {
           .mount_on(post);
     }
   }
-  const sim::Moment moment{snapshot_, step_++, truth.time, scenario_.seed};
+  const sim::Sky sky(scenario_.weather, static_cast<float>(step_) * sim::kStepS);
+  const sim::Moment moment{snapshot_, step_++, truth.time, scenario_.seed, sky};
   for (sim::Reporter& sensor : sensors_) {
     sensor.step(moment, city_.plane(), witnesses_, false, workspace_);
     std::ranges::move(sensor.reports(), std::back_inserter(in_flight_));

@@ -15,6 +15,7 @@ void Senders::apply(const Plane& plane, TruthFrame& truth, std::vector<RecordedR
     if (random.chance(order_.thinned_share) && !vehicle.thinned) sender.thinner.emplace();
     if (random.chance(order_.slow_share)) sender.sends_one_in = std::array{2, 3, 5, 10}[random.below(4)];
     vehicle.thinned |= sender.thinner.has_value();
+    if (vehicle.thinned && order_.conditions == "lossy") sender.loss_share = random.uniform(0.04F, 0.25F);
   }
   std::vector<RecordedReport> sent;
   sent.reserve(reports.size());
@@ -26,7 +27,7 @@ void Senders::apply(const Plane& plane, TruthFrame& truth, std::vector<RecordedR
       recorded.thinned = true;
       sender.thinner->thin(plane.to_plane(recorded.report.position), recorded.report);
     }
-    sent.push_back(std::move(recorded));
+    if (!losses_.chance(sender.loss_share)) sent.push_back(std::move(recorded));
   }
   reports = std::move(sent);
 }

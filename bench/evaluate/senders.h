@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include "evaluate/recording.h"
+#include "sim/random.h"
 #include "sim/thinner.h"
 
 namespace harborline::evaluate {
@@ -20,10 +21,12 @@ class Senders {
     std::optional<sim::Thinner> thinner;
     int sends_one_in = 1;
     int reports = 0;
+    float loss_share = 0;
   };
 
   Order order_;
   std::string make_;
+  sim::Random losses_{order_.seed};
   absl::flat_hash_map<std::string, Sender> senders_;
 };
 

@@ -3,10 +3,10 @@
 #include <fmt/format.h>
 
 #include <ctime>
-#include <set>
 
 #include "check/checker.h"
 #include "check/trust_check.h"
+#include "evaluate/facets.h"
 #include "replay/replay.h"
 
 namespace harborline::evaluate {
@@ -27,11 +27,13 @@ class Trial {
   void play(TruthFrame truth, std::vector<RecordedReport>& reports) {
     if (!start_) start_ = truth.time;
     const auto second = static_cast<float>(seconds(truth.time - *start_));
+    facets_.add(truth);
+    if (!checks_scenes()) truth.objects.reset();
     checker_.add(std::move(truth));
     for (RecordedReport& report : reports) {
       order_.weather.apply(city_.plane(), second, report);
-      makes_.try_emplace(report.vehicle, report.make);
-      if (order_.true_objects) checker_.add(report);
+      facets_.add(report);
+      if (checks_scenes()) checker_.add(report);
     }
     outcome_.reports += reports.size();
     const double began_s = thread_cpu_s();
@@ -44,7 +46,7 @@ class Trial {
     replay_.finish();
     pass_on_records();
     check::Summary summary = checker_.finish();
-    tell_makes_apart(summary);
+    tell_lies_apart(summary);
     outcome_.score = check::score_of(summary);
     outcome_.accuracy = summary.accuracy;
     outcome_.load = summary.load;
@@ -60,22 +62,38 @@ class Trial {
   void pass_on_records() {
     for (Record& record : replay_.take_records()) {
       if (const auto* flag = std::get_if<FlagRecord>(&record)) first_flags_.try_emplace(flag->vehicle, *flag);
-      if (auto* scene = std::get_if<SceneRecord>(&record); scene != nullptr && !order_.true_objects)
+      if (auto* scene = std::get_if<SceneRecord>(&record); scene != nullptr && !checks_scenes())
         scene->scene.objects = {};
       checker_.add(std::move(record));
     }
   }
 
-  void tell_makes_apart(check::Summary& summary) {
-    std::set<std::string> makes;
-    for (const auto& [vehicle, make] : makes_) makes.insert(make);
-    if (makes.size() < 2) return;
-    for (auto& [liar, lie] : summary.lies) lie.script += " by " + makes_[summary.name_of(liar)];
+  // Scores each lie alone, under its liar's name.
+  void tell_lies_apart(check::Summary summary) {
+    std::map<std::string, std::string> scripts;
+    for (auto& [liar, lie] : summary.lies)
+      scripts[summary.name_of(liar)] = std::exchange(lie.script, summary.name_of(liar));
+    for (const auto& [name, catches] : check::score_of(summary).by_script) {
+      const VehicleId liar = vehicle_id(name);
+      const std::array facets{"make " + facets_.make_of(liar), "sent " + facets_.cadence_of(liar),
+                              "view " + facets_.view_of(liar)};
+      for (const std::string& facet : facets) {
+        if (!facet.ends_with(' ')) outcome_.apart[fmt::format("{}, {}", scripts[name], facet)].merge(catches);
+      }
+      if (catches.times_s.empty() || catches.times_s.front() <= check::kCatchWithinS) continue;
+      outcome_.late.insert(fmt::format(
+          "{} after {:.1f} s ({}) --run {} --vehicle {} --at {:.1f}", scripts[name], catches.times_s.front(),
+          fmt::join(facets, ", "), order_.seed, name, second_of(check::find_in(summary.lies, liar)->start)));
+    }
   }
 
+  double second_of(WallTime time) const { return seconds(time - start_.value_or(WallTime{})); }
+  bool checks_scenes() const { return order_.true_objects && order_.checks_scenes; }
+
   Accusation accusation(const check::FalseFlag& blame) {
-    Accusation result{order_.seed, blame.vehicle, makes_[blame.vehicle],
-                      seconds(blame.time - start_.value_or(WallTime{})), blame.cause};
+    Accusation result{order_.seed, blame.vehicle, facets_.make_of(vehicle_id(blame.vehicle)),
+                      second_of(blame.time), blame.cause};
+    result.cadence = facets_.cadence_of(vehicle_id(blame.vehicle));
     const auto flag = first_flags_.find(vehicle_id(blame.vehicle));
     if (flag == first_flags_.end() || flag->second.time > blame.time + 1s) {
       result.cause = "down-weighted";
@@ -92,7 +110,7 @@ class Trial {
   replay::Replay replay_;
   check::Checker checker_;
   std::optional<WallTime> start_;
-  absl::flat_hash_map<std::string, std::string> makes_;  // By vehicle.
+  Facets facets_;
   absl::flat_hash_map<VehicleId, FlagRecord> first_flags_;
   Outcome outcome_;
 };
@@ -105,6 +123,8 @@ void Outcome::merge(const Outcome& other) {
   load.merge(other.load);
   breaches.merge(other.breaches);
   accusations.insert(accusations.end(), other.accusations.begin(), other.accusations.end());
+  for (const auto& [facet, catches] : other.apart) apart[facet].merge(catches);
+  late.insert(other.late.begin(), other.late.end());
   runs += other.runs;
   reports += other.reports;
   cpu_s += other.cpu_s;

@@ -1,6 +1,8 @@
 // One recording, played through the service and scored.
 #pragma once
 
+#include <set>
+
 #include "check/score.h"
 #include "evaluate/cache.h"
 #include "variants/contender.h"
@@ -15,6 +17,7 @@ struct Accusation {
   double at_s = 0;    // From the start of the recording.
   std::string cause;  // The flag's kind and class, or "down-weighted".
   std::optional<LatLon> place;
+  std::string cadence;
 };
 
 struct Outcome {
@@ -23,6 +26,8 @@ struct Outcome {
   check::LoadSummary load;
   check::Breaches breaches;  // Of the first four promises.
   std::vector<Accusation> accusations;
+  std::map<std::string, check::Catches> apart;  // By script and facet.
+  std::set<std::string> late;                   // A line on each liar that was not caught in time.
   std::uint64_t runs = 0;
   std::uint64_t reports = 0;
   double cpu_s = 0;  // In fusion, trust and the regions around them.

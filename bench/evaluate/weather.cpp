@@ -2,6 +2,7 @@
 
 #include "base/ramp.h"
 #include "sim/random.h"
+#include "sim/sky.h"
 
 namespace harborline::evaluate {
 namespace {
@@ -11,17 +12,6 @@ constexpr float kClearM = 100;
 constexpr float kCameraShare = 0.6F;
 constexpr float kSunDeg = 257;
 constexpr float kGlareCosine = 0.9F;
-
-// The share of a line of sight that lies in a bank.
-float share_in_banks(Vec2 from, Vec2 way, float second) {
-  constexpr int kSteps = 8;
-  float share = 0;
-  for (int step = 0; step < kSteps; ++step) {
-    const Vec2 place = from + way * ((static_cast<float>(step) + 0.5F) / kSteps);
-    share += std::sin((place.x + 2 * second) / 25) + std::sin(place.y / 31) > 0 ? 1.0F / kSteps : 0;
-  }
-  return share;
-}
 
 }  // namespace
 
@@ -43,7 +33,7 @@ void Weather::apply(const Plane& plane, float second, RecordedReport& recorded) 
     sim::Random luck(0, sim::Stream::kDifficulty, vehicle, object.id.value_or(0));
     const float range_m = norm(object.offset) / (soft ? luck.uniform(0.67F, 1.33F) : 1);
     const bool dazzled = dot(object.offset, direction_of(kSunDeg)) > kGlareCosine * norm(object.offset);
-    return range_m * (patchy ? share_in_banks(sensor, object.offset, second) : 1) > reach_of(fog_m) ||
+    return range_m * (patchy ? sim::share_in_banks(sensor, object.offset, second) : 1) > reach_of(fog_m) ||
            (dazzled && range_m > reach_of(sun_m)) ||
            (camera && object.kind == ObjectClass::kPedestrian && range_m > reach_of(night_m));
   });

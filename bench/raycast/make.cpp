@@ -117,6 +117,36 @@ Make draw_make(std::uint64_t seed, bool research) {
   return make;
 }
 
+std::vector<Make> draw_mixed_makes(std::uint64_t seed) {
+  std::vector<Make> makes;
+  for (const char* name : {"lidar", "cheap-lidar", "radar", "camera"}) {
+    makes.push_back(draw_make(4 * seed + makes.size(), false));
+    makes.back().name = name;
+  }
+  Make& cheap = makes[1];
+  cheap.range_m = 60;
+  cheap.vehicle_dropouts.start_chance *= 2;
+  cheap.people_dropouts.start_chance *= 3;
+  cheap.pose_sigma_m *= 1.5F;
+
+  Make& radar = makes[2];
+  radar.physics = Physics::kRadar;
+  radar.narrow_share = 0.5F;
+  radar.people_dropouts = missing(0.25F, {3, 6});
+  radar.ghost_start_chance *= 3;
+  radar.confusion = 0.25F;
+  radar.face_pull = 0.12F;
+  radar.sends_velocities = true;
+  radar.sends_boxes = radar.sends_headings = false;
+
+  Make& camera = makes[3];
+  camera.physics = Physics::kCamera;
+  camera.narrow_share = 0.5F;
+  camera.velocity_sigma_mps *= 2;
+  camera.size_spread *= 1.5F;
+  return makes;
+}
+
 float chance_to_find(const Make& make, ObjectClass kind, float range_m, float share) {
   if (share < make.needed_share) return 0;
   const float graded = (share - make.needed_share) / (kClearlyVisible - make.needed_share);

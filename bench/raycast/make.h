@@ -18,6 +18,8 @@ enum class Occlusion : std::uint8_t {
 
 enum class Cut : std::uint8_t { kNone, kWithRange, kSilent };  // Of the list to its nearest 40.
 
+enum class Physics : std::uint8_t { kLidar, kRadar, kCamera };
+
 struct Optics {
   float mast_m = 0;  // The sensor's height above the roof.
   Occlusion occlusion{};
@@ -76,6 +78,9 @@ struct Make {
   bool sends_sigma = false;
   bool sends_confidence = false;
   bool sends_own_size = false;
+
+  std::string name;  // Empty if it is the only one.
+  Physics physics = Physics::kLidar;
 };
 
 constexpr bool is_person(ObjectClass kind) {
@@ -83,6 +88,8 @@ constexpr bool is_person(ObjectClass kind) {
 }
 
 Make draw_make(std::uint64_t seed, bool research);
+// Two lidars, a radar and a camera.
+std::vector<Make> draw_mixed_makes(std::uint64_t seed);
 std::string describe(const Make& make);
 
 // The chance that the detector finds an object with this share visible, dropouts apart.

@@ -13,6 +13,7 @@ constexpr std::size_t kListLimit = 40;
 constexpr int kLongAgo = -100'000;
 constexpr float kForgetMarginM = 10;  // More than anything moves in a frame, so each track is closed.
 constexpr float kGhostRangeM = 50;
+constexpr float kEchoLastsS = 12;
 constexpr float kOwnGhostShare = 0.82F;  // The rest are glints.
 
 // Turns a vector as north would be turned to `north`.
@@ -79,6 +80,10 @@ Scan Sensor::scan(const Surroundings& around, const Plane& plane, Sight& sight) 
   heading_drift_ = drifted(heading_drift_, dice_.bell(), make_.pose_memory_s);
   skew_ = direction_of(heading_error_deg() - plane.north_heading_deg(eye_));
   sight.stand(body_, around.boxes);
+  const Climate& climate = around.climate;
+  if (climate.echoes && dice_.chance(kStepS / kEchoLastsS))
+    echo_ = dice_.chance(0.25F) ? dice_.bell2() * 3 : Vec2{};
+  if (climate.kind == Climate::kRain) wet_factor_ = 1 + 2 * climate.strength(around.frame);
 
   Scan scan{{.measured = around.time + from_seconds(phase_s_ + clock_error_s_),
              .position = plane.to_lat_lon(eye_ + pose_error()),
@@ -98,9 +103,10 @@ Scan Sensor::scan(const Surroundings& around, const Plane& plane, Sight& sight) 
     was_listed_.emplace_back(box.id, track.listed());
     const bool in_field = range_m <= make_.range_m && in_field_of_view(box.centre);
     track.view = in_field ? sight.view_of(box) : View{};
-    track.clear = track.view.share >= kClearlyVisible && range_m <= clear_range_m(box.kind);
+    const float transmission = climate.transmission(around.frame, make_, body_, box);
+    track.clear = track.view.share * transmission >= kClearlyVisible && range_m <= clear_range_m(box.kind);
     if (in_field) {
-      track.fate = follow(track, around.objects[box.id], range_m);
+      track.fate = follow(track, around.objects[box.id], range_m, transmission);
     } else {
       track.fate = range_m > make_.range_m ? Fate::kOutOfRange : Fate::kOutOfView;
       track.found_frames = 0;
@@ -120,6 +126,10 @@ Scan Sensor::scan(const Surroundings& around, const Plane& plane, Sight& sight) 
     scan.sources.push_back(kNothing);
   }
   cut_to_nearest(scan);
+  if (own_ % 2 == 0) {  // Half own to their troubles.
+    scan.report.range_m = std::min(scan.report.range_m, climate.felt_range_m(around.frame, make_, eye_));
+    scan.report.sigma_m = std::max(scan.report.sigma_m, norm(echo_) / 2);
+  }
   for (const auto& [object, listed] : was_listed_) {
     Track& track = tracks_[object];
     if (track.clear) scan.clearly_seen.push_back(object);
@@ -130,9 +140,9 @@ Scan Sensor::scan(const Surroundings& around, const Plane& plane, Sight& sight) 
   return scan;
 }
 
-Fate Sensor::follow(Track& track, const TrueObject& object, float range_m) {
+Fate Sensor::follow(Track& track, const TrueObject& object, float range_m, float transmission) {
   if (track.luck == 0 || dice_.chance(kStepS / make_.luck_lasts_s)) track.luck = dice_.unit();
-  if (track.luck >= chance_to_find(make_, object.kind, range_m, track.view.share)) {
+  if (track.luck >= transmission * chance_to_find(make_, object.kind, range_m, track.view.share)) {
     if (track.found_frames > make_.confirm_frames && ++track.lost_frames <= make_.coast_frames) {
       track.place += track.velocity * kStepS;
       return Fate::kCoasted;
@@ -144,7 +154,7 @@ Fate Sensor::follow(Track& track, const TrueObject& object, float range_m) {
   track.lost_frames = 0;
   if (++track.found_frames <= make_.confirm_frames) return Fate::kUnconfirmed;
   const Dropouts& dropouts = is_person(object.kind) ? make_.people_dropouts : make_.vehicle_dropouts;
-  if (track.listed() && dice_.chance(dropouts.start_chance * faultiness_))
+  if (track.listed() && dice_.chance(dropouts.start_chance * faultiness_ * wet_factor_))
     track.dropout_frames = dropouts.runs.draw(dice_);
   if (track.dropout_frames == 0) return Fate::kListed;
   --track.dropout_frames;
@@ -174,6 +184,9 @@ void Sensor::measure(Track& track, const TrueObject& object, float range_m) {
   track.place = object.position + object.velocity * phase_s_ +
                 noise * (sigma_m(range_m, object.size.length) * track.error_scale) +
                 (body_.centre - object.position) * (pull_m / std::max(range_m, 1.0F));
+  // A radar is unsure of the bearing, and a camera of the range.
+  if (make_.physics == Physics::kRadar) track.place += right_of(object.position - eye_) * (0.015F * noise.x);
+  if (make_.physics == Physics::kCamera) track.place += (object.position - eye_) * (0.02F * noise.y);
   track.velocity = object.velocity + dice_.bell2() * make_.velocity_sigma_mps;
 }
 
@@ -198,7 +211,10 @@ void Sensor::haunt(const Surroundings& around, const Sight& sight) {
     return ++ghost.age >= ghost.frames || !covers(ghost.box.centre, make_.range_m);
   });
   const auto admit = [&](Ghost ghost) {
-    if (!covers(ghost.box.centre, kGhostRangeM) || sight.view_of(ghost.box).share < 0.3F) return false;
+    if (!covers(ghost.box.centre, kGhostRangeM) ||
+        sight.view_of(ghost.box).share * around.climate.transmission(around.frame, make_, body_, ghost.box) <
+            0.3F)
+      return false;
     ghost.box.id = next_number_++;
     ghosts_.push_back(ghost);
     return true;

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "model/report.h"
-#include "raycast/sight.h"
+#include "raycast/climate.h"
 
 namespace harborline::raycast {
 
@@ -66,6 +66,7 @@ struct Surroundings {
   std::span<const TrueObject> objects;
   std::span<const Box> boxes;
   std::span<const Ghost> glints;  // Ghosts that begin now for many who see their place.
+  Climate climate;
 };
 
 class Sensor {
@@ -77,15 +78,16 @@ class Sensor {
   Detection detection_of(const Box& box, Vec2 velocity, std::uint32_t number, float share);
   bool covers(Vec2 place, float within_m) const;
   const Track& track(std::uint32_t object) const { return tracks_[object]; }
+  const Make& make() const { return make_; }
   float phase_s() const { return phase_s_; }
   std::string explain(const Surroundings& around, Vec2 place) const;
 
  private:
   bool in_field_of_view(Vec2 place) const;
   float heading_error_deg() const { return mounting_deg_ + heading_drift_ * make_.heading_sigma_deg * 0.7F; }
-  Vec2 pose_error() const { return pose_drift_ * (make_.pose_sigma_m * noisiness_); }
+  Vec2 pose_error() const { return pose_drift_ * (make_.pose_sigma_m * noisiness_) + echo_; }
   float sigma_m(float range_m, float length_m) const;
-  Fate follow(Track& track, const TrueObject& object, float range_m);
+  Fate follow(Track& track, const TrueObject& object, float range_m, float transmission);
   void measure(Track& track, const TrueObject& object, float range_m);
   void haunt(const Surroundings& around, const Sight& sight);
   void cut_to_nearest(Scan& scan);
@@ -102,6 +104,8 @@ class Sensor {
   float mounting_deg_;
   float heading_drift_;
   Vec2 pose_drift_;
+  Vec2 echo_;
+  float wet_factor_ = 1;  // Scales its dropouts now.
   Box body_;
   Vec2 eye_;           // Where it was as it measured.
   Vec2 skew_;          // The direction that it takes for north.

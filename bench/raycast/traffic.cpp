@@ -29,7 +29,7 @@ ObjectClass draw_vehicle(Dice& dice, float heavy_share) {
 
 }  // namespace
 
-Traffic::Traffic(const Town& town, std::uint64_t seed)
+Traffic::Traffic(const Town& town, std::uint64_t seed, bool jammed)
     : town_(town), dice_(seed, 2), connected_count_(60 + dice_.below(51)) {
   for (const Link& link : town.links()) {
     const int index = static_cast<int>(first_lane_.size());
@@ -40,9 +40,11 @@ Traffic::Traffic(const Town& town, std::uint64_t seed)
       lanes_.push_back({.link = index, .start = link.at(0, right_m), .end = link.at(link.length_m, right_m)});
     }
   }
-  for (int count = Town::kColumns * Town::kRows; count > 0; --count) phase_s_.push_back(dice_.between(6, 12));
+  for (int count = Town::kColumns * Town::kRows; count > 0; --count)
+    phase_s_.push_back(dice_.between(6, 12) * (jammed ? 3.0F : 1.0F));
   for (std::size_t count = connected_count_; count > 0; --count) add_driver(draw_vehicle(dice_, 0.08F));
-  for (int count = 40 + dice_.below(70); count > 0; --count) add_driver(draw_vehicle(dice_, 0.25F));
+  for (int count = (jammed ? 160 : 40) + dice_.below(70); count > 0; --count)
+    add_driver(draw_vehicle(dice_, 0.25F));
   for (int count = dice_.below(8); count > 0; --count) add_driver(kMotorcycle);
   for (int count = 8 + dice_.below(20); count > 0; --count) add_driver(kCyclist);
   for (const Link& link : town.links()) add_parked_cars(link);

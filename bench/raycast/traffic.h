@@ -11,7 +11,7 @@ namespace harborline::raycast {
 
 class Traffic {
  public:
-  Traffic(const Town& town, std::uint64_t seed);
+  Traffic(const Town& town, std::uint64_t seed, bool jammed = false);
 
   void step();
   // An object's id is its index. The first connected_count() are the connected vehicles.

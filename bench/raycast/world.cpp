@@ -22,6 +22,7 @@ struct Member {
   VehicleId id{};
   std::size_t group = 0;
   std::optional<Liar> liar;
+  std::string make;
 };
 
 }  // namespace
@@ -29,9 +30,13 @@ struct Member {
 struct World::State {
   explicit State(const Plan& plan);
 
-  Surroundings surroundings() const { return {frame, kStart + frame * kTruthStep, objects, boxes, glints}; }
+  Surroundings surroundings() const {
+    return {frame, kStart + frame * kTruthStep, objects, boxes, glints, climate};
+  }
+  Sight& sight_of(std::size_t member) { return sights[&sensors[member].make() - makes.data()]; }
   void enrol(const Plan& plan);
   void move();
+  void throw_spray();
   bool send(const Member& member, float phase_s, Report report);
   bool witnessed(const Lie& lie, std::uint32_t own, const Box& phantom);
 
@@ -39,10 +44,12 @@ struct World::State {
   int frame_count;
   int frame = -1;
   Dice dice;
-  Make make;
+  std::vector<Make> makes;
+  const Make& make = makes.front();  // The network and the shared ghosts follow it.
+  Climate climate;
   Town town;
   Traffic traffic;
-  Sight sight;
+  std::vector<Sight> sights;  // By make.
   std::vector<Member> members;
   std::vector<Sensor> sensors;
   std::vector<Vec2> clutter;        // Posts and bins by the road, where shared ghosts arise again and again.
@@ -57,10 +64,12 @@ World::State::State(const Plan& plan)
     : seed(plan.seed),
       frame_count(static_cast<int>(from_seconds(plan.duration_s) / kTruthStep)),
       dice(plan.seed, 4),
-      make(draw_make(plan.make_seed, plan.research)),
+      makes(plan.mixed ? draw_mixed_makes(plan.make_seed)
+                       : std::vector{draw_make(plan.make_seed, plan.research)}),
+      climate(plan.climate),
       town(plan.seed),
-      traffic(town, plan.seed),
-      sight(town.city(), make) {
+      traffic(town, plan.seed, plan.jammed) {
+  for (const Make& one : makes) sights.emplace_back(town.city(), one);
   enrol(plan);
   for (int spot = 0; spot < kClutterSpots; ++spot) {
     const Link& link = town.links()[dice.below(town.links().size())];
@@ -87,7 +96,9 @@ void World::State::enrol(const Plan& plan) {
                           Dice(seed, 2000 + index));
     }
     members.push_back(std::move(member));
-    sensors.emplace_back(make, index, traffic.objects().size(), Dice(seed, 1000 + index));
+    sensors.emplace_back(makes[Dice(seed, 3000 + index).below(makes.size())], index, traffic.objects().size(),
+                         Dice(seed, 1000 + index));
+    members.back().make = sensors.back().make().name;
   }
 }
 
@@ -106,6 +117,20 @@ void World::State::move() {
     glints.push_back(draw_ghost(clutter[dice.below(clutter.size())], make, dice));
     glints.back().shared = true;
   }
+  if (climate.kind == Climate::kRain) throw_spray();
+}
+
+// A cloud hangs where a fast vehicle went through a puddle.
+void World::State::throw_spray() {
+  for (const TrueObject& object : objects) {
+    if (norm(object.velocity) < 7 || !dice.chance(0.002F * object.size.length * climate.strength(frame)))
+      continue;
+    const float behind_m = object.size.length / 2 + dice.between(1, 4);
+    Ghost& cloud =
+        glints.emplace_back(draw_ghost(object.position - boxes[object.id].axis * behind_m, make, dice));
+    cloud.frames += dice.below(15);
+    cloud.shared = true;
+  }
 }
 
 // False if the network loses the report.
@@ -114,14 +139,15 @@ bool World::State::send(const Member& member, float phase_s, Report report) {
   float delay_s = make.delay_s * dice.factor(0.4F);
   if (dice.chance(kStallChance)) delay_s += dice.between(0.05F, 0.3F);
   in_flight.push_back({member.vehicle.name, member.vehicle.group,
-                       surroundings().time + from_seconds(phase_s + delay_s), std::move(report)});
+                       surroundings().time + from_seconds(phase_s + delay_s), std::move(report),
+                       member.make});
   return true;
 }
 
 bool World::State::witnessed(const Lie& lie, std::uint32_t own, const Box& phantom) {
   const bool in_reach = lie.kind == LieKind::kHidden && lie.object ? sensors[own].track(*lie.object).clear
                         : lie.object                               ? sensors[own].track(*lie.object).listed()
-                                     : sensors[own].covers(lie.place, make.range_m);
+                                     : sensors[own].covers(lie.place, sensors[own].make().range_m);
   if (!in_reach) return false;
   Groups groups = lie.object ? witnesses[*lie.object] : Groups{};
   groups.reset(members[own].group);
@@ -130,8 +156,10 @@ bool World::State::witnessed(const Lie& lie, std::uint32_t own, const Box& phant
     if (other.liar || other.group == members[own].group ||
         !sensors[index].covers(lie.place, clear_range_m(lie.target)))
       continue;
+    Sight& sight = sight_of(index);
     sight.stand(boxes[index], boxes);
-    if (sight.view_of(phantom).share >= kClearlyVisible) groups.set(other.group);
+    const float transmission = climate.transmission(frame, sensors[index].make(), boxes[index], phantom);
+    if (sight.view_of(phantom).share * transmission >= kClearlyVisible) groups.set(other.group);
   }
   return groups.count() >= 2;
 }
@@ -156,10 +184,10 @@ bool World::advance(TruthFrame& truth, std::vector<RecordedReport>& reports) {
     Member& member = state.members[index];
     Sensor& sensor = state.sensors[index];
     if (state.frame == 0) truth.joined.push_back(member.vehicle);
-    Scan scan = sensor.scan(around, city().plane(), state.sight);
+    Scan scan = sensor.scan(around, city().plane(), state.sight_of(index));
     std::optional<Lie> lie;
     if (member.liar) {
-      lie = member.liar->forge(around, state.sight, sensor, scan);
+      lie = member.liar->forge(around, state.sight_of(index), sensor, scan);
       if (lie) tellers.emplace_back(index, member.liar->phantom());
     } else {
       for (const std::uint32_t object : scan.clearly_seen) state.witnesses[object].set(member.group);

@@ -24,6 +24,9 @@ struct Plan {
   double duration_s = 0;
   std::vector<std::string> scripts;  // With none, every vehicle is honest.
   float liar_share = 0;
+  bool mixed = false;  // Four makes share the town.
+  bool jammed = false;
+  Climate climate;
 };
 
 class World {
