@@ -89,7 +89,8 @@ TEST(Traffic, ASaturatedIntersectionQueuesButEveryVehicleMovesAndSomeTurnLeft) {
 
 TEST(Traffic, InTheYardMostStandAndSomeBoardAndNoneJumpsOrRunsIntoAnother) {
   Scenario scenario = load_scenario(shipped("yard.toml"));
-  scenario.traffic = {0, 0, 0, 0, 0, 0, 0};
+  scenario.traffic = {
+      .connected = 0, .unconnected = 0, .parked_per_km = 0, .pedestrians_per_km = 0, .cyclists_per_km = 0};
   Snapshot before;
   Snapshot now;
   std::set<BodyId> boarded;
