@@ -205,6 +205,7 @@ void read_document(const toml::table& document, const Path& folder, int bases_le
     top.table("senders", [&](TomlSection& section) {
       section.number("thinned_share", scenario.senders.thinned_share, 0, 1);
       section.number("slow_share", scenario.senders.slow_share, 0, 1);
+      section.number("survey_every", scenario.senders.survey_every, 1, 5);
       section.number("candid_share", scenario.senders.candid_share, 0, 1);
     });
     std::vector<WeatherSpec> weather;

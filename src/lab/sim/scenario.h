@@ -101,6 +101,7 @@ struct SensorSpec {
 struct SendersSpec {
   float thinned_share = 0;
   float slow_share = 0;       // They send at 1 to 5 Hz.
+  int survey_every = 1;       // Steps. What hides what is most of a report's cost, and stands for so many.
   float candid_share = 0.5F;  // They lower their range in fog and rain, and raise their sigma in a canyon.
 };
 

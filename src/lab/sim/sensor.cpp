@@ -73,8 +73,7 @@ std::span<const Sighting> Sensor::perceive(const Moment& moment, const Body& sel
   locate(self, delay_s, perception);
   const SensorKind kind = rig_.make->kind;
   rain_factor_ = std::lerp(1.0F, kRainFactors[raw(kind)], moment.sky.wetness());
-  const std::span<const Sighting> sightings =
-      workspace.sight.survey(moment.snapshot, self, rig_.family->range_m);
+  const std::span<const Sighting> sightings = survey(moment, self, workspace.sight);
   if (logged_) {
     logged_->perceive(moment.step, self, delay_s, sightings, workspace.sight, perception);
   } else {
@@ -84,6 +83,18 @@ std::span<const Sighting> Sensor::perceive(const Moment& moment, const Body& sel
   float& range_m = perception.report.range_m;
   if (rig_.candid) range_m = std::min(range_m, rig_.keenness * moment.sky.own_range_m(kind, self.position));
   return sightings;
+}
+
+std::span<const Sighting> Sensor::survey(const Moment& moment, const Body& self, Sight& sight) {
+  surveyed_ = moment.step == 0 || (moment.step + self.id) % rig_.survey_every == 0;
+  if (surveyed_) return sight.survey(moment.snapshot, self, rig_.family->range_m);
+  recalled_.clear();
+  for (const Track& track : tracks_) {
+    const Body* body = moment.snapshot.find(track.body);
+    const float distance_m = body != nullptr ? norm(body->position - self.position) : INFINITY;
+    if (distance_m <= rig_.family->range_m) recalled_.push_back({body, distance_m, track.visible});
+  }
+  return recalled_;
 }
 
 void Sensor::strip(Perception& perception) const {
@@ -112,6 +123,7 @@ void Sensor::detect_all(const Moment& moment, const Body& self, float delay_s,
       slot_of[body.id] = tracks_.size();
     }
     Track& track = tracks_[slot_of[body.id] - 1];
+    track.visible = sighting.visible;
     if (faced && sighting.visible >= track.hidden_below && dimness <= track.dimmest)
       track.in_view = moment.step;
     if (moment.step - track.in_view > rig_.family->coast_frames || misses(track, sighting)) continue;
@@ -304,8 +316,9 @@ void Sensor::report_ghosts(const Moment& moment, const Body& self, float delay_s
     const Vec2 offset =
         body.position_after(delay_s) - self.position_after(delay_s) + ghost.error * family.object_sigma_m;
     const float distance_m = norm(offset);
-    if (distance_m < family.range_m && rig_.faces(self, offset, distance_m) &&
-        !workspace.sight.behind_wall(offset) && rig_.dimness(moment.sky, self, body) < 1) {
+    if (surveyed_) ghost.behind_wall = workspace.sight.behind_wall(offset);
+    if (distance_m < family.range_m && rig_.faces(self, offset, distance_m) && !ghost.behind_wall &&
+        rig_.dimness(moment.sky, self, body) < 1) {
       workspace.perception.add(
           {body.id, body.kind, offset, body.velocity + ghost.error * family.velocity_sigma_mps,
            body.heading_deg, body.size, family.object_sigma_m, ghost.confidence},

@@ -53,6 +53,7 @@ class Sensor {
     float difficulty = 1;    // Multiplies the odds of a miss.
     float hidden_below = 0;  // The visible share under which it is lost.
     float dimmest = 1;       // Beyond this, the weather hides it.
+    float visible = 0;       // At the last survey.
     bool unclassed = false;
     float miss_frames = 0;     // Left in the present run.
     std::int64_t in_view = 0;  // The latest step in which it was.
@@ -64,8 +65,10 @@ class Sensor {
     float frames = 0;
     float confidence = 0;
     Vec2 error;
+    bool behind_wall = true;  // Until it has been looked for.
   };
 
+  std::span<const Sighting> survey(const Moment& moment, const Body& self, Sight& sight);
   void locate(const Body& self, float delay_s, Perception& perception);
   void detect_all(const Moment& moment, const Body& self, float delay_s, std::span<const Sighting> sightings,
                   Workspace& workspace);
@@ -82,6 +85,8 @@ class Sensor {
   Random random_;
   std::vector<Track> tracks_;
   std::vector<Ghost> ghosts_;
+  bool surveyed_ = false;  // In this step.
+  std::vector<Sighting> recalled_;
   std::uint32_t next_track_id_ = 1;
   Drift position_drift_;
   Vec2 position_error_;  // Both in standard deviations.

@@ -153,6 +153,7 @@ Rig Rigs::of_roadside(BodyId post) const {
           .rate_hz = drawn.rate_hz,
           .thinned = drawn.thinned,
           .candid = drawn.candid,
+          .survey_every = drawn.survey_every,
           .keenness = drawn.keenness};
 }
 
@@ -175,6 +176,7 @@ Rig Rigs::draw(const Make& make, BodyId vehicle) const {
   const float slow_hz = std::array{1.0F, 2.0F, 3.0F, 5.0F}[sender.below(4)];
   rig.rate_hz = sender.chance(senders_.slow_share) ? slow_hz : make.spec.rate_hz;
   rig.candid = sender.chance(senders_.candid_share);
+  rig.survey_every = make.spec.log ? 1 : senders_.survey_every;
   rig.keenness = sender.uniform(0.8F, 1.2F);
   return rig;
 }

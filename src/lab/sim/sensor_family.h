@@ -87,6 +87,7 @@ struct Rig {
   float rate_hz = 10;
   bool thinned = false;
   bool candid = false;
+  int survey_every = 1;
   float keenness = 1;  // Multiplies its reach in bad weather.
   int fleet = 0;       // From 1, or 0 when it is alone in its group.
 
