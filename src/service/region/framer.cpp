@@ -10,9 +10,10 @@ constexpr std::uint32_t kSpareFrames = 1U << 19;
 
 }  // namespace
 
-Framer::Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& counters)
+Framer::Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& counters,
+               std::uint32_t frames_used)
     : epoch_(epoch), counters_(counters) {
-  for (const SegmentId segment : segments) streams_.push_back({.segment = segment});
+  for (const SegmentId segment : segments) streams_.push_back({.segment = segment, .counter = frames_used});
 }
 
 Framer::Stream& Framer::stream_of(SegmentId segment) {

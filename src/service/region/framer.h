@@ -20,7 +20,7 @@ struct FrameMarks {
 // Decides when each segment's next frame is cut, numbers it, and answers the reports that waited for it.
 class Framer {
  public:
-  Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& counters);
+  Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& counters, std::uint32_t frames_used = 0);
 
   void await(SegmentId segment, Waiter waiter);
   // One of the segment's vehicles lists an object that no scene has a place for.

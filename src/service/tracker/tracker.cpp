@@ -177,7 +177,9 @@ void Tracker::take_spot(View& view, const std::optional<Stamp>& stamp, Instant n
 void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now) {
   Voter& voter = *voter_;
   const Instant instant = view.instant();
-  voter.overdue = voter.fades = voter.expires = now + view.interval + kVoteGrace;
+  voter.overdue = voter.expires = now + view.interval + kVoteGrace;
+  // A sighting ages on its way here too.
+  voter.fades = std::min(voter.overdue, instant + kLongestInterval + kVoteGrace);
   voter.stands_until = now + view.next_within + kVoteGrace;
   take_spot(view, stamp, now);
   const bool weighs = stamp && !stamp->down_weighted() && !view.displaced;

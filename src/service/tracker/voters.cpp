@@ -107,7 +107,7 @@ HARBORLINE_VECTORISED void Voters::cast(Voter& voter) {
   }
   for (Vote& vote : voter.misses) count(vote);
   voter.counted = true;
-  earliest_expiry_ = std::min(earliest_expiry_, voter.expires);
+  earliest_expiry_ = std::min({earliest_expiry_, voter.expires, voter.fades});
   if (standing == Standing::kWitness) roll_.count(voter);
 }
 
@@ -211,8 +211,8 @@ void Voters::expire(Voter& voter, Instant now) {
   }
   if (now > voter.expires && voter.stamp) recount(voter, [&] { voter.stamp.reset(); });
   if (now > voter.fades) recount(voter, [&] { fade(voter); });
-  earliest_expiry_ = std::min(
-      earliest_expiry_, now <= voter.expires ? voter.expires : std::min(voter.fades, voter.stands_until));
+  earliest_expiry_ =
+      std::min({earliest_expiry_, voter.fades, now <= voter.expires ? voter.expires : voter.stands_until});
 }
 
 void Voters::expire(Instant now) {
