@@ -2,8 +2,8 @@
  * The fenced register of src/service/replica: commits, takeover, recovery and changes of membership.
  *
  * Claims: an epoch has at most one leader, and once a value has been served no later epoch serves a state
- * without it. One write, the mark, stands for any value. With WORKING it is working state, which a disk may
- * have lost, as one of format 3 does in a power cut. It must outlast any crashes and one such loss.
+ * without it. One write, the mark, stands for any value. With WORKING it is working state, which raises
+ * only the version's round.
  *
  * Any replica may stand at any time, so no claim rests on a time-out. A request and its answer are one step,
  * but an answer stays counted when its sender restarts, which is what one in flight does. With DELAYED, an
@@ -80,7 +80,6 @@
 /* safeguard: NO_NEWEST_COPY -DVOUCH=1 -DTHIRD=24 -DCANDIDATES=3 */
 /* safeguard: NO_LEAP -DVOUCH=1 -DTHIRD=24 -DCANDIDATES=3 */
 /* safeguard: NO_HOLDING -DFIRST=7 -DWORKING=1 -DRESTARTS=2 */
-/* safeguard: NO_WORKING_MERGE -DFIRST=7 -DWORKING=1 -DRESTARTS=1 */
 
 #ifndef FIRST
 #define FIRST 31 /* The rosters in turn, as sets of nodes. Node 0 leads epoch 0. */
@@ -164,7 +163,7 @@ typedef Stored {
   bit left /* It is out of the roster, and has yet to erase its copy. */
 }
 
-/* `disk` outlasts a crash. A power cut takes its working state. */
+/* `disk` outlasts a crash. */
 Stored memory[NODES], disk[NODES], backup, delayed, nothing;
 mtype role[NODES];
 byte known[NODES]; /* The newest roster heard of. */
@@ -175,10 +174,9 @@ byte heard[NODES], sure[NODES], blanks[NODES], unpledged[NODES];
 byte pending, unsynced;
 byte covered[NODES]; /* Recovering replicas whose lives began before the current commit. */
 byte admitted[NODES]; /* The same, once it is committed. */
-byte offered[NODES]; /* A candidate's newest working state: twice its version's rank, plus the mark. */
 
 /* The adversary's budget, and the history that the claims are about. */
-byte restarts, blackouts, failures, power_cuts, bad_disks, backup_of, delayed_from, delayed_admits;
+byte restarts, blackouts, failures, bad_disks, backup_of, delayed_from, delayed_admits;
 byte epochs_won = 1, first_epoch_with_mark = 255, last_epoch_without_mark;
 bit mark_written, vouched;
 byte down = DEAD;
@@ -207,7 +205,7 @@ inline sync(node) {
 
 inline forget_votes(node) {
   heard[node] = 0; sure[node] = 0; blanks[node] = 0; unpledged[node] = 0; covered[node] = 0;
-  offered[node] = 0; REMOVE(pending, node)
+  REMOVE(pending, node)
 }
 
 /* A candidate keeps the state that it has adopted only if it wins. */
@@ -410,18 +408,10 @@ inline append() {
   fi
 }
 
-inline offer_working_state(node) {
-  WHEN(WORKING && memory[node].round > 0,
-       RAISE(offered[n], 2 * (memory[node].epoch * 32 + memory[node].sequence * 4 + memory[node].round) + memory[node].marked))
-}
-
 inline win() {
   printf("%d wins epoch %d\n", n, memory[n].promise);
   assert(!HAS(epochs_won, memory[n].promise));
   ADD(epochs_won, memory[n].promise);
-#ifndef NO_WORKING_MERGE
-  WHEN(WORKING && memory[n].round == 0, memory[n].marked = offered[n] % 2);
-#endif
   WHEN(memory[n].generation < known[n], memory[n].generation = known[n]; memory[n].joint = 0);
   members = heard[n] & ~recovered & ~BIT(n);
   become(n, Leading); recover(n); admitted[n] = members; write_record();
@@ -450,7 +440,7 @@ inline prepare() {
 #endif
     :: else
     fi;
-    count(p); offer_working_state(p);
+    count(p);
 #ifndef NO_ADOPTION
     WHEN(VERSION(memory[p]) > VERSION(memory[n]), copy_state(memory[n], memory[p]));
 #endif
@@ -461,7 +451,7 @@ inline prepare() {
 
 inline stand(wanted) {
   printf("%d stands for epoch %d\n", n, wanted);
-  revoke_promises(n); become(n, Standing); memory[n].promise = wanted; sync(n); count(n); offer_working_state(n)
+  revoke_promises(n); become(n, Standing); memory[n].promise = wanted; sync(n); count(n)
 }
 
 inline restart(node) {
@@ -564,9 +554,6 @@ proctype node(byte me) {
   STEP(restarts < RESTARTS)
     printf("%d restarts\n", n);
     restarts++; restart(n) }
-  STEP(restarts < RESTARTS && WORKING && power_cuts == 0)
-    printf("%d loses its power\n", n);
-    restarts++; power_cuts++; disk[n].round = 0; disk[n].marked = 0; restart(n) }
   STEP(MAY_BLANK)
     printf("%d restarts with a blank disk\n", n);
     restarts++; ADD(bad_disks, n); copy_all(disk[n], nothing); disk[n].blank = 1; restart(n) }

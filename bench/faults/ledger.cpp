@@ -65,8 +65,8 @@ void Ledger::synced(int machine, RegionId region, const State& state) {
   regions_.at(raw(region)).lineage.synced(machine, Lineage::hash_of(state).record);
 }
 
-void Ledger::lost_working_state(int machine) {
-  for (Region& region : regions_) region.lineage.lost_working_state(machine);
+void Ledger::lost_disk(int machine) {
+  for (Region& region : regions_) region.lineage.lost_disk(machine);
 }
 
 void Ledger::watch(int machine, const replica::Registers& registers, std::vector<Seat>& seats,

@@ -31,8 +31,7 @@ class Ledger {
   Ledger(World& world, std::size_t regions);
 
   void synced(int machine, RegionId region, const State& state);
-  // To a power cut, or with its disk.
-  void lost_working_state(int machine);
+  void lost_disk(int machine);
   // Call it after every call of a host. `seats` is that host's own, by region.
   void watch(int machine, const replica::Registers& registers, std::vector<Seat>& seats, Instant its_now);
   // A message from one node to another, as it is sent.

@@ -9,7 +9,7 @@
 namespace harborline::faults {
 
 // Checks that one region's records form one line, whoever leads, that each is synced on a quorum before its
-// leader believes in it, and that only power cuts lose working state. It knows states only by their hashes,
+// leader believes in it, and that only lost disks lose working state. It knows states only by their hashes,
 // and nothing of the register's protocol.
 class Lineage {
  public:
@@ -25,14 +25,14 @@ class Lineage {
   Lineage(const World& world, RegionId region);
 
   void synced(int machine, Hash record);
-  void lost_working_state(int machine) { losses_[machine] = world_.now(); }
+  void lost_disk(int machine) { losses_[machine] = world_.now(); }
   void proposed(Hash parent, Hashes state);
   void took_over(Epoch epoch);
   // A leader takes the state for committed. True if that makes it the region's newest. An epoch's first
   // commit was never `proposed_at`.
   bool committed(Epoch epoch, Hashes state, std::optional<Duration> proposed_at, int quorum);
 
-  // When a takeover last went without it, as power cuts allow.
+  // When a takeover last went without it, as lost disks allow.
   std::optional<Duration> working_state_lost_at() const { return lost_at_; }
 
  private:

@@ -99,7 +99,7 @@ void Machine::crash(Crash crash, std::optional<Duration> downtime) {
 }
 
 void Machine::replace_disk(Disk disk) {
-  ties_.ledger.lost_working_state(number_);
+  ties_.ledger.lost_disk(number_);
   disk_ = std::move(disk);
 }
 
@@ -295,7 +295,7 @@ void Machine::store(Lane& lane, std::size_t writes) {
     stored.header = std::move(write.header);
     if (!write.changes) continue;
     apply_changes(*write.changes, stored.state);
-    if (write.sync) ties_.ledger.synced(number_, write.region, stored.state);
+    ties_.ledger.synced(number_, write.region, stored.state);
   }
 }
 

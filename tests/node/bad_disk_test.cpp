@@ -131,7 +131,7 @@ TEST_F(BadDisk, OneFailedReadCostsNoRecord) {
 TEST_F(BadDisk, ARoundOfWorkingStateIsNotDoneUntilItIsSynced) {
   Store store(folder, kOwner);
   faults = {.fails_syncs = true};
-  EXPECT_THROW(store.commit({{{.header = {2}, .sync = false}}}), Error);
+  EXPECT_THROW(store.commit({{{.header = {2}}}}), Error);
 }
 
 }  // namespace

@@ -36,9 +36,7 @@ replica::DiskWrite write_of(int region, Bytes header, Changes changes, bool wipe
 }
 
 replica::DiskWrite held(Bytes header, Bytes value) {
-  replica::DiskWrite write = write_of(0, std::move(header), {{kWorking, std::move(value)}});
-  write.sync = false;
-  return write;
+  return write_of(0, std::move(header), {{kWorking, std::move(value)}});
 }
 
 void flip_byte(const std::filesystem::path& path, std::size_t offset) {
@@ -52,7 +50,7 @@ class StoreTest : public testing::Test {
 
   static Contents contents_of(const std::filesystem::path& path, const wire::PublicKey& owner = kOwner) {
     Contents contents;
-    for (auto& [region, header, state, lost] : Store(path, owner).take_replicas())
+    for (auto& [region, header, state] : Store(path, owner).take_replicas())
       contents[region] = {header, state};
     return contents;
   }

@@ -2,7 +2,11 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
 #include "region/keys.h"
+#include "released/stored.pb.h"
+#include "released/tables.h"
+#include "schema/message.h"
 #include "tests/region/street.h"
 #include "trust/decisions.h"
 
@@ -111,6 +115,7 @@ TEST(RepeatedPowerCuts, KeepNoLiarFree) {
   }
 }
 
+// Release 0.5.0 kept a working copy of each dossier beside its record, and either could be the later.
 TEST_F(RecordTest, WorkingStateThatIsOlderThanTheRecordIsPassedOver) {
   gather(-250, 2s);
   const State old = west.committed;
@@ -118,6 +123,21 @@ TEST_F(RecordTest, WorkingStateThatIsOlderThanTheRecordIsPassedOver) {
   for (const auto& [key, value] : old) {
     if (key.table == Table::kWorking) west.committed[key] = value;
   }
+  Bytes rows;
+  for (const auto& [key, old_dossier] : entries_of(old, Table::kDossier)) {
+    std::uint64_t hop = 0;
+    Writer{rows}(key.id, Varint{hop}, old_dossier);
+    released::pb::SavedDossier record;
+    record.set_dossier(schema::field_of(west.committed.at(key)));
+    record.set_round(55);
+    west.committed[key] = schema::serialize(record);
+  }
+  released::pb::WorkingCopies copies;
+  copies.set_round(20);
+  copies.set_rows(schema::field_of(rows));
+  west.committed[{Table::kWorking, 3}] = schema::serialize(copies);
+  west.committed[kFormatKey] = encode(released::kTwoCopyFormat);
+  released::convert_two_copy_tables(west.committed);
   fail_over(0);
   gather(-250, 200ms);
   EXPECT_EQ(west.stamp_of("liar").value().flags, 1U);

@@ -74,13 +74,13 @@ TEST(Commit, ARegionThatProposesNothingOnlyPulsesAndStillFailsOver) {
   EXPECT_LT(rig.run_until_led_by(1), 1300ms);
 }
 
-TEST(Commit, WorkingStateIsHeldWithoutASyncAndOutlastsACrashOfEveryProcess) {
+TEST(Commit, WorkingStateIsSyncedInEveryRoundAndOutlastsACrashOfEveryProcess) {
   Rig rig(5);
   rig.held_percent = 100;
   rig.run(4s);
   rig.traffic = {};
   rig.run(5s);
-  EXPECT_EQ(rig.traffic.syncs, 0);
+  EXPECT_GE(rig.traffic.writes, 3 * 50);
   const State before = rig.at(0).state(kRegion);
   rig.idle = true;
   for (int node = 0; node < 5; ++node) rig.kill(node);
@@ -130,7 +130,7 @@ TEST(Commit, StandbysCostLittleAndStepInAtOnce) {
   Rig rig(5);
   rig.traffic = {};
   rig.run(30s);
-  EXPECT_LE(rig.traffic.syncs, 3 * 300 + 2 * 10);
+  EXPECT_LE(rig.traffic.writes, 3 * 300 + 2 * 10);
   EXPECT_LE(rig.traffic.messages, 4 * 300 + 4 * 10);
   for (const int node : {1, 2}) rig.cut_power(node);
   const std::size_t before = rig.commits();

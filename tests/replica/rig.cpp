@@ -34,16 +34,14 @@ class Rig::Node final : public Environment {
   void send(NodeId to, RegionId /*region*/, Bytes message) override { rig_.carry(index, raw(to), message); }
   void write(DiskWrite write) override {
     ++rig_.traffic.writes;
-    rig_.traffic.syncs += write.sync ? 1 : 0;
     if (write.changes) rig_.traffic.written_bytes += encode(*write.changes).size();
     // Writes that begin together share a sync.
-    synced_at = std::max(synced_at, rig_.now_ + (write.sync ? sync_time : kStep));
+    synced_at = std::max(synced_at, rig_.now_ + sync_time);
     rig_.at_time(synced_at, [this, write = std::move(write), process = life] {
       if (process != life || disk_failed) return;
       if (write.superseded) apply_changes(*write.superseded->changes, rig_.set_aside[index]);
       if (write.wipe || !disk) disk = {kRegion};
       disk->header = write.header;
-      disk->lost_working_state = false;
       if (write.changes) apply_changes(*write.changes, disk->state);
       rig_.give(index, [this, id = write.id](Registers& running) { running.synced(id, rig_.now_); });
     });
@@ -178,10 +176,7 @@ void Rig::check_new_leader(Node& node, Epoch epoch) {
   const bool is_checked = !expects_loss && epoch == leaders_.rbegin()->first;
   EXPECT_TRUE(!is_checked || descends(adopted, last_committed_) || is_late) << "a commit is lost";
   const std::size_t round = number_in(state, kRoundKey);
-  const auto power_cuts =
-      std::ranges::count_if(rounds_at_power_cuts_, [&](auto at) { return at >= committed_round_; });
-  EXPECT_TRUE(!is_checked || round >= committed_round_ || power_cuts > 1) << "working state is lost";
-  if (is_checked) committed_round_ = std::min(committed_round_, round);
+  EXPECT_TRUE(!is_checked || round >= committed_round_) << "working state is lost";
   if (descends(adopted, last_committed_)) last_committed_ = adopted;
   node.propose_at = now_;
 }
@@ -225,14 +220,7 @@ void Rig::kill(int node) {
   }
 }
 
-void Rig::cut_power(int node) {
-  stop(node);
-  rounds_at_power_cuts_.push_back(rounds_);
-  Node& target = *nodes_.at(node);
-  if (!target.disk) return;
-  std::erase_if(target.disk->state, [](const auto& entry) { return entry.first.table == Table::kWorking; });
-  target.disk->lost_working_state = true;
-}
+void Rig::cut_power(int node) { stop(node); }
 
 void Rig::stop(int node) {
   Node& target = *nodes_.at(node);

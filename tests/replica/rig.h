@@ -19,7 +19,6 @@ class Rig {
     std::size_t messages = 0;
     std::size_t bytes = 0;
     std::size_t writes = 0;
-    std::size_t syncs = 0;
     std::size_t written_bytes = 0;
   };
 
@@ -34,7 +33,7 @@ class Rig {
 
   // Its peers' links break, as when a process dies. Unfinished writes are lost.
   void kill(int node);
-  // Nobody is told, and its working state is lost too.
+  // Nobody is told.
   void cut_power(int node);
   void start(int node);
   void pause(int node);
@@ -115,7 +114,6 @@ class Rig {
   // Each also stores a rising number in working state, which one power cut must not set back.
   std::size_t rounds_ = 0;
   std::size_t committed_round_ = 0;
-  std::vector<std::size_t> rounds_at_power_cuts_;
   std::size_t commits_ = 0;
   std::map<Epoch, int> leaders_;
 };

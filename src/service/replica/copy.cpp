@@ -94,12 +94,6 @@ std::vector<Key> Copy::all_keys() const {
   return keys;
 }
 
-std::vector<Key> Copy::working_keys() const {
-  std::vector<Key> keys = all_keys();
-  std::erase_if(keys, [](const Key& key) { return key.table != Table::kWorking; });
-  return keys;
-}
-
 void Copy::note_parked(const Change& change, Version version) {
   if (at_hand_.erase(change.key) == 0 && state_.contains(change.key)) --stubs_;
   if (change.value) at_hand_[change.key] = version;

@@ -37,7 +37,6 @@ class Copy {
   std::optional<std::vector<Key>> keys_since(Version base) const;
   bool leads_back_to(Version base) const { return base == version_ || step_after(base) != trail_.end(); }
   std::vector<Key> all_keys() const;
-  std::vector<Key> working_keys() const;
 
   bool has_stubs() const { return stubs_ > 0; }
   bool has_parked_at_hand() const { return !at_hand_.empty(); }

@@ -14,7 +14,6 @@ struct StoredReplica {
   RegionId region{};
   Bytes header;  // Promise, epoch, sequence and membership. Opaque to the store.
   State state;
-  bool lost_working_state = false;  // To a power cut, so the header is the last that was synced.
 };
 
 // One atomic step of one region's replica.
@@ -24,8 +23,6 @@ struct DiskWrite {
   bool wipe = false;                       // First erase all that the region has.
   Bytes header;                            // Empty, with `wipe`, leaves no trace of the region.
   std::shared_ptr<const Changes> changes;  // May be null.
-  // If not, it changes working state alone, whose loss the register would survive. The store syncs both.
-  bool sync = true;
   // A whole copy that this write replaces, and that had more than its region has now. It is kept aside.
   std::shared_ptr<const DiskWrite> superseded;
 };

@@ -59,12 +59,6 @@ void Replica::ask_for_promise(const Standing& standing, NodeId node) {
   prepare.set_nonce(standing.nonce);
   prepare.set_round(standing.round);
   if (!standing.promises.contains(node)) write(copy_.version(), *prepare.mutable_version());
-  const auto lost_it = [](const auto& entry) {
-    return entry.second.patch && entry.second.patch->version().round() == 0;
-  };
-  prepare.set_wants_working_state(
-      standing.promises.contains(node) &&
-      (copy_.version().round == 0 || std::ranges::any_of(standing.promises, lost_it)));
   send_once_synced(node, std::move(message));
 }
 
@@ -110,7 +104,6 @@ void Replica::on_prepare(const Sender& sender, const pb::Prepare& prepare) {
   promise.set_round(prepare.round());
   promise.set_answers_version(prepare.has_version());
   if (has_copy_ && prepare.has_version()) offer_since(read(prepare.version()), *promise.mutable_patch());
-  if (prepare.wants_working_state()) write(copy_.working_keys(), state(), *promise.mutable_working_state());
   for (const NodeId member : other_members()) {
     const Duration since = context_.now - last_append_of(member);
     if (since >= kSurelySilentAfter) continue;
@@ -137,7 +130,6 @@ void Replica::on_promise(Standing& standing, const Sender& sender, const pb::Pro
   if (known != standing.promises.end() && known->second.sender.life == sender.life &&
       known->second.sender.vote() == sender.vote()) {
     known->second.through = std::max(known->second.through, promise.round());
-    if (!promise.working_state().empty()) known->second.working_state = read(promise.working_state());
     return count_promises(standing, false);
   }
   standing.promises.erase(sender.node);
@@ -185,12 +177,11 @@ bool Replica::is_quorum(const Promises& promises) const {
 void Replica::win(Standing standing, const Promises& promises) {
   const pb::Patch* newest = newest_patch(promises);
   const Version adopted = newest != nullptr ? read(newest->version()) : copy_.version();
-  Changes opening = adopted.round == 0 ? newest_working_state(promises) : Changes{};
   const bool has_lost = loss_under(newest != nullptr && newest->has_lineage() ? newest->lineage()
                                                                               : lineage_) == Loss::kAlarming;
   if ((newest != nullptr && !adopt(*newest)) || !membership().may_lead(context_.self)) return withdraw();
 
-  std::ranges::move(standing.opening, std::back_inserter(opening));
+  Changes opening = std::move(standing.opening);
   if (has_lost || membership_.roster.generation + 1 < roster_.generation)
     opening.push_back({{Table::kLoss}, Bytes{}});
   const bool is_sure = roster_.has_recovered_majority(votes_of(self(), promises));
@@ -212,21 +203,6 @@ void Replica::win(Standing standing, const Promises& promises) {
     if (const auto& patch = promise->second.patch) peer.version = version_in(*patch);
   }
   progress(leading);
-}
-
-// The newest record may be on one disk alone, which a power cut has left without its working state.
-Changes Replica::newest_working_state(const Promises& promises) const {
-  ChangeList own;
-  write(copy_.working_keys(), state(), own);
-  Changes working = read(own);
-  Version newest = copy_.version().round > 0 ? copy_.version() : Version{};
-  for (const Standing::Promise* promise : promises) {
-    const Version version = promise->patch ? read(promise->patch->version()) : Version{};
-    if (version.round == 0 || version <= newest) continue;
-    newest = version;
-    working = promise->working_state;
-  }
-  return working;
 }
 
 // Whoever is refused doubts like any follower. If the higher promise led nowhere, it soon stands again.

@@ -125,7 +125,7 @@ void Replica::propose(Changes changes) {
     write_record(std::move(changes));
   } else if (!changes.empty()) {
     copy_.advance({promise_, copy_.version().sequence, copy_.version().round + 1}, changes);
-    store(Write::kHold, std::move(changes));
+    store(std::move(changes));
   }
   const bool ends_rest = is_idle(leading, context_.now);
   leading.last_proposed = context_.now;
@@ -137,7 +137,7 @@ void Replica::propose(Changes changes) {
 
 void Replica::write_record(Changes changes) {
   copy_.advance({promise_, copy_.version().sequence + 1, 1}, changes);
-  store(Write::kSync, std::move(changes));
+  store(std::move(changes));
 }
 
 void Replica::start_commit(Leading& leading, bool proposed) {

@@ -33,7 +33,7 @@ void Replica::disown_history() {
     committed_.Clear();
   give_up_copy(Loss::kForgiven);
   begin_life();
-  store(Write::kWipeAndSync);
+  store({}, true);
 }
 
 void Replica::leave() {
@@ -84,7 +84,7 @@ void Replica::on_release(const pb::Release& release) {
   lineage_.Clear();
   committed_.Clear();
   begin_life();
-  store(Write::kWipeAndSync);
+  store({}, true);
 }
 
 }  // namespace harborline::replica

@@ -33,8 +33,7 @@ Replica::Replica(Context& context, StoredReplica stored)
       role_ = Out{.wake_at = context_.now};
     }
     const Version version = read(header->version());
-    if (has_copy_)
-      copy_ = Copy(stored.lost_working_state ? version.record() : version, std::move(stored.state));
+    if (has_copy_) copy_ = Copy(version, std::move(stored.state));
     leader_epoch_ = version.epoch;
     unchanged_since_ = unchanged_since(*header);
     if (has_copy_ && version_in(committed_) < version.record()) unmarked_ = version.record();
@@ -281,7 +280,6 @@ bool Replica::adopt(const pb::Patch& patch) {
   const Version to = read(patch.version());
   if (version() >= to) return true;
   if (patch.has_base() && read(patch.base()) != version()) return false;
-  const bool same_record = patch.has_base() && to.record() == copy_.version().record();
   if (const Loss loss = loss_under(patch.lineage()); loss != Loss::kNone && !patch.has_base())
     give_up_copy(loss);
   Changes changes = read(patch.changes());
@@ -296,7 +294,7 @@ bool Replica::adopt(const pb::Patch& patch) {
   }
   promise_ = std::max(promise_, to.epoch);
   const bool first_copy = !std::exchange(has_copy_, true);
-  store(first_copy ? Write::kWipeAndSync : same_record ? Write::kHold : Write::kSync, std::move(changes));
+  store(std::move(changes), first_copy);
   return true;
 }
 
@@ -313,12 +311,11 @@ pb::Header Replica::header() const {
   return header;
 }
 
-void Replica::store(Write kind, Changes changes) {
+void Replica::store(Changes changes, bool wipe) {
   if (touches_record(changes)) unchanged_since_ = copy_.version().record();
   DiskWrite write{.region = region_,
-                  .wipe = kind == Write::kWipeAndSync,
+                  .wipe = wipe,
                   .header = schema::serialize(header()),
-                  .sync = kind != Write::kHold,
                   .superseded = std::exchange(superseded_, nullptr)};
   if (version_in(committed_) >= unmarked_) unmarked_.reset();
   if (std::ranges::any_of(changes, would_be_lost_unseen)) unmarked_ = copy_.version().record();

@@ -109,9 +109,8 @@ class Replica {
   std::vector<NodeId> awaited_outsiders() const;
   void offer_since(std::optional<Version> base, pb::Patch& patch) const;
   bool adopt(const pb::Patch& patch);
-  enum class Write : std::uint8_t { kHold, kSync, kWipeAndSync };
   pb::Header header() const;
-  void store(Write kind = Write::kSync, Changes changes = {});
+  void store(Changes changes = {}, bool wipe = false);
   void store_commit();
   bool is_synced() const { return context_.disk.is_synced(last_write_); }
   Bytes sign(pb::Message& message) const;
@@ -174,7 +173,6 @@ class Replica {
   Membership membership_after(const Promises& promises) const;
   bool is_quorum(const Promises& promises) const;
   void win(Standing standing, const Promises& promises);
-  Changes newest_working_state(const Promises& promises) const;
   void on_refusal(NodeId from, const pb::Refusal& refusal);
 
   // leading.cpp

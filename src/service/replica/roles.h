@@ -41,7 +41,6 @@ struct Standing {
     std::uint32_t since = 0;
     std::uint32_t through = 0;
     std::optional<pb::Patch> patch;
-    Changes working_state;
   };
 
   std::uint64_t nonce = 0;
