@@ -34,7 +34,7 @@
 /* verify: -DFIRST=7 -DRESTARTS=2 -DEPOCHS=2 */
 /* verify: -DFIRST=7 -DRESTARTS=2 -DBACKUPS=1 */
 /* verify: -DFIRST=7 -DRESTARTS=2 -DDELAYED=1 */
-/* verify: -DFIRST=7 -DRESTARTS=3 -DEPOCHS=2 -DWORKING=1 */
+/* verify: -DFIRST=7 -DRESTARTS=3 -DEPOCHS=2 -DWORKING=1 -DGOOD_DISKS=1 */
 /* verify: -DFIRST=7 -DSECOND=15 -DRESTARTS=1 */
 /* verify: -DFIRST=15 -DSECOND=31 -DRESTARTS=1 -DCANDIDATES=2 */
 /* verify: -DFIRST=7 -DSECOND=11 -DTHIRD=7 -DRESTARTS=1 -DCANDIDATES=5 */
@@ -110,6 +110,9 @@
 #endif
 #ifndef WORKING
 #define WORKING 0
+#endif
+#ifndef GOOD_DISKS
+#define GOOD_DISKS 0 /* No restart brings an old or blank one. */
 #endif
 #ifndef VOUCH
 #define VOUCH 0
@@ -485,9 +488,9 @@ inline vouch() {
   (VOUCH && !vouched && peer != me && THIRD == (BIT(me) | BIT(peer)) && VERSION(memory[me]) >= VERSION(memory[peer % NODES]))
 #endif
 #define BAD_BUT_NOT_BLANK(node) (node < NODES && node != me && HAS(bad_disks, node) && !disk[node % NODES].blank)
-#define MAY_AGE (restarts < RESTARTS && !WORKING && (bad_disks & ~BIT(me)) == 0)
+#define MAY_AGE (restarts < RESTARTS && !GOOD_DISKS && (bad_disks & ~BIT(me)) == 0)
 #define MAY_BLANK \
-  (restarts < RESTARTS && !WORKING && !(BAD_BUT_NOT_BLANK(0) || BAD_BUT_NOT_BLANK(1) || BAD_BUT_NOT_BLANK(2) || \
+  (restarts < RESTARTS && !GOOD_DISKS && !(BAD_BUT_NOT_BLANK(0) || BAD_BUT_NOT_BLANK(1) || BAD_BUT_NOT_BLANK(2) || \
                             BAD_BUT_NOT_BLANK(3) || BAD_BUT_NOT_BLANK(4) || BAD_BUT_NOT_BLANK(5)))
 #define IDLE_LEADER (role[me] == Leading && !HAS(pending, me))
 #define MAY_STAND(epoch) \
