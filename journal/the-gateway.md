@@ -25,6 +25,10 @@ each of those listings (tests/live/test_gateway_faults.py).
 
 The node treats the bit as a drop of its own, but for that sender alone, and only if its dates show a gap. So a restart beside a second gateway excuses nothing.
 
+The bit was at first unbounded, and whoever runs a gateway may be the liar. With a plea each second, a hider kept its weight for all of 20 s, and with one each 1.6 s for 11 s.
+Ignoring pleas past a budget would frame the honest senders of a gateway that really keeps failing, as in the table's first row. So pleas still excuse, but a sender that is excused for over
+a quarter of the time has no weight, as one that has lost its position has none. At every period from 0.2 to 8 s, the hider is then caught or weightless within 5 s.
+
 The bit must not be a liar's to set. So a late message or a missing segment doesn't set it, unless three senders in one region are late together with messages newer than their last.
 Without "newer", a liar could replay two neighbours' messages to make up the three.
 

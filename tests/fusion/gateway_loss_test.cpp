@@ -63,5 +63,45 @@ TEST_F(GatewayLoss, ExcusesNoOtherSender) {
   EXPECT_TRUE(liar().dossier.stamp().down_weighted());
 }
 
+TEST_F(GatewayLoss, CostsNoWeightOnceAndWeightReturnsAfterMany) {
+  int losing_until = 31;
+  liar().identity.thinned = true;
+  liar().every = 2;
+  liar().tamper = [&](Report& report, int round) {
+    report.follows_loss = round >= 30 && round < losing_until;
+  };
+  run(2s);
+  for (int round = 0; round < 50; ++round) {
+    run(100ms);
+    ASSERT_TRUE(liar().weight) << round;
+  }
+  losing_until = 270;
+  run(20s);
+  EXPECT_FALSE(liar().weight);
+  run(7s);
+  EXPECT_TRUE(liar().weight);
+}
+
+TEST(GatewayThatPleadsLossAgainAndAgain, KeepsNoHidersWeight) {
+  for (const int period : {2, 10, 16, 20, 26, 30, 40, 50, 80}) {
+    Junction junction;
+    Driver& hider = junction.liar();
+    hider.identity.thinned = true;
+    hider.every = 2;
+    junction.run(3s);
+    hider.tamper = [&](Report& report, int round) {
+      report.follows_loss = round % period < 2;
+      junction.hide(report, Junction::kTruck);
+    };
+    junction.run(5s);
+    int weighed = 0;
+    for (int round = 0; round < 200; ++round) {
+      junction.run(100ms);
+      weighed += hider.weight && !hider.weight->down_weighted() ? 1 : 0;
+    }
+    EXPECT_EQ(weighed, 0) << "a plea every " << period << " rounds";
+  }
+}
+
 }  // namespace
 }  // namespace harborline::fusion

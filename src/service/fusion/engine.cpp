@@ -134,7 +134,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                    : trust::Alignment{view.alignment.shift, view.alignment.turn_rad, view.alignment.lead_s};
   held.load = load_of(verdict, dossier);
 
-  const bool weightless = verdict.lost || arrival.weightless;
+  const bool weightless = verdict.lost || arrival.weightless || source.is_excused_too_often();
   Judgement judgement{weightless && !committed.down_weighted() ? std::nullopt : std::optional(committed),
                       held.clips.record({tracker_, examination, verdict, dossier, held.denials, now}),
                       std::move(verdict.events)};

@@ -23,6 +23,11 @@ constexpr Duration kLongestTravel = 1h;
 constexpr Duration kMemory = 10s;
 // With no round for this long, the node itself was not running.
 constexpr Duration kStall = 300ms;
+// A gateway's plea of loss excuses omissions for a while, which takes so many times as long to work off. A
+// sender that owes more than the first has no weight, and none owes more than the second.
+constexpr int kCostOfExcuse = 4;
+constexpr Duration kMostOwedWithWeight = 6s;
+constexpr Duration kMostOwed = 12s;
 
 Duration as_interval(Duration gap) { return std::clamp(gap, kShortestInterval, kLongestInterval); }
 
@@ -129,7 +134,12 @@ void Source::take(tracker::View& view, tracker::Tracker& tracker, const Upsets& 
   // again, weight that outlasted its next report would be for time that no judge counts.
   if (may_lack_some && 2 * std::max(gap, last_gap_) > 3 * kShortestInterval)
     view.interval = as_interval(std::max(longest_gap(), view.interval));
-  list_.complete(view, tracker, (view.follows_loss || may_lack_some) && 2 * gap > 3 * kShortestInterval);
+  const bool has_gap = 2 * gap > 3 * kShortestInterval;
+  list_.complete(view, tracker, (view.follows_loss || may_lack_some) && has_gap);
+  if (view.follows_loss && has_gap) {
+    const Duration excused = std::min<Duration>(now - std::exchange(pleaded_, now), kSightingStands);
+    owes_until_ = std::min(std::max(owes_until_, now) + kCostOfExcuse * excused, now + kMostOwed);
+  }
   if (!std::isinf(elapsed_s)) return;
   was_unjudged_ = true;
   resumed_ = view.measured;
@@ -148,6 +158,8 @@ Duration Source::slowest_listing(Instant now) const {
   if (!is_foreign_ && silent > lists_within_ && silent <= next_within_) return next_within_;
   return now - heard_ <= 2 * kLongestInterval ? lists_within_ : 0s;
 }
+
+bool Source::is_excused_too_often() const { return owes_until_ - heard_ > kMostOwedWithWeight; }
 
 bool Source::is_gone(Instant now) const {
   return now - std::max(heard_, counted_ ? counted_->to : heard_) > kMemory;
