@@ -1,3 +1,4 @@
 find_package(simdjson REQUIRED)
+find_package(TBB REQUIRED)
 
-harborline_library(records hl_city simdjson::simdjson)
+harborline_library(records hl_city simdjson::simdjson TBB::tbb)

@@ -20,6 +20,7 @@ class RecordingLines::Source {
   virtual void fill(ArrivingLines& block, std::size_t bytes) = 0;
 
   LineReader stream;
+  std::optional<std::uint64_t> total_bytes;
 };
 
 namespace {
@@ -134,6 +135,7 @@ class IndexedFile final : public RecordingLines::Source {
     Dates dates(arrivals);
     while (const std::optional<Line> line = stream.next())
       index_.push_back({dates.add(*line), line->offset, line->text.size(), line->number});
+    total_bytes = stream.bytes_read();
     if (dates.put_in_order(index_))
       fmt::print(stderr, "{}: it is not in order of arrival, so it is read in that order\n", stream.name());
   }
@@ -264,6 +266,8 @@ RecordingLines::RecordingLines(RecordingLines&&) noexcept = default;
 RecordingLines::~RecordingLines() = default;
 
 const std::string& RecordingLines::name() const { return source_->stream.name(); }
+
+std::optional<std::uint64_t> RecordingLines::total_bytes() const { return source_->total_bytes; }
 
 bool RecordingLines::next_block(ArrivingLines& block, std::size_t bytes) {
   block.lines.clear();

@@ -32,6 +32,7 @@ class RecordingLines {
 
   const std::string& name() const;
   std::uint64_t bytes_read() const { return bytes_read_; }
+  std::optional<std::uint64_t> total_bytes() const;  // Not known of a pipe.
 
  private:
   std::unique_ptr<Source> source_;

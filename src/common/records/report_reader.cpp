@@ -1,5 +1,7 @@
 #include "records/report_reader.h"
 
+#include <oneapi/tbb/parallel_for.h>
+
 #include "base/names.h"
 #include "records/given_detection.h"
 #include "records/json_fields.h"
@@ -104,13 +106,30 @@ void parse_report(const Line& line, RecordedReport& out) {
   if (const auto fault = fault_in(out.report)) throw line.broken(*fault);
 }
 
+bool ReportReader::parse_block() {
+  const bool is_live = pace_ == RecordingLines::kLive;
+  next_in_block_ = 0;
+  parsed_.clear();
+  if (!lines_.next_block(block_, std::size_t{is_live ? 1U : 4U} << 20)) return false;
+  parsed_.resize(block_.lines.size());
+  const std::size_t lines_in_a_task = is_live ? parsed_.size() : 64;
+  tbb::parallel_for(tbb::blocked_range<std::size_t>(0, parsed_.size(), lines_in_a_task), [this](auto some) {
+    for (std::size_t index = some.begin(); index < some.end(); ++index) {
+      try {
+        parse_report(block_.lines[index], std::get<RecordedReport>(parsed_[index]));
+      } catch (const BrokenLine& broken) {
+        parsed_[index] = broken;
+      }
+    }
+  });
+  return true;
+}
+
 bool ReportReader::next(RecordedReport& out) {
-  if (next_in_block_ == block_.lines.size()) {
-    next_in_block_ = 0;
-    if (!lines_.next_block(block_)) return false;
-  }
+  if (next_in_block_ == parsed_.size() && !parse_block()) return false;
   const std::size_t index = next_in_block_++;
-  parse_report(block_.lines[index], out);
+  if (const auto* broken = std::get_if<BrokenLine>(&parsed_[index])) throw *broken;
+  out = std::get<RecordedReport>(std::move(parsed_[index]));
   senders_.identify(out);
   line_ = block_.lines[index].number;
   is_arrival_given_ = arrivals_ == Arrivals::kUsed && out.arrives != out.report.measured;

@@ -16,6 +16,7 @@ void Breaches::merge(const Breaches& other) {
     const Tally& theirs = other.tallies_.at(kind);
     ours.count += theirs.count;
     ours.instances.insert(ours.instances.end(), theirs.instances.begin(), theirs.instances.end());
+    std::ranges::stable_sort(ours.instances, {}, &Instance::time);
     ours.instances.resize(std::min(ours.instances.size(), kMaxInstances));
   }
 }

@@ -3,8 +3,8 @@
 #include "base/cores.h"
 #include "base/error.h"
 #include "base/progress.h"
+#include "base/read_ahead.h"
 #include "check/checker.h"
-#include "check/read_ahead.h"
 #include "check/sorted_log.h"
 #include "records/log_reader.h"
 #include "records/report_reader.h"
@@ -14,9 +14,9 @@ namespace harborline::check {
 namespace {
 
 // Each batch takes some milliseconds to read, which pays for its thread.
-constexpr std::size_t kFramesInBatch = 8;
-constexpr std::size_t kRecordsInBatch = 256;
-constexpr std::size_t kReportsInBatch = 1024;
+constexpr std::size_t kFramesInBatch = 16;
+constexpr std::size_t kRecordsInBatch = 1024;
+constexpr std::size_t kReportsInBatch = 8192;
 constexpr std::size_t kMostBlocksParsing = 8;
 
 // Reads the truth and the recording, not much farther than the log has got.
@@ -72,8 +72,10 @@ class Companions {
 };
 
 // Parses blocks of the log side by side, and hands over their records in the file's order.
-void read_log(const std::string& file, const City& city, records::VehicleNames& names, const auto& take) {
+void read_log(const std::string& file, const City& city, records::VehicleNames& names, Progress& progress,
+              const auto& take) {
   records::LineReader lines(file);
+  const std::uint64_t size = std::filesystem::is_regular_file(file) ? std::filesystem::file_size(file) : 0;
   const auto parse = [&](const records::LineBlock& block) {
     std::vector<Record> parsed;
     for (const records::Line& line : block.lines) {
@@ -91,6 +93,11 @@ void read_log(const std::string& file, const City& city, records::VehicleNames& 
   for (records::LineBlock block; lines.next_block(block); block = {}) {
     parsing.push_back(std::async(std::launch::async, parse, std::move(block)));
     if (parsing.size() > most_parsing) take_first();
+    if (size > 0) {
+      progress.show_share("reading the log", lines.bytes_read(), size);
+    } else {
+      progress.show("read {} MiB", lines.bytes_read() >> 20);
+    }
   }
   while (!parsing.empty()) take_first();
 }
@@ -98,30 +105,32 @@ void read_log(const std::string& file, const City& city, records::VehicleNames& 
 }  // namespace
 
 Summary check_files(const City& city, const Files& files, Options options) {
+  // Opening a recording reads it through.
+  auto opening = std::async(std::launch::async, [&] { return std::make_unique<Companions>(city, files); });
   records::VehicleNames names;
   SortedLog sorted;
   Progress progress;
   std::uint64_t count = 0;
-  read_log(files.log, city, names, [&](const Record& record) {
+  read_log(files.log, city, names, progress, [&](const Record& record) {
     options.live |= std::holds_alternative<DeliveryRecord>(record);
     sorted.add(record);
-    progress.show("read {} records", ++count);
+    ++count;
   });
   if (count == 0) throw Error("{}: the log has no records", files.log);
 
-  Companions companions(city, files);
-  Checker checker(city, std::move(options));
+  const std::unique_ptr<Companions> companions = opening.get();
+  Checker checker(city, std::move(options), available_cores());
   ReadAhead<Record> log([&] { return sorted.next(); }, kRecordsInBatch);
   std::uint64_t checked = 0;
   while (const Record* record = log.front()) {
-    while (companions.feed_one(time_of(*record), checker)) {
+    while (companions->feed_one(time_of(*record), checker)) {
     }
     checker.add(log.pop());
-    progress.show("checked {} of {} records", ++checked, count);
+    progress.show_share("checking", ++checked, count);
   }
-  while (companions.feed_one(WallTime::max(), checker)) {
+  while (companions->feed_one(WallTime::max(), checker)) {
   }
-  companions.require_mostly_reports(files.reports);
+  companions->require_mostly_reports(files.reports);
   Summary summary = checker.finish();
   summary.names.clear();
   for (const auto& [vehicle, unused] : summary.vehicles)

@@ -9,6 +9,10 @@ namespace {
 constexpr std::size_t kMaxHeld = 2'000'000;
 // Truth may be made well ahead of the log, but must not pile up where the log has no scenes.
 constexpr Duration kMaxTruthLead = 10s;
+// They take some milliseconds, which pays for their threads.
+constexpr std::size_t kStepsInBatch = 16384;
+// More would wait for the check of the truth, which is one.
+constexpr std::size_t kMostCoverChecks = 6;
 
 }  // namespace
 
@@ -18,8 +22,12 @@ WallTime time_of(const Record& record) {
                     record);
 }
 
-Checker::Checker(City city, Options options)
-    : city_(std::move(city)), summary_{.options = std::move(options)} {}
+Checker::Checker(City city, Options options, std::size_t cores)
+    : city_(std::move(city)), summary_{.options = std::move(options)}, has_threads_(cores > 1) {
+  const std::size_t parts = std::clamp<std::size_t>(cores / 2, 1, kMostCoverChecks);
+  for (std::size_t part = 0; part < parts; ++part)
+    covers_.emplace_back(city_, summary_.options, Part{part, parts});
+}
 
 void Checker::add(Record record) {
   const WallTime time = time_of(record);
@@ -51,21 +59,53 @@ void Checker::hold(WallTime time, Event event) {
 
 void Checker::release_first() {
   auto first = held_.extract(held_.begin());
-  cover_.advance_to(first.key().first);
+  gathered_.emplace_back(first.key().first);
   std::visit([this](auto& event) { take(std::move(event)); }, first.mapped());
+  if (!has_threads_ || gathered_.size() >= kStepsInBatch) start_steps();
+}
+
+void Checker::start_steps() {
+  await_steps();
+  running_.swap(gathered_);
+  const auto start = [this](auto& check) {
+    if (!has_threads_) return run_steps(check);
+    runs_.push_back(std::async(std::launch::async, [this, &check] { run_steps(check); }));
+  };
+  start(truth_);
+  std::ranges::for_each(covers_, start);
+  gathered_.clear();
+}
+
+void Checker::await_steps() {
+  for (std::future<void>& run : std::exchange(runs_, {})) run.get();
+}
+
+void Checker::run_steps(CoverCheck& cover) const {
+  const Overloaded run{[&](WallTime time) { cover.advance_to(time); }, [](const TruthFrame& /*frame*/) {},
+                       [&](const Claimed& claimed) { cover.add(claimed.claims); },
+                       [&](const Shown& shown) { cover.add(shown.record, shown.objects); },
+                       [&](const DeliveryRecord& delivery) { cover.add(delivery); }};
+  for (const Step& step : running_) std::visit(run, step);
+}
+
+void Checker::run_steps(TruthCheck& truth) {
+  const Overloaded run{[](WallTime /*time*/) {}, [&](TruthFrame& frame) { truth.add(std::move(frame)); },
+                       [&](const Claimed& claimed) { truth.add(claimed.claims, claimed.honest); },
+                       [&](const Shown& shown) { truth.add(shown.record, *shown.objects); },
+                       [](const DeliveryRecord& /*delivery*/) {}};
+  for (Step& step : running_) std::visit(run, step);
 }
 
 void Checker::take(Record&& record) {
-  const auto take_scene = [this](const SceneRecord& scene) {
+  const auto take_scene = [this](SceneRecord& scene) {
     ++summary_.scenes;
     summary_.degraded_scenes += scene.scene.degraded ? 1 : 0;
     summary_.truncated_scenes += scene.scene.truncated ? 1 : 0;
     if (scene.scene.time >= warm_from_) summary_.truncated_when_warm.add(scene.scene.truncated);
     frames_.add(scene.scene);
     trust_.add(scene);
-    const auto objects = std::make_shared<const SceneObjects>(scene.scene.objects, scene.scene.time);
-    cover_.add(scene, objects);
-    truth_.add(scene, *objects);
+    auto objects = std::make_shared<const SceneObjects>(scene.scene.objects, scene.scene.time);
+    gathered_.emplace_back(Shown{std::move(scene), std::move(objects)});
   };
   const auto take_flag = [this](const FlagRecord& flag) {
     ++summary_.flags;
@@ -77,7 +117,7 @@ void Checker::take(Record&& record) {
   };
   const auto take_delivery = [this](const DeliveryRecord& delivery) {
     deliveries_.add(delivery);
-    cover_.add(delivery);
+    gathered_.emplace_back(delivery);
     if (delivery.latency)
       frames_.add(delivery, *delivery.latency, trust_.role_of(delivery.vehicle) != Role::kLiar);
   };
@@ -91,23 +131,25 @@ void Checker::take(TruthFrame&& frame) {
     trust_.cast(vehicle_id(vehicle.name), vehicle.liar ? Role::kLiar : Role::kHonest, vehicle.thinned);
   }
   deliveries_.set_hot(frame.hot);
-  truth_.add(std::move(frame));
+  gathered_.emplace_back(std::move(frame));
 }
 
 void Checker::take(Claims&& claims) {
   if (claims.thinned) trust_.cast(claims.vehicle, Role::kUnknown, true);
   WallTime& last = last_arrivals_.try_emplace(claims.vehicle, claims.arrives).first->second;
   claims.allow_for_interval(claims.arrives - std::exchange(last, claims.arrives));
-  truth_.add(claims, trust_.role_of(claims.vehicle) == Role::kHonest);
-  cover_.add(std::move(claims));
+  const bool honest = trust_.role_of(claims.vehicle) == Role::kHonest;
+  gathered_.emplace_back(Claimed{std::make_shared<const Claims>(std::move(claims)), honest});
 }
 
 Summary Checker::finish() {
   while (!held_.empty()) release_first();
-  cover_.finish();
+  start_steps();
+  await_steps();
+  for (CoverCheck& cover : covers_) summary_.merge(cover.finish());
+  summary_.merge(truth_.finish());
   trust_.finish();
   deliveries_.finish();
-  truth_.finish();
   summary_.names = table_of(names_);
   return std::move(summary_);
 }

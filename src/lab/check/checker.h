@@ -1,6 +1,7 @@
 // Scores a run and checks its promises as it goes by, in memory that doesn't grow with its records.
 #pragma once
 
+#include <future>
 #include <variant>
 
 #include "check/delivery_check.h"
@@ -20,7 +21,8 @@ class Checker {
  public:
   static constexpr Duration kMaxDisorder = 2s;
 
-  explicit Checker(City city, Options options = {});
+  // With more than one core, it does its work on threads of its own.
+  explicit Checker(City city, Options options = {}, std::size_t cores = 1);
   Checker(const Checker&) = delete;
   Checker& operator=(const Checker&) = delete;
 
@@ -37,12 +39,26 @@ class Checker {
 
  private:
   using Event = std::variant<TruthFrame, Claims, Record>;
+  // What the dear checks get of an event, after the others have had it.
+  struct Shown {
+    SceneRecord record;
+    std::shared_ptr<const SceneObjects> objects;
+  };
+  struct Claimed {
+    std::shared_ptr<const Claims> claims;
+    bool honest = false;
+  };
+  using Step = std::variant<WallTime, TruthFrame, Claimed, Shown, DeliveryRecord>;
 
   void hold(WallTime time, Event event);
   void release_first();
   void take(Record&& record);
   void take(TruthFrame&& frame);
   void take(Claims&& claims);
+  void start_steps();
+  void await_steps();
+  void run_steps(CoverCheck& cover) const;
+  void run_steps(TruthCheck& truth);
 
   City city_;
   Summary summary_;
@@ -50,12 +66,15 @@ class Checker {
   std::multimap<std::pair<WallTime, std::size_t>, Event> held_;  // By time, and then by kind.
   absl::flat_hash_map<VehicleId, std::string> names_;
   absl::flat_hash_map<VehicleId, WallTime> last_arrivals_;
-  SegmentMap segments_{city_};
   FrameCheck frames_{summary_};
   TrustCheck trust_{summary_};
   DeliveryCheck deliveries_{summary_};
-  CoverCheck cover_{city_, segments_, summary_};
-  TruthCheck truth_{city_, segments_, summary_};
+  std::deque<CoverCheck> covers_;
+  TruthCheck truth_{city_};
+  bool has_threads_;
+  std::vector<Step> gathered_;
+  std::vector<Step> running_;
+  std::vector<std::future<void>> runs_;  // Last, so that they are waited for first.
 };
 
 }  // namespace harborline::check

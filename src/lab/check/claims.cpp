@@ -19,6 +19,7 @@ Claims::Claims(const RecordedReport& recorded, const Plane& plane)
   classes.reserve(recorded.report.objects.size());
   for (const Detection& object : recorded.report.objects) {
     objects.push_back(position + east * object.offset.x + north * object.offset.y);
+    farthest_m = std::max(farthest_m, norm(objects.back() - position));
     classes.push_back(object.kind);
   }
 }

@@ -19,7 +19,8 @@ struct Claims {
   WallTime arrives;
   Vec2 position;
   float range_m;
-  bool is_object;  // A roadside sensor is none.
+  float farthest_m = 0;  // Of its objects.
+  bool is_object;        // A roadside sensor is none.
   bool thinned;
   Duration unrepeated{};  // How long the sender may go on seeing these objects without listing them again.
   std::vector<Vec2> objects;

@@ -53,10 +53,11 @@ bool stands_for(const SceneObject& object, Vec2 centre, Vec2 place, float gate_m
 }
 
 void CoverCheck::add(const SceneRecord& record, std::shared_ptr<const SceneObjects> objects) {
-  check_thin_cover(record);
+  if (part_.has(record.scene.segment)) check_thin_cover(record);
   if (standpoints_.empty()) return;
   Shown shown{std::move(objects), {}, record.scene.truncated, record.stale, record.scene.frame};
   for (const Contributor& contributor : record.vehicles) {
+    if (!part_.has(contributor.vehicle)) continue;
     shown.vehicles.push_back(contributor.vehicle);
     last_listed_[contributor.vehicle] = record.scene.time;
   }
@@ -110,16 +111,14 @@ void CoverCheck::check_thin_cover(const SceneRecord& record) {
   }
 }
 
-void CoverCheck::add(Claims claims) {
-  ++summary_.accuracy.reports_examined.total;
+void CoverCheck::add(const std::shared_ptr<const Claims>& shared) {
+  const Claims& claims = *shared;
   const auto [entry, first] = standpoints_.try_emplace(claims.vehicle, Standpoint{claims.group});
   Standpoint& last = entry->second;
   const bool spaced =
       first || (claims.measured > last.measured && claims.arrives >= last.arrives + kSurelySpaced);
-  float reach_m = claims.range_m;
-  for (const Vec2 place : claims.objects) reach_m = std::max(reach_m, norm(place - claims.position));
   // A vehicle answers for the range that it has shown, even if it later claims less.
-  last.reach_m = std::max(reach_m, last.reach_m);
+  last.reach_m = std::max({claims.range_m, claims.farthest_m, last.reach_m});
   last.slack_m = kReachSlackM + kPartingMps * static_cast<float>(seconds(claims.unrepeated));
   if (!first && norm(claims.position - last.position) > kReachSlackM) {
     last.leapt_from = last.position;
@@ -129,12 +128,13 @@ void CoverCheck::add(Claims claims) {
   last.measured = std::max(last.measured, claims.measured);
   last.arrives = claims.arrives;
   last.position = claims.position;
-  const Duration delay = claims.arrives - claims.measured;
-  if (!spaced || delay > kSurelyOnTime) return;
-  awaited_.push_back(std::move(claims));
+  if (!part_.has(claims.vehicle)) return;
+  ++summary_.accuracy.reports_examined.total;
+  if (spaced && claims.arrives - claims.measured <= kSurelyOnTime) awaited_.push_back(shared);
 }
 
 void CoverCheck::add(const DeliveryRecord& delivery) {
+  if (!part_.has(delivery.vehicle)) return;
   WallTime& last = last_delivered_[delivery.vehicle];
   last = std::max(last, delivery.time);
   if (standpoints_.empty() || delivery.latency.value_or(Duration::max()) > kDeadline) return;
@@ -206,8 +206,8 @@ void CoverCheck::check_scene_followed(const Claims& claims) {
 }
 
 void CoverCheck::advance_to(WallTime time) {
-  for (; !awaited_.empty() && awaited_.front().arrives + kShownWithin <= time; awaited_.pop_front()) {
-    const Claims& claims = awaited_.front();
+  for (; !awaited_.empty() && awaited_.front()->arrives + kShownWithin <= time; awaited_.pop_front()) {
+    const Claims& claims = *awaited_.front();
     const auto listed = last_listed_.find(claims.vehicle);
     if (listed == last_listed_.end() || listed->second < claims.arrives) {
       if (!segments_.at(claims.position)) continue;
@@ -226,7 +226,7 @@ void CoverCheck::advance_to(WallTime time) {
 }
 
 // A replay refuses no timely report from the map. A live one may be lost, but has a delivery.
-void CoverCheck::finish() {
+const Summary& CoverCheck::finish() {
   for (const auto& [vehicle, own] : unlisted_) {
     const auto delivered = last_delivered_.find(vehicle);
     if (delivered != last_delivered_.end() ? own.last <= delivered->second + kMayLackDeliveries
@@ -236,6 +236,7 @@ void CoverCheck::finish() {
         Breach::kObjectMissing,
         {own.first, vehicle, fmt::format("the log has no scenes for {} of its timely reports", own.reports)});
   }
+  return summary_;
 }
 
 }  // namespace harborline::check

@@ -26,18 +26,26 @@ inline constexpr Duration kBearsOutFor = 700ms;
 // reported by one end.
 bool stands_for(const SceneObject& object, Vec2 centre, Vec2 place, float gate_m);
 
+// One of several checks that are all given everything. Each answers for some of the vehicles and segments.
+struct Part {
+  std::size_t number = 0;
+  std::size_t count = 1;
+
+  bool has(auto id) const { return raw(id) % count == number; }
+};
+
 class CoverCheck {
  public:
-  CoverCheck(const City& city, SegmentMap& segments, Summary& summary)
-      : city_(city), segments_(segments), summary_(summary) {}
+  CoverCheck(const City& city, Options options, Part part)
+      : city_(city), part_(part), summary_{.options = std::move(options)} {}
 
   void add(const SceneRecord& record, std::shared_ptr<const SceneObjects> objects);
-  void add(Claims claims);
+  void add(const std::shared_ptr<const Claims>& shared);
   void add(const DeliveryRecord& delivery);
   // Looks for the objects of each report whose scenes should all have come by `time`.
   void advance_to(WallTime time);
   // Call it last. It blames the log for the reports that it doesn't account for.
-  void finish();
+  const Summary& finish();
 
  private:
   struct Shown {
@@ -81,15 +89,16 @@ class CoverCheck {
                             ObjectClass kind) const;
 
   const City& city_;
-  SegmentMap& segments_;
-  Summary& summary_;
+  Part part_;
+  mutable SegmentMap segments_{city_};
+  Summary summary_;
   absl::flat_hash_map<SegmentId, std::deque<Shown>> recent_;
   absl::flat_hash_map<VehicleId, Standpoint> standpoints_;
   absl::flat_hash_map<VehicleId, WallTime> last_listed_;
   absl::flat_hash_map<VehicleId, std::deque<DeliveryRecord>> answers_;  // The latest that came in time.
   absl::flat_hash_map<VehicleId, WallTime> last_delivered_;
   std::map<VehicleId, Unlisted> unlisted_;
-  std::deque<Claims> awaited_;
+  std::deque<std::shared_ptr<const Claims>> awaited_;
 };
 
 }  // namespace harborline::check

@@ -41,14 +41,20 @@ void TruthCheck::add(TruthFrame frame) {
   objects_.reset();
   if (!frame.objects) return;
   error_slots_.resize(frame.objects->size());
-  for (const TrueObject& object : objects_.emplace(std::move(*frame.objects), time_).objects()) {
-    Fate& fate = fates_[object.id];
-    fate.last_true = time_;
+  std::vector<Fate> earlier = std::exchange(fates_, {});
+  absl::flat_hash_map<std::uint32_t, Fate*> by_id;
+  by_id.reserve(earlier.size());
+  for (Fate& fate : earlier) by_id[fate.id] = &fate;
+  const std::vector<TrueObject>& objects = objects_.emplace(std::move(*frame.objects), time_).objects();
+  first_object_ = objects.data();
+  fates_.reserve(objects.size());
+  for (const TrueObject& object : objects) {
+    const auto known = by_id.find(object.id);
+    Fate& fate = fates_.emplace_back(known != by_id.end() ? *known->second : Fate{object.id});
     if (fate.reporters_since(time_ - kReportedWithin) < kWellCoveredBy) fate.last_thinly_reported = time_;
     if (time_ - fate.last_thinly_reported < kCoveredFor) continue;
     if (const auto segment = segments_.at(object.position)) well_covered_[*segment].push_back(&object);
   }
-  absl::erase_if(fates_, [&](const auto& entry) { return entry.second.last_true != time_; });
 }
 
 void TruthCheck::follow(const Lie& lie, WallTime time) {
@@ -63,7 +69,7 @@ void TruthCheck::follow(const Lie& lie, WallTime time) {
 }
 
 void TruthCheck::note_report(const TrueObject& object, GroupId group, WallTime time) {
-  auto& reporters = fates_[object.id].reporters;
+  auto& reporters = fate_of(object).reporters;
   auto dropped = std::ranges::find(reporters, group, &Reporter::group);
   if (dropped == reporters.end() && reporters.size() < kWellCoveredBy)
     return reporters.push_back({group, time});
@@ -71,10 +77,12 @@ void TruthCheck::note_report(const TrueObject& object, GroupId group, WallTime t
   if (dropped->time < time) *dropped = {group, time};
 }
 
-void TruthCheck::add(const Claims& claims, bool honest) {
-  if (objects_) recent_.push_back(claims);
+void TruthCheck::add(const std::shared_ptr<const Claims>& shared, bool honest) {
+  const Claims& claims = *shared;
+  if (objects_)
+    recent_.push_back({claims.position, claims.farthest_m, claims.measured, claims.arrives, shared});
   while (!recent_.empty() &&
-         recent_.front().arrives + recent_.front().unrepeated < claims.arrives - kBearsOutFor)
+         recent_.front().arrives + recent_.front().claims->unrepeated < claims.arrives - kBearsOutFor)
     recent_.pop_front();
   if (!objects_ || std::chrono::abs(claims.measured - time_) > 2 * kTruthStep) return;
   const auto is_sender = [&](const TrueObject& object) { return object.vehicle == claims.vehicle; };
@@ -145,7 +153,7 @@ void TruthCheck::score_object(const Scene& scene, const SceneObjects& shown, con
     count_refuted(false);
   }
   if (!is_verified(object) || shown.nearest(place, scene.time, kMatchGateM, is_verified) != &object) return;
-  Fate& fate = fates_[real->id];
+  Fate& fate = fate_of(*real);
   if (fate.segment == scene.segment && scene.time - fate.shown_at <= kNextSceneWithin)
     accuracy.id_kept.add(fate.shown_as == object.id);
   fate.segment = scene.segment;
@@ -156,7 +164,14 @@ void TruthCheck::score_object(const Scene& scene, const SceneObjects& shown, con
 // In a crowd nobody can say which true object a report is of, so this goes by places alone.
 std::size_t TruthCheck::groups_reporting(const SceneObject& object, WallTime time) const {
   absl::InlinedVector<GroupId, kWellCoveredBy> groups;
-  for (auto claims = recent_.rbegin(); claims != recent_.rend() && groups.size() < kWellCoveredBy; ++claims) {
+  const float speed_mps = norm(object.velocity);
+  const float extent_m = object.size.length + object.size.width + kClaimGateM;
+  for (auto one = recent_.rbegin(); one != recent_.rend() && groups.size() < kWellCoveredBy; ++one) {
+    const auto apart_s =
+        static_cast<float>(seconds(std::max(abs(one->measured - time), abs(one->arrives - time))));
+    const float reach_m = (one->farthest_m + extent_m + speed_mps * apart_s) / (1 - kHeadingErrorRad);
+    if (norm_squared(object.position - one->position) > reach_m * reach_m) continue;
+    const Claims* claims = one->claims.get();
     if (claims->arrives + claims->unrepeated < recent_.back().arrives - kBearsOutFor) continue;
     // Its own time may be false.
     const auto then = [&](WallTime at) {
@@ -176,7 +191,7 @@ std::size_t TruthCheck::groups_reporting(const SceneObject& object, WallTime tim
 
 void TruthCheck::check_borne_out(const Scene& scene, const SceneObject& object, const TrueObject* real) {
   if (recent_.empty()) return;
-  std::size_t reporting = real != nullptr ? fates_[real->id].reporters_since(scene.time - kBearsOutFor) : 0;
+  std::size_t reporting = real != nullptr ? fate_of(*real).reporters_since(scene.time - kBearsOutFor) : 0;
   if (reporting < kWellCoveredBy) reporting = groups_reporting(object, scene.time);
   const std::size_t in_clear_view = real != nullptr ? real->seen_clearly_by : 0;
   summary_.accuracy.verified_lone.add(reporting < 2);

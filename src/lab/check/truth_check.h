@@ -10,15 +10,17 @@ namespace harborline::check {
 
 class TruthCheck {
  public:
-  TruthCheck(const City& city, SegmentMap& segments, Summary& summary)
-      : city_(city), segments_(segments), summary_(summary) {}
+  explicit TruthCheck(const City& city) : city_(city) {}
 
   void add(TruthFrame frame);
-  void add(const Claims& claims, bool honest);
+  void add(const std::shared_ptr<const Claims>& shared, bool honest);
   void add(const SceneRecord& record, const SceneObjects& shown);
 
-  // Fills in the summary's lies.
-  void finish() { summary_.lies = table_of(lies_); }
+  // Call it last.
+  const Summary& finish() {
+    summary_.lies = table_of(lies_);
+    return summary_;
+  }
 
  private:
   struct Reporter {
@@ -27,7 +29,7 @@ class TruthCheck {
   };
   // What has become of one true object.
   struct Fate {
-    WallTime last_true;
+    std::uint32_t id = 0;
     absl::InlinedVector<Reporter, 3> reporters;  // The few groups whose word lasts longest.
     WallTime last_thinly_reported;
     std::optional<SegmentId> segment;  // Of the scene that last showed it as verified, like the next two.
@@ -37,6 +39,16 @@ class TruthCheck {
     std::size_t reporters_since(WallTime time) const;
   };
 
+  // What a search of recent reports needs in order to pass one over, side by side in memory.
+  struct Recent {
+    Vec2 position;
+    float farthest_m = 0;
+    WallTime measured;
+    WallTime arrives;
+    std::shared_ptr<const Claims> claims;
+  };
+
+  Fate& fate_of(const TrueObject& object) { return fates_[&object - first_object_]; }
   void follow(const Lie& lie, WallTime time);
   void note_report(const TrueObject& object, GroupId group, WallTime time);
   void score_object(const Scene& scene, const SceneObjects& shown, const SceneObject& object);
@@ -46,14 +58,15 @@ class TruthCheck {
   void check_phantom(const Scene& scene, const SceneObjects& shown, const Lie& lie);
 
   const City& city_;
-  SegmentMap& segments_;
-  Summary& summary_;
+  SegmentMap segments_{city_};
+  Summary summary_;
   WallTime time_;
   std::vector<Lie> current_lies_;
-  std::deque<Claims> recent_;
+  std::deque<Recent> recent_;
   std::vector<std::size_t> error_slots_;  // By true object: where one report's errors last held it.
   std::optional<Snapshot<TrueObject>> objects_;
-  absl::flat_hash_map<std::uint32_t, Fate> fates_;
+  const TrueObject* first_object_ = nullptr;
+  std::vector<Fate> fates_;  // By true object, of the last frame that had any.
   absl::flat_hash_map<SegmentId, std::vector<const TrueObject*>> well_covered_;
   absl::flat_hash_map<VehicleId, LieSummary> lies_;
 };

@@ -1,6 +1,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/progress.h"
+#include "base/read_ahead.h"
 #include "cli/arrivals_option.h"
 #include "cli/command.h"
 #include "console/plain_text.h"
@@ -12,6 +13,8 @@ namespace harborline::cli {
 namespace {
 
 using console::Json;
+
+constexpr std::size_t kReportsInBatch = 4096;
 
 struct Options {
   std::string path;
@@ -25,9 +28,25 @@ std::size_t read_into(diagnosis::Diagnosis& diagnosis, const std::string& path, 
   records::ReportReader reader(path, arrivals);
   Progress progress;
   records::BrokenLines broken;
-  for (RecordedReport recorded; reader.next(recorded, broken);) {
-    diagnosis.add(recorded, reader.is_arrival_given());
-    progress.show("read {} MiB", reader.bytes_read() >> 20);
+  struct Read {
+    RecordedReport recorded;
+    bool is_arrival_given = false;
+    std::uint64_t bytes = 0;
+  };
+  const auto read_one = [&]() -> std::optional<Read> {
+    RecordedReport recorded;
+    if (!reader.next(recorded, broken)) return std::nullopt;
+    return Read{std::move(recorded), reader.is_arrival_given(), reader.bytes_read()};
+  };
+  const std::optional<std::uint64_t> total = reader.total_bytes();
+  for (ReadAhead<Read> reports(read_one, kReportsInBatch); reports.front() != nullptr;) {
+    Read read = reports.pop();
+    diagnosis.add(std::move(read.recorded), read.is_arrival_given);
+    if (total) {
+      progress.show_share("examining", read.bytes, *total);
+    } else {
+      progress.show("read {} MiB", read.bytes >> 20);
+    }
   }
   return broken.count();
 }

@@ -1,1 +1,3 @@
-harborline_library(diagnosis hl_plane hl_model)
+find_package(TBB REQUIRED)
+
+harborline_library(diagnosis hl_plane hl_model TBB::tbb)

@@ -1,5 +1,7 @@
 #include "diagnosis/diagnosis.h"
 
+#include <oneapi/tbb/parallel_for.h>
+
 #include <algorithm>
 
 namespace harborline::diagnosis {
@@ -8,6 +10,14 @@ namespace {
 // A farther sender sees too little of the same. It is the side of a cell too.
 constexpr float kNeighbourM = 70;
 constexpr std::size_t kLeastReportsASweep = 1024;
+// A report meets its neighbours' latest of the batch, which must be near it in time.
+constexpr Duration kLongestBatch = 50ms;
+constexpr std::size_t kReportsInATask = 8;
+
+void side_by_side(auto& items, const auto& work) {
+  tbb::parallel_for(tbb::blocked_range(items.begin(), items.end(), kReportsInATask),
+                    [&](const auto& some) { std::for_each(some.begin(), some.end(), work); });
+}
 
 auto cell_of(const Fix& fix) {
   return std::tuple(fix.plane, static_cast<int>(std::floor(fix.position.x / kNeighbourM)),
@@ -16,30 +26,48 @@ auto cell_of(const Fix& fix) {
 
 }  // namespace
 
-Fix Diagnosis::placed(const Report& report) {
+Fix Diagnosis::placed(Report report) {
   for (std::size_t index = 0; index < planes_.size(); ++index) {
     const Vec2 position = planes_[index].to_plane(report.position);
     if (norm(position) <= kPlaneReachM)
-      return {report, position, planes_[index].north_heading_deg(position), index};
+      return {std::move(report), position, planes_[index].north_heading_deg(position), index};
   }
   planes_.emplace_back(report.position);
-  return {.report = report, .plane = planes_.size() - 1};
+  return {.report = std::move(report), .plane = planes_.size() - 1};
 }
 
-void Diagnosis::add(const RecordedReport& recorded, bool is_arrival_given) {
-  Examination*& known = by_name_[recorded.vehicle];
-  if (known == nullptr) known = &examinations_.emplace_back(recorded.station, recorded.thinned);
-  Examination& examination = *known;
-  if (until_sweep_-- == 0) forget_the_silent(recorded.arrives);
+void Diagnosis::add(RecordedReport recorded, bool is_arrival_given) {
+  Known& known = by_name_[recorded.vehicle];
+  if (known.examination == nullptr)
+    known.examination = &examinations_.emplace_back(recorded.station, recorded.thinned);
+  if (known.batch == batch_number_ ||
+      (!batch_.empty() && abs(recorded.arrives - batch_.front().arrives) >= kLongestBatch))
+    examine_batch();
+  known.batch = batch_number_;
+  batch_.push_back(
+      {known.examination, placed(std::move(recorded.report)), recorded.arrives, is_arrival_given});
+}
 
-  const Sender& sender = examination.sender();
-  const auto before = sender.recent.empty() ? std::nullopt : std::optional(cell_of(sender.latest()));
-  const bool is_due = examination.add(placed(recorded.report), recorded.arrives, is_arrival_given);
-  if (const Cell cell = cell_of(sender.latest()); cell != before) {
-    if (before) std::erase(by_place_[*before], &examination);
-    by_place_[cell].push_back(&examination);
+void Diagnosis::examine_batch() {
+  for (const Waiting& one : batch_) {
+    if (until_sweep_-- == 0) forget_the_silent(one.arrives);
   }
-  if (is_due) examination.compare_with(neighbours_of(sender));
+  side_by_side(batch_, [](Waiting& one) {
+    const Sender& sender = one.examination->sender();
+    if (!sender.recent.empty()) one.before = cell_of(sender.latest());
+    one.is_due = one.examination->add(std::move(one.fix), one.arrives, one.is_arrival_given);
+  });
+  for (const Waiting& one : batch_) {
+    if (const Cell cell = cell_of(one.examination->sender().latest()); cell != one.before) {
+      if (one.before) std::erase(by_place_[*one.before], one.examination);
+      by_place_[cell].push_back(one.examination);
+    }
+  }
+  side_by_side(batch_, [this](const Waiting& one) {
+    if (one.is_due) one.examination->compare_with(neighbours_of(one.examination->sender()));
+  });
+  batch_.clear();
+  ++batch_number_;
 }
 
 std::vector<const Sender*> Diagnosis::neighbours_of(const Sender& sender) const {
@@ -72,14 +100,15 @@ void Diagnosis::forget_the_silent(WallTime now) {
   absl::erase_if(by_place_, [](const auto& cell) { return cell.second.empty(); });
 }
 
-std::map<std::string, std::vector<Check>> Diagnosis::results() const {
+std::map<std::string, std::vector<Check>> Diagnosis::results() {
+  examine_batch();
   std::map<std::string, std::vector<Check>> results;
   std::vector<float> scales;
   for (const Examination& examination : examinations_) {
     if (const auto scale = examination.ranges().scale()) scales.push_back(*scale);
   }
   const std::optional<float> shared = RangeCheck::shared_fault(std::move(scales));
-  for (const auto& [vehicle, examination] : by_name_) results[vehicle] = examination->checks(shared);
+  for (const auto& [vehicle, known] : by_name_) results[vehicle] = known.examination->checks(shared);
   return results;
 }
 

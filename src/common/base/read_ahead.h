@@ -5,7 +5,7 @@
 #include <optional>
 #include <vector>
 
-namespace harborline::check {
+namespace harborline {
 
 // Reads the next batch of items on another thread while this one is used. An error in reading is thrown from
 // front().
@@ -51,4 +51,4 @@ class ReadAhead {
   std::future<std::vector<Item>> coming_;  // Last, so that it is waited for first.
 };
 
-}  // namespace harborline::check
+}  // namespace harborline
