@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
 #include "city/city.h"
 
@@ -14,8 +14,17 @@ class SegmentMap {
   std::optional<SegmentId> at(Vec2 place);
 
  private:
+  struct Square {
+    bool is_known = false;
+    bool is_whole = false;
+    SegmentId segment{};
+  };
+  // Places that are asked about together are near each other, and so in memory too.
+  static constexpr int kTileBits = 4;
+  using Tile = std::array<Square, 1 << (2 * kTileBits)>;
+
   const City& city_;
-  absl::flat_hash_map<std::pair<int, int>, std::optional<SegmentId>> squares_;  // Empty where they differ.
+  absl::node_hash_map<std::pair<int, int>, Tile> tiles_;
 };
 
 }  // namespace harborline::check
