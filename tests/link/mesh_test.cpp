@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "cluster/change.h"
 #include "link/cluster_exchange.h"
 #include "link/listener.h"
 #include "tests/cluster/sample.h"
@@ -312,6 +313,21 @@ TEST_F(MeshTest, ANodeWithNothingToSendStillHearsOfANewerFile) {
   b->mesh->set_cluster(file_of(listing));
   a->mesh->stay_in_touch(NodeId{0});
   EXPECT_TRUE(run_until([&] { return !a->files.empty(); }));
+}
+
+TEST_F(MeshTest, SendsAWholeClusterFileToAPeerThatLacksTheOneThatItsChangeIsFrom) {
+  link_up();
+  listing.history.push_back({.detail = std::string(100'000, 'x')});
+  ++listing.version;
+  const cluster::ClusterFile missed = file_of(listing);
+  ++listing.version;
+  cluster::ClusterFile newest = file_of(listing);
+  newest.change = cluster::change_between(missed, newest);
+  ASSERT_TRUE(newest.change);
+  b->mesh->set_cluster(newest);
+  ASSERT_TRUE(run_until([&] { return !a->files.empty(); }));
+  EXPECT_EQ(a->files.front(), *newest.bytes);
+  EXPECT_TRUE(a->losses.empty());
 }
 
 TEST_F(MeshTest, OtherMessagesOvertakeALargeClusterFile) {

@@ -34,6 +34,24 @@ def test_a_revocation_reaches_the_nodes_over_a_slow_uplink(tmp_path, city, rate=
     assert {node["cluster_version"] for node in status["nodes"]} == {status["cluster_version"]}
 
 
+def test_a_large_new_map_reaches_the_nodes_over_a_slow_uplink(tmp_path, city, rate="10mbit"):
+    with WiredCluster(tmp_path, city, nodes=5) as cluster:
+        add_buildings(city, 90000)
+        limit("switch", rate)
+        cluster.run("publish", "--city", city, check=False)
+        time.sleep(5)
+        status = cluster.status()
+    assert {node["cluster_version"] for node in status["nodes"]} == {status["cluster_version"]} == {2}
+
+
+def test_a_revocation_travels_as_a_change_over_an_uplink_that_the_file_would_fill_for_minutes(tmp_path, city):
+    add_buildings(city, 90000)
+    with WiredCluster(tmp_path, city, nodes=3) as cluster:
+        cluster.run("enrol", "car", "--out", tmp_path)
+        limit("switch", "200kbit")
+        assert "in use on 3 of 3 nodes" in cluster.run("revoke", "--vehicle", "car").stdout
+
+
 def test_changing_the_directorys_own_key_does_not_lock_it_out(tmp_path, city, rate="10mbit"):
     add_buildings(city, 90000)
     with WiredCluster(tmp_path, city, nodes=5) as cluster:

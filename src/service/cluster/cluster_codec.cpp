@@ -143,7 +143,7 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
   for (const auto& [id, name] : cluster.trial_groups) message.add_trial_groups(name);
   for (const Act& act : cluster.history) write(act, *message.add_history());
   message.set_format(raw(cluster.format));
-  if (const auto parsed = schema::parse<pb::Cluster>(earlier)) keep_unknown_fields(*parsed, message);
+  if (auto parsed = schema::parse<pb::Cluster>(earlier)) keep_unknown_fields(std::move(*parsed), message);
   return schema::serialize(message);
 }
 
@@ -160,9 +160,9 @@ std::optional<Content> decode_content(ByteView bytes) {
     for (const std::uint32_t node : entry.nodes()) preferred.push_back(static_cast<NodeId>(node));
   }
   for (const pb::Enrolment& entry : message.vehicles())
-    cluster.vehicles[vehicle_id(entry.name())] = read(entry);
+    cluster.vehicles.insert_or_assign(cluster.vehicles.end(), vehicle_id(entry.name()), read(entry));
   for (const std::string& each : message.certificates())
-    cluster.certificates.insert(key_in<wire::Fingerprint>(each));
+    cluster.certificates.insert(cluster.certificates.end(), key_in<wire::Fingerprint>(each));
   for (const pb::VehicleKey& entry : message.sole_keys()) {
     cluster.sole_keys[VehicleId{entry.vehicle()}] =
         entry.has_key() ? std::optional(key_in(entry.key())) : std::nullopt;
@@ -178,6 +178,7 @@ std::optional<Content> decode_content(ByteView bytes) {
   cluster.hold_all_flags = message.hold_all_flags();
   for (const std::string& name : message.trial_makes()) cluster.trial_makes[make_id(name)] = name;
   for (const std::string& name : message.trial_groups()) cluster.trial_groups[group_id(name, {})] = name;
+  cluster.history.reserve(message.history_size());
   for (const pb::Act& entry : message.history()) cluster.history.push_back(read(entry));
   cluster.format =
       static_cast<Format>(std::clamp<std::uint32_t>(message.format(), raw(kFirstFormat), UINT8_MAX));

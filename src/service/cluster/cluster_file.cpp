@@ -196,9 +196,9 @@ ClusterFile join(const ClusterFile& own, const ClusterFile& other) {
 
 ClusterFile resolve_hosts(const ClusterFile& file, const std::function<bool(NodeId)>& only,
                           const std::function<bool(NodeId)>& is_sound) {
-  auto cluster = std::make_shared<Cluster>(*file.cluster);
+  std::vector<Node> nodes = file.cluster->nodes;
   std::vector<std::future<void>> lookups;  // Each waits for its thread as it is destroyed.
-  for (Node& node : cluster->nodes) {
+  for (Node& node : nodes) {
     if (node.is_revoked() || (only && !only(node.id)) || look_up(node.host, AI_NUMERICHOST)) continue;
     if (lookups.size() == kLookupsAtOnce) lookups.clear();
     lookups.push_back(std::async(std::launch::async, [&node, &is_sound] {
@@ -207,7 +207,10 @@ ClusterFile resolve_hosts(const ClusterFile& file, const std::function<bool(Node
     }));
   }
   lookups.clear();
-  return {file.bytes, std::move(cluster), file.edition};
+  if (std::ranges::equal(nodes, file.cluster->nodes, {}, &Node::endpoint, &Node::endpoint)) return file;
+  auto cluster = std::make_shared<Cluster>(*file.cluster);
+  cluster->nodes = std::move(nodes);
+  return {file.bytes, std::move(cluster), file.edition, file.change};
 }
 
 }  // namespace harborline::cluster

@@ -26,10 +26,13 @@ struct Edition {
   void fields(auto& io) { io(version, digest); }
 };
 
+struct Change;
+
 struct ClusterFile {
   std::shared_ptr<const Bytes> bytes;
   std::shared_ptr<const Cluster> cluster;
   Edition edition;
+  std::shared_ptr<const Change> change;  // For those who have the file before. It may be null.
 };
 
 // Signs each dismissal and succession too, and adds a dismissal for each revoked node.

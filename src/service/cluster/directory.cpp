@@ -23,6 +23,15 @@ ClusterFile read_cluster(const std::filesystem::path& path, const wire::PublicKe
 
 }  // namespace
 
+bool holds(const std::filesystem::path& path, const ClusterFile& file) try {
+  std::error_code missing;
+  if (!file.bytes || std::filesystem::file_size(path, missing) != file.bytes->size()) return false;
+  return InputFile(path).read_all(kMaxJoinedFileBytes) ==
+         std::string_view(reinterpret_cast<const char*>(file.bytes->data()), file.bytes->size());
+} catch (const Error&) {
+  return false;
+}
+
 FileHandle lock(const std::filesystem::path& path) {
   FileHandle file(std::fopen(path.c_str(), "re"), [](std::FILE* opened) { return std::fclose(opened); });
   if (!file || flock(fileno(file.get()), LOCK_EX) != 0)
@@ -130,10 +139,13 @@ ClusterFile Directory::cluster_file(const NodeFolder& node,
   return resolve_hosts(*sound);
 }
 
-void Directory::keep(const ClusterFile& file) const {
+void Directory::keep(const ClusterFile& file, const ClusterFile& earlier) const {
   // The folder's own lock is for a whole publication, and the cluster file is about to be replaced.
   const FileHandle turn = lock(operator_key_path());
-  const ClusterFile stored = read_cluster(cluster_path(), file.cluster->authority, file.cluster.get());
+  if (holds(cluster_path(), file)) return;
+  const ClusterFile stored = holds(cluster_path(), earlier)
+                                 ? earlier
+                                 : read_cluster(cluster_path(), file.cluster->authority, file.cluster.get());
   const ClusterFile newest = join(stored, file);
   if (newest.edition != stored.edition) replace_file(cluster_path(), *newest.bytes, Readers::kAll);
 }

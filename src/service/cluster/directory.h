@@ -89,12 +89,16 @@ class Directory {
   // peers from which to catch up, `on_damage` is given the cause and the other is returned.
   ClusterFile cluster_file(const NodeFolder& node, const std::function<void(const Error&)>& on_damage) const;
   // Stores it, joined with whatever other commands have stored meanwhile.
-  void keep(const ClusterFile& file) const;
+  // It is quicker if it is given the `earlier` file that is stored now.
+  void keep(const ClusterFile& file, const ClusterFile& earlier = {}) const;
 
  private:
   void require_cluster() const;
 
   std::filesystem::path root_;
 };
+
+// False too if the path can't be read.
+bool holds(const std::filesystem::path& path, const ClusterFile& file);
 
 }  // namespace harborline::cluster

@@ -1,6 +1,7 @@
 #include "cluster/registry.h"
 
 #include <fcntl.h>
+#include <simdjson.h>
 #include <sodium.h>
 #include <unistd.h>
 
@@ -39,34 +40,49 @@ std::string line_of(const Enrolment& enrolment, std::optional<WallTime> unaudite
   return "\n" + line.dump() + "\n";
 }
 
-Enrolment enrolment_in(const nlohmann::json& line) {
-  if (line.at("format") != kFormat) throw Error("written by a later version of harborline");
-  return Enrolment{.name = line.at("name"),
-                   .group = line.at("group"),
-                   .make = line.value("make", ""),
-                   .station = line.value("roadside", false) ? Station::kRoadside : Station::kVehicle,
-                   .thinned = line.value("thinned", false),
-                   .profile = line.at("profile"),
-                   .key_number = line.at("key_number")};
+template <class T>
+T value_or(simdjson::dom::element line, std::string_view key, T absent) {
+  const auto value = line[key];
+  return value.error() == simdjson::NO_SUCH_FIELD ? absent : T(value);
+}
+
+Enrolment enrolment_in(simdjson::dom::element line) {
+  if (std::int64_t(line["format"]) != kFormat) throw Error("written by a later version of harborline");
+  const auto limit = [profile = line["profile"]](const char* key) {
+    return static_cast<float>(double(profile[key]));
+  };
+  return Enrolment{.name = std::string(std::string_view(line["name"])),
+                   .group = std::string(std::string_view(line["group"])),
+                   .make = std::string(value_or<std::string_view>(line, "make", "")),
+                   .station = value_or(line, "roadside", false) ? Station::kRoadside : Station::kVehicle,
+                   .thinned = value_or(line, "thinned", false),
+                   .profile = {limit("min_range_m"), limit("min_fov_deg"), limit("min_sigma_m"),
+                               limit("max_sigma_m"), limit("min_confidence")},
+                   .key_number = static_cast<std::uint32_t>(std::uint64_t(line["key_number"]))};
 }
 
 }  // namespace
 
 Registry::Registry(const Directory& directory) : path_(directory.registry_path()) { read_new_lines(); }
 
+Registry::Registry(const Directory& directory, const Cluster& cluster) : path_(directory.registry_path()) {
+  adopt(cluster);
+}
+
 void Registry::read_new_lines() {
+  simdjson::dom::parser parser;
   std::ifstream file(path_, std::ios::binary);
   file.seekg(static_cast<std::streamoff>(bytes_read_));
   // A line with no end is still being written.
   for (std::string text; std::getline(file, text) && !file.eof();) {
     try {
       // It is blank, or was cut short before anyone was told that it was recorded, unless it parses.
-      if (const auto line = nlohmann::json::parse(text, nullptr, false); !line.is_discarded()) {
+      if (simdjson::dom::element line; parser.parse(text).get(line) == simdjson::SUCCESS) {
         const Enrolment enrolment = enrolment_in(line);
         const VehicleId id = vehicle_id(enrolment.name);
         if (!published_.contains(id)) remember(enrolment);
-        if (line.contains(kUnauditedKey))
-          unaudited_.try_emplace(id, Duration{line.at(kUnauditedKey).get<Duration::rep>()});
+        if (std::int64_t time_us = 0; line[kUnauditedKey].get(time_us) == simdjson::SUCCESS)
+          unaudited_.try_emplace(id, Duration{time_us});
       }
     } catch (const std::exception& error) {
       throw Error("{}:{}: {}", path_.string(), lines_read_ + 1, error.what());

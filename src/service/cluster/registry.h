@@ -18,6 +18,8 @@ namespace harborline::cluster {
 class Registry {
  public:
   explicit Registry(const Directory& directory);
+  // It adopts the cluster file.
+  Registry(const Directory& directory, const Cluster& cluster);
 
   // Takes in the cluster file's enrolments and spellings, which outrank the directory's.
   void adopt(const Cluster& cluster);

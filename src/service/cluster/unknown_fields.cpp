@@ -29,8 +29,7 @@ void keep(const Entries<Entry>& earlier, Entries<Entry>& next, auto identity_of)
 
 }  // namespace
 
-void keep_unknown_fields(const pb::Cluster& earlier, pb::Cluster& next) {
-  next.MergeFromString(unknown_fields_of(earlier));
+void keep_unknown_fields(pb::Cluster earlier, pb::Cluster& next) {
   if (earlier.has_plan() &&
       to_message(from_message(earlier.plan())).SerializeAsString() == next.plan().SerializeAsString())
     *next.mutable_plan() = earlier.plan();
@@ -46,6 +45,11 @@ void keep_unknown_fields(const pb::Cluster& earlier, pb::Cluster& next) {
   });
   for (int region = 0; region < std::min(earlier.placement_size(), next.placement_size()); ++region)
     next.mutable_placement(region)->MergeFromString(unknown_fields_of(earlier.placement(region)));
+  // Finding a message's own fields copies it.
+  earlier.clear_vehicles();
+  earlier.clear_certificates();
+  earlier.clear_history();
+  next.MergeFromString(unknown_fields_of(earlier));
 }
 
 }  // namespace harborline::cluster

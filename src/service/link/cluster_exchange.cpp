@@ -1,6 +1,7 @@
 #include "link/cluster_exchange.h"
 
 #include "base/codec.h"
+#include "cluster/change.h"
 
 namespace harborline::link {
 namespace {
@@ -16,7 +17,7 @@ constexpr Duration kStalledAfter = 2s;
 constexpr Duration kBehindFor = 5s;
 
 // More fill a fast link better, and on a slow one delay the first whole copy and every other message.
-constexpr std::size_t kMaxPiecesInFlight = 2;
+constexpr std::size_t kMaxBytesInFlight = 2 * kPieceBytes;
 // A peer that has not asked for more by then gives up its turn, and later counts as gone.
 constexpr Duration kTurnLasts = 3s;
 constexpr Duration kTakerGoneAfter = 10s;
@@ -24,17 +25,23 @@ constexpr Duration kTakerGoneAfter = 10s;
 struct Wanted {
   cluster::Edition edition;
   std::uint64_t offset = 0;
+  cluster::Edition held;
 
-  void fields(auto& io) { io(edition, offset); }
+  void fields(auto& io) { io(edition, offset, held); }
 };
 
 struct Piece {
   cluster::Edition edition;
   Bytes bytes;
   bool last = false;
+  bool of_change = false;
 
-  void fields(auto& io) { io(edition, bytes, last); }
+  void fields(auto& io) { io(edition, bytes, last, of_change); }
 };
+
+ByteView piece_at(ByteView whole, std::size_t offset) {
+  return whole.subspan(offset, std::min(whole.size() - offset, kPieceBytes));
+}
 
 void send_now(Connection& connection, MessageKind kind, const auto& body) {
   connection.send({.kind = kind, .body = encode(body)});
@@ -83,10 +90,16 @@ void ClusterExchange::take_announcement(Connection& connection, const cluster::E
 
 void ClusterExchange::take_request(Connection& connection, ByteView request) {
   const auto wanted = decode<Wanted>(request);
-  if (!wanted || wanted->edition != own_.edition || wanted->offset >= own_.bytes->size()) return;
+  if (!wanted || wanted->edition != own_.edition) return;
+  if (taken_.edition != own_.edition) {
+    takers_.clear();
+    taken_ = {.bytes = own_.bytes, .edition = own_.edition, .change = own_.change};
+  }
+  const Bytes& whole =
+      taken_.change && taken_.change->from == wanted->held ? taken_.change->bytes : *taken_.bytes;
+  if (wanted->offset >= whole.size()) return;
   forget_taker(connection);
-  taken_ = own_.edition;
-  takers_.push_back({connection.weak_from_this(), wanted->offset});
+  takers_.push_back({connection.weak_from_this(), whole, wanted->offset});
   send_pieces();
 }
 
@@ -100,16 +113,21 @@ void ClusterExchange::send_pieces() {
     return taker.connection.expired() || (taker.sent && now - *taker.sent > kTakerGoneAfter);
   });
   std::ranges::stable_sort(takers_, std::greater{}, &Taker::offset);
-  std::size_t in_flight = std::ranges::count_if(
-      takers_, [&](const Taker& taker) { return taker.sent && now - *taker.sent < kTurnLasts; });
+  std::size_t in_flight = 0;
+  for (const Taker& taker : takers_)
+    in_flight +=
+        taker.sent && now - *taker.sent < kTurnLasts ? piece_at(taker.whole, taker.offset).size() : 0;
   for (Taker& taker : takers_) {
-    if (taker.sent || in_flight == kMaxPiecesInFlight) continue;
-    ++in_flight;
+    if (taker.sent) continue;
+    const ByteView piece = piece_at(taker.whole, taker.offset);
+    in_flight += piece.size();
+    if (in_flight > kMaxBytesInFlight) break;
     taker.sent = now;
-    const ByteView rest = ByteView(*own_.bytes).subspan(taker.offset);
-    const ByteView piece = rest.first(std::min(rest.size(), kPieceBytes));
     send_now(*taker.connection.lock(), MessageKind::kCluster,
-             Piece{own_.edition, {piece.begin(), piece.end()}, piece.size() == rest.size()});
+             Piece{taken_.edition,
+                   {piece.begin(), piece.end()},
+                   taker.offset + piece.size() == taker.whole.size(),
+                   taker.whole.data() != taken_.bytes->data()});
   }
   if (takers_.empty()) return;
   send_timer_.expires_after(kAskNextAfter);
@@ -131,11 +149,13 @@ void ClusterExchange::take_piece(Connection& connection, ByteView body) {
   offer->asked = false;
   offer->received.insert(offer->received.end(), piece->bytes.begin(), piece->bytes.end());
   if (piece->last) {
-    Bytes file = std::move(offer->received);
+    std::optional<Bytes> file = piece->of_change ? cluster::apply_change(*offer->held.bytes, offer->received)
+                                                 : std::move(offer->received);
     offers_.erase(offer);
     source_ = nullptr;
     ask_next_after(kAskNextAfter);
-    handlers_.on_file(std::move(file));
+    if (!file) return connection.abort("its change of the cluster file is damaged");
+    handlers_.on_file(std::move(*file));
   } else if (source_ == nullptr || source_ == &*offer) {
     source_ = &*offer;
     ask(*offer);
@@ -144,7 +164,10 @@ void ClusterExchange::take_piece(Connection& connection, ByteView body) {
 }
 
 void ClusterExchange::own_changed() {
-  if (taken_ != own_.edition) takers_.clear();
+  if (taken_.edition != own_.edition) {
+    takers_.clear();
+    taken_ = {};
+  }
   std::erase_if(news_heard_, [&](const auto& heard) { return !heard.first.is_news_to(own_.edition); });
   ask_next();
 }
@@ -156,8 +179,10 @@ bool ClusterExchange::is_behind() const {
 
 void ClusterExchange::ask(Offer& offer) {
   offer.asked = true;
+  if (offer.received.empty()) offer.held = {.bytes = own_.bytes, .edition = own_.edition};
   if (const auto connection = offer.connection.lock())
-    send_now(*connection, MessageKind::kWantCluster, Wanted{offer.edition, offer.received.size()});
+    send_now(*connection, MessageKind::kWantCluster,
+             Wanted{offer.edition, offer.received.size(), offer.held.edition});
 }
 
 void ClusterExchange::ask_next() {

@@ -1,6 +1,7 @@
 // How cluster files spread. Each end of a link announces its edition when the link opens and whenever that
 // changes. An end to which it is news asks for the file a piece at a time, so that the link's other messages
-// never wait for more than one piece. The holder of a revoked key is sent its dismissal, and nothing else.
+// never wait for more than one piece. If it has the file before, it is sent only the change. The holder of a
+// revoked key is sent its dismissal, and nothing else.
 #pragma once
 
 #include <asio/steady_timer.hpp>
@@ -49,12 +50,14 @@ class ClusterExchange {
   struct Offer {
     std::weak_ptr<Connection> connection;
     cluster::Edition edition;
+    cluster::ClusterFile held;  // When it was first asked.
     Bytes received;
     bool asked = false;  // And not yet answered.
   };
 
   struct Taker {
     std::weak_ptr<Connection> connection;
+    ByteView whole;  // Of the file, or of its change.
     std::uint64_t offset = 0;
     std::optional<Instant> sent;  // Empty while it waits for its turn.
   };
@@ -73,7 +76,7 @@ class ClusterExchange {
   asio::steady_timer timer_;
   asio::steady_timer send_timer_;
   std::vector<Taker> takers_;
-  cluster::Edition taken_;  // What they are fetching.
+  cluster::ClusterFile taken_;  // What they are fetching.
   std::list<Offer> offers_;
   const Offer* source_ = nullptr;  // The one whose pieces are coming.
   bool asking_ = false;

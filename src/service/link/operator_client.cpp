@@ -9,6 +9,7 @@
 
 #include "base/contains.h"
 #include "base/error.h"
+#include "cluster/change.h"
 #include "link/dial.h"
 #include "link/host_lookups.h"
 #include "link/mesh.h"
@@ -275,7 +276,7 @@ class OperatorClient::Worker final : public Mesh::Events {
   }
 
   void take(const cluster::ClusterFile& other) {
-    const cluster::ClusterFile joined = cluster::join(mesh_.cluster_file(), other);
+    cluster::ClusterFile joined = cluster::join(mesh_.cluster_file(), other);
     if (joined.edition == mesh_.cluster_file().edition) return;
     try {
       directory_.keep(joined);
@@ -284,6 +285,7 @@ class OperatorClient::Worker final : public Mesh::Events {
     }
     if (const auto fault = cluster::fault_in_format(*joined.cluster); fault && on_feed_)
       fmt::print(stderr, "The feed has ended, since {}\n", *fault);
+    joined.change = cluster::change_between(mesh_.cluster_file(), joined);
     use(cluster::resolve_hosts(joined));
   }
 

@@ -21,13 +21,6 @@ std::optional<Error> failure_to_store(const std::filesystem::path& path, const B
   return error;
 }
 
-bool holds(const std::filesystem::path& path, const Bytes& file) try {
-  const std::string content = InputFile(path).read_all(cluster::kMaxJoinedFileBytes);
-  return Bytes(content.begin(), content.end()) == file;
-} catch (const Error&) {
-  return false;
-}
-
 }  // namespace
 
 Keeper::Keeper(const cluster::Directory& directory, const cluster::NodeFolder& folder) {
@@ -35,7 +28,7 @@ Keeper::Keeper(const cluster::Directory& directory, const cluster::NodeFolder& f
     spdlog::error("{}. Starting from the other copy, until a peer has a newer one", error.what());
   });
   // The directory's copy does not count, since an operator may put an older one in its place.
-  if (holds(folder.cluster_path(), *state_->newest.bytes)) state_->stored = state_->newest.edition;
+  if (holds(folder.cluster_path(), state_->newest)) state_->stored = state_->newest.edition;
   // An operator's commands keep the directory's copy. Elsewhere it would grow too old to name any peer.
   const bool keeps_spare = !std::filesystem::exists(directory.operator_key_path());
   std::thread(run, state_, folder.cluster_path(),
@@ -82,8 +75,9 @@ void Keeper::run(const std::shared_ptr<State>& state, const std::filesystem::pat
     const cluster::Edition edition = state->newest.edition;
     lock.unlock();
     const std::optional<Error> failure = failure_to_store(path, *bytes);
-    const std::optional<Error> spare_failure =
-        failure || !spare || holds(*spare, *bytes) ? std::nullopt : failure_to_store(*spare, *bytes);
+    const std::optional<Error> spare_failure = failure || !spare || cluster::holds(*spare, {bytes})
+                                                   ? std::nullopt
+                                                   : failure_to_store(*spare, *bytes);
     lock.lock();
     if (state->stopped) return;
     if (spare_failure) spdlog::warn("{}. The node's own copy is stored", spare_failure->what());

@@ -7,6 +7,7 @@
 #include "base/contains.h"
 #include "base/cores.h"
 #include "base/replace_file.h"
+#include "cluster/change.h"
 #include "cluster/succession.h"
 #include "link/host_lookups.h"
 #include "node/background_log.h"
@@ -257,6 +258,7 @@ class Node {
     if (file.cluster->city->region_count() != region_count_)
       throw Error("for another number of regions, which would move every dossier's home");
     spdlog::info("now on version {} of the cluster file", file.cluster->version);
+    file.change = cluster::change_between(file_, file);
     use(std::move(file));
     hosts_.look_up_all();
   } catch (const Error& error) {

@@ -1,6 +1,7 @@
 #include "admin/enrolment.h"
 
 #include <absl/strings/ascii.h>
+#include <oneapi/tbb/parallel_for.h>
 
 #include "base/error.h"
 #include "base/names.h"
@@ -47,11 +48,17 @@ std::vector<Issued> issue(Publication& next, const std::vector<cluster::Enrolmen
   std::filesystem::create_directories(folder);
   const cluster::Issuer issuer(next.directory().authority(), next.before().cluster);
   std::vector<Issued> issued;
+  issued.reserve(enrolments.size());
   Progress progress;
-  for (const cluster::Enrolment& enrolment : enrolments) {
+  for (const cluster::Enrolment& enrolment : enrolments)
     issued.push_back({enrolment, folder / file_name_of(enrolment.name)});
-    wire::write_credentials(issued.back().file, issuer.credentials_of(enrolment));
-    progress.show("wrote {} of {} vehicles' credentials", issued.size(), enrolments.size());
+  // Syncs that wait together share the disk's flushes.
+  constexpr std::size_t kFilesInAStep = 256;
+  for (std::size_t done = 0; done < issued.size(); done += kFilesInAStep) {
+    tbb::parallel_for(done, std::min(done + kFilesInAStep, issued.size()), [&](std::size_t index) {
+      wire::write_credentials(issued[index].file, issuer.credentials_of(enrolments[index]));
+    });
+    progress.show_share("writing credentials", done, issued.size());
   }
   return issued;
 }

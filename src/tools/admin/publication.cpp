@@ -47,8 +47,7 @@ Publication::Publication(cluster::Directory directory)
       client_(directory_),
       before_(gather_newest()),
       draft_(*before_.cluster),
-      registry_(directory_) {
-  registry_.adopt(draft_);
+      registry_(directory_, draft_) {
   const cluster::Operator* own = draft_.operator_with(directory_.operator_key().secret.public_key());
   operator_name_ = own != nullptr ? own->name : "authority";
   // Those that the history has were published, and the directory was restored or the command was cut short.
@@ -236,7 +235,7 @@ Published Publication::publish(Risk risk) {
   const cluster::ClusterFile file =
       cluster::open_cluster(sign_within_limit(draft_, authority_, limit_for(draft_, *before_.cluster)),
                             draft_.authority, before_.cluster.get());
-  directory_.keep(file);
+  directory_.keep(file, client_.file());
   for (const auto& step : steps_) step();
   client_.adopt(file);
   leave_with_stopped_nodes();

@@ -1,3 +1,1 @@
-find_package(TBB REQUIRED)
-
 harborline_library(diagnosis hl_plane hl_model TBB::tbb)
