@@ -34,9 +34,11 @@ struct Node {
   std::string host;
   std::uint16_t metrics_port = 0;
   Standing standing = Standing::kActive;
-  wire::Signature succession{};  // The authority's, if it replaced another. See succession.h.
-  std::string zone;              // Nodes of one zone may all fail together. Empty if it has none.
+  std::vector<wire::Signature> successions{};  // The authority's, if it replaced others. See succession.h.
+  std::string zone;    // Nodes of one zone may all fail together. Empty if it has none.
+  std::string heir{};  // The name that a restore gave its place to.
 
+  const std::string& heirs_name() const { return heir.empty() ? name : heir; }
   bool is_revoked() const { return standing == Standing::kRevoked; }
   bool is_resolved() const { return endpoint.address != Endpoint{}.address; }
   wire::Contact contact() const { return {id, endpoint, key}; }
@@ -97,6 +99,7 @@ struct Cluster {
   std::shared_ptr<const Bytes> origin;
   std::map<wire::PublicKey, Gateway> gateways;  // Revoked ones stay, so that no rival file brings one back.
   std::uint64_t ledger_entries = 0;  // Of the authority's ledger of pseudonyms, so that an old copy shows.
+  std::uint32_t incarnation = 0;     // Rises with each restore from a backup.
 
   // Brings `placement` in line with the city and the active nodes, moving as little as it can.
   void place_regions();

@@ -26,20 +26,23 @@ void write(const Node& node, pb::Node& entry) {
   entry.set_metrics_port(node.metrics_port);
   entry.set_key(field_of(node.key));
   entry.set_standing(raw(node.standing));
-  if (node.succession != wire::Signature{}) entry.set_succession(field_of(node.succession));
+  for (const wire::Signature& signature : node.successions) entry.add_successions(field_of(signature));
   entry.set_zone(node.zone);
+  entry.set_heir(node.heir);
 }
 
 Node read(const pb::Node& entry) {
-  return {.id = static_cast<NodeId>(entry.id()),
-          .name = entry.name(),
-          .endpoint = {.port = static_cast<std::uint16_t>(entry.port())},
-          .key = key_in(entry.key()),
-          .host = entry.host(),
-          .metrics_port = static_cast<std::uint16_t>(entry.metrics_port()),
-          .standing = static_cast<Standing>(entry.standing()),
-          .succession = key_in<wire::Signature>(entry.succession()),
-          .zone = entry.zone()};
+  Node node{.id = static_cast<NodeId>(entry.id()),
+            .name = entry.name(),
+            .endpoint = {.port = static_cast<std::uint16_t>(entry.port())},
+            .key = key_in(entry.key()),
+            .host = entry.host(),
+            .metrics_port = static_cast<std::uint16_t>(entry.metrics_port()),
+            .standing = static_cast<Standing>(entry.standing()),
+            .zone = entry.zone(),
+            .heir = entry.heir()};
+  std::ranges::transform(entry.successions(), std::back_inserter(node.successions), key_in<wire::Signature>);
+  return node;
 }
 
 void write(const Enrolment& enrolment, pb::Enrolment& entry) {
@@ -138,6 +141,7 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
   }
   for (const auto& [key, gateway] : cluster.gateways) write(key, gateway, *message.add_gateways());
   message.set_ledger_entries(cluster.ledger_entries);
+  message.set_incarnation(cluster.incarnation);
   message.set_hold_all_flags(cluster.hold_all_flags);
   for (const auto& [id, name] : cluster.trial_makes) message.add_trial_makes(name);
   for (const auto& [id, name] : cluster.trial_groups) message.add_trial_groups(name);
@@ -175,6 +179,7 @@ std::optional<Content> decode_content(ByteView bytes) {
     cluster.dismissals[key_in(entry.key())] = key_in<wire::Signature>(entry.signature());
   for (const pb::Gateway& entry : message.gateways()) cluster.gateways[key_in(entry.key())] = read(entry);
   cluster.ledger_entries = message.ledger_entries();
+  cluster.incarnation = message.incarnation();
   cluster.hold_all_flags = message.hold_all_flags();
   for (const std::string& name : message.trial_makes()) cluster.trial_makes[make_id(name)] = name;
   for (const std::string& name : message.trial_groups()) cluster.trial_groups[group_id(name, {})] = name;

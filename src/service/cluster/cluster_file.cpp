@@ -141,8 +141,7 @@ void give_known_addresses(Cluster& cluster, const Cluster* previous) {
 Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority) {
   for (Node& node : cluster.nodes) {
     if (node.is_revoked()) cluster.dismissals.try_emplace(node.key);
-    const auto succession = succession_of(cluster, node);
-    node.succession = succession ? wire::sign(authority, *succession) : wire::Signature{};
+    node.successions = sign_successions(cluster, node, authority);
   }
   for (auto& [key, signature] : cluster.dismissals) signature = wire::dismiss(authority, key).signature;
   Envelope origin = cluster.origin ? std::move(parts_of(*cluster.origin).front()) : Envelope{};

@@ -10,9 +10,9 @@ namespace {
 using Acts = std::set<Act>;
 
 Acts revoking_acts(const Cluster& cluster) {
-  constexpr std::array<std::string_view, 7> kKinds{kRekey,          kVehicleRevoked, kOperatorRevoked,
-                                                   kNodeRevoked,    kNodeReplaced,   kGatewayRevoked,
-                                                   kGatewayNarrowed};
+  constexpr std::array<std::string_view, 8> kKinds{kRekey,           kVehicleRevoked, kOperatorRevoked,
+                                                   kNodeRevoked,     kNodeReplaced,   kGatewayRevoked,
+                                                   kGatewayNarrowed, kClusterRestored};
   Acts acts;
   for (const Act& act : cluster.history) {
     if (contains(kKinds, act.kind)) acts.insert(act);
@@ -65,8 +65,12 @@ void displace(Cluster& cluster, const Node& node) {
 }
 
 // A node that only the other lists may hold a quorum, and as a stranger it would serve on and hear of no
-// revocation. So it is listed, or else dismissed if its id, name or address has gone to another.
+// revocation. So it is listed, or else dismissed if its id, name or address has gone to another, or its
+// disk is from before a restore.
 void take_nodes(Cluster& cluster, const Cluster& other) {
+  const bool has_missed_a_restore = std::ranges::any_of(cluster.history, [&](const Act& act) {
+    return act.kind == kClusterRestored && !contains(other.history, act);
+  });
   for (const Node& node : other.nodes) {
     const auto is_in_its_place = [&](const Node& own) {
       return !own.is_revoked() && !cluster.dismissals.contains(own.key) &&
@@ -74,9 +78,11 @@ void take_nodes(Cluster& cluster, const Cluster& other) {
     };
     if (const Node* listed = cluster.find(node.id)) {
       if (listed->key != node.key) displace(cluster, node);
+      if (listed->key == node.key && other.incarnation > cluster.incarnation)
+        cluster.nodes[listed - cluster.nodes.data()].heir = node.heir;
       continue;
     }
-    if (std::ranges::any_of(cluster.nodes, is_in_its_place)) displace(cluster, node);
+    if (has_missed_a_restore || std::ranges::any_of(cluster.nodes, is_in_its_place)) displace(cluster, node);
     cluster.nodes.push_back(node);
     for (const Act& act : other.history) {
       if (act.kind == kNodeAdded && act.subject == node.name && !contains(cluster.history, act))
@@ -132,6 +138,7 @@ void take_revocations(Cluster& cluster, const Cluster& other) {
   }
   const std::vector<NodeId> before = cluster.active_nodes();
   take_nodes(cluster, other);
+  cluster.incarnation = std::max(cluster.incarnation, other.incarnation);
   shut_out_dismissed(cluster);
   if (const auto left = cluster.active_nodes(); !left.empty() && left != before) cluster.place_regions();
   std::ranges::stable_sort(cluster.history, {}, &Act::version);

@@ -18,6 +18,7 @@ inline constexpr const char* kGatewayNarrowed =
     "gateway_narrowed";  // Its detail is the vehicle that it lost.
 inline constexpr const char* kNodeRevoked = "node_revoked";
 inline constexpr const char* kNodeReplaced = "node_replaced";
+inline constexpr const char* kClusterRestored = "cluster_restored";
 
 // And knows its nodes, as it does if it descends from `other`.
 bool has_revocations_of(const Cluster& cluster, const Cluster& other);

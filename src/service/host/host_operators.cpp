@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "base/overloaded.h"
 #include "host/host.h"
+#include "host/record_pages.h"
 #include "host/signed_vouch.h"
 #include "schema/stored_flags.h"
 
@@ -69,6 +70,10 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                  },
                  [&](const AskFlags& question) { report_flags(asker, question, now.mono); },
                  [&](const AskEvidence& question) { report_evidence(asker, question); },
+                 [&](const AskRecords& question) {
+                   if (context_.lane.has(question.region))
+                     feed_.reply(asker, read_page(registers_, question, now.mono));
+                 },
                  [&](const AskDossier& question) { inquire(asker, question.vehicle, std::nullopt, {}, now); },
                  [&](const ClearFlags& order) {
                    inquire(

@@ -237,6 +237,34 @@ std::optional<ArrivedReport> arrival_in(const operators::ArrivedReport& message)
                        schema::time_of(message.arrived_us()), *sender, std::move(*report)};
 }
 
+void put(const AskRecords& question, operators::AskRecords* out) {
+  out->set_region(raw(question.region));
+  out->set_part(raw(question.part));
+  out->set_first(question.first);
+  out->set_last(question.last);
+}
+
+AskRecords question_in(const operators::AskRecords& message) {
+  return {region_in(message), schema::enum_of(message.part(), AskRecords::Part::kArchiveKeys),
+          message.first(), message.last()};
+}
+
+void put(const RecordPage& page, operators::RecordPage* out) {
+  out->set_epoch(raw(page.epoch));
+  out->set_read_at_us(page.read_at.time_since_epoch().count());
+  out->set_committed_at_us(page.committed_at.time_since_epoch().count());
+  out->set_entries(field_of(encode(page.entries)));
+  if (page.next) out->set_next(*page.next);
+}
+
+std::optional<RecordPage> page_in(const operators::RecordPage& message) {
+  auto entries = decode<decltype(RecordPage::entries)>(bytes_in(message.entries()));
+  if (!entries) return std::nullopt;
+  return RecordPage{Epoch{message.epoch()}, Instant{schema::duration_of(message.read_at_us())},
+                    Instant{schema::duration_of(message.committed_at_us())}, std::move(*entries),
+                    message.has_next() ? std::optional(message.next()) : std::nullopt};
+}
+
 std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request& message) {
   switch (message.body_case()) {
     case operators::Request::kSubscribe:
@@ -247,6 +275,8 @@ std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request&
       return RestartNode{};
     case operators::Request::kAskFlags:
       return question_in(message.ask_flags());
+    case operators::Request::kAskRecords:
+      return question_in(message.ask_records());
     case operators::Request::kAskEvidence:
       return AskEvidence{region_in(message.ask_evidence()),
                          VehicleId{message.ask_evidence().vehicle()},
@@ -284,6 +314,8 @@ std::optional<decltype(OperatorReply::body)> body_of(const operators::Reply& mes
       return arrival_in(message.report());
     case operators::Reply::kMark:
       return mark_in(message.mark());
+    case operators::Reply::kPage:
+      return page_in(message.page());
     case operators::Reply::kDone:
       return Done{message.done()};
     case operators::Reply::kFailed:
@@ -311,6 +343,7 @@ Bytes serialize_request(const OperatorRequest& request) {
                  [&](const AskStatus&) { out.mutable_ask_status(); },
                  [&](const RestartNode&) { out.mutable_restart_node(); },
                  [&](const AskFlags& question) { put(question, out.mutable_ask_flags()); },
+                 [&](const AskRecords& question) { put(question, out.mutable_ask_records()); },
                  [&](const AskEvidence& ask) {
                    put({.region = ask.region,
                         .vehicle = ask.vehicle,
@@ -349,6 +382,7 @@ Bytes serialize_reply(const OperatorReply& reply) {
           [&](const DossierReply& dossier) { put(dossier, out.mutable_dossier()); },
           [&](const ArrivedReport& arrival) { put(arrival, out.mutable_report()); },
           [&](const FeedMark& mark) { put(mark, out.mutable_mark()); },
+          [&](const RecordPage& page) { put(page, out.mutable_page()); },
           [&](const Done& done) { out.set_done(done.what); },
           [&](const Failed& failed) { out.set_failed(failed.cause); },
       },
@@ -360,7 +394,10 @@ std::optional<OperatorRequest> parse_request(ByteView bytes) {
   const auto message = schema::parse<operators::Request>(bytes);
   auto body = message ? body_of(*message) : std::nullopt;
   if (!body) return std::nullopt;
-  return OperatorRequest{message->id(), std::move(*body)};
+  std::optional<OperatorRequest> request(std::in_place);
+  request->id = message->id();
+  request->body = std::move(*body);
+  return request;
 }
 
 std::optional<OperatorReply> parse_reply(ByteView bytes) {

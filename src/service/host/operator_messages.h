@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "base/format.h"
+#include "base/state.h"
 #include "model/evidence.h"
 #include "model/flag_outcome.h"
 #include "model/report.h"
@@ -72,13 +73,23 @@ struct Vouch {
 // The node hands over its regions and exits, for its supervisor to start it again.
 struct RestartNode {};
 
+// For a page of a region's record, from its leader. Nearly all ids are vehicles'.
+struct AskRecords {
+  enum class Part : std::uint8_t { kDossiers, kArchive, kArchiveKeys, kLast = kArchiveKeys };
+
+  RegionId region{};
+  Part part{};
+  std::uint64_t first = 0;
+  std::uint64_t last = UINT64_MAX;
+};
+
 // Why an order may not give this reason, if it may not.
 std::optional<std::string> fault_in_reason(const std::string& reason);
 
 struct OperatorRequest {
   std::uint64_t id = 0;
   std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags, HoldFlag, Vouch,
-               RestartNode>
+               RestartNode, AskRecords>
       body;
 };
 
@@ -143,6 +154,15 @@ struct FeedMark {
   std::uint64_t reports = 0;
 };
 
+// It has all the entries of each id that it reaches, and those may include a pending commit's.
+struct RecordPage {
+  Epoch epoch{};
+  Instant read_at;       // On the node's clock.
+  Instant committed_at;  // The pages that this epoch read before then were current, and are committed.
+  std::vector<std::pair<Key, Bytes>> entries;
+  std::optional<std::uint64_t> next;  // The id to go on from. It is the same again while the disk is read.
+};
+
 struct Done {
   std::string what;
 };
@@ -158,7 +178,7 @@ struct OperatorReply {
   std::uint64_t id = 0;
   std::uint16_t lanes = 1;
   std::variant<Record, StatusReply, FlagsReply, FlagEvidence, DossierReply, ArrivedReport, Done, Failed,
-               FeedMark>
+               FeedMark, RecordPage>
       body;
 };
 

@@ -1,6 +1,7 @@
 // Finding a vehicle's holder, and what the holder does with what finds it.
 #include "base/codec.h"
 #include "base/error.h"
+#include "model/incarnation.h"
 #include "region/region.h"
 #include "schema/records.h"
 #include "trust/bearings.h"
@@ -204,6 +205,7 @@ Held* Region::take_in(const custody::Received& received, bool synced, Instant no
   const VehicleId vehicle = received.vehicle;
   Held* held = holdings_.take_in(received, synced, now);
   if (held == nullptr) return nullptr;
+  if (!synced) held->dossier.version = std::max(held->dossier.version, lowest_version_in(setup_.epoch));
   coverage_.settle(vehicle);
   if (const auto known = stamps_.highest(vehicle); known && held->lacks(*known))
     fall_behind(*held, known->version);

@@ -3,6 +3,7 @@
 #include "admin/addresses.h"
 #include "base/replace_file.h"
 #include "node/store.h"
+#include "replica/messages.h"
 #include "replica/registers.h"
 
 namespace harborline::admin {
@@ -10,19 +11,38 @@ namespace {
 
 constexpr const char* kFirstOperator = "admin";
 
-void write_genesis(const cluster::Directory& directory, const cluster::Cluster& cluster,
-                   const cluster::Node& node) {
-  std::vector<replica::DiskWrite> writes;
-  for (const RegionId region : cluster.regions_of(node.id)) {
-    replica::StoredReplica founding = replica::genesis(region, cluster.members_of(region));
-    const auto changes = std::make_shared<Changes>();
-    for (auto& [key, value] : founding.state) changes->push_back({key, std::move(value)});
-    writes.push_back({.region = region, .header = std::move(founding.header), .changes = changes});
-  }
-  node::Store(directory.node(node.name).data_path(), node.key).commit(writes);
+// In one commit. More takes fewer syncs, and leaves more in the log for the node to read as it starts.
+constexpr std::size_t kChangesAtOnce = 512;
+
+Bytes founding_header(RegionId region, const cluster::Cluster& cluster, Epoch epoch) {
+  replica::pb::Header header;
+  header.ParseFromString(schema::field_of(replica::genesis(region, cluster.members_of(region)).header));
+  header.set_promise(raw(epoch));
+  header.mutable_version()->set_epoch(raw(epoch));
+  return schema::serialize(header);
 }
 
 }  // namespace
+
+void write_genesis(const cluster::NodeFolder& folder, const cluster::Cluster& cluster,
+                   const FirstRecords& records) {
+  const cluster::Node& node = cluster.named(folder.name());
+  std::vector<replica::DiskWrite> writes;
+  for (const RegionId region : cluster.regions_of(node.id))
+    writes.push_back({.region = region, .header = founding_header(region, cluster, records.epoch)});
+  node::Store store(folder.data_path(), node.key);
+  store.commit(writes);
+  if (records.by_region.empty()) return;
+  for (replica::DiskWrite& write : writes) {
+    for (std::span rest = records.by_region.at(raw(write.region)); !rest.empty();) {
+      const std::span some = rest.first(std::min(rest.size(), kChangesAtOnce));
+      rest = rest.subspan(some.size());
+      write.changes = std::make_shared<const Changes>(some.begin(), some.end());
+      store.commit({&write, 1});
+      while (store.needs_tidying()) store.tidy();
+    }
+  }
+}
 
 void enlist(const cluster::NodeFolder& folder, cluster::Node node, cluster::Cluster& cluster) {
   require_distinct(node, cluster.nodes);
@@ -67,7 +87,7 @@ cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
                            .operators = {{kFirstOperator, operator_key.secret.public_key()}}};
   for (const cluster::Node& node : nodes) enlist(directory.node(node.name), node, cluster);
   cluster.place_regions();
-  for (const cluster::Node& node : cluster.nodes) write_genesis(directory, cluster, node);
+  for (const cluster::Node& node : cluster.nodes) write_genesis(directory.node(node.name), cluster);
   // Last, so that no node can start from half a founding.
   replace_file(directory.cluster_path(), sign_within_limit(cluster, authority), Readers::kAll);
   return cluster;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/state.h"
 #include "cluster/directory.h"
 
 namespace harborline::admin {
@@ -10,6 +11,16 @@ namespace harborline::admin {
 cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
                                const trust::SensorModel& sensor_model,
                                const std::vector<cluster::Node>& nodes);
+
+// What the regions begin with. Their first leaders have a later epoch.
+struct FirstRecords {
+  Epoch epoch{};
+  std::vector<Changes> by_region;  // Or empty.
+};
+
+// The data with which the node of that folder's name founds its regions.
+void write_genesis(const cluster::NodeFolder& folder, const cluster::Cluster& cluster,
+                   const FirstRecords& records = {});
 
 // Gives the node the next id and a new key, which it writes to `folder`, and lists it.
 void enlist(const cluster::NodeFolder& folder, cluster::Node node, cluster::Cluster& cluster);

@@ -81,9 +81,10 @@ void archive_folder(const cluster::Directory& directory, const std::string& name
 }
 
 // The key is on disk before any file lists it, and waits aside until one does.
-void admit(Publication& next, const cluster::Node& node) {
+cluster::NodeFolder admit(Publication& next, const cluster::Node& node) {
   const cluster::Directory& directory = next.directory();
-  const cluster::NodeFolder waiting(directory.root() / "joining" / node.name);
+  cluster::NodeFolder waiting(directory.root() / "joining" / node.name);
+  std::filesystem::remove_all(waiting.data_path());  // A restore that failed may have left it.
   enlist(waiting, node, next.draft());
   sync_path(directory.root());
   next.once_stored([&directory, waiting] {
@@ -92,13 +93,14 @@ void admit(Publication& next, const cluster::Node& node) {
     std::filesystem::rename(waiting.root(), directory.node(waiting.name()).root());
     sync_path(directory.nodes_path());
   });
+  return waiting;
 }
 
 }  // namespace
 
 void require_room_to_grow(const cluster::Cluster& cluster) {
   std::set<std::string_view> names;  // An heir has its predecessor's.
-  for (const cluster::Node& node : cluster.nodes) names.insert(node.name);
+  for (const cluster::Node& node : cluster.nodes) names.insert(node.heirs_name());
   if (names.size() >= cluster::kActivePerRegion) return;
   throw Error(
       "a cluster of one or two nodes stays that size, since a machine that was restored from a backup of "
@@ -169,6 +171,40 @@ void replace_node(Publication& next, const std::string& name, const std::string&
   for (std::vector<NodeId>& preferred : draft.placement)
     std::ranges::replace(preferred, old.id, draft.nodes.back().id);
   draft.place_regions();
+}
+
+std::vector<cluster::NodeFolder> replace_every_node(Publication& next,
+                                                    const std::vector<cluster::Node>& nodes) {
+  if (nodes.empty()) throw Error("the cluster has no nodes left: name the new ones");
+  cluster::Cluster& draft = next.draft();
+  std::map<std::string, std::string> heirs;
+  std::size_t turn = 0;
+  for (const cluster::Node& old : draft.nodes) {
+    if (old.is_revoked()) continue;
+    auto heir = std::ranges::find_if(nodes, [&](const cluster::Node& node) {
+      return node.host == old.host && node.endpoint.port == old.endpoint.port;
+    });
+    if (heir == nodes.end()) heir = std::ranges::find(nodes, old.name, &cluster::Node::name);
+    heirs[old.name] = (heir != nodes.end() ? *heir : nodes[turn++ % nodes.size()]).name;
+  }
+  for (cluster::Node& old : draft.nodes) {
+    if (heirs.contains(old.heirs_name())) old.heir = heirs.at(old.heirs_name());
+    old.standing = cluster::Standing::kRevoked;
+  }
+  next.once_stored([&directory = next.directory()] {
+    const std::vector<cluster::NodeFolder> old = directory.node_folders();
+    stop_nodes(old, Stop::kAtOnce);
+    for (const cluster::NodeFolder& folder : old) archive_folder(directory, folder.name());
+  });
+  std::filesystem::create_directories(next.directory().nodes_path());
+  std::vector<cluster::NodeFolder> folders;
+  for (cluster::Node node : nodes) {
+    node.standing = cluster::Standing::kActive;
+    folders.push_back(admit(next, node));
+  }
+  draft.placement.clear();
+  draft.place_regions();
+  return folders;
 }
 
 }  // namespace harborline::admin

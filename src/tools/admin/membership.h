@@ -20,5 +20,9 @@ void revoke_node(Publication& next, const std::string& name, Risk risk);
 // zone keeps the old one.
 void replace_node(Publication& next, const std::string& name, const std::string& address,
                   const std::string& zone, Risk risk);
+// Revokes them all, and lists these with new keys. An old node's heir is the one at its address, or else the
+// one of its name, or else each in turn. Returns their folders, which wait aside until the draft is stored.
+std::vector<cluster::NodeFolder> replace_every_node(Publication& next,
+                                                    const std::vector<cluster::Node>& nodes);
 
 }  // namespace harborline::admin

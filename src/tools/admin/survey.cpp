@@ -62,10 +62,8 @@ RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::
   if (view.serves_nobody) {
     view.troubles.emplace_back(
         "vehicles report, but none takes a fresh scene. If its disks were restored, its frames have gone "
-        "back: "
-        "delete the vehicles' .frames files and restart their programs. Otherwise check its leader's load, "
-        "its "
-        "clock and the network to the vehicles");
+        "back: run `harborline backup` and `restore`, or delete the vehicles' .frames files and restart "
+        "their programs. Otherwise check its leader's load, its clock and the network to the vehicles");
   }
   if (!view.leader && view.troubles.empty()) {
     view.troubles.emplace_back(heard.empty() ? "none of its replicas answers: start them"

@@ -48,6 +48,11 @@ inline void add_start_options(CLI::App& app, admin::StartOptions& options) {
 struct FoundingOptions {
   void add_to(CLI::App& app) {
     app.add_option("--city", city, "The map, as GeoJSON");
+    add_nodes_to(app);
+    app.add_option("--sensor-model", sensor_model, "A model that `calibrate` fitted");
+  }
+
+  void add_nodes_to(CLI::App& app) {
     app.add_option("--nodes", node_count, "This many nodes, n0, n1 and so on, all on this machine")
         ->check(CLI::Range(std::size_t{1}, admin::kMaxNodes));
     app.add_option("--zones", zone_count, "Divide them into this many zones, z0, z1 and so on")
@@ -56,7 +61,6 @@ struct FoundingOptions {
     app.add_option("--base-port", base_port,
                    "They use two ports each, from here (default: any that are free)")
         ->check(CLI::Range(1, 65535));
-    app.add_option("--sensor-model", sensor_model, "A model that `calibrate` fitted");
   }
 
   std::vector<cluster::Node> local_nodes() const {

@@ -1,0 +1,1 @@
+harborline_library(backup hl_binding)

@@ -1,0 +1,157 @@
+#include "backup/restoring.h"
+
+#include "admin/founding.h"
+#include "admin/membership.h"
+#include "backup/side_by_side.h"
+#include "base/cores.h"
+#include "base/replace_file.h"
+#include "base/utc.h"
+#include "binding/ledger.h"
+#include "cluster/revocations.h"
+#include "custody/custody.h"
+#include "model/incarnation.h"
+#include "region/archive.h"
+#include "region/format.h"
+#include "region/frame_number.h"
+#include "schema/message.h"
+#include "trust/dossier.h"
+#include "wire/key_file.h"
+
+namespace harborline::backup {
+namespace {
+
+// The new cluster file must outrank any that the old nodes had, and gateways' bindings are numbered by it.
+constexpr std::uint64_t kVersionLeap = 1'000'000;
+
+cluster::ClusterFile opened(ByteView bytes, const wire::PublicKey& authority, const std::string& name) try {
+  return cluster::open_cluster({bytes.begin(), bytes.end()}, authority);
+} catch (const Error& error) {
+  throw Error("{}: {}", name, error.what());
+}
+
+cluster::ClusterFile opened(const std::filesystem::path& path, const wire::PublicKey& authority) {
+  return opened(schema::bytes_in(InputFile(path).read_all(cluster::kMaxJoinedFileBytes)), authority, path);
+}
+
+// Each region has had half a band at least since the backup.
+std::uint32_t incarnation_after(const cluster::Cluster& cluster, const Backup& backup) {
+  const Epoch reached{raw(backup.highest_epoch) + raw(first_epoch_of(1)) / 2};
+  const std::uint32_t incarnation = std::max(cluster.incarnation, incarnation_of(reached)) + 1;
+  if (raw(first_epoch_of(incarnation)) >> region::kEpochBits != 0)
+    throw Error("the cluster has been restored {} times, and its frame numbers allow no more",
+                incarnation - 1);
+  return incarnation;
+}
+
+// An operator may have held or confirmed a flag since, or its lie may have gone on. So none is worked off.
+Bytes with_flags_held(VehicleId vehicle, const Bytes& stored, WallTime now, region::Archive& archive) {
+  trust::Dossier dossier = trust::read_dossier(stored).value_or(trust::Dossier{});
+  if (std::ranges::all_of(dossier.open_flags, &trust::OpenFlag::held_until_cleared)) return stored;
+  for (trust::OpenFlag& flag : dossier.open_flags) {
+    if (flag.held_until_cleared()) continue;
+    flag.hold = HoldCause::kInterrupted;
+    archive.add(FlagEvent{.vehicle = vehicle,
+                          .serial = flag.serial,
+                          .time = now,
+                          .kind = FlagEventKind::kHeld,
+                          .hold = flag.hold,
+                          .first_serial = flag.serial,
+                          .flags = {flag.key()}});
+  }
+  return trust::stored(dossier);
+}
+
+// Every dossier is parked at its home, so no transfer is under way, and no two regions have to agree.
+admin::FirstRecords first_records(const Backup& backup, Epoch epoch, WallTime now) {
+  std::vector<Changes> records(backup.archives.size());
+  std::vector<region::Archive> archives;
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    const Entries& archive = backup.archives[index];
+    archives.emplace_back(State(archive.begin(), archive.end()));
+    // The accepted loss keeps a new flag from taking the id of one that is lost.
+    records[index] = {{region::kFormatKey, encode(region::kFormat)},
+                      {{Table::kAcceptedLoss}, encode(now)},
+                      {region::kLossCheckedKey, encode(now)}};
+    for (const auto& [key, value] : archive) records[index].push_back({key, value});
+  }
+  for (const auto& [vehicle, stored] : backup.dossiers) {
+    const std::size_t home = raw(custody::home_of(vehicle, records.size()));
+    custody::pb::Home parked;
+    parked.set_hop(1);
+    parked.set_dossier(schema::field_of(with_flags_held(vehicle, stored, now, archives[home])));
+    records[home].push_back({{Table::kParked, raw(vehicle)}, schema::serialize(parked)});
+  }
+  admin::FirstRecords first{epoch};
+  for (std::size_t index = 0; index < records.size(); ++index) {
+    archives[index].prepare_sync([](const FlagRecord&) { return false; }, records[index]);
+    first.by_region.push_back(std::move(records[index]));
+  }
+  return first;
+}
+
+void list_own_operator(admin::Publication& next) {
+  cluster::Cluster& draft = next.draft();
+  const cluster::Directory& directory = next.directory();
+  if (draft.operator_with(directory.operator_key().secret.public_key()) != nullptr) return;
+  const cluster::MemberKey key{{wire::random_seed()}, draft.authority};
+  directory.write_operator_key(key);
+  draft.operators.push_back({fmt::format("restorer-{}", draft.incarnation), key.secret.public_key()});
+  next.note("operator_added", draft.operators.back().name);
+}
+
+void leave_mark(const cluster::Directory& directory, const std::filesystem::path& mark) try {
+  const std::string file = InputFile(directory.cluster_path()).read_all(cluster::kMaxJoinedFileBytes);
+  replace_file(mark, schema::bytes_in(file), Readers::kOwner);
+} catch (const Error& error) {
+  fmt::print(stderr, "{}. So only this directory knows that the backup has been restored.\n", error.what());
+}
+
+}  // namespace
+
+void furnish(const cluster::Directory& directory, const Backup& backup, const Paths& cluster_files) {
+  const wire::PublicKey authority =
+      wire::SigningKey(wire::read_key_file<wire::Seed>(directory.authority_path(), "authority")).public_key();
+  cluster::ClusterFile file = opened(backup.cluster_file, authority, "the backup's cluster file");
+  for (const std::filesystem::path& path : cluster_files) file = cluster::join(file, opened(path, authority));
+
+  const FileHandle no_publication = cluster::lock(directory.root());
+  if (!std::filesystem::exists(directory.operator_key_path()))
+    directory.write_operator_key({{wire::random_seed()}, authority});
+  if (!directory.has_cluster()) replace_file(directory.cluster_path(), *file.bytes, Readers::kAll);
+  directory.keep(file);
+  // Both only grow.
+  const std::filesystem::path registry = directory.registry_path();
+  if (backup.registry.size() > (std::filesystem::exists(registry) ? std::filesystem::file_size(registry) : 0))
+    replace_file(registry, schema::bytes_in(backup.registry), Readers::kOwner);
+  if (backup.ledger_entries > 0 && backup.ledger_entries > binding::Ledger(directory.ledger_path()).entries())
+    replace_file(directory.ledger_path(), schema::bytes_in(backup.ledger), Readers::kOwner);
+}
+
+void restore(admin::Publication& next, const Backup& backup, std::vector<cluster::Node> nodes,
+             const std::filesystem::path& mark) {
+  cluster::Cluster& draft = next.draft();
+  if (std::filesystem::exists(mark)) {
+    const cluster::ClusterFile earlier = opened(mark, draft.authority);
+    cluster::take_revocations(draft, *earlier.cluster);
+    draft.version = std::max(draft.version, earlier.cluster->version);
+  }
+  draft.version += kVersionLeap;
+  draft.incarnation = incarnation_after(draft, backup);
+  const WallTime now = std::max(read_clocks().wall, backup.began);
+  next.note(cluster::kClusterRestored, "", loss_since(backup, now));
+  next.once_stored([&directory = next.directory(), mark] { leave_mark(directory, mark); });
+
+  if (nodes.empty())
+    std::ranges::remove_copy_if(draft.nodes, std::back_inserter(nodes), &cluster::Node::is_revoked);
+  const std::vector<cluster::NodeFolder> folders = admin::replace_every_node(next, nodes);
+  const admin::FirstRecords first = first_records(backup, first_epoch_of(draft.incarnation), now);
+  side_by_side(folders.size(), available_cores(),
+               [&](std::size_t index) { admin::write_genesis(folders[index], draft, first); });
+  list_own_operator(next);
+}
+
+std::string loss_since(const Backup& backup, WallTime now) {
+  return fmt::format("flags and decisions from {} to {} are lost", utc_text(backup.began), utc_text(now));
+}
+
+}  // namespace harborline::backup

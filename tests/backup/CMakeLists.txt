@@ -1,0 +1,1 @@
+harborline_test(backup hl_backup)
