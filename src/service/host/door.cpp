@@ -79,11 +79,11 @@ void Door::nod(const Endpoint& to) { context_.driver.send_datagrams(to, std::arr
 void Door::give_notice(const Endpoint& to, ByteView datagram) {
   const cluster::Cluster& cluster = *context_.cluster;
   const cluster::Node* self = cluster.find(context_.self);
-  if (self == nullptr || self->succession == wire::Signature{}) return;
+  if (self == nullptr || self->successions.empty()) return;
   const auto sealed = wire::parse_datagram(datagram);
   const auto* header = sealed ? std::get_if<wire::CertifiedHeader>(&sealed->header) : nullptr;
   if (header == nullptr) return;
-  if (auto succession = cluster::succession_of(cluster, *self))
+  if (auto succession = cluster::succession_of(cluster, *self, context_.driver.random()))
     context_.driver.send_datagrams(
         to, wire::datagram_of({header->run, cluster.authority, std::move(*succession)}));
 }
