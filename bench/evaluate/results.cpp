@@ -105,8 +105,8 @@ std::string cases_text(const Outcome& outcome, std::size_t most_listed, bool apa
   }
   const std::span accusations(outcome.accusations);
   for (const Accusation& one : accusations.first(std::min(most_listed, accusations.size()))) {
-    text += fmt::format("    {:<22}--run {} --vehicle {} --at {:.1f}", one.cause, one.seed, one.vehicle,
-                        one.at_s);
+    text += fmt::format("    {} ({}, {}) --run {} --vehicle {} --at {:.1f}", one.cause, one.make, one.cadence,
+                        one.seed, one.vehicle, one.at_s);
     text += one.place ? fmt::format(" --place {:.7f} {:.7f}\n", one.place->lat, one.place->lon) : "\n";
   }
   for (std::size_t kind = 0; kind < check::kBreachKinds.size() && most_listed > 0; ++kind) {
