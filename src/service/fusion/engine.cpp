@@ -232,7 +232,7 @@ void Engine::write_denials(const tracker::View& view, RegionId holder, Instant n
     return ballot.missed >= 2 && ballot.missed > ballot.seen && is_ours_alone(claim.position);
   };
   if (std::ranges::none_of(view.claims, is_disputed)) return;
-  const std::span<const trust::Look> all = looks.fill(tracker_, view, area_, {}, now);
+  const trust::LookList all = looks.fill(tracker_, view, area_, {}, now);
   for (const trust::Look& look : all) {
     if (last_denials_.size() == trust::kMaxPairs) return;
     if (!is_denied(look, all) || !is_ours_alone(look.claim.position)) continue;

@@ -211,7 +211,7 @@ bool may_have_moved_on(const Track& track, const Look& look) {
 
 }  // namespace
 
-HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, const tracker::View& view,
+HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, const tracker::View& view,
                                                   const Area& area, const Denials& denials, Instant now) {
   const tracker::Voter& voter = tracker.voter();
   tracker::Tracks& tracks = tracker.tracks();
@@ -275,8 +275,9 @@ HARBORLINE_VECTORISED std::span<Look> Looks::fill(tracker::Tracker& tracker, con
     look.may_be_misplaced = true;
     look.was_own_body = matches.was_listed(slot) && matches.last_vote(slot)->claim.own_body;
   }
-  match_bodies({room_.data(), end}, view.standpoint);
-  return {room_.data(), end};
+  trust::LookList looks(room_.data(), end - room_.data());
+  match_bodies(looks, view.standpoint);
+  return looks;
 }
 
 void Looks::list_misses(std::vector<tracker::Miss>& out) const {

@@ -17,8 +17,8 @@ class Looks {
  public:
   // Votes on a claim outside `area` may not have come here, so it gets a look only if another region has
   // denied it. Valid until the next call.
-  std::span<trust::Look> fill(tracker::Tracker& tracker, const tracker::View& view, const Area& area,
-                              const Denials& denials, Instant now);
+  trust::LookList fill(tracker::Tracker& tracker, const tracker::View& view, const Area& area,
+                       const Denials& denials, Instant now);
   // The votes that the judge has written into the looks.
   void list_misses(std::vector<tracker::Miss>& out) const;
 

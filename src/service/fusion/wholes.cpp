@@ -11,6 +11,7 @@ namespace {
 using trust::Figure;
 using trust::Listing;
 using trust::Look;
+using trust::LookList;
 
 // A person this far outside a group's box may still be of it, and so may a part of a vehicle at the second.
 constexpr float kGroupMarginM = 0.6F;
@@ -67,11 +68,12 @@ bool holds(const Part& whole, const Part& part) {
            tracker::box_holds(whole.figure.size, whole.figure.axis, offset, kGroupMarginM);
   }
   if (!part.is_vehicle() || !move_alike(whole.figure, part.figure)) return false;
-  const auto held = std::ranges::count_if(std::array{-0.4F, -0.2F, 0.0F, 0.2F, 0.4F}, [&](float share) {
+  const auto is_held = [&](float share) {
     return whole.ground.distance_to(part.point(share)) < kPartMarginM;
-  });
-  const bool in_line = std::abs(cross(whole.ground.axis, part.ground.axis)) < tracker::kCrossingSine;
-  return held >= (whole.is_train() && in_line ? 1 : 4);
+  };
+  if (whole.is_train() && std::abs(cross(whole.ground.axis, part.ground.axis)) < tracker::kCrossingSine)
+    return std::ranges::any_of(std::array{-0.4F, -0.2F, 0.0F, 0.2F, 0.4F}, is_held);
+  return is_held(0) && is_held(-0.2F) && is_held(0.2F) && (is_held(-0.4F) || is_held(0.4F));
 }
 
 bool has_girth_of(const Part& box, const Part& other) {
@@ -154,7 +156,7 @@ bool fill(const Parts& parts, const Part& whole, auto counts) {
 
 // The boxes near the whole that `figure_of` gives and `belongs` accepts. Its own track's comes first, or else
 // the nearest.
-Parts gather(const Part& whole, float reach_m, std::span<Look> looks, auto figure_of, auto belongs) {
+Parts gather(const Part& whole, float reach_m, const LookList::Near& looks, auto figure_of, auto belongs) {
   Parts parts;
   for (Look& look : looks) {
     if (norm_squared(look.reference.position - whole.ground.centre) >
@@ -171,13 +173,15 @@ Parts gather(const Part& whole, float reach_m, std::span<Look> looks, auto figur
 }
 
 // The sighting is then right in place, length and heading. A box round parts at an angle is wider than they.
-void accept(Look& look, bool may_be_wider) {
+void accept(Look& look, bool may_be_wider, LookList& looks) {
   Figure& reference = look.reference;
   reference.position = look.claim.position;
   if (reference.axis != Vec2{}) reference.axis = look.claim.axis;
-  if (reference.size.length == 0 || look.claim.size.length == 0) return;
-  reference.size.length = look.claim.size.length;
-  if (may_be_wider) reference.size.width = look.claim.size.width;
+  if (reference.size.length > 0 && look.claim.size.length > 0) {
+    reference.size.length = look.claim.size.length;
+    if (may_be_wider) reference.size.width = look.claim.size.width;
+  }
+  looks.note(look);
 }
 
 void excuse(Look& look) {
@@ -193,7 +197,7 @@ void set_aside(Look& look) {
 
 // A box over several vehicles that it does not stand for is a false account of one, and the rest are missed.
 // On a track of its own it would shade them all.
-void pin_on_one(Look& look, const Parts& held) {
+void pin_on_one(Look& look, const Parts& held, LookList& looks) {
   const auto is_missed = [](const Part& part) {
     return part.look->listing == Listing::kNone && is_borne_out(*part.look);
   };
@@ -203,6 +207,7 @@ void pin_on_one(Look& look, const Parts& held) {
                }).look;
   one.listing = Listing::kListed;
   one.claim = look.claim;
+  looks.note(one);
   set_aside(look);
 }
 
@@ -222,7 +227,7 @@ bool may_be_load(const Part& body, const Part& part) {
 }
 
 // The report gives one box, or its vehicle's own, where witnesses may give several.
-void match_whole(Look& look, std::span<Look> looks) {
+void match_whole(Look& look, LookList& looks) {
   const Part whole(look, look.claim, look.likeliest().axis);
   const Part seen(look, look.others.seen > 0 ? look.likeliest() : look.claim, whole.ground.axis);
   if (!whole.is_group() && whole.ground.axis == Vec2{}) return;
@@ -245,8 +250,16 @@ void match_whole(Look& look, std::span<Look> looks) {
             (part.look != &look && look.others.seen > 0 && holds(seen, part)));
   };
   const float reach_m = own ? trust::kLookRangeM : whole.ground.size.length / 2 + kEmptyM;
+  const float touches_m = norm(body.ground.centre - whole.ground.centre) +
+                          (body.ground.size.length + body.ground.size.width) / 2 + kCouplingM;
+  const auto within = [&](float radius_m) {
+    return gather(whole, reach_m, looks.reaching(whole.ground.centre, radius_m), as_others_see, belongs);
+  };
   Parts held;
-  Parts parts = gather(whole, reach_m, looks, as_others_see, belongs);
+  Parts parts = within(own ? touches_m : reach_m);
+  // It may tow a whole train, but only if something touches it.
+  const auto is_towed = [&](const Part& part) { return part.look != &look && are_linked(body, part); };
+  if (own && std::ranges::any_of(parts, is_towed)) parts = within(reach_m);
   if (own) parts.front() = body;
   // Each may see another stretch of a train, and denies none that its own box covers.
   for (const Part& part : parts) {
@@ -259,7 +272,7 @@ void match_whole(Look& look, std::span<Look> looks) {
   const bool several = parts.size() > 1 || (!parts.empty() && parts.front().is_train());
   // A box that is on no witness's track stands for several only if it covers just their ground.
   if (!whole.is_group() && !(several && (filled || parts.front().look == &look)))
-    return pin_on_one(look, held);
+    return pin_on_one(look, held, looks);
   for (const Part& part : parts) {
     if (!part.is_train()) excuse(*part.look);
   }
@@ -267,12 +280,12 @@ void match_whole(Look& look, std::span<Look> looks) {
   // A tractor may give its own size, or that of all that it tows.
   const bool is_of_several =
       whole.is_train() || whole.ground.size.length > seen.ground.size.length + kEmptyM / 2;
-  if (is_of_several && filled) accept(look, is_bent(parts));
+  if (is_of_several && filled) accept(look, is_bent(parts), looks);
   if (fill(parts, whole, is_borne_out)) set_aside(look);
 }
 
 // Others give one box, where the report may give several, or the stretch of a train that is in its view.
-void match_parts(Look& look, std::span<Look> looks) {
+void match_parts(Look& look, LookList& looks) {
   const Part whole(look, look.likeliest(), look.claim.axis);
   const auto as_listed = [&](const Look& other) -> std::optional<Figure> {
     if (is_listed(other)) return other.claim;
@@ -280,9 +293,9 @@ void match_parts(Look& look, std::span<Look> looks) {
     return whole.is_group() && &other != &look && other.others.seen >= 2 ? std::optional(other.reference)
                                                                          : std::nullopt;
   };
-  Parts parts =
-      gather(whole, whole.ground.size.length / 2 + kEmptyM + (whole.is_train() ? trust::kLookRangeM : 0),
-             looks, as_listed, [&](const Part& part) { return holds(whole, part); });
+  const float reach_m = whole.ground.size.length / 2 + kEmptyM + (whole.is_train() ? trust::kLookRangeM : 0);
+  Parts parts = gather(whole, reach_m, looks.reaching(whole.ground.centre, reach_m), as_listed,
+                       [&](const Part& part) { return holds(whole, part); });
   const auto any = [&](auto test) { return std::ranges::any_of(parts, test); };
   if (!any([](const Part& part) { return is_listed(*part.look); })) return;
   const auto all = [](const Look& /*look*/) { return true; };
@@ -305,38 +318,41 @@ void match_parts(Look& look, std::span<Look> looks) {
   if (!same_ground || !is_borne_out(look)) return;
   for (const Part& part : parts) {
     if (!covers_middle(whole, part)) continue;
-    if (part.look == &look) accept(look, is_bent(parts));
+    if (part.look == &look) accept(look, is_bent(parts), looks);
     if (part.look != &look && (!whole.is_train() || !part.is_car())) set_aside(*part.look);
   }
 }
 
 // Most of a train is far off or behind something, so one that is missed is looked for where it is nearest.
-void cut_to_nearest_stretch(Figure& train, Vec2 sensor) {
+void cut_to_nearest_stretch(Look& look, Vec2 sensor, LookList& looks) {
+  Figure& train = look.reference;
   const float play_m = (train.size.length - tracker::kLongestVehicleM) / 2;
   if (play_m <= 0 || train.axis == Vec2{}) return;
   train.position += train.axis * std::clamp(dot(sensor - train.position, train.axis), -play_m, play_m);
   train.size.length = tracker::kLongestVehicleM;
+  looks.note(look);
 }
 
 bool is_a_whole(const Figure& figure) {
-  return tracker::is_group(figure.kind, figure.size) ||
-         (size_or_typical(figure.size, figure.kind).length >= kLongestCarM &&
-          figure.kind != ObjectClass::kPedestrian);
+  return tracker::is_group(figure.kind, figure.size) |
+         ((size_or_typical(figure.size, figure.kind).length >= kLongestCarM) &
+          (figure.kind != ObjectClass::kPedestrian));
 }
 
 }  // namespace
 
-void match_bodies(std::span<Look> looks, Vec2 sensor) {
-  for (Look& look : looks) {
+void match_bodies(LookList& looks, Vec2 sensor) {
+  for (Look& look : looks.claimed()) {
     if (is_listed(look) && (look.listing == Listing::kOwnBody || is_a_whole(look.claim)))
       match_whole(look, looks);
   }
   for (Look& look : looks) {
     const Figure seen = look.likeliest();
+    if (!is_a_whole(seen) && look.reference.size.length <= tracker::kLongestVehicleM) continue;
     const bool shorter = claims(look) && look.claim.size.length < seen.size.length - kEmptyM &&
                          !is_small(family_of(apparent_class(seen.kind, seen.size.length)));
     if ((look.listing == Listing::kNone || shorter) && is_a_whole(seen)) match_parts(look, looks);
-    if (look.listing == Listing::kNone && is_borne_out(look)) cut_to_nearest_stretch(look.reference, sensor);
+    if (look.listing == Listing::kNone && is_borne_out(look)) cut_to_nearest_stretch(look, sensor, looks);
   }
 }
 

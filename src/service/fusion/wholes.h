@@ -12,6 +12,6 @@ inline constexpr float kHighestCarM = 2.2F;
 
 // Excuses the misses of what the report lists in another way, or what its vehicle carries or tows. Where a
 // box covers the same ground as the witnesses' boxes, it is not held against the vehicle.
-void match_bodies(std::span<trust::Look> looks, Vec2 sensor);
+void match_bodies(trust::LookList& looks, Vec2 sensor);
 
 }  // namespace harborline::fusion

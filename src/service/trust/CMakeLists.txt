@@ -1,4 +1,4 @@
-harborline_library(trust hl_sight hl_city hl_schema absl::btree)
+harborline_library(trust hl_sight hl_city hl_schema absl::btree absl::flat_hash_map PkgConfig::hwy)
 target_sources(hl_trust PRIVATE ../released/sensor_model.cpp)
 target_link_libraries(hl_trust PRIVATE nlohmann_json::nlohmann_json)
 

@@ -55,7 +55,7 @@ std::optional<Misfit> misfit_behind(const Examination& examination, std::span<co
   float guilt = 0;
   for (const Pair& pair : dossier.pairs)
     guilt = std::max(guilt, pair.length_s > 0 && pair.serial == 0 ? pair.guilt() : 0);
-  const auto listed = static_cast<float>(std::ranges::count_if(examination.looks, claims));
+  const auto listed = static_cast<float>(std::ranges::count_if(examination.looks.claimed(), claims));
   const bool strong = strength >= std::max(kSearchedStrength, kSearchedShare * listed);
   if (strength < kDrift || !(strong || dossier.unsampled_s == 0 || guilt >= kSearchedGuilt)) return {};
   const bool lenient = guilt >= kLenientGuilt;

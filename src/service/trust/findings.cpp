@@ -142,8 +142,8 @@ const Pair* jump_of(const Look& look, std::span<const Pair> pairs, float elapsed
   return found == pairs.end() ? nullptr : &*found;
 }
 
-bool lists_its_like_near(const Look& missed, std::span<const Look> looks) {
-  return std::ranges::any_of(looks, [&](const Look& look) {
+bool lists_its_like_near(const Look& missed, const LookList& looks) {
+  return std::ranges::any_of(looks.claimed(), [&](const Look& look) {
     return look.listing == Listing::kListed && confusable(look.claim, missed.reference) &&
            in_step(look.claim, missed.reference) &&
            norm_squared(look.claim.position - missed.reference.position) < square(kFarthestMoveM);
@@ -173,9 +173,9 @@ Finding finding_on(const Look& look, Lie lie, const Cues& cues) {
 float error_growth(float range_m, float length_m) { return (0.8F + range_m / 150) * (0.87F + length_m / 35); }
 
 // From 0 to 1: how sure it is that this is no other like object for which `is_rival` holds.
-float apartness(std::span<const Look> looks, const Look& look, const Figure& figure, auto is_rival) {
+float apartness(const LookList& looks, const Look& look, const Figure& figure, auto is_rival) {
   float nearest_m2 = square(2 * kCrowdM + 0.01F);
-  for (const Look& other : looks) {
+  for (const Look& other : looks.near(figure.position, 2 * kCrowdM)) {
     const float apart_m2 = norm_squared(other.reference.position - figure.position);
     if (apart_m2 < nearest_m2 && &other != &look && is_rival(other) && confusable(other.reference, figure))
       nearest_m2 = apart_m2;
@@ -193,7 +193,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   findings_.agreeing = 0;
   missed_.clear();
   lone_.clear();
-  const std::span<const Look> looks = examination.looks;
+  const LookList& looks = examination.looks;
   for (std::size_t index = 0; index < looks.size(); ++index) {
     const Look& look = looks[index];
     if (look.may_stand && look.listing == Listing::kNone) continue;
@@ -236,7 +236,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
 
 // A sighting that nobody shares, near an object that the report lacks, is that object in the wrong place.
 void Finder::find_moves(const Examination& examination, const Rates& rates, std::span<const Pair> pairs) {
-  const std::span<const Look> looks = examination.looks;
+  const LookList& looks = examination.looks;
   std::erase_if(lone_, [&](std::uint16_t index) {
     const Look& lone = looks[index];
     if (lone.others.seen >= 2) return false;
@@ -332,7 +332,7 @@ void Finder::count_other_misses(const Examination& examination) {
 void Finder::find_overlap(const Examination& examination, const Look& lone, const Rates& rates) {
   const Footprint claimed{lone.claim.position, lone.claim.axis, lone.claim.size};
   if (claimed.size.length < kLongestCarM || is_known(lone) || lone.listing != Listing::kListed) return;
-  for (const Look& look : examination.looks) {
+  for (const Look& look : examination.looks.claimed()) {
     if (look.listing != Listing::kListed || !is_witnessed(look.others) || is_small(look.reference)) continue;
     const Footprint real = ground_of(look);
     const bool overlaps = real.distance_to(claimed.centre) == 0 ||

@@ -83,24 +83,23 @@ bool in_step(const Figure& one, const Figure& other) {
   return !one.has_velocity || !other.has_velocity || norm(one.velocity - other.velocity) < kInStepMps;
 }
 
-bool suits_another(std::span<const Look> looks, const Figure& claim, const Look& look) {
-  return !suits(claim, look.reference) && std::ranges::any_of(looks, [&](const Look& other) {
-    return !claims(other) && other.others.seen > 0 && &other != &look &&
-           ground_of(other).distance_to(claim.position) < (is_small(claim) ? kCrowdM : kAsideM) &&
-           suits(claim, other.likeliest());
-  });
+bool suits_another(const LookList& looks, const Figure& claim, const Look& look) {
+  return !suits(claim, look.reference) &&
+         std::ranges::any_of(looks.reaching(claim.position, kAsideM), [&](const Look& other) {
+           return !claims(other) && other.others.seen > 0 && &other != &look &&
+                  ground_of(other).distance_to(claim.position) < (is_small(claim) ? kCrowdM : kAsideM) &&
+                  suits(claim, other.likeliest());
+         });
 }
 
-Surroundings surroundings_of(std::span<const Look> looks, const Look& look, const Figure& claim) {
+Surroundings surroundings_of(const LookList& looks, const Look& look, const Figure& claim) {
   constexpr float kFarthestM = 16;  // From the centre of the longest vehicle.
   const Footprint claimed{claim.position, claim.axis, claim.size};
   Surroundings near;
-  for (const Look& other : looks) {
+  for (const Look& other : looks.near(claim.position, kFarthestM)) {
     const Figure& real = other.reference;
     const Vec2 apart = claim.position - real.position;
-    if (norm_squared(apart) > square(kFarthestM) || &other == &look ||
-        (other.others.seen < 2 && other.listing != Listing::kOwnBody))
-      continue;
+    if (&other == &look || (other.others.seen < 2 && other.listing != Listing::kOwnBody)) continue;
     const Footprint ground = ground_of(other);
     const bool outreaches = claim.size.length > 0 && claimed.outreaches(ground);
     if (confusable(real, claim))

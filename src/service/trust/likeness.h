@@ -39,7 +39,7 @@ bool in_step(const Figure& one, const Figure& other);
 
 // Whether a sighting that is unlike the object is like a neighbour of it that others see and the report
 // lacks.
-bool suits_another(std::span<const Look> looks, const Figure& claim, const Look& look);
+bool suits_another(const LookList& looks, const Figure& claim, const Look& look);
 
 // How far a sighting is from real objects.
 struct Surroundings {
@@ -47,6 +47,6 @@ struct Surroundings {
   float vehicle_m = 2 * kPieceM[1];  // From the side of a vehicle.
 };
 
-Surroundings surroundings_of(std::span<const Look> looks, const Look& look, const Figure& claim);
+Surroundings surroundings_of(const LookList& looks, const Look& look, const Figure& claim);
 
 }  // namespace harborline::trust

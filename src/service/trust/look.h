@@ -2,6 +2,9 @@
 // Places and directions are on the city's plane, aligned, and at the instant of the report.
 #pragma once
 
+#include <absl/container/fixed_array.h>
+
+#include <bit>
 #include <cmath>
 #include <functional>
 #include <optional>
@@ -129,6 +132,66 @@ inline bool lists(const Look& look) {
          (look.listing == Listing::kExcused && look.claim.position != Vec2{});
 }
 
+// A report's looks, with their places in columns, so that a rule about an object's neighbours reads no
+// others.
+class LookList : public std::span<Look> {
+ public:
+  static constexpr std::size_t kLanes = 64;
+  struct Block {
+    std::array<float, kLanes> x, y;
+    std::array<float, kLanes> extent_m;  // No box that the others' word gives the object reaches farther.
+  };
+  struct Disc {
+    Vec2 centre;
+    float radius_m;
+    float extents;  // Of each object, that are added to the radius.
+  };
+  // Some of the looks, in order. It is its own iterator.
+  class Near {
+   public:
+    using value_type = Look;
+    using difference_type = std::ptrdiff_t;
+
+    Near(const LookList& looks, Disc disc) : looks_(&looks), disc_(disc) { search_on(); }
+    Near begin() const { return *this; }
+    static std::default_sentinel_t end() { return {}; }
+    bool operator==(std::default_sentinel_t /*end*/) const { return bits_ == 0; }
+    Look& operator*() const { return (*looks_)[(searched_ - 1) * kLanes + std::countr_zero(bits_)]; }
+    void operator++(int) { ++*this; }
+    Near& operator++() {
+      bits_ &= bits_ - 1;
+      if (bits_ == 0) search_on();
+      return *this;
+    }
+
+   private:
+    void search_on();
+
+    const LookList* looks_;
+    Disc disc_;
+    std::size_t searched_ = 0;  // Blocks.
+    std::uint64_t bits_ = 0;    // What is left of the last of them.
+  };
+
+  LookList() : LookList(nullptr, 0) {}
+  LookList(Look* first, std::size_t count);
+  LookList(std::ranges::contiguous_range auto& looks)  // NOLINT(google-explicit-constructor)
+      : LookList(looks.data(), looks.size()) {}
+
+  // Those whose references are within so far of the place.
+  Near near(Vec2 place, float radius_m) const { return {*this, {place, radius_m, 0}}; }
+  // At least those whose boxes come so near.
+  Near reaching(Vec2 place, float radius_m) const { return {*this, {place, radius_m, 1}}; }
+  // At least those that have a claim.
+  std::span<Look> claimed() const { return first(claimed_); }
+  // The look's reference has changed, or it has gained a claim.
+  void note(const Look& look);
+
+ private:
+  absl::FixedArray<Block, 10> blocks_;
+  std::size_t claimed_ = 0;
+};
+
 // How a whole report fitted the witnesses' objects, after alignment.
 struct Fit {
   int close = 0;   // Sightings that lie on an object that witnesses see.
@@ -184,7 +247,7 @@ struct Examination {
   Vec2 ahead;           // A unit vector: its stated heading.
   float elapsed_s = 0;  // By the node's clock, since its last judged report, here or elsewhere.
   Fit fit;
-  std::span<Look> looks;
+  LookList looks;
   StandingViews* standing = nullptr;  // From its last reports, if any are kept.
   StandingWalls* walls = nullptr;     // The same.
   // From the instant that its last judged report described to this one's. It may be negative.

@@ -29,12 +29,13 @@ std::optional<float> departure(Lie lie, const Figure& figure, const Look& look) 
   }
 }
 
+auto lists_too(const Look& look) {
+  return [&](const Account& witness) { return contains(look.accounts, witness.group, &Account::group); };
+}
+
 // The witnesses of `listed` that don't list `look` as well.
 int seconders(const Look& listed, const Look& look) {
-  const auto both = std::ranges::count_if(listed.accounts, [&](const Account& one) {
-    return contains(look.accounts, one.group, &Account::group);
-  });
-  return std::max(listed.others.seen - static_cast<int>(both), 0);
+  return std::max<int>(listed.others.seen - std::ranges::count_if(listed.accounts, lists_too(look)), 0);
 }
 
 }  // namespace
@@ -57,16 +58,15 @@ int margin_against(const Identity& sender, Lie lie, const Look& look, const Look
   return margin;
 }
 
-int margin_against_miss(std::span<const Look> looks, const Look& missed) {
+int margin_against_miss(const LookList& looks, const Look& missed) {
   if (missed.rests_on_outvoted) return 0;
   int allies = missed.others.missed;
   // Its box may hide the object from those that share it, so they cast no miss. It is a second account of
   // that one only if nobody lists both.
-  for (const Look& look : looks) {
+  for (const Look& look : looks.near(missed.reference.position, kFarthestMoveM)) {
     if (look.listing == Listing::kListed && look.others.seen > allies &&
-        norm_squared(look.reference.position - missed.reference.position) < square(kFarthestMoveM) &&
         family_of(look.reference) == family_of(missed.reference) &&
-        seconders(look, missed) == look.others.seen)
+        std::ranges::none_of(look.accounts, lists_too(missed)))
       allies = look.others.seen;
   }
   return missed.others.seen - allies - 1;

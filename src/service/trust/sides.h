@@ -13,6 +13,6 @@ int margin_against(const Identity& sender, Lie lie, const Look& look, const Look
 
 // The same for the witnesses of an object that the vehicle misses, against it and all that miss the object
 // too or put it where the vehicle does.
-int margin_against_miss(std::span<const Look> looks, const Look& missed);
+int margin_against_miss(const LookList& looks, const Look& missed);
 
 }  // namespace harborline::trust

@@ -56,7 +56,7 @@ void StandingWalls::find_openings(const Examination& examination) {
     });
   };
   for (Opening& opening : openings_) opening.unlisted_s += step_s;
-  for (const Look& look : examination.looks) {
+  for (const Look& look : examination.looks.claimed()) {
     const Vec2 offset = look.reference.position - sensor;
     if (!lists(look) || look.others.seen == 0 || norm_squared(offset) > square(kJudgedRangeM) ||
         !is_hidden(offset))

@@ -102,7 +102,7 @@ bool matters(const Look& missed, std::span<const Pair> pairs) {
 
 void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   listed_.clear();
-  for (const Look& look : examination.looks) {
+  for (const Look& look : examination.looks.claimed()) {
     if (!lists(look)) continue;
     listed_.push_back({look.claim.position - examination.position,
                        size_or_typical(look.reference.size, look.reference.kind).length / 2,
@@ -322,7 +322,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   std::erase_if(*standing_, [](const StandingView& view) { return view.left_s <= 0; });
   choose_looks(examination, sampling, dossier);
   for (const std::size_t index : chosen_) look_for(examination, index, model, rates, sampling, dossier.pairs);
-  if (examination.clutter != nullptr) examination.clutter->note(examination.looks);
+  if (examination.clutter != nullptr) examination.clutter->note(examination.looks.claimed());
   weigh_cover(examination);
   if (blinded_) {
     for (const std::size_t index : std::exchange(chosen_, {})) vote(examination.looks[index], index, {});

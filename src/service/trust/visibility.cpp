@@ -103,7 +103,7 @@ void Visibility::open(const Examination& examination) {
   listed_.clear();
   lacked_.clear();
   seen_m_ = {};
-  for (const Look& look : examination.looks) {
+  for (const Look& look : examination.looks.claimed()) {
     if (!lists(look) || look.others.seen == 0) continue;
     const Mark& mark = listed_.emplace_back(mark_of(look));
     float& seen_m = seen_m_[raw(std::max(mark.family, family_of(look.claim).value_or(Family::kCar)))];
