@@ -1,6 +1,8 @@
 #include "trust/visibility.h"
 
 #include "base/contains.h"
+#include "base/masks.h"
+#include "base/vectorised.h"
 #include "trust/survey.h"
 
 namespace harborline::trust {
@@ -54,43 +56,34 @@ constexpr float kNoteNats = 0.01F;
 constexpr float kSameLineDeg = 3.5F;
 constexpr float kSeenPastNats = 0.7F;
 
-// How many groups see at least so far, and how many are blind from so far.
-class Poll {
- public:
-  void add(float seen_m, float lost_m) {
-    ++seen_[step_of(seen_m)];
-    ++lost_[step_of(lost_m + kStepM)];
-    ++groups_;
+// The angles from a bearing to the nearest of those that are at least so far off: clockwise, and
+// anticlockwise.
+HARBORLINE_VECTORISED std::array<float, 2> gaps_among(std::span<const int> bearings, const float* ranges_m,
+                                                      sight::Bearing from, float least_m) {
+  constexpr int kHalfTurn = 1 << 15;
+  int right = kHalfTurn;
+  int left = kHalfTurn;
+  for (std::size_t index = 0; index < bearings.size(); ++index) {
+    const int turn = ((bearings[index] - from + kHalfTurn) & UINT16_MAX) - kHalfTurn;
+    const Mask far = mask_if(ranges_m[index] >= least_m);
+    right = std::min(right, choose(far & mask_if(turn <= 0), -turn, kHalfTurn));
+    left = std::min(left, choose(far & mask_if(turn > 0), turn, kHalfTurn));
   }
-  // The range that two of them show.
-  float shown_m() const {
-    int step = kSteps;
-    for (int count = seen_[step]; count < 2 && step > 0;) count += seen_[--step];
-    return kShownShare * static_cast<float>(step) * kStepM;
-  }
-  float horizon_m(float most_share = kShownShare, int least_blind = kLeastBlind,
-                  int sighted_per_blind = kSightedPerBlind) const {
-    for (int step = 0, sighted = groups_, blind = 0; step < kSteps; sighted -= seen_[step++]) {
-      blind += lost_[step];
-      const float range_m = static_cast<float>(step) * kStepM;
-      if (blind >= least_blind && sighted_per_blind * blind >= sighted)
-        return std::clamp(shown_m(), kUnshownShare * range_m, most_share * range_m);
-    }
-    return INFINITY;
-  }
+  return {static_cast<float>(right) / sight::kBearingsPerDegree,
+          static_cast<float>(left) / sight::kBearingsPerDegree};
+}
 
- private:
-  static constexpr float kStepM = 2;
-  static constexpr int kSteps = static_cast<int>(kJudgedRangeM / kStepM) + 1;
-  static int step_of(float range_m) { return static_cast<int>(std::min(range_m / kStepM, float{kSteps})); }
-
-  std::array<int, kSteps + 1> seen_{}, lost_{};
-  int groups_ = 0;
-};
+float horizon_m(const Poll& poll, const Poll::Asked& asked, float most_share = kShownShare,
+                int least_blind = kLeastBlind, int sighted_per_blind = kSightedPerBlind) {
+  const float lost_m = poll.lost_m(asked, least_blind, sighted_per_blind);
+  return lost_m == INFINITY
+             ? lost_m
+             : std::clamp(kShownShare * poll.shown_m(asked), kUnshownShare * lost_m, most_share * lost_m);
+}
 
 }  // namespace
 
-Visibility::Mark Visibility::mark_of(const Look& look) const {
+HARBORLINE_VECTORISED Visibility::Mark Visibility::mark_of(const Look& look) const {
   const Vec2 offset = look.reference.position - sensor_;
   const float range_m = norm(offset);
   return {sight::bearing_of(offset), range_m,
@@ -98,68 +91,84 @@ Visibility::Mark Visibility::mark_of(const Look& look) const {
           family_of(look.reference).value_or(Family::kCar), look.object};
 }
 
-void Visibility::open(const Examination& examination) {
-  sensor_ = examination.position;
-  listed_.clear();
-  lacked_.clear();
+void Visibility::seat(GroupId group) {
+  const auto [entry, is_new] = outlooks_.try_emplace(group);
+  own_ = &entry->second;
+  if (!is_new) return;
+  own_->seat = std::ranges::find(voices_, false, &Voice::seated) - voices_.begin();
+  voices_.resize(std::max(voices_.size(), own_->seat + 1));
+  voices_[own_->seat].seated = true;
+  const std::size_t seats = (voices_.size() + Poll::kLanes - 1) / Poll::kLanes * Poll::kLanes;
+  for (Poll& poll : polls_) poll.resize(seats);
+  for (Poll::Asked* asked : {&near_, &alike_, &near_alike_}) asked->resize(seats);
+}
+
+void Visibility::mark_listed(std::span<const Look> looks) {
+  listed_bearings_.clear();
+  listed_near_m_.clear();
   seen_m_ = {};
-  for (const Look& look : examination.looks.claimed()) {
+  for (const Look& look : looks) {
     if (!lists(look) || look.others.seen == 0) continue;
-    const Mark& mark = listed_.emplace_back(mark_of(look));
+    const Mark mark = mark_of(look);
+    listed_bearings_.push_back(mark.bearing);
+    listed_near_m_.push_back(mark.near_m);
     float& seen_m = seen_m_[raw(std::max(mark.family, family_of(look.claim).value_or(Family::kCar)))];
     seen_m = std::max(seen_m, mark.near_m);
     seen_m_[mark.point()] = std::max(seen_m_[mark.point()], mark.near_m);
   }
   for (std::size_t kind = 1; kind <= kFog; ++kind) seen_m_[kind] = std::max(seen_m_[kind], seen_m_[kind - 1]);
+}
+
+void Visibility::open(const Examination& examination) {
+  sensor_ = examination.position;
+  lacked_.clear();
+  mark_listed(examination.looks.claimed());
   const Identity& sender = examination.sender;
-  Voice& voice = voices_[sender.group];
-  if (round_ >= voice.polled_until || voice.make != sender.make || norm(voice.place - sensor_) > kFarM) {
-    voice.polled_until = round_ + kPollRounds;
-    poll(sender, voice);
-  }
-  horizon_m_ = voice.horizon_m;
-  own_ = &voice;
+  seat(sender.group);
+  const Voice& voice = voices_[own_->seat];
+  if (round_ >= own_->polled_until || voice.make != sender.make || norm(voice.place - sensor_) > kFarM)
+    poll(sender);
+  horizon_m_ = own_->horizon_m;
   foggy_ = horizon_m_[kFog] < INFINITY;
 }
 
-bool Visibility::counts_for(const Identity& sender, GroupId group, const Voice& voice) const {
-  return group != sender.group && round_ < voice.heard_until && (!voice.on_trial || sender.on_trial);
+bool Visibility::counts_for(const Identity& sender, const Voice& voice) const {
+  return (&voice != &voices_[own_->seat]) & (round_ < voice.heard_until) &
+         (!voice.on_trial | sender.on_trial);
 }
 
 // Its own make's word comes first, since radar sees through fog, and lidar in the dark.
-void Visibility::poll(const Identity& sender, Voice& own) const {
-  std::array<Poll, sight::kLapseKinds> near, near_alike;
-  std::array<Poll, std::tuple_size_v<Ranges>> alike;
+void Visibility::poll(const Identity& sender) {
   bool mixed = false;
-  own.people_m = seen_m_[raw(Family::kPedestrian)];
-  for (const auto& [group, voice] : voices_) {
-    mixed |= voice.make != sender.make;
-    if (!counts_for(sender, group, voice)) continue;
-    const auto add_to = [&one = voice](auto& polls) {
-      for (std::size_t kind = 0; kind < polls.size(); ++kind)
-        polls[kind].add(one.seen_m[kind], one.lost_m[kind]);
-    };
-    const bool is_near = norm_squared(voice.place - sensor_) < square(kNeighbourM);
-    if (is_near) add_to(near);
-    if (voice.make != sender.make) continue;
-    add_to(alike);
-    if (is_near) add_to(near_alike);
-    own.people_m = std::max(own.people_m, voice.seen_m[raw(Family::kPedestrian)]);
+  float people_m = seen_m_[raw(Family::kPedestrian)];
+  for (std::size_t seat = 0; const Voice& voice : voices_) {
+    mixed |= voice.seated & (voice.make != sender.make);
+    const Mask counts = mask_if(counts_for(sender, voice));
+    const Mask near = counts & mask_if(norm_squared(voice.place - sensor_) < square(kNeighbourM));
+    const Mask alike = counts & mask_if(voice.make == sender.make);
+    people_m = std::max(people_m, choose(alike, voice.people_m, 0.0F));
+    near_[seat] = near;
+    alike_[seat] = alike;
+    near_alike_[seat++] = near & alike;
   }
-  if (!mixed) own.people_m = INFINITY;
-  Ranges& horizon_m = own.horizon_m;
+  own_->polled_until = round_ + kPollRounds;
+  own_->people_m = mixed ? people_m : INFINITY;
+  Ranges& limits_m = own_->horizon_m;
   for (std::size_t kind = 0; kind <= kFog; ++kind) {
-    horizon_m[kind] = std::min({alike[kind].horizon_m(), near_alike[kind].horizon_m(),
-                                std::max(near[kind].horizon_m(), near_alike[kind].shown_m())});
+    const Poll& poll = polls_[kind];
+    float near_m = horizon_m(poll, near_);
+    if (near_m < INFINITY) near_m = std::max(near_m, kShownShare * poll.shown_m(near_alike_));
+    limits_m[kind] = std::min({horizon_m(poll, alike_), horizon_m(poll, near_alike_), near_m});
   }
   // Fog may lie in banks, so to see far on one side says nothing of another.
-  const float fog_m = std::min(horizon_m[kFog], horizon_m[raw(Family::kCar)]);
+  const float fog_m = std::min(limits_m[kFog], limits_m[raw(Family::kCar)]);
   const float bank_m = kUnshownShare * seen_m_[kFog] > fog_m ? kBankShare * fog_m : INFINITY;
-  horizon_m[kPatches] = std::min(bank_m, near[kPatches].horizon_m(kUnshownShare));
-  for (std::size_t point = kFirstPoint; point < alike.size(); ++point)
-    horizon_m[point] = kGlareShare * alike[point].horizon_m(kUnshownShare, kLeastBlind, 1);
-  own.dark_m =
-      sender.make == kDefaultMake ? INFINITY : alike[raw(Family::kPedestrian)].horizon_m(kShownShare, 1, 0);
+  limits_m[kPatches] = std::min(bank_m, horizon_m(polls_[kPatches], near_, kUnshownShare));
+  for (std::size_t point = kFirstPoint; point < polls_.size(); ++point)
+    limits_m[point] = kGlareShare * horizon_m(polls_[point], alike_, kUnshownShare, kLeastBlind, 1);
+  own_->dark_m = sender.make == kDefaultMake
+                     ? INFINITY
+                     : horizon_m(polls_[raw(Family::kPedestrian)], alike_, kShownShare, 1, 0);
 }
 
 void Visibility::note_lack(const Examination& examination, const Look& look) {
@@ -184,9 +193,8 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
     unseen += mark.regard == Regard::kMisses && mark.range_m > seen_m_[kFog] ? 1 : 0;
   }
   const Identity& sender = examination.sender;
-  const auto falls_short = [&](const auto& entry) {
-    const Voice& other = entry.second;
-    return counts_for(sender, entry.first, other) && other.claimed_m < nearest_m[kFog] &&
+  const auto falls_short = [&](const Voice& other) {
+    return other.claimed_m < nearest_m[kFog] && counts_for(sender, other) &&
            norm_squared(other.place - sensor_) < square(kLookRangeM);
   };
   // Those that can't see it show the weather too, and may be another region's. So do those that say as much.
@@ -195,29 +203,30 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
     horizon_m_[kFog] = std::min(horizon_m_[kFog], kShownShare * nearest_m[kFog]);
 
   const float step_s = std::min(examination.elapsed_s, kLongestPauseS);
-  Voice& voice = voices_[sender.group];
+  Voice& voice = voices_[own_->seat];
   voice.place = sensor_;
   voice.make = sender.make;
   voice.on_trial = sender.on_trial;
   voice.heard_until = dossier.stamp().down_weighted() ? 0 : round_ + kVoiceRounds;
   voice.claimed_m = examination.report.range_m;
-  voice.seen_m = seen_m_;
+  voice.people_m = seen_m_[raw(Family::kPedestrian)];
   for (std::size_t kind = 0; kind < nearest_m.size(); ++kind) {
     const Memory memory = kind < kPatches ? kMemory : kind == kPatches ? kPatchMemory : kGlareMemory;
     sight::Lapse& lapse =
-        kind < kFirstPoint ? dossier.precedent.lapses[kind] : voice.glare[kind - kFirstPoint];
+        kind < kFirstPoint ? dossier.precedent.lapses[kind] : own_->glare[kind - kFirstPoint];
     if (nearest_m[kind] == INFINITY) lapse.left_s -= step_s;
     if (lapse.left_s <= 0 || lapse.from_m <= seen_m_[kind]) lapse = {INFINITY, 0};
     if (nearest_m[kind] < INFINITY) {
       lapse = {std::min(lapse.from_m, nearest_m[kind]),
                std::min(lapse.left_s + memory.times * step_s, memory.most_s)};
     }
-    // Glare would excuse misses from far nearer than its lapses, so nearer sightings count against it too.
-    if (kind >= kFirstPoint) voice.seen_m[kind] /= kUnshownShare;
     own_m_[kind] = kUnshownShare * lapse.from_m;
-    voice.lost_m[kind] = lapse.left_s >= memory.told_s ? lapse.from_m : INFINITY;
+    const bool told = lapse.left_s >= memory.told_s;
+    // Glare would excuse misses from far nearer than its lapses, so nearer sightings count against it too.
+    const float seen_m = kind >= kFirstPoint ? seen_m_[kind] / kUnshownShare
+                                             : seen_m_[kind == kPatches && !told ? kFog : kind];
+    polls_[kind].set(own_->seat, seen_m, told ? lapse.from_m : INFINITY);
   }
-  if (voice.lost_m[kPatches] == INFINITY) voice.seen_m[kPatches] = seen_m_[kFog];
 }
 
 // What hides a larger thing hides a smaller one too.
@@ -235,13 +244,7 @@ Visibility::Side Visibility::side_of(const Mark& mark, bool as_excuse) const {
     return std::pair(turn > 0 ? 1 : 0, static_cast<float>(std::abs(turn)) / sight::kBearingsPerDegree);
   };
   const auto gaps_deg = [&](float range_m) {
-    std::array<float, 2> gaps{180, 180};
-    for (const Mark& listed : listed_) {
-      if (listed.near_m < range_m - kSlackM) continue;
-      const auto [side, off_deg] = turn_to(listed);
-      gaps[side] = std::min(gaps[side], off_deg);
-    }
-    return gaps;
+    return gaps_among(listed_bearings_, listed_near_m_.data(), mark.bearing, range_m - kSlackM);
   };
   const auto [right_deg, left_deg] = gaps_deg(mark.near_m);
   for (const Mark& lacked : right_deg + left_deg < kNarrowestWallDeg ? std::span<const Mark>{} : lacked_) {
@@ -322,8 +325,11 @@ void Visibility::weigh_votes(std::span<Look> looks) const {
 
 void Visibility::end_round() {
   if (++round_ % kVoiceRounds != 0) return;
-  absl::erase_if(voices_,
-                 [&](const auto& entry) { return entry.second.polled_until + kVoiceRounds < round_; });
+  absl::erase_if(outlooks_, [&](const auto& entry) {
+    const bool gone = entry.second.polled_until + kVoiceRounds < round_;
+    if (gone) voices_[entry.second.seat] = {};
+    return gone;
+  });
 }
 
 }  // namespace harborline::trust

@@ -7,6 +7,7 @@
 
 #include "trust/dossier.h"
 #include "trust/look.h"
+#include "trust/poll.h"
 
 namespace harborline::trust {
 
@@ -50,15 +51,21 @@ class Visibility {
       return kFirstPoint + ((bearing * kPoints >> 16) + aside) % kPoints;
     }
   };
-  // What a group's last report showed, and its neighbours'.
+  // What others need of a group's last report, besides what is in the polls.
   struct Voice {
     Vec2 place;
     MakeId make{};
-    bool on_trial = false;
-    std::uint64_t heard_until = 0;  // A round, like the next.
-    std::uint64_t polled_until = 0;
+    std::uint64_t heard_until = 0;  // A round.
     float claimed_m = 0;
-    Ranges seen_m{}, lost_m{}, horizon_m{};
+    float people_m = 0;
+    bool on_trial = false;
+    bool seated = false;
+  };
+  // What its neighbours' showed.
+  struct Outlook {
+    std::size_t seat = 0;
+    std::uint64_t polled_until = 0;
+    Ranges horizon_m{};
     float dark_m = 0;    // From which another of its make lacks people, and none lists any.
     float people_m = 0;  // Up to which its make is seen to detect people, if other makes are about.
     std::array<sight::Lapse, kPoints> glare{};
@@ -66,20 +73,27 @@ class Visibility {
   enum class Side : std::uint8_t { kBlocked, kUnknown, kShown, kSeenPast };
 
   Mark mark_of(const Look& look) const;
-  bool counts_for(const Identity& sender, GroupId group, const Voice& voice) const;
-  void poll(const Identity& sender, Voice& own) const;
+  void mark_listed(std::span<const Look> looks);
+  bool counts_for(const Identity& sender, const Voice& voice) const;
+  void seat(GroupId group);
+  void poll(const Identity& sender);
   bool is_beyond(const Mark& mark, const Ranges& limits_m, float seen_share) const;
   bool is_in_fog(const Mark& mark) const;
   bool is_in_glare(const Mark& mark) const;
   // An excuse rests on others' word alone.
   Side side_of(const Mark& mark, bool as_excuse) const;
 
-  absl::flat_hash_map<GroupId, Voice> voices_;
+  absl::flat_hash_map<GroupId, Outlook> outlooks_;
+  std::vector<Voice> voices_;  // By seat.
+  std::array<Poll, std::tuple_size_v<Ranges>> polls_;
+  Poll::Asked near_, alike_, near_alike_;
   std::uint64_t round_ = 0;
   Vec2 sensor_;
-  const Voice* own_ = nullptr;
+  Outlook* own_ = nullptr;
   bool foggy_ = false;  // By the poll.
-  std::vector<Mark> listed_, lacked_;
+  std::vector<int> listed_bearings_;
+  std::vector<float> listed_near_m_;
+  std::vector<Mark> lacked_;
   Ranges seen_m_{};     // To its farthest confirmed sighting of that family or a smaller one.
   Ranges own_m_{};      // Up to which its own lapses leave it a say.
   Ranges horizon_m_{};  // Up to which others see.
