@@ -351,13 +351,21 @@ bool Coverage::is_missing(const Witness& witness, Instant now) const {
   return now >= witness.dossier_due && now - witness.heard <= kept_for;
 }
 
+std::vector<const Coverage::Witness*> Coverage::absentees(Instant now) const {
+  std::vector<const Witness*> absent;
+  for (const auto& [vehicle, witness] : roll_) {
+    if (is_missing(witness, now)) absent.push_back(&witness);
+  }
+  std::ranges::sort(absent, {}, [](const Witness* witness) { return witness->member.vehicle; });
+  return absent;
+}
+
 void Coverage::find_missing(Instant now) {
   missing_.clear();
-  for (const auto& [vehicle, witness] : roll_) {
-    if (!is_missing(witness, now)) continue;
-    const Member& member = witness.member;
+  for (const Witness* witness : absentees(now)) {
+    const Member& member = witness->member;
     // As of the next round.
-    const Duration silent = member.silent + now - witness.heard + tracker::kShortestInterval;
+    const Duration silent = member.silent + now - witness->heard + tracker::kShortestInterval;
     missing_.push_back(
         Whereabouts::after(std::min(silent, kRememberedFor), member.place, member.speed_mps, member.range_m));
     missing_.back().ground = &ground_;
@@ -369,11 +377,10 @@ void Coverage::find_missing(Instant now) {
 std::vector<Member> Coverage::to_hand_on(Instant now) const {
   std::vector<Member> members;
   if (missing_.empty()) return members;
-  for (const auto& [vehicle, witness] : roll_) {
-    Member member = witness.member;
-    member.silent += now - witness.heard;
-    if (is_missing(witness, now) && member.silent <= kRememberedFor &&
-        (member.lacks_dossier || now < cut_until_))
+  for (const Witness* witness : absentees(now)) {
+    Member member = witness->member;
+    member.silent += now - witness->heard;
+    if (member.silent <= kRememberedFor && (member.lacks_dossier || now < cut_until_))
       members.push_back(member);
   }
   return members;
@@ -383,18 +390,18 @@ void Coverage::call(Instant now) {
   now_ = now;
   ranges_ = {};
   with_words_.clear();
-  for (auto entry = roll_.begin(); entry != roll_.end();) {
-    Witness& witness = entry->second;
+  absl::erase_if(roll_, [&](auto& entry) {
+    Witness& witness = entry.second;
     if (now - witness.voted > witness.credit && now > witness.overdue + kLongestInterval) drop_word(witness);
     witness.has_voice &= now - witness.voted <= kRememberedFor;
-    if (!witness.word.empty()) with_words_.emplace_back(witness.member.place, entry->first);
+    if (!witness.word.empty()) with_words_.emplace_back(witness.member.place, entry.first);
     if (witness.is_ours && witness.member.range_m > ranges_.back()) {
       ranges_.back() = witness.member.range_m;
       std::ranges::sort(ranges_, std::greater{});
     }
-    entry =
-        now - std::max(witness.heard, witness.voted) > kRememberedFor ? roll_.erase(entry) : std::next(entry);
-  }
+    return now - std::max(witness.heard, witness.voted) > kRememberedFor;
+  });
+  std::ranges::sort(with_words_, {}, &std::pair<Vec2, VehicleId>::second);
   // A count reads every vote, so in a crowd that is heard seldom it waits until most are new. It only falls.
   if (roll_.size() <= kFewOnTheRoll + 2 * votes_since_count_ || now >= count_due_) {
     votes_since_count_ = 0;

@@ -1,8 +1,6 @@
 // Who could still speak of a place. Scenes' marks, objects' status and the judge all ask here.
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include "fusion/source.h"
 #include "fusion/whereabouts.h"
 
@@ -162,12 +160,14 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   void count_hearings(Instant now);
   void await_members(Instant now);
   bool is_missing(const Witness& witness, Instant now) const;
+  // In rising order of id.
+  std::vector<const Witness*> absentees(Instant now) const;
   void find_missing(Instant now);
   bool are_in_reach(int needed, Vec2 place, float within_m, float most_range_m) const;
 
   tracker::Tracker& tracker_;
   const Area& ground_;
-  absl::btree_map<VehicleId, Witness> roll_;
+  absl::flat_hash_map<VehicleId, Witness> roll_;
   std::vector<std::pair<Vec2, VehicleId>> with_words_;  // And some that have since taken theirs back.
   // A group has one voice on a track. This is the member's word that stands for it.
   absl::flat_hash_map<Seat, std::pair<VehicleId, tracker::Vote>> seats_;

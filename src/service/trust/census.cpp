@@ -14,13 +14,14 @@ class Census::Ranking {
   struct Entry {
     float value = 0;
     float say = 0;
-    std::size_t voice = 0;
+    GroupId group{};
+    Voice* voice = nullptr;
     float below = 0;  // The says before it,
     float sum = 0;    // and their values, each times its say.
   };
 
   void rank() {
-    std::ranges::sort(entries, {}, [](const Entry& entry) { return std::pair(entry.value, entry.voice); });
+    std::ranges::sort(entries, {}, [](const Entry& entry) { return std::pair(entry.value, entry.group); });
     total_ = 0;
     float sum = 0;
     for (Entry& entry : entries) {
@@ -77,21 +78,17 @@ void Census::end_round() {
 
 // A trimmed mean of the groups' rates, each weighted by its samples up to a full say.
 void Census::Make::count() {
-  std::vector<Voice*> voices;
-  voices.reserve(groups.size());
-  for (auto& [group, voice] : groups) voices.push_back(&voice);
   Ranking ranking;
   for (std::size_t rate = 0; rate < kRateCount; ++rate) {
     ranking.entries.clear();
-    for (std::size_t voice = 0; voice < voices.size(); ++voice) {
-      const Tally& tally = voices[voice]->tallies[rate];
+    for (auto& [group, voice] : groups) {
+      const Tally& tally = voice.tallies[rate];
       ranking.entries.push_back({tally.samples > 0 ? tally.sum / tally.samples : 0,
-                                 std::min(tally.samples / kRateTraits[rate].enough, 1.0F), voice});
+                                 std::min(tally.samples / kRateTraits[rate].enough, 1.0F), group, &voice});
     }
     ranking.rank();
     all[rate] = ranking.without({});
-    for (const Ranking::Entry& entry : ranking.entries)
-      voices[entry.voice]->others[rate] = ranking.without(entry);
+    for (const Ranking::Entry& entry : ranking.entries) entry.voice->others[rate] = ranking.without(entry);
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_map.h>
 
 #include "model/report.h"
 #include "trust/dossier.h"
@@ -39,14 +39,14 @@ class Census {
     Count others{};  // Without this group.
   };
   struct Make {
-    absl::btree_map<GroupId, Voice> groups;
+    absl::flat_hash_map<GroupId, Voice> groups;
     Count all{};
 
     void count();
     const Count& without(GroupId group) const;
   };
 
-  absl::btree_map<MakeId, Make> makes_;
+  absl::flat_hash_map<MakeId, Make> makes_;
   std::uint64_t round_ = 0;
 };
 
