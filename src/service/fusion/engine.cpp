@@ -88,7 +88,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   Source& source = sources_[vehicle];
   const float elapsed_s = source.count(arrival, dossier, now);
   held.measured = arrival.measured;
-  hint_items(held.standing.views);
+  held.standing.expect();
   held.walls.expect();
   area_.expect();
 

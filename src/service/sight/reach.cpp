@@ -126,7 +126,8 @@ float Reach::gap_deg(Vec2 offset, std::span<const Listed> listed) const {
 }
 
 bool Reach::is_shown(Vec2 offset, std::span<const Listed> listed) const {
-  return (norm_squared(offset) <= square(claimed_m) && degrees_off(ahead, offset) <= claimed_half_deg) ||
+  return (norm_squared(offset) <= square(claimed_m) &&
+          (claimed_half_deg >= 180 || degrees_off(ahead, offset) <= claimed_half_deg)) ||
          gap_deg(offset, listed) <= (belied ? kWidestBeliedGapDeg : kWidestGapDeg);
 }
 

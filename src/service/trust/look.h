@@ -236,7 +236,7 @@ enum class Regard : std::uint8_t {
 };
 
 class ClutterMemory;
-struct StandingViews;
+class StandingViews;
 class StandingWalls;
 
 // One report, as the judge needs it.

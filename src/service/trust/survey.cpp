@@ -90,12 +90,11 @@ bool is_settled(const Look& look) {
 }
 
 // A vote on what many see changes nothing, so such a view is worked out only where it may be evidence.
-bool matters(const Look& missed, std::span<const Pair> pairs) {
-  if (missed.others.seen == 0) return missed.age_s < kVotedOnForS || missed.awaited || missed.reporters > 0;
-  return !is_settled(missed) || missed.before != Before::kUnlisted ||
-         family_of(missed.reference) == Family::kLarge || std::ranges::any_of(pairs, [&](const Pair& pair) {
-           return norm_squared(pair.position - missed.reference.position) < square(kFarthestMoveM);
-         });
+bool matters(const Look& missed, bool near_a_pair) {
+  const bool lingers = (missed.age_s < kVotedOnForS) | missed.awaited | (missed.reporters > 0);
+  const bool open = !is_settled(missed) | (missed.before != Before::kUnlisted) |
+                    (family_of(missed.reference) == Family::kLarge) | near_a_pair;
+  return ((missed.others.seen == 0) & lingers) | ((missed.others.seen > 0) & open);
 }
 
 }  // namespace
@@ -203,8 +202,7 @@ void Survey::let_stand(const Look& look, Family family, StandingView view) {
   view.object = look.object;
   view.left_s =
       evidence ? 0 : (view.hidden ? kHiddenStandsS : kShownStandsS) * (family == Family::kLarge ? 0.5F : 1);
-  const auto old = std::ranges::find(*standing_, look.object, &StandingView::object);
-  (old != standing_->end() ? *old : standing_->emplace_back()) = view;
+  standing_->put(view);
 }
 
 void Survey::vote(Look& look, std::size_t index, const StandingView& view) {
@@ -218,16 +216,25 @@ void Survey::vote(Look& look, std::size_t index, const StandingView& view) {
 void Survey::choose_looks(const Examination& examination, bool sampling, const Dossier& dossier) {
   const float most_m = std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM);
   int beyond_the_list = 0;
-  chosen_.clear();
-  for (std::uint32_t index = 0; index < examination.looks.size(); ++index) {
-    const Look& look = examination.looks[index];
+  const LookList& looks = examination.looks;
+  near_a_pair_.assign(looks.size(), 0);
+  for (const Pair& pair : dossier.pairs) {
+    for (const Look& look : looks.near(pair.position, kFarthestMoveM)) near_a_pair_[&look - looks.data()] = 1;
+  }
+  // With no branches, since no processor could predict them from look to look.
+  chosen_.resize(looks.size());
+  std::size_t count = 0;
+  for (std::uint32_t index = 0; index < looks.size(); ++index) {
+    const Look& look = looks[index];
     const float range_m = norm(look.reference.position - examination.position);
-    if (range_m > most_m || look.listing == Listing::kOwnBody) continue;
+    const bool in_range = (range_m <= most_m) & (look.listing != Listing::kOwnBody);
     const bool missed = look.listing == Listing::kNone;
     const bool sure = look.others.sure >= 2;
-    if (missed && sure && range_m > reach_.listed_m) ++beyond_the_list;
-    if ((sampling && sure) || (missed && matters(look, dossier.pairs))) chosen_.push_back(index);
+    beyond_the_list += in_range & missed & sure & (range_m > reach_.listed_m);
+    chosen_[count] = index;
+    count += in_range & ((sampling & sure) | (missed & matters(look, near_a_pair_[index] != 0)));
   }
+  chosen_.resize(count);
   // A sensor that lacks much of what lies beyond its list may never have seen so far.
   const int listed = static_cast<int>(listed_.size());
   const bool uncut = reach_.room > 0 && beyond_the_list <= std::min(reach_.room, listed / 2);
@@ -269,10 +276,9 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
     misses_[index].behind_clutter = could_have_gone_behind(examination, look, pairs);
     if (misses_[index].behind_clutter) return;
   }
-  const auto standing = missed && look.before == Before::kUnlisted
-                            ? std::ranges::find(*standing_, look.object, &StandingView::object)
-                            : standing_->end();
-  if (standing != standing_->end() && (standing->hidden || !sampled)) {
+  const StandingView* standing =
+      missed && look.before == Before::kUnlisted ? standing_->find(look.object) : nullptr;
+  if (standing != nullptr && (standing->hidden || !sampled)) {
     if (standing->open) visibility_.note_lack(examination, look);
     vote(look, index, *standing);
     return;
@@ -316,10 +322,8 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   samples_.clear();
   visibility_.open(examination);
   // A flood of reports, or a stopped clock, makes no view stand for more of them.
-  unkept_.views.clear();
-  standing_ = &(examination.standing != nullptr ? *examination.standing : unkept_).views;
-  for (StandingView& view : *standing_) view.left_s -= std::max(examination.elapsed_s, kReportS);
-  std::erase_if(*standing_, [](const StandingView& view) { return view.left_s <= 0; });
+  standing_ = examination.standing != nullptr ? examination.standing : &(unkept_ = {});
+  standing_->age(std::max(examination.elapsed_s, kReportS));
   choose_looks(examination, sampling, dossier);
   for (const std::size_t index : chosen_) look_for(examination, index, model, rates, sampling, dossier.pairs);
   if (examination.clutter != nullptr) examination.clutter->note(examination.looks.claimed());

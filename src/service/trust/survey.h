@@ -87,10 +87,11 @@ class Survey {
   std::vector<std::uint32_t> holders_;  // The looks whose boxes hold the sensor.
   std::uint32_t in_view_ = 0;
   std::vector<sight::Listed> listed_;
-  std::vector<StandingView>* standing_ = nullptr;
+  StandingViews* standing_ = nullptr;
   StandingViews unkept_;                           // For a report that comes with none.
   std::vector<std::array<std::size_t, 2>> boxes_;  // By look: its likeliest and its largest.
   std::vector<Miss> misses_;
+  std::vector<std::uint8_t> near_a_pair_;
   std::vector<std::tuple<const Look*, Rate, bool>>
       samples_;                        // Of each kind of view, and whether it was missed.
   std::vector<std::uint32_t> chosen_;  // The looks in range whose misses matter, or that may be sampled.
