@@ -198,24 +198,24 @@ class Update {
                                                : scales_.method == Method::kScreenAlone && pair.sum() >= 1;
   }
 
+  float gate_m(const Pair& pair) const {
+    return kPairGateM * kGateShares[pair.lie == Lie::kPhantom ? 1 : raw(pair.family)] +
+           std::min(std::abs(moved_s_), 2.0F) * (1 + kSwerveShare * norm(pair.velocity));
+  }
+
   // How far the place is from the pair's, as a share of its gate. A phantom need not move as it claims to.
   float distance(const Pair& pair, Vec2 place, float ago_s) const {
-    const float since_s = moved_s_ - ago_s;
-    float apart_m2 = norm_squared(pair.position + pair.velocity * since_s - place);
-    float gate_m = kPairGateM * kGateShares[raw(pair.family)];
-    if (pair.lie == Lie::kPhantom) {
+    float apart_m2 = norm_squared(pair.position + pair.velocity * (moved_s_ - ago_s) - place);
+    if (pair.lie == Lie::kPhantom)
       apart_m2 = std::min(apart_m2, norm_squared(pair.position - pair.velocity * pair.quiet_s - place));
-      gate_m = kPairGateM * kGateShares[1];
-    }
-    gate_m += std::min(std::abs(moved_s_), 2.0F) * (1 + kSwerveShare * norm(pair.velocity));
-    return apart_m2 / (gate_m * gate_m);
+    return apart_m2 / square(gate_m(pair));
   }
 
   // A long vehicle's gate takes in the next lane, so a pair keeps to the object that is right in its place.
   bool is_of_another(const Pair& pair, const Finding& finding) const {
     const Vec2 place = pair.position + pair.velocity * moved_s_;
     const float nearer_m2 = std::min(norm_squared(finding.position - place), square(kCrowdM));
-    return std::ranges::any_of(looks_, [&](const Look& look) {
+    return std::ranges::any_of(looks_.near(place, kCrowdM), [&](const Look& look) {
       return norm_squared(look.reference.position - place) < nearer_m2 && look.others.seen >= 2;
     });
   }
@@ -401,15 +401,22 @@ class Update {
     const Look* nearest = nullptr;
     float least = 2;
     const bool phantom = pair.lie == Lie::kPhantom;
-    for (const Look& look : looks_) {
+    const auto consider = [&](const Look& look) {
       // A far sighting of a long vehicle may lie well off its track.
       const bool as_listed = phantom && look.listing == Listing::kListed;
       const float apart = std::min(distance(pair, look.reference.position, moved_s_ - ago_s),
                                    as_listed ? distance(pair, look.claim.position, moved_s_ - ago_s) : 1);
-      if (apart >= 1 || (phantom ? look.listing == Listing::kNone : look.others.seen == 0)) continue;
+      if (apart >= 1 || (phantom ? look.listing == Listing::kNone : look.others.seen == 0)) return;
       // After an outage the gate is wide, and a phantom's own sighting comes before all else in it.
       const float rank = apart + (phantom && !is_lone(look) ? 1.0F : 0.0F);
       if (rank < least) std::tie(nearest, least) = std::pair(&look, rank);
+    };
+    if (phantom) {
+      for (const Look& look : looks_) {
+        if (look.listing != Listing::kNone) consider(look);
+      }
+    } else {
+      std::ranges::for_each(looks_.reaching(pair.position + pair.velocity * ago_s, gate_m(pair)), consider);
     }
     return nearest;
   }
@@ -568,7 +575,7 @@ class Update {
   }
 
   const Examination& examination_;
-  std::span<const Look> looks_;
+  const LookList& looks_;
   const Scales& scales_;
   Dossier& dossier_;
   std::vector<Pair>& pairs_;
