@@ -4,7 +4,6 @@
 
 #include "base/vectorised.h"
 #include "model/footprint.h"
-#include "tracker/strips.h"
 
 namespace harborline::tracker {
 namespace {
@@ -126,6 +125,7 @@ void Associator::begin(const Voter& voter, Instant now) {
   now_ = now;
   holds_a_spot_ = false;
   lone_movers_.clear();
+  lone_places_.clear();
   last_vote_on_.assign(tracks_.slots(), -1);
   const float since_s = in_seconds(now - voter.instant);
   const Track* const tracks = tracks_.data();
@@ -140,9 +140,13 @@ void Associator::begin(const Voter& voter, Instant now) {
     const Vec2 velocity = vote.borrowed ? tracks_.velocity(vote.slot) : vote.claim.velocity;
     const bool unproved =
         (track.tally.reporters == 0) | (vote.borrowed & !track.tally.ballot.bears_out(kVelocity));
-    if (choose(mask_if(unproved), norm_squared(velocity * since_s), 0.0F) > square(kBeliedAfterM))
-      lone_movers_.push_back(&vote);
+    if (choose(mask_if(unproved), norm_squared(velocity * since_s), 0.0F) > square(kBeliedAfterM)) {
+      lone_movers_.push_back(vote.slot);
+      lone_places_.push_back(lanes_of(vote.claim.position));
+    }
   }
+  lone_places_.resize((lone_places_.size() + kMostLanes - 1) / kMostLanes * kMostLanes, lanes_of(kNowhere));
+  lone_reaches_m_.resize(lone_places_.size(), kUnlikeGateM);
 }
 
 // Class, velocity and support only choose between tracks. None of them shuts a gate, so a false one still
@@ -204,60 +208,15 @@ Associator::Option Associator::price(const View& view, std::int16_t index, Slot 
   return option;
 }
 
-// No step here branches on a distance, which a processor could not predict.
-HARBORLINE_VECTORISED void Associator::gather(const View& view, std::span<const std::int16_t> batch) {
-  Bounds bounds;
-  std::array<Vec2, 64> places;
-  std::array<float, 64> reaches_m;
-  for (std::size_t bit = 0; bit < batch.size(); ++bit) {
-    places[bit] = view.claims[batch[bit]].position;
-    reaches_m[bit] = reach_m(view.claims[batch[bit]], long_ones_) + slack_m_;
-    bounds.add(Bounds::around(places[bit], reaches_m[bit]));
-  }
-  Strips strips(bounds);
-  for (std::size_t bit = 0; bit < batch.size(); ++bit) strips.add(bit, places[bit], reaches_m[bit]);
-  strips.finish();
-
-  tracks_.near(bounds, instant_, near_);
-  const Tracks::Forecast forecast = tracks_.forecast(instant_);
-  leads_.resize(std::max(leads_.size(), near_.size()));
-  Lead* const first = leads_.data();
-  Lead* last = first;
-  std::size_t most = 0;
-  for (const Slot slot : near_) {
-    const Floats motion = forecast.motion(slot);
-    const float reach_m = forecast.reach_m(slot);
-    const std::uint64_t claims = strips.overlapping(low_of(motion), reach_m);
-    *last = {claims, low_of(motion), reach_m, slot};
-    last += claims != 0;
-    most += std::popcount(claims);
-  }
-  const std::size_t found = candidates_.size();
-  candidates_.resize(found + most);
-  Candidate* end = candidates_.data() + found;
-  // Each pass takes one claim from every lead.
-  while (last != first) {
-    const std::span<const Lead> leads(first, std::exchange(last, first));
-    for (Lead lead : leads) {
-      const int bit = std::countr_zero(lead.claims);
-      const float squared_m = norm_squared(places[bit] - lead.position);
-      *end = {squared_m, lead.slot, batch[bit]};
-      end += squared_m < square(lead.reach_m + reaches_m[bit]);
-      lead.claims &= lead.claims - 1;
-      *last = lead;
-      last += lead.claims != 0;
-    }
-  }
-  candidates_.resize(end - candidates_.data());
+void Associator::gather() {
+  pair_up(tracks_.forecast(instant_), unmatched_, candidates_);
+  if (lone_movers_.empty()) return;
   // Only one vehicle says that they move, so they may still be where they were.
-  for (const SeenVote* vote : lone_movers_) {
-    const Vec2 was = vote->claim.position;
-    std::uint64_t claims = strips.overlapping(was, kUnlikeGateM);
-    for (; claims != 0; claims &= claims - 1) {
-      const int bit = std::countr_zero(claims);
-      if (norm_squared(places[bit] - was) < square(kUnlikeGateM))
-        candidates_.push_back({kWhereItWas, vote->slot, batch[bit]});
-    }
+  thread_local std::vector<Candidate> stayed;
+  stayed.clear();
+  pair_up({nullptr, lone_places_.data(), lone_reaches_m_, 0}, unmatched_, stayed);
+  for (const auto [squared_m, mover, claim] : stayed) {
+    if (squared_m < square(kUnlikeGateM)) candidates_.push_back({kWhereItWas, lone_movers_[mover], claim});
   }
 }
 
@@ -362,7 +321,6 @@ void Associator::match(View& view, float slack_m) {
   instant_ = view.instant();
   slack_m_ = slack_m;
   has_parts_ = false;
-  long_ones_ = 0;
   claim_on_.assign(tracks_.slots(), kUnclaimed);
   unmatched_.clear();
   candidates_.clear();
@@ -373,6 +331,7 @@ void Associator::match(View& view, float slack_m) {
     if (claim.slot != kNoSlot) tracks_[claim.slot].hint_standing();
   }
   const auto claims = static_cast<std::int16_t>(view.claims.size());
+  int long_ones = 0;
   for (std::int16_t index = 0; index < claims; ++index) {
     Claim& claim = view.claims[index];
     if (const Slot known = std::exchange(claim.slot, kNoSlot); known != kNoSlot && claim_on_[known] < 0) {
@@ -381,11 +340,11 @@ void Associator::match(View& view, float slack_m) {
       const Option option = sure ? Option{0, known, index} : price(view, index, known, position);
       if (option.cost < kNoFit) take(view, option);
     }
-    if (claim.slot == kNoSlot) unmatched_.push_back(index);
+    if (claim.slot == kNoSlot)
+      unmatched_.push_back({claim.position, reach_m(claim, long_ones) + slack_m, index});
   }
   if (unmatched_.empty()) return;
-  for (std::size_t first = 0; first < unmatched_.size(); first += 64)
-    gather(view, std::span(unmatched_).subspan(first, std::min<std::size_t>(64, unmatched_.size() - first)));
+  gather();
   price_contested(view);
   assign_cheapest_first(view);
   // Those that the sender's last votes were on are in the cache already.

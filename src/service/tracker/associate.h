@@ -53,26 +53,13 @@ class Associator {
     bool excuses = false;
   };
 
-  // A claim near enough to a track that it may be in its gate.
-  struct Candidate {
-    float squared_m;
-    Slot slot;
-    std::int16_t claim;
-  };
   struct Choices {
     std::uint16_t all = 0;
     std::uint16_t close = 0;
     float nearest_m2 = kNoFit;
   };
-  // A track, and the bits of a batch's claims whose strips it shares.
-  struct Lead {
-    std::uint64_t claims = 0;
-    Vec2 position;
-    float reach_m = 0;
-    Slot slot = kNoSlot;
-  };
 
-  void gather(const View& view, std::span<const std::int16_t> batch);
+  void gather();
   void price_contested(View& view);
   Option price(const View& view, std::int16_t index, Slot slot, Vec2 position) const;
   float preference(const Claim& claim, Slot slot) const;
@@ -86,9 +73,10 @@ class Associator {
   float slack_m_ = 0;
   bool holds_a_spot_ = false;
   bool has_parts_ = false;
-  int long_ones_ = 0;
-  std::vector<const SeenVote*>
-      lone_movers_;  // Last sightings of objects that are fast on one vehicle's word.
+  // The last sightings of objects that are fast on one vehicle's word, as a table of tracks that stand.
+  std::vector<Slot> lone_movers_;
+  std::vector<Floats> lone_places_;
+  std::vector<float> lone_reaches_m_;
   // These four are by slot.
   std::vector<std::int16_t> last_vote_on_;
   std::vector<std::int16_t> claim_on_;
@@ -97,9 +85,7 @@ class Associator {
   // These two are by claim.
   std::vector<Choices> choices_;
   std::vector<float> least_for_claim_;
-  std::vector<std::int16_t> unmatched_;
-  std::vector<Slot> near_;
-  std::vector<Lead> leads_;
+  std::vector<Disc> unmatched_;
   std::vector<Candidate> candidates_;
   std::vector<Option> options_;
   std::vector<Option> contested_;

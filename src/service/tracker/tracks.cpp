@@ -7,7 +7,6 @@
 namespace harborline::tracker {
 namespace {
 
-constexpr Vec2 kNowhere{1e9F, 1e9F};
 // A track's reach holds until the next round has ended.
 constexpr Duration kReachHolds = 120ms;
 // More than a leader gives between two commits.
@@ -15,36 +14,11 @@ constexpr std::uint32_t kIdsUnsaved = 4096;
 // A vouch leaps a thousand epochs, and skipping for all would carry a large city's count half way round.
 constexpr std::uint32_t kMostLeadersSkipped = 64;
 
-// Writes a value for each lane of the columns.
-template <class Value>
-void fill_lanes(std::span<const Columns> blocks, Value* __restrict out, auto value_of) {
-  for (const Columns& columns : blocks) {
-#pragma GCC unroll 1
-    for (std::size_t lane = 0; lane < Columns::kLanes; ++lane) out[lane] = value_of(columns, lane);
-    out += Columns::kLanes;
-  }
-}
-
-HARBORLINE_VECTORISED void mark_near(std::span<const Columns> blocks, float time_s, Vec2 centre, Vec2 half,
-                                     std::uint8_t* marks) {
-  fill_lanes(blocks, marks, [=](const Columns& columns, std::size_t lane) {
-    const Vec2 offset = columns.position(lane, time_s) - centre;
-    return std::max(std::abs(offset.x) - half.x, std::abs(offset.y) - half.y) < columns.reach_m[lane];
-  });
-}
-
-HARBORLINE_VECTORISED void mark_within(std::span<const Columns> blocks, float time_s, Vec2 centre,
-                                       float radius_m, std::uint8_t* marks) {
-  fill_lanes(blocks, marks, [=](const Columns& columns, std::size_t lane) {
-    return norm_squared(columns.position(lane, time_s) - centre) < square(radius_m);
-  });
-}
-
-HARBORLINE_VECTORISED void find_cells(std::span<const Columns> blocks, float time_s, const Area& area,
-                                      std::int32_t* cells) {
-  fill_lanes(blocks, cells, [&](const Columns& columns, std::size_t lane) {
-    return area.cell_at(columns.position(lane, time_s));
-  });
+HARBORLINE_VECTORISED void find_cells(const Forecast tracks, const Area& area,
+                                      std::int32_t* __restrict cells) {
+  const auto* motion = reinterpret_cast<const float*>(tracks.motions);
+  for (std::size_t slot = 0; slot < tracks.reaches_m.size(); ++slot, motion += 4)
+    cells[slot] = area.cell_at(Vec2{motion[0], motion[1]} + Vec2{motion[2], motion[3]} * tracks.time_s);
 }
 
 void count_up(std::uint8_t& rounds) { rounds += rounds < UINT8_MAX; }
@@ -171,24 +145,19 @@ Slot Tracks::find(ObjectId id) const {
   return found == by_id_.end() ? kNoSlot : found->second;
 }
 
-void Tracks::near(const Bounds& bounds, Instant time, std::vector<Slot>& out) {
-  mark_near(columns_, in_seconds(time - epoch_), bounds.centre(), bounds.extent() * 0.5F, marks_.data());
-  list_marked(marks_, out);
-}
-
 void Tracks::within(Vec2 centre, float radius_m, Instant time, std::vector<Slot>& out,
-                    std::span<const Claim> but) {
-  mark_within(columns_, in_seconds(time - epoch_), centre, radius_m, marks_.data());
-  for (const Claim& claim : but) {
-    if (claim.slot != kNoSlot) marks_[claim.slot] = 0;
-  }
-  list_marked(marks_, out);
+                    std::span<const Claim> but) const {
+  list_within(forecast(time), centre, radius_m, out);
+  std::array<bool, kMaxTracks + 1> wanted;
+  std::fill_n(wanted.begin(), slots(), true);
+  for (const Claim& claim : but) wanted[std::min<std::size_t>(claim.slot, kMaxTracks)] = false;
+  keep_if(out, [&](Slot slot) { return wanted[slot]; });
 }
 
 Tracks::Inside Tracks::inside(const Area& area, Instant time) {
   area.expect();
-  cells_.resize(marks_.size());
-  find_cells(columns_, in_seconds(time - epoch_), area, cells_.data());
+  cells_.resize(motions_.size());
+  find_cells(forecast(time), area, cells_.data());
   return {area, cells_.data()};
 }
 
@@ -223,7 +192,7 @@ void Tracks::update_shape(Slot slot, Instant now) {
   // One vehicle's word makes no box that every other sighting near it must be priced against.
   const float half_m =
       track.is_long() && track.shared ? std::min(track.size.length, kLongestVehicleM) / 2 : 0;
-  columns_[slot / Columns::kLanes].reach_m[slot % Columns::kLanes] = std::max(gate_m, half_m);
+  reaches_m_[slot] = std::max(gate_m, half_m);
 }
 
 void Tracks::enter(Slot slot, ObjectId id) {
@@ -253,10 +222,8 @@ Slot Tracks::spawn(const Claim& claim, Heading ahead, Instant time) {
     if (slots() == kMaxTracks) return kNoSlot;
     free_.push_back(static_cast<Slot>(slots()));
     tracks_.emplace_back();
-    if (slots() > marks_.size()) {
-      columns_.emplace_back().x.fill(kNowhere.x);
-      marks_.resize(marks_.size() + Columns::kLanes);
-    }
+    if (slots() > motions_.size()) motions_.resize(motions_.size() + kMostLanes, lanes_of(kNowhere));
+    reaches_m_.resize(motions_.size());
   }
   const Slot slot = free_.back();
   free_.pop_back();
@@ -337,13 +304,7 @@ bool Tracks::has_ended(const Track& track, Instant now) const {
 HARBORLINE_VECTORISED void Tracks::end_round(Instant now, const RollCall& roll) {
   const float step_s = in_seconds(now - epoch_);
   epoch_ = now;
-  for (Columns& columns : columns_) {
-    for (std::size_t lane = 0; lane < Columns::kLanes; ++lane) {
-      const Vec2 position = columns.position(lane, step_s);
-      columns.x[lane] = position.x;
-      columns.y[lane] = position.y;
-    }
-  }
+  for (Floats& motion : motions_) motion = carried(motion, step_s);
   std::size_t next = 8;  // Tracks are fetched this far ahead.
   std::erase_if(order_, [&](Slot slot) {
     hint(tracks_[order_[std::min(next++, order_.size() - 1)]]);

@@ -3,12 +3,10 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <span>
-
 #include "city/area.h"
-#include "tracker/marks.h"
+#include "tracker/keep_if.h"
 #include "tracker/roll_call.h"
-#include "tracker/track.h"
+#include "tracker/search.h"
 
 namespace harborline::tracker {
 
@@ -38,16 +36,6 @@ class IdSource {
   std::uint32_t last_;
 };
 
-// The motions of some slots at the table's epoch, and their reaches. Each report searches them all.
-struct alignas(kCacheLineBytes) Columns {
-  static constexpr std::size_t kLanes = 32;
-  std::array<float, kLanes> x, y, vx, vy, reach_m;
-
-  Vec2 position(std::size_t lane, float time_s) const {
-    return {x[lane] + vx[lane] * time_s, y[lane] + vy[lane] * time_s};
-  }
-};
-
 class Tracks {
  public:
   Tracks(RegionId region, std::size_t regions) : ids_(region, regions) {}
@@ -63,34 +51,24 @@ class Tracks {
   IdSource& ids() { return ids_; }
   const IdSource& ids() const { return ids_; }
 
-  Vec2 velocity(Slot slot) const { return high_of(forecast(epoch_).at_epoch(slot)); }
+  Vec2 velocity(Slot slot) const { return high_of(motions_[slot]); }
   Vec2 position(Slot slot, Instant time) const { return forecast(time)[slot]; }
-  // The table at one instant, for a loop over many slots. Valid until the next spawn.
-  struct Forecast {
-    const Track* tracks;
-    const Columns* columns;
-    float time_s;
-
-    Floats at_epoch(Slot slot) const {
-      const Columns& block = columns[slot / Columns::kLanes];
-      const std::size_t lane = slot % Columns::kLanes;
-      return Floats{block.x[lane], block.y[lane], block.vx[lane], block.vy[lane]};
-    }
-    Floats motion(Slot slot) const { return carried(at_epoch(slot), time_s); }
-    // No sighting farther than this from the centre, less its own reach, is in the gate.
-    float reach_m(Slot slot) const { return columns[slot / Columns::kLanes].reach_m[slot % Columns::kLanes]; }
-    Vec2 operator[](Slot slot) const { return low_of(motion(slot)); }
-  };
+  using Forecast = tracker::Forecast;
   Forecast forecast(Instant time) const {
-    return {tracks_.data(), columns_.data(), in_seconds(time - epoch_)};
+    return {tracks_.data(), motions_.data(), reaches_m_, in_seconds(time - epoch_)};
   }
   // Starts to fetch what every search reads.
-  void expect_search() const { hint_items(columns_); }
+  void expect_search() const {
+    hint_items(motions_);
+    hint_items(reaches_m_);
+  }
   // Lists the tracks that reach into `bounds` at that time.
-  void near(const Bounds& bounds, Instant time, std::vector<Slot>& out);
+  void near(const Bounds& bounds, Instant time, std::vector<Slot>& out) const {
+    list_near(forecast(time), bounds, out);
+  }
   // The same for those whose centres are within `radius_m`, apart from the tracks of these claims.
   void within(Vec2 centre, float radius_m, Instant time, std::vector<Slot>& out,
-              std::span<const Claim> but = {});
+              std::span<const Claim> but = {}) const;
   // Tells whether a slot's track is in `area` at that time. Valid until the next call.
   struct Inside {
     const Area& area;
@@ -100,7 +78,9 @@ class Tracks {
   };
   Inside inside(const Area& area, Instant time);
 
-  void place(Slot slot, Vec2 position, Vec2 velocity, Instant time);
+  void place(Slot slot, Vec2 position, Vec2 velocity, Instant time) {
+    motions_[slot] = carried(lanes_of(position, velocity), in_seconds(epoch_ - time));
+  }
   // Takes place, velocity and covariance from the track's votes, unless none places it. It then coasts.
   void update_motion(Slot slot, Track& track);
   // The same for class, size, heading and reach, which change slowly enough to wait for the end of a round.
@@ -124,7 +104,6 @@ class Tracks {
   void prune_none_before(Instant time) { spared_until_ = time; }
 
  private:
-  void set_motion(Slot slot, Floats motion);
   void enter(Slot slot, ObjectId id);
   void leave(Slot slot);
   bool rename(Slot slot, ObjectId id);
@@ -136,33 +115,21 @@ class Tracks {
   Instant outage_until_ = kLongAgo;
   Instant spared_until_ = kLongAgo;
   std::vector<Track> tracks_;
-  std::vector<Columns> columns_;
+  // Each report searches these two, so they lie apart from the tracks.
+  std::vector<Floats> motions_;
+  std::vector<float> reaches_m_;
   absl::flat_hash_map<ObjectId, Slot> by_id_;
   std::vector<Slot> order_;
   std::vector<Slot> free_;
-  Marks marks_;
   std::vector<std::int32_t> cells_;
 };
-
-inline void Tracks::set_motion(Slot slot, Floats motion) {
-  Columns& columns = columns_[slot / Columns::kLanes];
-  const std::size_t lane = slot % Columns::kLanes;
-  columns.x[lane] = motion[0];
-  columns.y[lane] = motion[1];
-  columns.vx[lane] = motion[2];
-  columns.vy[lane] = motion[3];
-}
-
-inline void Tracks::place(Slot slot, Vec2 position, Vec2 velocity, Instant time) {
-  set_motion(slot, carried(lanes_of(position, velocity), in_seconds(epoch_ - time)));
-}
 
 inline void Tracks::update_motion(Slot slot, Track& track) {
   const Tally& tally = track.tally;
   if (!tally.has(kPlace)) return;
   const Floats variances = lesser(tally.variances() * (tally.ballot.seen > 0 ? 1 : 1 / kTrustSteps),
                                   Floats{kMostCoastingM2, square(track.parameters().speed_mps)});
-  set_motion(slot, tally.motion_at(epoch_));
+  motions_[slot] = tally.motion_at(epoch_);
   track.covariance = {variances[kPlace], variances[kVelocity]};
 }
 
