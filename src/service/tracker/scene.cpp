@@ -1,160 +1,129 @@
 #include "tracker/scene.h"
 
-#include "base/batch.h"
-#include "base/masks.h"
-#include "base/vectorised.h"
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "tracker/scene.cpp"
+#include <hwy/foreach_target.h>
 
-namespace harborline::tracker {
+#include "tracker/rows-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace harborline::tracker::HWY_NAMESPACE {
 namespace {
 
-// What a scene needs to know of a track. A busy segment cuts a hundred frames a second, so tracks are weighed
-// in batches, and nothing here may branch.
-struct Evidence {
-  int seen, missed, covered, nats;  // Of the ballot.
-  int seen_otherwise, reporters, seconders, may_yet_second, may_yet_deny;
-  int rounds, rounds_corroborated, rounds_to_show, rounds_unrefutable;
-  int since_seen_us, since_three_us;
-  int is_committed, is_adrift, is_seconded;
-  float committed, affirmed;
-  float position_variance, velocity_variance;
-  float acceleration_mps2;
-};
+constexpr const Track& kTrack = kAny<Track>;
+constexpr const Ballot& kBallot = kTrack.tally.ballot;
+constexpr const SceneObject& kObject = kAny<SceneObject>;
 
-struct Showing {
-  Mask shown;
-  int status, witnesses;
-  float age_s, sigma_m;
-};
-
-// Up to half an hour.
-constexpr int microseconds(Duration span) {
-  return static_cast<int>(std::min<Duration>(span, 30min).count());
-}
-
-Evidence evidence_of(const Track& track, Vec2 velocity, Instant now) {
-  const Tally& tally = track.tally;
-  return {tally.ballot.seen,
-          tally.ballot.missed,
-          tally.ballot.covered,
-          tally.ballot.nats,
-          track.seen_otherwise(),
-          tally.reporters,
-          tally.seconders,
-          track.may_yet_second(),
-          track.may_yet_deny(),
-          track.rounds,
-          track.rounds_corroborated,
-          track.rounds_to_show,
-          track.rounds_unrefutable,
-          microseconds(now - track.seen),
-          microseconds(now - track.seen_by_three),
-          track.belief.is_committed,
-          !tally.ballot.bears_out(kVelocity) && (norm_squared(velocity) > square(kUnprovedMps) ||
-                                                 track.covariance.velocity > square(kUnknownVelocityMps)),
-          track.shown_by_several && !track.rests_on_outvoted,
-          track.belief.committed,
-          track.belief.working.affirmed,
-          std::max(track.covariance.position, square(track.stated_sigma / kStatedSigmaStepsPerM)),
-          track.covariance.velocity,
-          track.parameters().acceleration_mps2};
-}
-
-Mask is_shown(const Evidence& track) {
-  const Mask believed = mask_if(track.committed > kVerifiedAbove) & mask_if(track.affirmed > kRoundsToLinger);
-  const int linger_us = choose(believed, microseconds(kBelievedLinger), microseconds(kDoubtedLinger));
-  return mask_if(track.reporters + track.rounds_to_show > 0) | mask_if(track.since_seen_us <= linger_us);
-}
+constexpr int microseconds(Duration span) { return static_cast<int>(span.count()); }
 
 // All who cover it, less one reporter. Those who miss it may include its last reporter, or the vehicle that
 // speaks for its reporter.
-int witnesses_of(const Evidence& track) {
-  const Mask reporter_counted = mask_if(track.seen + track.seconders > 0) | mask_if(track.reporters == 0);
-  return std::max(track.seen + track.covered - (1 & reporter_counted), 0);
+Counts witnesses_of(const Rows<Track>& track) {
+  const Masks reporter_counted =
+      (track[kBallot.seen] + track[kTrack.tally.seconders] > 0) | (track[kTrack.tally.reporters] == 0);
+  return max(track[kBallot.seen] + track[kBallot.covered] - (1 & reporter_counted), 0);
 }
 
 // A miss makes a witness, but bears nothing out: two sightings must not turn verified because a third vehicle
 // looks and sees nothing.
-Mask is_borne_out(const Evidence& track, int witnesses) {
-  const int seen = track.seen - track.seen_otherwise;
-  const int needed = choose(mask_if(track.since_three_us < microseconds(kThirdMayLapse)), 2, 3);
-  const Mask outlasts_doubt =
-      mask_if(track.missed == 0) | mask_if(track.rounds_corroborated >= kRoundsToBeHeard);
-  return mask_if(witnesses - track.seen_otherwise >= 2) & mask_if(seen >= needed) &
-         mask_if(seen > track.missed + track.may_yet_deny) & outlasts_doubt &
-         mask_if(track.rounds >= kRoundsToBeHeard) & mask_if(track.committed > kVerifiedAbove) &
-         mask_if(track.is_adrift == 0) & mask_if(track.is_seconded != 0);
+Masks is_borne_out(const Rows<Track>& track, Points velocity, Counts witnesses, Counts since_three_us) {
+  const auto say_of = [&](Sort sort) {
+    return (track[kTrack.other_sort] == +sort) & track[kTrack.tally.names.sorts[sort]];
+  };
+  const Counts otherwise = (say_of(kVehicles) | say_of(kPeople)) / Names::kNamesClass;
+  const Counts seen = track[kBallot.seen] - otherwise;
+  const Counts missed = track[kBallot.missed];
+  const Counts needed = since_three_us < microseconds(kThirdMayLapse) ? each(2) : each(3);
+  const Masks outlasts_doubt = (missed == 0) | (track[kTrack.rounds_corroborated] >= +kRoundsToBeHeard);
+  const Masks adrift = (track[kBallot.agreeing[kVelocity]] < 2) &
+                       ((norm_squared(velocity) > square(kUnprovedMps)) |
+                        (track[kTrack.covariance.velocity] > square(kUnknownVelocityMps)));
+  return (witnesses - otherwise >= 2) & (seen >= needed) &
+         (seen > missed + track[kTrack.yet_to_speak] + track[kTrack.unheard_missed]) & outlasts_doubt &
+         (track[kTrack.rounds] >= +kRoundsToBeHeard) & (track[kTrack.belief.committed] > kVerifiedAbove) &
+         ~adrift & track[kTrack.shown_by_several] & ~track[kTrack.rests_on_outvoted];
 }
 
 // A driver may ignore what is refuted, so what three vehicles have lately seen never is.
-Mask is_disproved(const Evidence& track) {
-  return mask_if(track.covered >= 2) & mask_if(track.covered > track.seen + track.may_yet_second) &
-         mask_if(static_cast<float>(track.nats) >= kRefutingNats * kStepsPerNat) &
-         mask_if(track.committed < kRefutedBelow) & mask_if(track.rounds_unrefutable == 0) &
-         mask_if(track.since_three_us >= microseconds(kCorroboration));
-}
-
-Showing showing_of(const Evidence& track, Mask trusted) {
-  static_assert(raw(Status::kUnverified) == 0 && kRefutedBelow < kVerifiedAbove);
-  const int witnesses = witnesses_of(track) & trusted;
-  const Mask decidable = mask_if(witnesses >= 2) & mask_if(track.is_committed != 0);
-  const float since_s = static_cast<float>(track.since_seen_us) * 1e-6F;
-  const float variance = track.position_variance +
-                         Covariance{0, track.velocity_variance}.growth(since_s, track.acceleration_mps2);
-  return {is_shown(track),
-          decidable & ((is_borne_out(track, witnesses) & raw(Status::kVerified)) |
-                       (is_disproved(track) & raw(Status::kRefuted))),
-          std::min(witnesses, 255), std::max(since_s, 0.0F),
-          std::min(std::sqrt(variance + square(kSharedSigmaM)), float{kMostSigmaM})};
+Masks is_disproved(const Rows<Track>& track, Counts since_three_us) {
+  const Counts covered = track[kBallot.covered];
+  return (covered >= 2) &
+         (covered > track[kBallot.seen] + track[kTrack.yet_to_speak] + track[kTrack.unheard_seen]) &
+         (reals(track[kBallot.nats]) >= kRefutingNats * kStepsPerNat) &
+         (track[kTrack.belief.committed] < kRefutedBelow) & (track[kTrack.rounds_unrefutable] == 0) &
+         (since_three_us >= microseconds(kCorroboration));
 }
 
 }  // namespace
 
-bool shows(const Track& track, Instant now) { return is_shown(evidence_of(track, {}, now)) != 0; }
+HWY_FLATTEN void describe(const Forecast forecast, std::span<const Slot> slots, Instant now, bool degraded,
+                          SceneObject* objects) {
+  for (std::size_t first = 0; first < slots.size(); first += kLanes) {
+    const std::size_t count = std::min(kLanes, slots.size() - first);
+    Rows<Track> track(count, [&](std::size_t lane) { return &forecast.tracks[slots[first + lane]]; });
+    Rows<Motion> motion(count, [&](std::size_t lane) {
+      return reinterpret_cast<const Motion*>(&forecast.motions[slots[first + lane]]);
+    });
+    track.load(kTrack.seen, kTrack.tally.names.sorts);
+    motion.load();
+    const Points velocity = motion[kAny<Motion>.velocity];
+    const Counts witnesses = witnesses_of(track) & each(!degraded);
+    const Masks decidable = (witnesses >= 2) & track[kTrack.belief.is_committed];
+    const Counts since_three_us = track.since(kTrack.seen_by_three, now);
+    const Masks verified = decidable & is_borne_out(track, velocity, witnesses, since_three_us);
+    const Masks refuted = decidable & is_disproved(track, since_three_us);
+    const Reals since_s = reals(track.since(kTrack.seen, now)) * 1e-6F;
+    const Reals acceleration = look_up(kByFamily, track[kTrack.family], &FamilyParameters::acceleration_mps2);
+    const Reals variance =
+        max(track[kTrack.covariance.position],
+            square(reals(track[kTrack.stated_sigma]) / kStatedSigmaStepsPerM)) +
+        square(since_s) * (track[kTrack.covariance.velocity] + square(acceleration * since_s / 2));
 
-HARBORLINE_VECTORISED bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
-                                     std::vector<SceneObject>& objects) {
+    static_assert(raw(Status::kUnverified) == 0 && kRefutedBelow < kVerifiedAbove);
+    Rows<SceneObject> object(count, [&](std::size_t lane) { return &objects[first + lane]; });
+    object.clear();
+    object.set(kObject.id, track[kTrack.id]);
+    object.set(kObject.kind, track[kTrack.kind]);
+    object.set(kObject.status, (verified & +raw(Status::kVerified)) | (refuted & +raw(Status::kRefuted)));
+    object.set(kObject.witnesses, min(witnesses, UINT8_MAX));
+    object.set(kObject.position, motion[kAny<Motion>.position] + velocity * forecast.time_s);
+    object.set(kObject.velocity, velocity);
+    object.set(kObject.heading_deg, reals(track[kTrack.heading]) * degrees_of(1));
+    for (const auto side : {&Size::length, &Size::width, &Size::height})
+      object.set(kObject.size.*side, track[kTrack.shown_size.*side]);
+    object.set(kObject.existence, track[kTrack.belief.committed]);
+    object.set(kObject.age_s, max(since_s, 0.0F));
+    object.set(kObject.sigma_m, min(sqrt(variance + square(kSharedSigmaM)), kMostSigmaM));
+    object.set(kObject.borne_out, verified & track[kTrack.borne_out]);
+    object.store();
+  }
+}
+
+}  // namespace harborline::tracker::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace harborline::tracker {
+
+HWY_EXPORT(describe);
+
+bool shows(const Track& track, Instant now) {
+  const bool believed =
+      (track.belief.committed > kVerifiedAbove) & (track.belief.working.affirmed > kRoundsToLinger);
+  return (track.tally.reporters + track.rounds_to_show > 0) |
+         (now - track.seen <= kDoubtedLinger + believed * (kBelievedLinger - kDoubtedLinger));
+}
+
+bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
+               std::vector<SceneObject>& objects) {
   thread_local std::vector<Slot> slots;
   slots.assign(tracks.in_id_order().begin(), tracks.in_id_order().end());
   keep_if(slots, tracks.inside(area, now));
+  const Forecast forecast = tracks.forecast(now);
+  for (const Slot slot : slots) forecast.tracks[slot].hint_standing();
+  keep_if(slots, [&](Slot slot) { return shows(forecast.tracks[slot], now); });
   objects.resize(slots.size());
-  SceneObject* __restrict end = objects.data();
-  const Tracks::Forecast forecast = tracks.forecast(now);
-  for (const Slot slot : std::span(slots).first(std::min(slots.size(), 2 * kBatchLanes)))
-    forecast.tracks[slot].hint_standing();
-  Batch<Evidence> evidence;
-  Batch<Showing> showings;
-  for (std::span<const Slot> rest = slots; !rest.empty();) {
-    const std::span<const Slot> batch = rest.first(std::min(rest.size(), kBatchLanes));
-    rest = rest.subspan(batch.size());
-    for (std::size_t lane = 0; lane < batch.size(); ++lane)
-      evidence.set(lane,
-                   evidence_of(forecast.tracks[batch[lane]], high_of(forecast.at_epoch(batch[lane])), now));
-    for (const Slot slot : batch) hint(forecast.tracks[slot].shown_size);
-    showings.map(evidence, [trusted = mask_if(!degraded)](const Evidence& track) {
-      return showing_of(track, trusted);
-    });
-    for (std::size_t lane = 0; lane < batch.size(); ++lane) {
-      const Track& track = forecast.tracks[batch[lane]];
-      forecast.tracks[lane + kBatchLanes < rest.size() ? rest[lane + kBatchLanes] : 0].hint_standing();
-      const Showing showing = showings[lane];
-      const Floats motion = forecast.motion(batch[lane]);
-      const bool verified = showing.status == raw(Status::kVerified);
-      *end = {.id = track.id,
-              .kind = track.kind,
-              .status = static_cast<Status>(showing.status),
-              .witnesses = static_cast<std::uint8_t>(showing.witnesses),
-              .position = low_of(motion),
-              .velocity = high_of(motion),
-              .heading_deg = degrees_of(track.heading),
-              .size = track.shown_size,
-              .existence = track.belief.committed,
-              .age_s = showing.age_s,
-              .sigma_m = showing.sigma_m,
-              .borne_out = verified ? track.borne_out : BorneOut{}};
-      end += showing.shown & 1;
-    }
-  }
-  objects.resize(end - objects.data());
+  HWY_DYNAMIC_DISPATCH(describe)(forecast, slots, now, degraded, objects.data());
   if (objects.size() <= kMaxSceneObjects) return true;
   const auto worth = [](const SceneObject& object) {
     return std::tuple(object.status == Status::kVerified, object.existence, -object.age_s, object.id);
@@ -213,3 +182,4 @@ void commit_existence(Tracks& tracks) {
 }
 
 }  // namespace harborline::tracker
+#endif

@@ -12,6 +12,12 @@ namespace harborline::tracker {
 inline constexpr std::size_t kMostLanes = 16;
 inline constexpr Vec2 kNowhere{1e9F, 1e9F};
 
+// A motion, for those who name its halves.
+struct Motion {
+  Vec2 position;
+  Vec2 velocity;
+};
+
 // The table at one instant, for a loop over many slots. Valid until the next spawn.
 struct Forecast {
   const Track* tracks;

@@ -50,24 +50,22 @@ struct Belief {
 inline constexpr Instant kLongAgo{-24h};
 inline constexpr float kStatedSigmaStepsPerM = 50;
 
-// Its place and velocity are in the table's columns.
+// Its place and velocity are in the table's motions. The fields are in the order in which they are wanted.
 struct alignas(kCacheLineBytes) Track {
   Instant seen;
-  Instant seen_by_two = kLongAgo;  // Witnesses, at the end of a round.
-  Instant seen_by_three = kLongAgo;
-  ObjectId id{};                 // Zero in a free slot.
-  std::uint16_t generation = 0;  // Of the slot. A vote of another is on a track that has ended.
+  Instant seen_by_three = kLongAgo;  // Witnesses, at the end of a round.
+  ObjectId id{};                     // Zero in a free slot.
+  std::uint16_t generation = 0;      // Of the slot. A vote of another is on a track that has ended.
   ObjectClass kind{};
   Family family{};  // By its box, if it has no class.
-  Size size;
   Covariance covariance;
-  Belief belief;
+  Size size;
   Heading heading = 0;
   bool has_heading = false;
   bool measured = false;    // Its size comes from boxes, and not from its class.
   bool denied = false;      // Witnesses missed it when its last sender fell silent. Until it is listed again.
   bool restored = false;    // From the last leader, and not seen since.
-  bool named : 1 = false;   // Its class is a detector's.
+  bool named = false;       // Its class is a detector's.
   bool shared : 1 = false;  // Two vehicles have listed it at once.
   bool surplus : 1 = false;    // It is beyond its one sender's share.
   bool group : 1 = false;      // Its box holds several people.
@@ -79,9 +77,7 @@ struct alignas(kCacheLineBytes) Track {
   // These two came from vehicles without weight or that have left, and go once a witness sees the object.
   bool rumoured_box : 1 = false;
   bool rumoured_axis : 1 = false;
-  bool shown_by_several : 1 = false;   // Two witnesses saw it when `shown_size` was settled.
-  bool rests_on_outvoted : 1 = false;  // It is missed, and no two see it but those who lost other counts.
-  Sort other_sort = kSortCount;        // That no detector would take its class for, if there is one.
+  Sort other_sort = kSortCount;  // That no detector would take its class for, if there is one.
 
   std::uint8_t stated_sigma = 0;  // What its last reporters stated together, in kStatedSigmaStepsPerM.
 
@@ -94,20 +90,24 @@ struct alignas(kCacheLineBytes) Track {
   // The last words on it of witnesses whose votes have lapsed, or came too late.
   std::uint16_t unheard_seen = 0;
   std::uint16_t unheard_missed = 0;
-  BorneOut borne_out;  // As of the last round.
-
-  Tally tally;
+  Belief belief;
+  Size shown_size;  // For scenes, as of the last round, as the next three are.
+  BorneOut borne_out;
+  bool shown_by_several = false;        // Two witnesses saw it when `shown_size` was settled.
+  bool rests_on_outvoted = false;       // It is missed, and no two see it but those who lost other counts.
   std::uint8_t rounds_unrefutable = 0;  // Counts down from when three saw it, or a miss of it was in doubt.
   std::uint8_t rounds_unwitnessed = 0;
   std::uint8_t rounds_unheaded = 0;  // In which three witnesses saw it, and none gave a heading.
   std::uint8_t rounds_examined = 0;  // Since two first saw it, or two missed it in a good view.
   std::uint8_t rounds_outvoted = 0;  // Counts down from when it last rested on the outvoted.
-  VehicleId occupant{};              // The connected vehicle that this object is, until the time below.
+  Instant seen_by_two = kLongAgo;
+
+  Tally tally;
+  VehicleId occupant{};  // The connected vehicle that this object is, until the time below.
   Instant occupied_until = kLongAgo;
-  Size shown_size;   // For scenes, as of the last round.
   Size agreed_size;  // The last box that witnesses bore out, if any.
 
-  // A look or a scene reads the first three cache lines, and a vote five.
+  // A look or a scene reads the first three cache lines, and a vote six.
   static constexpr std::size_t kStandingBytes = 3 * kCacheLineBytes;
   void hint_standing() const { hint(this, kStandingBytes); }
   void hint_sums() const { hint(this, offsetof(Track, tally.on_trial)); }
