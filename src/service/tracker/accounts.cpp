@@ -82,14 +82,14 @@ void Accounts::gather(const Voters& voters, const Tracks& tracks, Instant now) {
       accounts_[shelf.first + shelf.count++] = {
           .group = voter.sender.group,
           .offset = claim.position - low_of(carried(present.motion(vote.slot), -ago_s)),
-          .velocity = vote.course.told.value_or(claim.velocity),
+          .velocity = vote.is_told ? vote.course.told : claim.velocity,
           .axis = claim.has_heading ? kDirections[claim.heading] : Vec2{},
           .size = {claim.size.length, claim.size.width, claim.has_height ? claim.size.height : 0},
           .kind = claim.kind,
           .own_body = claim.own_body,
           .on_trial = vote.standing == Standing::kOnTrial,
           .outvoted = outvoted,
-          .has_velocity = vote.course.told || vote.course.watched_s > kGivenAfterS,
+          .has_velocity = vote.is_told || vote.course.watched_s > kGivenAfterS,
           .moves_so = vote.course.watched_s > kProvedAfterS};
     }
   }

@@ -1,9 +1,108 @@
 #include "tracker/align.h"
 
-#include "base/batch.h"
-#include "base/vectorised.h"
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "tracker/align.cpp"
+#include <hwy/foreach_target.h>
 
+#include "tracker/rows-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace harborline::tracker::HWY_NAMESPACE {
+namespace {
+
+// A claim, and what the other vehicles say of its object. It has no weight if it has no witnesses.
+struct Match {
+  Motion track;
+  Vec2 place;        // As claimed.
+  Vec2 corrections;  // The sum of the others', with this weight.
+  int weight;
+  int witnesses;
+};
+
+// A match's terms in the least-squares sums. Its rows are (1, 0, lever.y, motion.x) east, and
+// (0, 1, -lever.x, motion.y) north.
+auto terms_of(const Rows<Match>& match, const View& view, float tolerance_m) {
+  const Points place = match[kAny<Match>.place];
+  const Points velocity = match[kAny<Match>.track.velocity];
+  const Reals witnesses = reals(match[kAny<Match>.witnesses]);
+  const Reals matches = min(witnesses, 1.0F);
+  const Points residual = (match[kAny<Match>.track.position] - place) * matches;
+  // Matches only say how vehicles differ, so with nothing else any bias would add up report by report, and
+  // the fleet would drift off together. The mean of all corrections at an object, this vehicle's too, should
+  // be none.
+  const Reals own_share = view.weight / (view.weight + witnesses);
+  const Points mean_correction =
+      match[kAny<Match>.corrections] *
+          ((1 - own_share) / (Tally::kValueSteps * max(reals(match[kAny<Match>.weight]), 1.0F))) +
+      bounded_correction(view, place, velocity) * own_share;
+  const Points miss = residual - mean_correction * kAnchorShare;
+  const Points lever = (place - each(view.standpoint)) * (1 / kLeverM);
+  const Points turn{lever.y, -lever.x};
+  const Points motion = velocity * (1 / kLeverMps);
+  // Far objects, and fast ones, must not steer the fit alone.
+  const Reals leverage = max((norm_squared(lever) + norm_squared(motion)) / 4, 1.0F);
+  const Reals weight =
+      0.5F * min(witnesses, 2.0F) / (leverage * square(1 + norm_squared(residual) / square(tolerance_m)));
+  // Those far off count in full in the residuals, so that a report can't hide a shift by making it large.
+  return std::array{weight,
+                    weight * turn.x,
+                    weight * motion.x,
+                    weight * turn.y,
+                    weight * motion.y,  //
+                    weight * norm_squared(turn),
+                    weight * dot(turn, motion),
+                    weight * norm_squared(motion),
+                    weight * miss.x,
+                    weight * miss.y,
+                    weight * dot(miss, turn),
+                    weight * dot(miss, motion),
+                    residual.x,
+                    residual.y,
+                    matches};
+}
+
+}  // namespace
+
+// The sums are taken in one order, whatever the width of a vector.
+HWY_FLATTEN std::array<float, 15> sum_terms(const View& view, const Forecast forecast, float tolerance_m) {
+  const bool following = tolerance_m <= kFollowToleranceM;
+  std::array<std::array<Reals, kMostLanes / kLanes>, 15> sums{};
+  for (std::size_t first = 0; first < view.claims.size(); first += kLanes) {
+    std::array<Match, kLanes> matches{};
+    for (std::size_t lane = 0; lane < std::min(view.claims.size() - first, kLanes); ++lane) {
+      const Claim& claim = view.claims[first + lane];
+      if (claim.slot == kNoSlot || (claim.by_extent && following)) continue;
+      const Tally& tally = forecast.tracks[claim.slot].tally;
+      const int witnesses = tally.seen_for(view.sender);
+      // One vehicle alone may draw another a little way, and never by a leap.
+      matches[lane] = {
+          std::bit_cast<Motion>(forecast.motion(claim.slot)), claim.position,
+          Vec2{static_cast<float>(tally.corrections[0]), static_cast<float>(tally.corrections[1])},
+          tally.weights[kPlace], following || witnesses >= 2 ? witnesses : 0};
+    }
+    Rows<Match> match(matches.data(), kLanes);
+    match.load();
+    const auto terms = terms_of(match, view, tolerance_m);
+    for (std::size_t term = 0; term < terms.size(); ++term)
+      sums[term][first % kMostLanes / kLanes] += terms[term];
+  }
+  std::array<float, 15> totals;
+  for (std::size_t term = 0; term < totals.size(); ++term) {
+    const auto fours = std::bit_cast<std::array<Floats, 4>>(sums[term]);
+    const Floats four = (fours[0] + fours[2]) + (fours[1] + fours[3]);
+    totals[term] = (four[0] + four[2]) + (four[1] + four[3]);
+  }
+  return totals;
+}
+
+}  // namespace harborline::tracker::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace harborline::tracker {
+
+HWY_EXPORT(sum_terms);
+
 namespace {
 
 // The unknowns are shift x, shift y, turn and lead, scaled so that a unit of each moves a typical object 1 m.
@@ -48,66 +147,6 @@ float weight_of(const Alignment& alignment, Vec2 mean_residual) {
   return 1 / (1 + square(strain) + square(norm_squared(mean_residual) / square(kUnsettledM)));
 }
 
-// A vehicle on trial is aligned with the others on trial too.
-int witnesses_for(const View& view, const Track& track) {
-  return view.sender.on_trial ? track.tally.seen_with_trials() : track.tally.ballot.seen;
-}
-
-// A claim, and what the other vehicles say of its object. It has no weight if it has no witnesses.
-struct Match {
-  float x, y;  // As claimed.
-  float track_x, track_y, vx, vy;
-  float others_x, others_y, others_weight;  // The sums of their corrections.
-  float witnesses;
-};
-
-// A match's terms in the least-squares sums. Its rows are (1, 0, lever.y, motion.x) east, and
-// (0, 1, -lever.x, motion.y) north.
-struct Terms {
-  float shifts, x_turn, x_lead, y_turn, y_lead, turns, turn_lead, leads;  // Of the normal matrix.
-  float pull_x, pull_y, pull_turn, pull_lead;
-  float residual_x, residual_y, matches;
-};
-
-Terms terms_of(const Match& match, const View& view, float tolerance_m) {
-  const Vec2 place{match.x, match.y};
-  const Vec2 velocity{match.vx, match.vy};
-  const float matches = std::min(match.witnesses, 1.0F);
-  const Vec2 residual = (Vec2{match.track_x, match.track_y} - place) * matches;
-  // Matches only say how vehicles differ, so with nothing else any bias would add up report by report, and
-  // the fleet would drift off together. The mean of all corrections at an object, this vehicle's too, should
-  // be none.
-  const float own_share = view.weight / (view.weight + match.witnesses);
-  const Vec2 mean_correction =
-      Vec2{match.others_x, match.others_y} *
-          ((1 - own_share) / (Tally::kValueSteps * std::max(match.others_weight, 1.0F))) +
-      view.bounded_correction(place, velocity) * own_share;
-  const Vec2 miss = residual - mean_correction * kAnchorShare;
-  const Vec2 lever = (place - view.standpoint) * (1 / kLeverM);
-  const Vec2 turn{lever.y, -lever.x};
-  const Vec2 motion = velocity * (1 / kLeverMps);
-  // Far objects, and fast ones, must not steer the fit alone.
-  const float leverage = std::max((norm_squared(lever) + norm_squared(motion)) / 4, 1.0F);
-  const float weight = 0.5F * std::min(match.witnesses, 2.0F) /
-                       (leverage * square(1 + norm_squared(residual) / square(tolerance_m)));
-  // Those far off count in full in the residuals, so that a report can't hide a shift by making it large.
-  return {weight,
-          weight * turn.x,
-          weight * motion.x,
-          weight * turn.y,
-          weight * motion.y,
-          weight * norm_squared(turn),
-          weight * dot(turn, motion),
-          weight * norm_squared(motion),
-          weight * miss.x,
-          weight * miss.y,
-          weight * dot(miss, turn),
-          weight * dot(miss, motion),
-          residual.x,
-          residual.y,
-          matches};
-}
-
 bool is_close(const Claim& claim, Vec2 position) {
   return claim.by_extent ||
          norm_squared(claim.position - position) < square(kFollowToleranceM) + claim.variance;
@@ -117,45 +156,22 @@ bool is_close(const Claim& claim, Vec2 position) {
 
 // One robust least-squares step. Matches much farther off than the tolerance count for little, so one lie
 // moves nothing. Only the tracks' velocities say what a wrong clock would do, and never the vehicle's own.
-HARBORLINE_VECTORISED void Aligner::refit(View& view, float tolerance_m) const {
-  const Tracks::Forecast forecast = tracks_.forecast(view.instant());
-  const bool following = tolerance_m <= kFollowToleranceM;
-  Batch<Match> matches;
-  Batch<Terms> terms;
-  Batch<Terms> sums;
-  for (std::span<const Claim> rest = view.claims; !rest.empty();
-       rest = rest.subspan(std::min(rest.size(), kBatchLanes))) {
-    matches = {};
-    for (std::size_t lane = 0; lane < std::min(rest.size(), kBatchLanes); ++lane) {
-      const Claim& claim = rest[lane];
-      if (claim.slot == kNoSlot || (claim.by_extent && following)) continue;
-      const Track& track = forecast.tracks[claim.slot];
-      const Floats motion = forecast.motion(claim.slot);
-      const int witnesses = witnesses_for(view, track);
-      // One vehicle alone may draw another a little way, and never by a leap.
-      matches.set(lane, {claim.position.x, claim.position.y, motion[0], motion[1], motion[2], motion[3],
-                         static_cast<float>(track.tally.corrections[0]),
-                         static_cast<float>(track.tally.corrections[1]),
-                         static_cast<float>(track.tally.weights[kPlace]),
-                         static_cast<float>(following || witnesses >= 2 ? witnesses : 0)});
-    }
-    terms.map(matches, [&](const Match& match) { return terms_of(match, view, tolerance_m); });
-    sums.add(terms);
-  }
-  const Terms sum = sums.total();
-  std::array<Column, 4> normal{{{sum.shifts, 0, sum.x_turn, sum.x_lead},
-                                {0, sum.shifts, sum.y_turn, sum.y_lead},
-                                {sum.x_turn, sum.y_turn, sum.turns, sum.turn_lead},
-                                {sum.x_lead, sum.y_lead, sum.turn_lead, sum.leads}}};
-  Column pull{sum.pull_x, sum.pull_y, sum.pull_turn, sum.pull_lead};
+void Aligner::refit(View& view, float tolerance_m) const {
+  const auto [shifts, x_turn, x_lead, y_turn, y_lead, turns, turn_lead, leads, pull_x, pull_y, pull_turn,
+              pull_lead, residual_x, residual_y, matches] =
+      HWY_DYNAMIC_DISPATCH(sum_terms)(view, tracks_.forecast(view.instant()), tolerance_m);
+  std::array<Column, 4> normal{{{shifts, 0, x_turn, x_lead},
+                                {0, shifts, y_turn, y_lead},
+                                {x_turn, y_turn, turns, turn_lead},
+                                {x_lead, y_lead, turn_lead, leads}}};
+  Column pull{pull_x, pull_y, pull_turn, pull_lead};
   const Column held = column_of(view.alignment);
   for (std::size_t row = 0; row < 4; ++row) {
     normal[row][row] += kInertia + kLeastAnchor;
     pull[row] -= kLeastAnchor * held[row];
   }
   view.realign(bounded(held + solve(normal, pull)));
-  view.weight =
-      weight_of(view.alignment, Vec2{sum.residual_x, sum.residual_y} * (1 / (sum.matches + kInertia)));
+  view.weight = weight_of(view.alignment, Vec2{residual_x, residual_y} * (1 / (matches + kInertia)));
 }
 
 Aligner::Support Aligner::support_with(const Alignment& alignment, View& view) {
@@ -169,7 +185,7 @@ Aligner::Support Aligner::support_with(const Alignment& alignment, View& view) {
     // A new leader has no votes yet, but what witnesses gave its predecessor tells a slow clock as well.
     const Track& track = tracks_[claim.slot];
     const bool inherited = track.restored && !track.misdated && track.rounds_corroborated > 0;
-    const int seen = inherited ? 1 : witnesses_for(view, track);
+    const int seen = inherited ? 1 : track.tally.seen_for(view.sender);
     support = {support.total + seen, std::max(support.greatest, seen),
                support.reporters + track.tally.reporters};
   }
@@ -208,7 +224,7 @@ void Aligner::time_by_own_body(View& view, Instant now) {
   const Claim own = view.claims.front();
   if (!own.own_body || norm_squared(own.velocity) < square(kLeverMps / 2)) return;
   const Tracks::Forecast forecast = tracks_.forecast(view.instant());
-  if (own.slot != kNoSlot && witnesses_for(view, tracks_[own.slot]) >= 2 &&
+  if (own.slot != kNoSlot && tracks_[own.slot].tally.seen_for(view.sender) >= 2 &&
       (own.by_extent || is_close(own, forecast[own.slot])))
     return;
   const Alignment held = view.alignment;
@@ -217,7 +233,7 @@ void Aligner::time_by_own_body(View& view, Instant now) {
   for (const Slot slot : near_) {
     const Track& track = tracks_[slot];
     const Vec2 velocity = tracks_.velocity(slot);
-    if (associator_.claim_on(slot) > 0 || witnesses_for(view, track) < 2 ||
+    if (associator_.claim_on(slot) > 0 || track.tally.seen_for(view.sender) < 2 ||
         track.is_occupied_by_another(view.sender.vehicle, now) ||
         norm_squared(velocity - own.velocity) > square(kLeverMps / 4))
       continue;
@@ -248,3 +264,4 @@ void Aligner::align(View& view, bool searching, Instant now) {
 }
 
 }  // namespace harborline::tracker
+#endif

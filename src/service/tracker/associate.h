@@ -35,6 +35,11 @@ class Associator {
     const int index = last_vote_on_[slot];
     return index >= 0 ? &voter_->sightings[index] : nullptr;
   }
+  // With no branch.
+  const SeenVote& last_vote_or(Slot slot, const SeenVote& none) const {
+    const int index = last_vote_on_[slot];
+    return std::array{&none, voter_->sightings.data()}[index >= 0][std::max(index, 0)];
+  }
   bool was_listed(Slot slot) const { return last_vote_on_[slot] >= 0; }
   // The tracks that the claim might have been of, besides its own.
   void rivals(const View& view, std::vector<Rivals>& out) const;

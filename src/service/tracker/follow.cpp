@@ -25,7 +25,7 @@ struct Step {
   }
   // Whether the sender saw it once, in its last report, in a place where nothing had been standing.
   bool is_left_behind(const SeenVote& last) const {
-    if (!(last.borrowed || (last.course.told && last.course.watched_s == 0)) || last.claim.age_s > 0 ||
+    if (!(last.borrowed || (last.is_told && last.course.watched_s == 0)) || last.claim.age_s > 0 ||
         matches.last_vote(last.slot) != &last || matches.claim_on(last.slot) >= 0)
       return false;
     return static_cast<float>(tracks[last.slot].rounds) * kReportS < 2 * span_s + kReportS / 2 ||

@@ -5,10 +5,7 @@
 
 #include <cstring>
 
-#include "base/compass.h"
-#include "base/ids.h"
-#include "base/time.h"
-#include "model/object_class.h"
+#include "tracker/view.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace harborline::tracker::HWY_NAMESPACE {
@@ -59,6 +56,12 @@ auto look_up(const auto& table, Counts index, auto field) {
   return found;
 }
 
+Masks is(Counts values, auto enumerator) { return values == static_cast<int>(enumerator); }
+inline Counts family_of(Counts kind) {
+  int families = 0;
+  for (std::size_t one = 0; one < kFamilies.size(); ++one) families |= raw(kFamilies[one]) << 4 * one;
+  return families >> 4 * kind & 15;
+}
 inline Sizes size_or_typical(Sizes given, Counts kind) {
   const auto fill = [&](Reals side_m, auto side) {
     return side_m > 0 ? side_m : look_up(kTypicalSizes, kind, side);
@@ -135,6 +138,14 @@ HWY_NOINLINE void transpose(char* const* rows, std::size_t first, std::size_t en
 }
 #endif
 
+// What alignment has added at a place, up to kAnchorReachM.
+inline Points bounded_correction(const View& view, Points place, Points velocity) {
+  const Points lever = place - each(view.standpoint);
+  const auto& [shift, turn_rad, lead_s] = view.alignment;
+  const Points correction = each(shift) + Points{lever.y, -lever.x} * turn_rad + velocity * lead_s;
+  return correction * (kAnchorReachM / sqrt(max(norm_squared(correction), square(kAnchorReachM))));
+}
+
 // A field is named by that field of this, as in `tracks[kAny<Track>.tally.ballot.seen]`.
 template <class Row>
 inline constexpr Row kAny{};
@@ -145,12 +156,11 @@ class Rows {
  public:
   // `row_of` gives each lane's address.
   HWY_INLINE Rows(std::size_t count, auto row_of) {
-    const auto address = [&](std::size_t lane) {
-      return reinterpret_cast<char*>(const_cast<Row*>(row_of(lane)));
-    };
-    rows_.fill(address(count - 1));
-    for (std::size_t lane = 0; lane + 1 < count; ++lane) rows_[lane] = address(lane);
+    for (std::size_t lane = 0; lane < kLanes; ++lane)
+      rows_[lane] = reinterpret_cast<char*>(const_cast<Row*>(row_of(std::min(lane, count - 1))));
   }
+  HWY_INLINE Rows(const Row* first, std::size_t count)
+      : Rows(count, [=](std::size_t lane) { return first + lane; }) {}
 
   // From one field to another, which together span 16 bytes or more.
   void load(const auto& first, const auto& last) {
@@ -191,6 +201,9 @@ class Rows {
   HWY_INLINE void set(const Vec2& field, Points values) {
     set(field.x, values.x);
     set(field.y, values.y);
+  }
+  HWY_INLINE void set(const Ints& field, const std::array<Counts, 4>& values) {
+    std::ranges::copy(values, columns_ + offset_of(field) / 4);
   }
   template <class Field>
   HWY_INLINE void set(const Field& field, Counts values) {

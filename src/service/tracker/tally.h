@@ -50,22 +50,23 @@ enum Aspect : std::uint8_t { kPlace, kVelocity, kSize, kHeading };
 
 // How the velocities that one sender gives an object compare with the places that it gives it.
 struct Course {
-  std::optional<Vec2> told;    // The velocity as given, believed or not.
+  Vec2 told;                   // The velocity as given, believed or not.
   Vec2 way_claimed, way_made;  // Lately, by those velocities and by those places.
   float watched_s = 0;         // For which its places have been in keeping with one velocity, and no other.
-  bool gainsaid = false;       // Its places disagree with its given velocity, which once may be noise.
 };
 
 struct SeenVote : Vote {
-  Claim claim;     // Its velocity is derived if none was given.
-  Ints weights{};  // By aspect. Zero where the claim doesn't give it.
+  Claim claim;            // Its velocity is derived if none was given.
+  bool is_told = false;   // It came with a velocity.
+  bool gainsaid = false;  // Its places disagree with that, which once may be noise.
+  bool borrowed = false;  // Its sender has yet to show a velocity, so it has the track's, or none.
+  Ints weights{};         // By aspect. Zero where the claim doesn't give it.
   Vec2 correction;
   Course course;
   float velocity_variance = 0;
-  float unsure_s = 0;          // For which its sender has listed it with a low score.
-  std::int32_t precision = 0;  // Of the position, whether or not it agrees, in 256ths.
-  std::uint8_t agrees = 0;     // A bit for each aspect that it gives, and no other vote gainsays.
-  bool borrowed = false;       // Its sender has yet to show a velocity, so it has the track's, or none.
+  float unsure_s = 0;           // For which its sender has listed it with a low score.
+  std::uint16_t precision = 0;  // Of the position, whether or not it agrees, in 256ths.
+  std::uint16_t counts = 0;     // A bit for each of a ballot's first sixteen counts that it adds to.
 };
 
 // What independent witnesses say of whether an object is there.
@@ -73,21 +74,21 @@ struct Ballot {
   std::int16_t seen = 0;
   std::int16_t sure = 0;
   std::int16_t sized = 0;
+  std::int16_t with_length = 0;  // Those of `sized` whose box has one.
+  std::int16_t with_height = 0;
+  std::int16_t in_parts = 0;
+  std::int16_t headed = 0;
+  // Those of `seen` that agree on each aspect, and that name a class of each family. It takes two to bear
+  // one out, since a field that the rest leave out is one vehicle's word.
+  std::array<std::int16_t, kHeading + 1> agreeing{};
+  std::array<std::int16_t, kFamilyCount> naming{};
   std::int16_t missed = 0;
   std::int16_t covered = 0;  // Those of `missed` with a good view.
-  std::int16_t in_parts = 0;
   std::int32_t seen_trust = 0;
   std::int32_t missed_trust = 0;
   std::int32_t nats = 0;
   std::int32_t covered_trust = 0;
   std::int32_t precision = 0;
-  std::int16_t headed = 0;
-  std::int16_t with_length = 0;  // Those of `sized` whose box has one.
-  std::int16_t with_height = 0;
-  // Those of `seen` that agree on each aspect, and that name a class of each family. It takes two to bear
-  // one out, since a field that the rest leave out is one vehicle's word.
-  std::array<std::int16_t, kHeading + 1> agreeing{};
-  std::array<std::int16_t, kFamilyCount> naming{};
   // How many of `missed` reach each level of sureness, a byte for each. Taking a vote out undoes any carry.
   std::uint64_t sureness = 0;
 
@@ -107,18 +108,14 @@ struct Ballot {
 
   // `sign` is 1 to add the vote and -1 to take it out.
   void count(const SeenVote& vote, int trust, int sign) {
-    seen += sign;
-    sure += sign * vote.claim.sure;
-    sized += sign * (vote.weights[kSize] > 0);
-    with_length += sign * (vote.claim.size.length > 0);
-    with_height += sign * vote.claim.has_height;
-    in_parts += sign * vote.claim.in_parts;
+    using Eight [[gnu::vector_size(16), gnu::aligned(2), gnu::may_alias]] = std::int16_t;
+    for (const int half : {0, 1}) {
+      const Eight bits =
+          static_cast<std::int16_t>(vote.counts >> 8 * half) & Eight{1, 2, 4, 8, 16, 32, 64, 128};
+      reinterpret_cast<Eight*>(this)[half] -= (bits > 0) * static_cast<std::int16_t>(sign);
+    }
     seen_trust += sign * trust;
     precision += sign * vote.precision;
-    headed += sign * vote.claim.has_heading;
-    for (const Aspect aspect : {kVelocity, kSize, kHeading})
-      agreeing[aspect] += sign * (vote.agrees >> aspect & 1);
-    naming[raw(family_of(vote.claim.kind))] += sign * (vote.claim.kind != ObjectClass::kUnknown);
   }
   void count(const Vote& vote, int trust, int sign) {
     if (vote.nats == 0) return;  // It could not see so far.
@@ -226,8 +223,7 @@ struct Tally {
     weights += shares;
     motions += __builtin_shufflevector(by, by, kPlace, kPlace, kVelocity, kVelocity) *
                __builtin_convertvector(steps(lanes_of(claim.position, claim.velocity)), Doubles);
-    sizes += by[kSize] *
-             __builtin_convertvector(steps(lanes_of(size_or_typical(claim.size, claim.kind))), Doubles);
+    sizes += by[kSize] * __builtin_convertvector(steps(sides_of(claim.size, claim.kind)), Doubles);
     headings += by[kHeading] * __builtin_convertvector(steps(terms_of(claim.heading)), Doubles);
     corrections +=
         by[kPlace] * __builtin_convertvector(__builtin_shufflevector(correction, correction, 0, 1), Halves);
@@ -240,6 +236,8 @@ struct Tally {
   int seen_with_trials() const {
     return reporters == ballot.seen ? ballot.seen : ballot.seen + on_trial.seen;
   }
+  // A vehicle on trial is aligned with the others on trial too.
+  int seen_for(const Sender& sender) const { return sender.on_trial ? seen_with_trials() : ballot.seen; }
 
   // The ballot that shapes the object.
   const Ballot& shapers() const { return ballot.seen > 0 || reporters == 0 ? ballot : on_trial; }

@@ -1,9 +1,13 @@
 #include "tracker/update.h"
 
-#include "base/batch.h"
-#include "base/vectorised.h"
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "tracker/update.cpp"
+#include <hwy/foreach_target.h>
 
-namespace harborline::tracker {
+#include "tracker/rows-inl.h"
+
+HWY_BEFORE_NAMESPACE();
+namespace harborline::tracker::HWY_NAMESPACE {
 namespace {
 
 // Two sightings give a velocity if they are at least this far apart in time.
@@ -21,280 +25,309 @@ constexpr float kMostSurpriseMps = 16;
 // doubt.
 constexpr float kFittingVariances = 4;
 
-// A first sighting with no velocity takes the track's, unless that is one vehicle's word. It is then unknown.
-void borrow_velocity(const Track& track, Vec2 fused, SeenVote& vote) {
-  const bool known = track.tally.reporters == 0 || track.tally.shapers().bears_out(kVelocity);
-  vote.borrowed = true;
-  vote.claim.velocity = known ? fused : Vec2{};
-  vote.velocity_variance =
-      known ? track.covariance.velocity + square(kVelocitySigmaMps) : square(track.parameters().speed_mps);
-}
+// What a sighting is compared with, besides its sender's last one: the track, as the others see it.
+struct Others {
+  Motion motion;
+  std::array<int, 4> weights;
+  std::array<float, 4> sizes;  // These two are the tally's sums.
+  Vec2 axes;
+  Vec2 claimed_axis;  // At twice its angle, as those are.
+  Vec2 along;         // The claim's box, or failing that the track's.
+  Covariance covariance;
+  float length_m;
+  int precision;
+  std::int16_t reporters;
+  Family family;
+  bool lends_velocity, has_last, same_id;
+  std::int16_t agreeing_on_heading;
+  std::array<std::int16_t, 8> counts;  // The first of its ballot's.
+};
 
-// A box longer than any road vehicle, such as a train's, may end where its sender's view does. Its centre
-// then says nothing of how it moves along its length.
-bool is_cut_by_the_view(const Claim& claim, const Track& track) {
-  return std::min(claim.size.length, track.size.length) > kLongestVehicleM && !claim.own_body;
-}
+constexpr const Others& kOthers = kAny<Others>;
+constexpr const SeenVote& kVote = kAny<SeenVote>;
+constexpr const Claim& kClaim = kVote.claim;
 
-// The step that a sighting has made, as near to the claimed one as its box allows. A box that grows or
-// shrinks at one end moves its centre by half as much.
-Vec2 step_made(const Claim& claim, const Claim& last, const Track& track, Vec2 step, float step_s) {
-  const Vec2 claimed = claim.velocity * step_s;
-  const Vec2 axis = claim.has_heading ? kDirections[claim.heading] : track.axis();
-  const float slack_m =
-      is_cut_by_the_view(claim, track) ? INFINITY : std::abs(claim.size.length - last.size.length) / 2;
-  const Vec2 surprise = step - claimed - axis * std::clamp(dot(step - claimed, axis), -slack_m, slack_m);
-  return claimed + surprise * std::min(kMostSurpriseMps * step_s / (norm(surprise) + 1e-6F), 1.0F);
-}
+// A vector of sightings, each beside its sender's last of the same track, which is blank if there was none.
+struct Sightings {
+  const Casting& casting;
+  Rows<SeenVote> vote, last;
+  Rows<Others> others;
 
-// Whether the places belie the given velocity: the ways that the two make differ by half of the longer.
-bool follow_course(const Course& last, const Claim& claim, Vec2 step, float step_s, Course& course) {
-  const float kept = std::max(1 - step_s / kBeliedMemoryS, 0.0F);
-  course.way_claimed = last.way_claimed * kept + claim.velocity * step_s;
-  course.way_made = last.way_made * kept + step;
-  const float claimed_m2 = norm_squared(course.way_claimed);
-  const float made_m2 = norm_squared(course.way_made);
-  const float apart_m2 = norm_squared(course.way_claimed - course.way_made);
-  const float variances = apart_m2 / claim.variance;
-  const bool strays = variances >= kBeliedVariances[0];
-  if (variances >= kFittingVariances) course.watched_s = 0;
-  const bool stays_behind = claimed_m2 >= std::max(square(kBeliedAfterM), 4 * made_m2);
-  course.gainsaid =
-      strays && (stays_behind || apart_m2 >= std::max({square(kOutrunAfterM), claimed_m2 / 4, made_m2 / 4}));
-  return course.gainsaid && (last.gainsaid || variances >= kBeliedVariances[1]);
-}
-
-// Over a long step another object may have come to about where this one was, unless an id says otherwise.
-bool places_give_velocity(const Claim& claim, const Claim& last, const Track& track, float step_s) {
-  return !is_cut_by_the_view(claim, track) && (step_s < kLongestLinedUpS || claim.own_body ||
-                                               (claim.senders_id && claim.senders_id == last.senders_id));
-}
-
-// The given velocity, unless the vehicle's own sightings belie it. Otherwise a Kalman filter on the steps
-// between those sightings, in which the vehicle's lasting errors cancel.
-void find_velocity(const SeenVote* last, const Casting& casting, const Track& track, Vec2 fused,
-                   SeenVote& vote) {
-  Claim& claim = vote.claim;
-  Course& course = vote.course;
-  vote.velocity_variance = square(kVelocitySigmaMps);
-  vote.borrowed = false;
-  const bool steps = last != nullptr && casting.step_s >= kShortestStepS && claim.age_s == 0;
-  course = last == nullptr || steps ? Course{} : last->course;
-  if (claim.has_velocity) course.told = claim.velocity;
-  if (!steps) {
-    if (claim.has_velocity) return;
-    if (last == nullptr) return borrow_velocity(track, fused, vote);
-    claim.velocity = last->claim.velocity;
-    vote.velocity_variance = last->velocity_variance;
-    vote.borrowed = last->borrowed;
-    return;
+  Reals parameter(auto field) const { return look_up(kByFamily, others[kOthers.family], field); }
+  Reals step_s() const { return casting.step_s + last[kClaim.age_s]; }
+  Points step() const {
+    return vote[kClaim.position] - last[kClaim.position] + last[kClaim.velocity] * last[kClaim.age_s];
   }
-  const float step_s = casting.step_s + last->claim.age_s;
-  const Vec2 step = claim.position - last->claim.position + last->claim.velocity * last->claim.age_s;
-  const bool given = claim.has_velocity;
-  if (given || places_give_velocity(claim, last->claim, track, step_s))
-    course.watched_s = last->course.watched_s + step_s;
-  if (given) {
+  // A box longer than any road vehicle, such as a train's, may end where its sender's view does. Its centre
+  // then says nothing of how it moves along its length.
+  Masks is_cut_by_the_view() const {
+    return (min(vote[kClaim.size.length], others[kOthers.length_m]) > kLongestVehicleM) &
+           ~vote[kClaim.own_body];
+  }
+  // Over a long step another object may have come to about where this one was, unless an id says otherwise.
+  Masks places_give_velocity() const {
+    return ~is_cut_by_the_view() &
+           ((step_s() < kLongestLinedUpS) | vote[kClaim.own_body] | others[kOthers.same_id]);
+  }
+
+  // The step that a sighting has made, as near to the claimed one as its box allows. A box that grows or
+  // shrinks at one end moves its centre by half as much.
+  Points step_made() const {
+    const Points claimed = vote[kClaim.velocity] * step_s();
+    const Points axis = others[kOthers.along];
+    const Reals slack_m =
+        is_cut_by_the_view() ? INFINITY : abs(vote[kClaim.size.length] - last[kClaim.size.length]) / 2;
+    const Points surprise =
+        step() - claimed - axis * min(max(dot(step() - claimed, axis), -slack_m), slack_m);
+    return claimed +
+           surprise * min(kMostSurpriseMps * step_s() / (sqrt(norm_squared(surprise)) + 1e-6F), 1.0F);
+  }
+
+  // Returns whether the places belie the given velocity: the ways that the two make differ by half of the
+  // longer.
+  Masks follow_course(Masks steps) {
+    const Masks given = vote[kClaim.has_velocity];
+    const Points velocity = vote[kClaim.velocity];
     // A velocity that was so false that its object had to be followed by id is belied at once if it comes
     // again.
-    const Course before = !last->claim.followed ? last->course
-                                                : Course{.way_claimed = claim.velocity * kBeliedMemoryS,
-                                                         .way_made = last->claim.velocity * kBeliedMemoryS,
-                                                         .gainsaid = true};
-    if (!follow_course(before, claim, step_made(claim, last->claim, track, step, step_s), step_s, course))
-      return;
-    claim.has_velocity = false;
+    const Masks followed = last[kClaim.followed];
+    const Reals kept = max(1 - step_s() / kBeliedMemoryS, 0.0F);
+    const Points claimed =
+        choose(followed, velocity * kBeliedMemoryS, last[kVote.course.way_claimed]) * kept +
+        velocity * step_s();
+    const Points made =
+        choose(followed, last[kClaim.velocity] * kBeliedMemoryS, last[kVote.course.way_made]) * kept +
+        step_made();
+    const Reals claimed_m2 = norm_squared(claimed);
+    const Reals made_m2 = norm_squared(made);
+    const Reals apart_m2 = norm_squared(claimed - made);
+    const Reals variances = apart_m2 / vote[kClaim.variance];
+    const Masks stays_behind = claimed_m2 >= max(square(kBeliedAfterM), 4 * made_m2);
+    const Masks gainsaid =
+        given & (variances >= kBeliedVariances[0]) &
+        (stays_behind | (apart_m2 >= max(square(kOutrunAfterM), max(claimed_m2, made_m2) / 4)));
+    const Masks in_keeping = given ? variances < kFittingVariances : places_give_velocity();
+    const Reals watched_s = last[kVote.course.watched_s];
+    vote.set(kVote.course.told, choose(given, velocity, last[kVote.course.told]));
+    vote.set(kVote.course.way_claimed,
+             choose(steps, choose(given, claimed, Points()), last[kVote.course.way_claimed]));
+    vote.set(kVote.course.way_made,
+             choose(steps, choose(given, made, Points()), last[kVote.course.way_made]));
+    vote.set(kVote.course.watched_s, steps ? (in_keeping ? watched_s + step_s() : 0) : watched_s);
+    vote.set(kVote.is_told, given | (~steps & last[kVote.is_told]));
+    vote.set(kVote.gainsaid, steps ? gainsaid : last[kVote.gainsaid]);
+    return steps & gainsaid & (followed | last[kVote.gainsaid] | (variances >= kBeliedVariances[1]));
   }
-  const float noise = kJitterShare * claim.variance / square(step_s);
-  const float strayed_m2 = norm_squared(last->claim.velocity * step_s - step);
-  const bool belied = last->borrowed ? strayed_m2 > std::max(norm_squared(step), square(kBeliedAfterM) / 4)
-                                     : last->claim.has_velocity && (given || strayed_m2 > 1);
-  const Vec2 prior = belied ? Vec2{} : last->claim.velocity;
-  const float variance =
-      belied ? square(track.parameters().speed_mps)
-             : last->velocity_variance + square(track.parameters().acceleration_mps2) * step_s;
-  const Vec2 surprise = step * (1 / step_s) - prior;
-  // A step of over three sigmas joins two different objects.
-  const float credible = std::min(3 * std::sqrt((variance + noise) / (norm_squared(surprise) + 1e-6F)), 1.0F);
-  const float gain = variance / (variance + noise);
-  claim.velocity = prior + surprise * (gain * credible);
-  vote.velocity_variance = (1 - gain) * variance;
-}
 
-// A sensor gives a low score to what it has just lost, but also to what it just sees poorly.
-void outlast_doubt(const SeenVote* last, const Casting& casting, SeenVote& vote) {
-  vote.unsure_s = vote.claim.sure || last == nullptr ? 0 : last->unsure_s + casting.step_s;
-  vote.claim.sure |= vote.unsure_s > kLongestUnsureS;
-}
+  void take_velocity(Masks taking, Points velocity, Reals variance) {
+    vote.set(kClaim.velocity, choose(taking, velocity, vote[kClaim.velocity]));
+    vote.set(kVote.velocity_variance, taking ? variance : vote[kVote.velocity_variance]);
+  }
 
-// A sighting, beside what the other vehicles say of its object.
-struct Comparison {
-  float x, y, vx, vy, length, width, height, axis_x, axis_y;  // The axis is at twice its angle.
-  float variance, velocity_variance, age_s;
-  int has_heading, has_length, has_girth;
-  float track_x, track_y, track_vx, track_vy, track_variance, track_velocity_variance, acceleration_mps2;
-  float lengths, widths, heights, axes_x, axes_y;  // These are sums, with the next two weights.
-  int size_weight, heading_weight;
-  int seen, sized, headed, precision, reporters;
-  int agreeing_on_heading;
+  // A Kalman filter on the steps between one vehicle's sightings, in which its lasting errors cancel.
+  void filter_velocity(Masks filtered) {
+    const Points before = last[kClaim.velocity];
+    const Reals noise = kJitterShare * vote[kClaim.variance] / square(step_s());
+    const Reals strayed_m2 = norm_squared(before * step_s() - step());
+    const Masks belied = last[kVote.borrowed]
+                             ? strayed_m2 > max(norm_squared(step()), square(kBeliedAfterM) / 4)
+                             : last[kClaim.has_velocity] & (vote[kClaim.has_velocity] | (strayed_m2 > 1));
+    const Points prior = choose(belied, Points(), before);
+    const Reals variance = belied ? square(parameter(&FamilyParameters::speed_mps))
+                                  : last[kVote.velocity_variance] +
+                                        square(parameter(&FamilyParameters::acceleration_mps2)) * step_s();
+    const Points surprise = step() * (1 / step_s()) - prior;
+    // A step of over three sigmas joins two different objects.
+    const Reals credible = min(3 * sqrt((variance + noise) / (norm_squared(surprise) + 1e-6F)), 1.0F);
+    const Reals gain = variance / (variance + noise);
+    take_velocity(filtered, prior + surprise * (gain * credible), (1 - gain) * variance);
+    vote.set(kClaim.has_velocity, vote[kClaim.has_velocity] & ~filtered);
+  }
+
+  // The given velocity, unless the vehicle's own sightings belie it.
+  void find_velocity() {
+    const Masks steps =
+        others[kOthers.has_last] & each(casting.step_s >= kShortestStepS) & (vote[kClaim.age_s] == 0);
+    const Masks lacks = ~vote[kClaim.has_velocity] | follow_course(steps);
+    const Masks is_first = lacks & ~others[kOthers.has_last];
+    vote.set(kVote.velocity_variance, each(square(kVelocitySigmaMps)));
+    vote.set(kVote.borrowed, is_first | (lacks & ~steps & last[kVote.borrowed]));
+    if (!any(lacks)) return;
+    filter_velocity(lacks & steps);
+    take_velocity(lacks & ~steps, last[kClaim.velocity], last[kVote.velocity_variance]);
+    // A first sighting takes the track's, unless that is one vehicle's word. It is then unknown.
+    take_velocity(is_first, Points(), square(parameter(&FamilyParameters::speed_mps)));
+    take_velocity(is_first & others[kOthers.lends_velocity], others[kOthers.motion.velocity],
+                  others[kOthers.covariance.velocity] + square(kVelocitySigmaMps));
+  }
+
+  // A sensor gives a low score to what it has just lost, but also to what it just sees poorly.
+  void outlast_doubt() {
+    vote.set(kVote.unsure_s,
+             vote[kClaim.sure] | ~others[kOthers.has_last] ? 0 : last[kVote.unsure_s] + casting.step_s);
+    vote.set(kClaim.sure, vote[kClaim.sure] | (vote[kVote.unsure_s] > kLongestUnsureS));
+  }
 };
-
-struct Weights {
-  int place, velocity, size, heading, precision, agrees;
-  float correction_x, correction_y;
-};
-
-Comparison comparison_of(const SeenVote& vote, const Track& track, Floats at_epoch) {
-  const Claim& claim = vote.claim;
-  const Tally& others = track.tally;
-  const Floats sizes = __builtin_convertvector(others.sizes, Floats);
-  const Floats axes = __builtin_convertvector(others.headings, Floats);
-  const Size size = size_or_typical(claim.size, claim.kind);
-  const Vec2 axis = kHeadingTerms[claim.heading][0];
-  return {claim.position.x,
-          claim.position.y,
-          claim.velocity.x,
-          claim.velocity.y,
-          size.length,
-          size.width,
-          size.height,
-          axis.x,
-          axis.y,
-          claim.variance,
-          vote.velocity_variance,
-          claim.age_s,
-          claim.has_heading,
-          claim.size.length > 0,
-          claim.size.width + claim.size.height > 0,
-          at_epoch[0],
-          at_epoch[1],
-          at_epoch[2],
-          at_epoch[3],
-          track.covariance.position,
-          track.covariance.velocity,
-          track.parameters().acceleration_mps2,
-          sizes[0],
-          sizes[1],
-          sizes[2],
-          axes[0],
-          axes[1],
-          others.weights[kSize],
-          others.weights[kHeading],
-          others.ballot.seen,
-          others.ballot.sized,
-          others.ballot.headed,
-          others.ballot.precision,
-          others.reporters,
-          others.ballot.agreeing[kHeading]};
-}
 
 // Cauchy's weight. Its long tail tells the far from the very far.
-float agreement(Mask compared, float squared_residual, float squared_scale) {
-  return choose(compared, squared_scale / (squared_scale + squared_residual), 1.0F);
+Reals agreement(Masks compared, Reals squared_residual, auto squared_scale) {
+  return compared ? squared_scale / (squared_scale + squared_residual) : 1;
 }
 
-float agreement(Mask compared, float squared_residual, float variance, float others_variance) {
+Reals agreement(Masks compared, Reals squared_residual, Reals variance, Reals others_variance) {
   return agreement(compared, squared_residual,
-                   kScaleVariances * (variance + std::min(others_variance, float{kMostOthersVariance})));
+                   kScaleVariances * (variance + min(others_variance, kMostOthersVariance)));
 }
 
 // By Cauchy's weight, far dissenters can't move the mean of a few who came first, however many they are. So
 // while most witnesses gainsay a mean, each pulls on it equally hard, which takes it to their median.
 // The counts are of the other witnesses.
-float weight_among(int given, int agreeing, float share, float squared_scales) {
-  const int upholding = agreeing + (1 & mask_if(share >= kLeastAgreement));
-  const Mask outvoted = mask_if(given >= 2) & mask_if(given + 1 > 2 * upholding);
-  return choose(outvoted, 1 / std::sqrt(1 + squared_scales / square(kMedianScales)), share);
+Reals weight_among(Counts given, Counts agreeing, Reals share, Reals squared_scales) {
+  const Counts upholding = agreeing + (1 & (share >= kLeastAgreement));
+  return (given >= 2) & (given + 1 > 2 * upholding) ? 1 / sqrt(1 + squared_scales / square(kMedianScales))
+                                                    : share;
 }
 
-int steps_of(float weight) {
-  return static_cast<int>(std::min(weight, float{kMostWeight}) * kWeightSteps) + 1;
+Counts steps_of(Reals weight) { return counts(min(weight, kMostWeight) * kWeightSteps) + 1; }
+
+constexpr std::size_t index_of(std::size_t ballot_offset) { return ballot_offset / sizeof(std::int16_t); }
+
+// `shares` are those of its weight that it keeps for its velocity, size and heading.
+Counts counts_of(const Rows<SeenVote>& vote, Masks sized, const std::array<Reals, 3>& shares) {
+  const auto bit = [](std::size_t offset, Masks counted) { return counted & (1 << index_of(offset)); };
+  const auto agrees = [&](Aspect aspect, Masks given) {
+    return bit(offsetof(Ballot, agreeing), given & (shares[aspect - kVelocity] >= kLeastAgreement))
+           << +aspect;
+  };
+  const Masks has_length = vote[kClaim.size.length] > 0;
+  return bit(offsetof(Ballot, seen), each(true)) | bit(offsetof(Ballot, sure), vote[kClaim.sure]) |
+         bit(offsetof(Ballot, sized), sized) | bit(offsetof(Ballot, with_length), has_length) |
+         bit(offsetof(Ballot, with_height), vote[kClaim.has_height]) |
+         bit(offsetof(Ballot, in_parts), vote[kClaim.in_parts]) |
+         bit(offsetof(Ballot, headed), vote[kClaim.has_heading]) | agrees(kVelocity, ~vote[kVote.borrowed]) |
+         agrees(kSize, has_length) | agrees(kHeading, vote[kClaim.has_heading]) |
+         bit(offsetof(Ballot, naming), ~is(vote[kClaim.kind], ObjectClass::kUnknown))
+             << family_of(vote[kClaim.kind]);
 }
 
-// It takes a batch at once, so it must not branch.
-Weights weights_of(const Comparison& one, const Casting& casting, float time_s) {
-  const float age_s = one.age_s + casting.mean_age_s;
-  const float variance =
-      one.variance + Covariance{0, one.velocity_variance}.growth(age_s, one.acceleration_mps2);
-  const float velocity_variance = one.velocity_variance + square(one.acceleration_mps2 * age_s);
-  const float precision = 1 / std::max(variance, 1 / kMostWeight);
-  const float most = choose(mask_if(one.seen >= 2),
-                            kMostPrecisionShare / 256 * static_cast<float>(one.precision), precision);
+void find_weights(Sightings& sightings, float time_s) {
+  auto& [casting, vote, last, others] = sightings;
+  const Counts seen = others[kOthers.counts[index_of(offsetof(Ballot, seen))]];
+  const Counts sized = others[kOthers.counts[index_of(offsetof(Ballot, sized))]];
+  const Counts headed = others[kOthers.counts[index_of(offsetof(Ballot, headed))]];
+  const Reals age_s = vote[kClaim.age_s] + casting.mean_age_s;
+  const Reals gained_mps = sightings.parameter(&FamilyParameters::acceleration_mps2) * age_s;
+  const Reals variance =
+      vote[kClaim.variance] + square(age_s) * (vote[kVote.velocity_variance] + square(gained_mps / 2));
+  const Reals velocity_variance = vote[kVote.velocity_variance] + square(gained_mps);
+  const Reals precision = 1 / max(variance, 1 / kMostWeight);
+  const Reals most = seen >= 2 ? kMostPrecisionShare / 256 * reals(others[kOthers.precision]) : precision;
 
   // A witness need not agree with those that are none.
-  const Mask outsider = mask_if(!casting.witness);
-  const Mask compared = mask_if(one.seen > 0) | (mask_if(one.reporters > 0) & outsider);
-  const Vec2 track_velocity{one.track_vx, one.track_vy};
-  const Vec2 residual = Vec2{one.x, one.y} - (Vec2{one.track_x, one.track_y} + track_velocity * time_s);
+  const Masks outsider = each(!casting.witness);
+  const Masks compared = (seen > 0) | ((others[kOthers.reporters] > 0) & outsider);
+  const Points track_velocity = others[kOthers.motion.velocity];
+  const Points residual = vote[kClaim.position] - (others[kOthers.motion.position] + track_velocity * time_s);
   // A gate bounds this residual, so it can have Geman and McClure's weight, which falls away sooner.
-  const float place = square(agreement(compared, norm_squared(residual) / 2, variance, one.track_variance));
-  const float velocity = agreement(compared, norm_squared(Vec2{one.vx, one.vy} - track_velocity),
-                                   velocity_variance, one.track_velocity_variance);
-  const auto per = [](int weight) {
-    return 1 / (Tally::kValueSteps * static_cast<float>(std::max(weight, 1)));
+  const Reals place =
+      square(agreement(compared, norm_squared(residual) / 2, variance, others[kOthers.covariance.position]));
+  const Reals velocity = agreement(compared, norm_squared(vote[kClaim.velocity] - track_velocity),
+                                   velocity_variance, others[kOthers.covariance.velocity]);
+  const Counts size_weight = others[kOthers.weights[kSize]];
+  const Counts heading_weight = others[kOthers.weights[kHeading]];
+  const auto per = [](Counts weight) { return 1 / (Tally::kValueSteps * reals(max(weight, 1))); };
+  const auto stretch = [share = per(size_weight)](Reals side, Reals sum) {
+    return square((side - sum * share) / (min(side, sum * share) + 0.1F));
   };
-  const auto stretch = [share = per(one.size_weight)](float side, float sum) {
-    return square((side - sum * share) / (std::min(side, sum * share) + 0.1F));
-  };
-  const float size = agreement(
-      compared & mask_if(one.size_weight > 0) & (mask_if(one.sized > 0) | outsider),
-      stretch(one.length, one.lengths) + stretch(one.width, one.widths) + stretch(one.height, one.heights),
-      square(kSizeScale));
-  const Vec2 turn = Vec2{one.axis_x, one.axis_y} - Vec2{one.axes_x, one.axes_y} * per(one.heading_weight);
-  const float heading =
-      agreement(compared & mask_if(one.heading_weight > 0) & (mask_if(one.headed > 0) | outsider),
-                norm_squared(turn), square(kHeadingScale));
-  const auto bit = [](Aspect aspect, Mask given, float share) {
-    return 1 << aspect & given & mask_if(share >= kLeastAgreement);
-  };
-  const float heading_weight = weight_among(one.headed & ~outsider, one.agreeing_on_heading, heading,
-                                            norm_squared(turn) / square(kHeadingScale));
-  const Vec2 correction = casting.view.bounded_correction({one.x, one.y}, track_velocity);
-  return {steps_of(std::min(precision, most) * place * casting.view.weight),
-          steps_of(velocity / std::max(velocity_variance, 1 / kMostWeight)),
-          steps_of(size * choose(mask_if(one.has_length != 0), 1.0F, kLengthlessShare)) &
-              mask_if(one.has_girth != 0),
-          steps_of(heading_weight) & mask_if(one.has_heading != 0),
-          static_cast<int>(256 * precision + 1),
-          bit(kVelocity, mask_if(true), velocity) | bit(kSize, mask_if(one.has_length != 0), size) |
-              bit(kHeading, mask_if(one.has_heading != 0), heading),
-          correction.x,
-          correction.y};
+  const Sizes given = vote[kClaim.size];
+  const Sizes box = size_or_typical(given, vote[kClaim.kind]);
+  const Reals size =
+      agreement(compared & (size_weight > 0) & ((sized > 0) | outsider),
+                stretch(box.length, others[kOthers.sizes[0]]) + stretch(box.width, others[kOthers.sizes[1]]) +
+                    stretch(box.height, others[kOthers.sizes[2]]),
+                square(kSizeScale));
+  const Reals turn = norm_squared(others[kOthers.claimed_axis] - others[kOthers.axes] * per(heading_weight));
+  const Reals heading =
+      agreement(compared & (heading_weight > 0) & ((headed > 0) | outsider), turn, square(kHeadingScale));
+  const Reals among = weight_among(headed & ~outsider, others[kOthers.agreeing_on_heading], heading,
+                                   turn / square(kHeadingScale));
+  const Masks has_girth = given.width + given.height > 0;
+  vote.set(kVote.weights, {steps_of(min(precision, most) * place * casting.view.weight),
+                           steps_of(velocity / max(velocity_variance, 1 / kMostWeight)),
+                           steps_of(given.length > 0 ? size : size * kLengthlessShare) & has_girth,
+                           steps_of(among) & vote[kClaim.has_heading]});
+  vote.set(kVote.correction, bounded_correction(casting.view, vote[kClaim.position], track_velocity));
+  vote.set(kVote.precision, counts(256 * precision + 1));
+  vote.set(kVote.counts, counts_of(vote, has_girth, {velocity, size, heading}));
+}
+
+void take_others(const Claim& claim, const SeenVote* last, const Track& track, Floats motion,
+                 Others& others) {
+  const Tally& tally = track.tally;
+  const Floats sizes = __builtin_convertvector(tally.sizes, Floats);
+  std::memcpy(static_cast<void*>(&others.motion), &motion, sizeof motion);
+  std::memcpy(&others.weights, &tally.weights, sizeof others.weights);
+  std::memcpy(&others.sizes, &sizes, sizeof sizes);
+  std::memcpy(&others.counts, &tally.ballot, sizeof others.counts);
+  others.axes = low_of(__builtin_convertvector(tally.headings, Floats));
+  others.claimed_axis = kHeadingTerms[claim.heading][0];
+  others.along = kDirections[claim.has_heading ? claim.heading : track.heading];
+  others.covariance = track.covariance;
+  others.length_m = track.size.length;
+  others.precision = tally.ballot.precision;
+  others.reporters = tally.reporters;
+  others.family = track.family;
+  others.agreeing_on_heading = tally.ballot.agreeing[kHeading];
+  others.has_last = last != &kVote;
+  others.lends_velocity =
+      !claim.has_velocity && (tally.reporters == 0 || tally.shapers().bears_out(kVelocity));
+  others.same_id = !claim.has_velocity && claim.senders_id && claim.senders_id == last->claim.senders_id;
 }
 
 }  // namespace
 
-HARBORLINE_VECTORISED SeenVote* weigh(const Casting& casting, const Associator& matches, const Tracks& tracks,
-                                      SeenVote* __restrict votes) {
-  const Tracks::Forecast forecast = tracks.forecast(casting.instant);
-  Batch<Comparison> comparisons;
-  Batch<Weights> weights;
-  for (auto claim = casting.view.claims.begin(); claim != casting.view.claims.end();) {
+HWY_FLATTEN SeenVote* weigh(const Casting& casting, const Associator& matches, const Forecast forecast,
+                            SeenVote* __restrict votes) {
+  std::array<Others, kLanes> others;
+  std::array<const SeenVote*, kLanes> lasts;
+  for (auto claim = casting.view.claims.begin(), end = casting.view.claims.end();;) {
     std::size_t count = 0;
-    for (; claim != casting.view.claims.end() && count < kBatchLanes; ++claim) {
+    for (; claim != end && count < kLanes; ++claim) {
       if (claim->slot == kNoSlot) continue;
       const Track& track = forecast.tracks[claim->slot];
-      const Floats motion = forecast.at_epoch(claim->slot);
-      SeenVote& vote = votes[count];
-      vote.claim = *claim;
-      vote.slot = claim->slot;
-      vote.generation = track.generation;
-      vote.seen = true;
-      find_velocity(matches.last_vote(claim->slot), casting, track, high_of(motion), vote);
-      outlast_doubt(matches.last_vote(claim->slot), casting, vote);
-      comparisons.set(count++, comparison_of(vote, track, motion));
+      votes[count].claim = *claim;
+      static_cast<Vote&>(votes[count]) = {{claim->slot, track.generation}, Standing::kNone, true};
+      lasts[count] = &matches.last_vote_or(claim->slot, kVote);
+      take_others(*claim, lasts[count], track, forecast.at_epoch(claim->slot), others[count]);
+      ++count;
     }
-    weights.map(comparisons,
-                [&](const Comparison& one) { return weights_of(one, casting, forecast.time_s); });
-    for (std::size_t lane = 0; lane < count; ++lane, ++votes) {
-      const Weights found = weights[lane];
-      votes->weights = Ints{found.place, found.velocity, found.size, found.heading};
-      votes->correction = {found.correction_x, found.correction_y};
-      votes->precision = found.precision;
-      votes->agrees = found.agrees & ~(votes->borrowed << kVelocity);
-    }
+    if (count == 0) return votes;
+    Sightings sightings{casting,
+                        {votes, count},
+                        {count, [&](std::size_t lane) { return lasts[lane]; }},
+                        {others.data(), count}};
+    sightings.vote.load(kVote.slot, kVote.borrowed);
+    sightings.last.load();
+    sightings.others.load();
+    sightings.find_velocity();
+    sightings.outlast_doubt();
+    find_weights(sightings, forecast.time_s);
+    sightings.vote.store();
+    votes += count;
   }
-  return votes;
+}
+
+}  // namespace harborline::tracker::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace harborline::tracker {
+
+HWY_EXPORT(weigh);
+
+SeenVote* weigh(const Casting& casting, const Associator& matches, const Tracks& tracks, SeenVote* votes) {
+  return HWY_DYNAMIC_DISPATCH(weigh)(casting, matches, tracks.forecast(casting.instant), votes);
 }
 
 }  // namespace harborline::tracker
+#endif

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/lanes.h"
 #include "model/report.h"
 #include "tracker/parameters.h"
 
@@ -26,6 +27,18 @@ struct Alignment {
   }
   void fields(auto& io) { io(shift, turn_rad, lead_s); }
 };
+
+// As size_or_typical().
+inline Floats sides_of(Size given, ObjectClass kind) {
+  static constexpr auto kTypical = [] {
+    std::array<std::array<float, 4>, kObjectClassCount> sides{};
+    std::ranges::transform(kTypicalSizes, sides.begin(), [](Size size) {
+      return std::array{size.length, size.width, size.height, 0.0F};
+    });
+    return sides;
+  }();
+  return lanes_of(given) > 0 ? lanes_of(given) : std::bit_cast<Floats>(kTypical[raw(kind)]);
+}
 
 // A box with a length is whole. One without counts as unmeasured, and keeps what it has for the scene.
 inline Size box_of(Size given, ObjectClass kind) {
@@ -102,14 +115,6 @@ struct View {
   Unaligner unaligner() const {
     return {standpoint, standpoint - alignment.shift,
             Vec2{-alignment.turn_rad, 1} * (1 / (1 + square(alignment.turn_rad)))};
-  }
-  // What alignment has added at a place, up to kAnchorReachM.
-  Vec2 bounded_correction(Vec2 place, Vec2 velocity) const {
-    const Vec2 lever = place - standpoint;
-    const Vec2 correction =
-        alignment.shift + Vec2{lever.y, -lever.x} * alignment.turn_rad + velocity * alignment.lead_s;
-    return correction *
-           (kAnchorReachM / std::sqrt(std::max(norm_squared(correction), square(kAnchorReachM))));
   }
   void realign(const Alignment& to);
 };
