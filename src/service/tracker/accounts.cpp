@@ -13,6 +13,7 @@ constexpr float kProvedAfterS = 0.45F;
 constexpr std::size_t kFewVoters = 128;
 // Fewer witnesses than this could be overturned by the next few reports.
 constexpr int kManyWitnesses = 6;
+constexpr std::size_t kFetchedAhead = 20;
 
 std::span<const Subject> sighted_by(const Voter& voter) {
   return std::span(voter.subjects).first(voter.counted ? voter.sightings.size() : 0);
@@ -34,7 +35,8 @@ bool Accounts::are_most_votes_new(const Voters& voters, Instant now) const {
 }
 
 bool Accounts::has_lost_often(const Voter& voter) const {
-  return kLeastLosses <= std::ranges::count_if(sighted_by(voter), [&](Subject one) {
+  return kLeastLosses <= outvoted_tracks_ &&
+         kLeastLosses <= std::ranges::count_if(sighted_by(voter), [&](Subject one) {
            return shelves_[one.slot].outvoted && shelves_[one.slot].generation == one.generation;
          });
 }
@@ -45,13 +47,16 @@ void Accounts::make_room(const Voters& voters, const Tracks& tracks, Instant now
     all_gathered_ = now;
     shelves_.clear();
     used_ = 0;
+    any_outvoted_ = false;
   }
+  outvoted_tracks_ = 0;
   shelves_.resize(tracks.slots());
   for (const Slot slot : tracks.in_id_order()) {
     Shelf& shelf = shelves_[slot];
     shelf.is_new = shelf.generation != tracks[slot].generation || !is_settled(tracks[slot], shelf.count);
     shelf.generation = tracks[slot].generation;
     shelf.outvoted = is_outvoted(tracks[slot]);
+    outvoted_tracks_ += shelf.outvoted;
   }
   for (const Voter& voter : voters.all().first(used_ > 0 ? voters.all().size() : 0)) {
     if (!has_lost_often(voter)) continue;
@@ -68,30 +73,48 @@ void Accounts::make_room(const Voters& voters, const Tracks& tracks, Instant now
 
 void Accounts::gather(const Voters& voters, const Tracks& tracks, Instant now) {
   make_room(voters, tracks, now);
-  const Tracks::Forecast present = tracks.forecast(now);
+  // Votes have long left the cache, so all that are wanted are listed before any is read.
+  struct Wanted {
+    const Voter* voter;
+    std::uint16_t index;
+    Slot slot;
+    bool outvoted;
+  };
+  thread_local std::vector<Wanted> wanted;
+  std::size_t count = 0;
+  for (const Voter& voter : voters.all()) hint_items(voter.subjects);
   for (const Voter& voter : voters.all()) {
-    const float ago_s = in_seconds(now - voter.instant);
     const bool outvoted = has_lost_often(voter);
-    const std::span<const Subject> subjects = sighted_by(voter);
-    for (std::size_t index = 0; index < subjects.size(); ++index) {
-      if (!shelves_[subjects[index].slot].is_new) continue;
-      const SeenVote& vote = voter.sightings[index];
-      if (vote.standing < Standing::kWitness || !tracks.holds(vote.slot, vote.generation)) continue;
-      const Claim& claim = vote.claim;
-      Shelf& shelf = shelves_[vote.slot];
-      accounts_[shelf.first + shelf.count++] = {
-          .group = voter.sender.group,
-          .offset = claim.position - low_of(carried(present.motion(vote.slot), -ago_s)),
-          .velocity = vote.is_told ? vote.course.told : claim.velocity,
-          .axis = claim.has_heading ? kDirections[claim.heading] : Vec2{},
-          .size = {claim.size.length, claim.size.width, claim.has_height ? claim.size.height : 0},
-          .kind = claim.kind,
-          .own_body = claim.own_body,
-          .on_trial = vote.standing == Standing::kOnTrial,
-          .outvoted = outvoted,
-          .has_velocity = vote.is_told || vote.course.watched_s > kGivenAfterS,
-          .moves_so = vote.course.watched_s > kProvedAfterS};
+    any_outvoted_ |= outvoted;
+    wanted.resize(std::max(wanted.size(), count + kMaxClaims));
+    for (std::uint16_t index = 0; const Subject subject : sighted_by(voter)) {
+      wanted[count] = {&voter, index++, subject.slot, outvoted};
+      count += shelves_[subject.slot].is_new & (shelves_[subject.slot].generation == subject.generation);
     }
+  }
+  const Forecast present = tracks.forecast(now);
+  for (std::size_t at = 0; at < count; ++at) {
+    const Wanted& later = wanted[std::min(at + kFetchedAhead, count - 1)];
+    hint(later.voter->sightings[later.index]);
+    hint(accounts_.data() + shelves_[later.slot].first + shelves_[later.slot].count + 1, 1);
+    const Voter& voter = *wanted[at].voter;
+    const SeenVote& vote = voter.sightings[wanted[at].index];
+    if (vote.standing < Standing::kWitness) continue;
+    const Claim& claim = vote.claim;
+    Shelf& shelf = shelves_[vote.slot];
+    Account& account = accounts_[shelf.first + shelf.count++];
+    account.group = voter.sender.group;
+    account.offset =
+        claim.position - low_of(carried(present.motion(vote.slot), -in_seconds(now - voter.instant)));
+    account.velocity = vote.is_told ? vote.course.told : claim.velocity;
+    account.axis = claim.has_heading ? kDirections[claim.heading] : Vec2{};
+    account.size = {claim.size.length, claim.size.width, claim.has_height ? claim.size.height : 0};
+    account.kind = claim.kind;
+    account.own_body = claim.own_body;
+    account.on_trial = vote.standing == Standing::kOnTrial;
+    account.outvoted = wanted[at].outvoted;
+    account.has_velocity = vote.is_told || vote.course.watched_s > kGivenAfterS;
+    account.moves_so = vote.course.watched_s > kProvedAfterS;
   }
 }
 

@@ -18,6 +18,7 @@ class Accounts {
     return {accounts_.data() + shelves_[slot].first, shelves_[slot].count};
   }
   bool are_new(Slot slot) const { return shelves_[slot].is_new; }
+  bool any_outvoted() const { return any_outvoted_; }
 
  private:
   struct Shelf {
@@ -35,6 +36,8 @@ class Accounts {
   std::vector<Shelf> shelves_;  // By slot.
   std::vector<Account> accounts_;
   std::uint32_t used_ = 0;
+  int outvoted_tracks_ = 0;
+  bool any_outvoted_ = false;  // Of the accounts.
   Instant all_gathered_ = kLongAgo;
 };
 

@@ -17,6 +17,7 @@ bool is_outvoted(const Track& track) {
 void carry_disputes_over(const Accounts& accounts, Tracks& tracks) {
   for (const Slot slot : tracks.in_id_order()) {
     Track& track = tracks[slot];
+    if (!accounts.any_outvoted() && !track.rests_on_outvoted) continue;
     int outvoted = 0;
     int others = 0;
     for (const Account& account : accounts.of(slot, track))

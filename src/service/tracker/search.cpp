@@ -19,6 +19,26 @@ using Vector = hn::Vec<decltype(kReals)>;
 template <class Value>
 using BySlot = std::array<Value, kMaxTracks + kMostLanes>;
 
+// Without AVX-512, Highway 1.0's own copies its table to the stack at each call.
+template <class Lanes>
+HWY_INLINE Lanes compress(Lanes values, auto mask) {
+#if HWY_TARGET == HWY_AVX2 || HWY_TARGET == HWY_SSE4
+  static constexpr auto kSetBits = [] {
+    std::array<std::array<std::int32_t, 8>, 256> places{};
+    for (unsigned byte = 0; byte < places.size(); ++byte) {
+      for (unsigned bits = byte, count = 0; bits != 0; bits &= bits - 1)
+        places[byte][count++] = std::countr_zero(bits);
+    }
+    return places;
+  }();
+  std::array<std::uint8_t, 8> bits;
+  hn::StoreMaskBits(hn::DFromV<Lanes>(), mask, bits.data());
+  return hn::TableLookupLanes(values, hn::SetTableIndices(hn::DFromV<Lanes>(), kSetBits[bits[0]].data()));
+#else
+  return hn::Compress(values, mask);
+#endif
+}
+
 // A vector of tracks.
 struct Places {
   Vector x, y, reach_m;
@@ -48,7 +68,7 @@ HWY_INLINE void list(const Forecast tracks, std::vector<Slot>& out, auto test) {
   auto slots = hn::Iota(kInts, 0);
   for (std::size_t first = 0; first < tracks.reaches_m.size(); first += hn::Lanes(kReals)) {
     const auto passed = hn::RebindMask(kInts, test(Places(tracks, first)));
-    hn::StoreU(hn::DemoteTo(kSlots, hn::Compress(slots, passed)), kSlots, end);
+    hn::StoreU(hn::DemoteTo(kSlots, compress(slots, passed)), kSlots, end);
     end += hn::CountTrue(kInts, passed);
     slots += hn::Set(kInts, hn::Lanes(kReals));
   }
@@ -74,10 +94,10 @@ void pair_up(const Forecast tracks, std::span<const Disc> claims, Vec2 centre, V
   for (std::size_t first = 0; first < tracks.reaches_m.size(); first += hn::Lanes(kReals)) {
     const Places places(tracks, first);
     const auto passed = places.reach_into(centre, half);
-    hn::StoreU(hn::Compress(places.x, passed), kReals, &x[near]);
-    hn::StoreU(hn::Compress(places.y, passed), kReals, &y[near]);
-    hn::StoreU(hn::Compress(places.reach_m, passed), kReals, &reach_m[near]);
-    hn::StoreU(hn::Compress(iota + hn::Set(kInts, first), hn::RebindMask(kInts, passed)), kInts, &slot[near]);
+    hn::StoreU(compress(places.x, passed), kReals, &x[near]);
+    hn::StoreU(compress(places.y, passed), kReals, &y[near]);
+    hn::StoreU(compress(places.reach_m, passed), kReals, &reach_m[near]);
+    hn::StoreU(compress(iota + hn::Set(kInts, first), hn::RebindMask(kInts, passed)), kInts, &slot[near]);
     near += hn::CountTrue(kReals, passed);
   }
   hn::StoreU(hn::Set(kReals, kNowhere.x), kReals, &x[near]);
@@ -100,14 +120,14 @@ void pair_up(const Forecast tracks, std::span<const Disc> claims, Vec2 centre, V
         bit += bit;
       }
       const auto leading = bits > hn::Zero(kInts);
-      hn::StoreU(hn::Compress(iota + hn::Set(kInts, first), leading), kInts, &leads[count]);
-      hn::StoreU(hn::Compress(bits, leading), kInts, &lead_bits[count]);
+      hn::StoreU(compress(iota + hn::Set(kInts, first), leading), kInts, &leads[count]);
+      hn::StoreU(compress(bits, leading), kInts, &lead_bits[count]);
       count += hn::CountTrue(kInts, leading);
     }
     // Each pass takes one claim from every lead.
     while (count > 0) {
-      out.resize(out.size() + count);
-      const std::span<Candidate> added = std::span(out).last(std::exchange(count, 0));
+      BySlot<Candidate> room;
+      const std::span<Candidate> added(room.data(), std::exchange(count, 0));
       for (std::size_t index = 0; index < added.size(); ++index) {
         const int lead = leads[index];
         const unsigned bits = lead_bits[index];
@@ -118,6 +138,7 @@ void pair_up(const Forecast tracks, std::span<const Disc> claims, Vec2 centre, V
         lead_bits[count] = bits & (bits - 1);
         count += lead_bits[count] != 0;
       }
+      out.insert(out.end(), added.data(), added.data() + added.size());
     }
   }
 }
