@@ -66,23 +66,24 @@ Ints nearest_steps(Floats steps, float least, float most) {
   return ints_of(steps + (steps < 0 ? Floats{} - 0.49F : Floats{} + 0.49F));
 }
 
-PackedClaim pack(const Claim& claim, Vec2 standpoint) {
+void pack(const Claim& claim, Vec2 standpoint, PackedClaim& __restrict packed) {
   const Ints motion =
       nearest_steps(lanes_of(claim.position - standpoint, claim.velocity) * PackedVec2::kStepsPerUnit,
                     INT16_MIN, INT16_MAX);
   const PackedSize box =
       PackedSize::of({claim.size.length, claim.size.width, claim.has_height ? claim.size.height : 0});
   const auto word = [&](int lane) { return static_cast<std::int16_t>(motion[lane]); };
-  return {claim.object,
-          {word(0), word(1)},
-          {word(2), word(3)},
-          box.sides,
-          claim.heading,
-          quantise<std::uint8_t>(std::sqrt(claim.variance), kSigmaStepsPerM),
-          claim.age_s > 0 ? quantise<std::uint8_t>(claim.age_s, kAgeStepsPerS) : std::uint8_t{0},
-          static_cast<std::uint16_t>(claim.has_velocity | claim.has_heading << 1 | claim.own_body << 2 |
-                                     claim.sure << 3 | claim.in_parts << 4 | claim.apart << 5 |
-                                     raw(claim.kind) << 6 | box.coarse << 9 | claim.stated_error << 12)};
+  packed.object = claim.object;
+  packed.offset = {word(0), word(1)};
+  packed.velocity = {word(2), word(3)};
+  packed.sides = box.sides;
+  packed.heading = claim.heading;
+  packed.sigma = quantise<std::uint8_t>(std::sqrt(claim.variance), kSigmaStepsPerM);
+  packed.age = claim.age_s > 0 ? quantise<std::uint8_t>(claim.age_s, kAgeStepsPerS) : std::uint8_t{0};
+  packed.traits =
+      static_cast<std::uint16_t>(claim.has_velocity | claim.has_heading << 1 | claim.own_body << 2 |
+                                 claim.sure << 3 | claim.in_parts << 4 | claim.apart << 5 |
+                                 raw(claim.kind) << 6 | box.coarse << 9 | claim.stated_error << 12);
 }
 
 Claim unpack(const PackedClaim& packed, Vec2 standpoint) {
@@ -115,7 +116,9 @@ Claim unpack(const PackedClaim& packed, Vec2 standpoint) {
 }  // namespace
 
 HARBORLINE_VECTORISED bool write_view(const tracker::View& view, const Area& area, Bytes& out) {
-  std::array<std::uint8_t, tracker::kMaxClaims * sizeof(PackedClaim) + kMaxMisses * kMissBytes> rows;
+  alignas(PackedClaim)
+      std::array<std::uint8_t, tracker::kMaxClaims * sizeof(PackedClaim) + kMaxMisses * kMissBytes>
+          rows;
   std::uint8_t* end = rows.data();
   area.expect();
   Head head{view.standpoint,
@@ -139,8 +142,8 @@ HARBORLINE_VECTORISED bool write_view(const tracker::View& view, const Area& are
                                          area.contains(view.unaligner()(claim.position)));
   }
   for (const Claim* claim : std::span(inside).first(head.claims)) {
-    const PackedClaim packed = pack(*claim, view.standpoint);
-    end = std::copy_n(reinterpret_cast<const std::uint8_t*>(&packed), sizeof packed, end);
+    pack(*claim, view.standpoint, *new (end) PackedClaim);
+    end += sizeof(PackedClaim);
   }
   for (const tracker::Miss& miss : view.misses) {
     if (!area.contains(miss.position)) continue;

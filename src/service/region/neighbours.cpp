@@ -79,11 +79,25 @@ Neighbours::Neighbours(const City& city, RegionId self, Post& post, StandingStam
   listen_as_far_as(kExpectedRangeM);
 }
 
+Neighbours::Neighbour& Neighbours::of(RegionId region) {
+  const auto index = std::ranges::lower_bound(regions_, region) - regions_.begin();
+  if (find(region) == nullptr) {
+    regions_.insert(regions_.begin() + index, region);
+    neighbours_.emplace(neighbours_.begin() + index, region, Neighbour());
+  }
+  return neighbours_[index].second;
+}
+
+const Neighbours::Neighbour* Neighbours::find(RegionId region) const {
+  const auto found = std::ranges::find(regions_, region);
+  return found != regions_.end() ? &neighbours_[found - regions_.begin()].second : nullptr;
+}
+
 void Neighbours::listen_as_far_as(float range_m) {
   if (range_m <= listened_to_m_) return;
   listened_to_m_ = range_m;
   for (const RegionId region : city_.regions_that_see_into(self_, range_m))
-    expect_views(neighbours_[region], Instant::max());
+    expect_views(of(region), Instant::max());
 }
 
 void Neighbours::note_range(float range_m, Vec2 standpoint, Instant now) {
@@ -99,7 +113,7 @@ void Neighbours::note_range(float range_m, Vec2 standpoint, Instant now) {
   city_.regions_near(standpoint, range_m, near_);
   for (const RegionId region : near_) {
     if (region == self_) continue;
-    Neighbour& neighbour = neighbours_[region];
+    Neighbour& neighbour = of(region);
     if (now >= std::exchange(neighbour.in_reach_until, now + kWarnFor)) owe_reply(neighbour);
     // Vehicles there are likely to see as far.
     expect_views(neighbour, now + kWarnFor);
@@ -117,8 +131,8 @@ bool Neighbours::would_be_lost_unseen(const fusion::Arrival& arrival, Instant no
     city_.regions_near(place, 0, near);
     return std::ranges::any_of(near, [&](RegionId region) {
       if (region == self_ || !city_.tracked_area(region).contains(place)) return false;
-      const auto found = neighbours_.find(region);
-      return found == neighbours_.end() || now >= found->second.heeds_until;
+      const Neighbour* found = find(region);
+      return found == nullptr || now >= found->heeds_until;
     });
   };
   return std::ranges::any_of(arrival.report.objects, is_unheeded);
@@ -136,7 +150,7 @@ void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arri
   city_.regions_near(arrival.position, engine.last_reach_m(), near_);
   for (const RegionId region : near_) {
     if (region == self_) continue;
-    Neighbour& neighbour = neighbours_[region];
+    Neighbour& neighbour = of(region);
     if (neighbour.tracked == nullptr) neighbour.tracked = &city_.tracked_area(region);
     view_.clear();
     if (!engine.write_last_view(*neighbour.tracked, view_)) continue;
@@ -163,13 +177,13 @@ void Neighbours::renew_for(VehicleId vehicle, const fusion::Engine::Outlook& out
   near_.clear();
   city_.regions_near(outlook.standpoint, outlook.reach_m, near_);
   for (const RegionId region : near_) {
-    if (region != self_) neighbours_[region].slow.insert(vehicle);
+    if (region != self_) of(region).slow.insert(vehicle);
   }
 }
 
 void Neighbours::answer(const fusion::Engine& engine, RegionId holder, VehicleId vehicle) {
   for (const Bytes& packed : engine.last_denials()) {
-    Neighbour& neighbour = neighbours_[holder];
+    Neighbour& neighbour = of(holder);
     pb::Denial& denial = *neighbour.outgoing.mutable_views()->add_denials();
     denial.set_vehicle(raw(vehicle));
     denial.mutable_packed()->assign(reinterpret_cast<const char*>(packed.data()), packed.size());
@@ -179,7 +193,7 @@ void Neighbours::answer(const fusion::Engine& engine, RegionId holder, VehicleId
 
 void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const Departure& departure,
                              bool dropped, Instant now) {
-  Neighbour& neighbour = neighbours_[from];
+  Neighbour& neighbour = of(from);
   const bool had_views = batch.views_size() > 0;
   const bool was_awaited = awaits(neighbour);
   const Duration slowest_listing = schema::duration_of(batch.slowest_listing_us());
@@ -264,14 +278,14 @@ void Neighbours::hear_last_leader(Neighbour& neighbour, const pb::ViewBatch& bat
 
 // With no fault, a missing vote is only a newcomer's, and no vehicle may put a place in doubt by itself.
 void Neighbours::note_missing_vote(RegionId from, Instant now) {
-  Neighbour& neighbour = neighbours_[from];
+  Neighbour& neighbour = of(from);
   if (now - neighbour.votes_resumed < kSlowWitnessesBackWithin)
     neighbour.votes_from = now + kWitnessesBackWithin;
 }
 
 bool Neighbours::just_heard(RegionId region, Instant now) const {
-  const auto found = neighbours_.find(region);
-  return found != neighbours_.end() && now - found->second.heard < kJustHeard;
+  const Neighbour* found = find(region);
+  return found != nullptr && now - found->heard < kJustHeard;
 }
 
 bool Neighbours::awaits(const Neighbour& neighbour) const {
@@ -330,8 +344,7 @@ void Neighbours::save(pb::SavedAbsentees& out) const {
 
 void Neighbours::restore(const pb::SavedAbsentees& saved) {
   for (const pb::SavedAbsentees::Neighbour& one : saved.neighbours()) {
-    if (one.region() < city_.region_count())
-      neighbours_[static_cast<RegionId>(one.region())].ranges = ranges_in(one);
+    if (one.region() < city_.region_count()) of(static_cast<RegionId>(one.region())).ranges = ranges_in(one);
   }
 }
 

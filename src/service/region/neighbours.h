@@ -1,6 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
 #include <functional>
@@ -61,9 +60,7 @@ class Neighbours {
   // The neighbour has a witness of this region whose votes don't count here.
   void note_missing_vote(RegionId from, Instant now);
   // Whether its batch of this instant followed a change of leader, or a loss.
-  bool just_lost_views(RegionId region, Instant now) const {
-    return neighbours_.at(region).lost_views == now;
-  }
+  bool just_lost_views(RegionId region, Instant now) const { return find(region)->lost_views == now; }
   bool just_heard(RegionId region, Instant now) const;
 
   // Returns whether it begins to.
@@ -145,6 +142,8 @@ class Neighbours {
 
   static void hear_last_leader(Neighbour& neighbour, const pb::ViewBatch& batch, Epoch epoch, bool dropped,
                                Instant now);
+  Neighbour& of(RegionId region);
+  const Neighbour* find(RegionId region) const;
   bool awaits(const Neighbour& neighbour) const;
   void expect_views(Neighbour& neighbour, Instant until);
   void owe_reply(Neighbour& neighbour);
@@ -155,7 +154,8 @@ class Neighbours {
   RegionId self_;
   Post& post_;
   StandingStamp standing_stamp_;
-  absl::btree_map<RegionId, Neighbour> neighbours_;
+  std::vector<std::pair<RegionId, Neighbour>> neighbours_;  // In rising order.
+  std::vector<RegionId> regions_;  // The same, where a search of them reads one cache line.
   Instant began_;
   float listened_to_m_ = 0;
   float range_m_ = 0;  // The longest that has been noted, until the instant below.

@@ -8,7 +8,9 @@
 namespace harborline::tracker {
 namespace {
 
-float length_of(const Claim& claim) { return size_or_typical(claim.size, claim.kind).length; }
+float length_of(const Claim& claim) {
+  return choose(mask_if(claim.size.length > 0), claim.size.length, typical_size(claim.kind).length);
+}
 
 // What a claim adds to a track's reach. `long_ones` counts the long boxes of its report.
 float reach_m(const Claim& claim, int& long_ones) {
@@ -233,9 +235,9 @@ HARBORLINE_VECTORISED void Associator::price_contested(View& view) {
     const bool close = squared_m < square(kRivalM);
     tracks[slot].hint_standing();
     suitors[slot] += close;
-    choices[index] = {static_cast<std::uint16_t>(choices[index].all + 1),
-                      static_cast<std::uint16_t>(choices[index].close + close),
-                      std::min(choices[index].nearest_m2, squared_m)};
+    ++choices[index].all;
+    choices[index].close += close;
+    choices[index].nearest_m2 = std::min(choices[index].nearest_m2, squared_m);
   }
   keep_if(candidates_, [=](const Candidate& candidate) {
     const auto [squared_m, slot, index] = candidate;
@@ -328,7 +330,7 @@ void Associator::match(View& view, float slack_m) {
   for (Claim& claim : view.claims) {
     claim.slot = claim.object == ObjectId{} ? kNoSlot : tracks_.find(claim.object);
     claim.by_extent = false;
-    if (claim.slot != kNoSlot) tracks_[claim.slot].hint_standing();
+    if (claim.slot != kNoSlot) tracks_[claim.slot].hint_sums();
   }
   const auto claims = static_cast<std::int16_t>(view.claims.size());
   int long_ones = 0;
@@ -347,9 +349,8 @@ void Associator::match(View& view, float slack_m) {
   gather();
   price_contested(view);
   assign_cheapest_first(view);
-  // Those that the sender's last votes were on are in the cache already.
   for (const Claim& claim : view.claims) {
-    if (claim.slot != kNoSlot && !was_listed(claim.slot)) tracks_[claim.slot].hint_sums();
+    if (claim.slot != kNoSlot) tracks_[claim.slot].hint_sums();
   }
   for (const Option& option : options_) {
     if (!(option.excuses & (claim_on_[option.slot] == kUnclaimed))) continue;

@@ -25,8 +25,9 @@ struct Step {
   }
   // Whether the sender saw it once, in its last report, in a place where nothing had been standing.
   bool is_left_behind(const SeenVote& last) const {
-    if (!(last.borrowed || (last.is_told && last.course.watched_s == 0)) || last.claim.age_s > 0 ||
-        matches.last_vote(last.slot) != &last || matches.claim_on(last.slot) >= 0)
+    const bool is_first = last.borrowed | (last.is_told & (last.course.watched_s == 0));
+    if (!(is_first & (matches.claim_on(last.slot) < 0)) || last.claim.age_s > 0 ||
+        matches.last_vote(last.slot) != &last)
       return false;
     return static_cast<float>(tracks[last.slot].rounds) * kReportS < 2 * span_s + kReportS / 2 ||
            norm(tracks.velocity(last.slot)) > kHeadingFromSpeedMps;
@@ -53,10 +54,11 @@ struct Step {
 bool has_passed_an_id_on(const Step& step) {
   return std::ranges::any_of(step.view.claims, [&](const Claim& claim) {
     if (!claim.senders_id || claim.slot == kNoSlot) return false;
-    const SeenVote* own = step.matches.last_vote(claim.slot);
+    static constexpr SeenVote kNone{.borrowed = true};
+    const SeenVote& own = step.matches.last_vote_or(claim.slot, kNone);
     // People who stand close trade tracks, and so may vehicles whose speeds are not yet known.
-    return own != nullptr && !own->borrowed && !is_small(family_of(claim.kind)) &&
-           own->claim.senders_id != claim.senders_id &&
+    return !own.borrowed & !is_small(family_of(claim.kind)) &
+               (own.claim.senders_id.value_or(~*claim.senders_id) != *claim.senders_id) &&
            contains(step.voter.sightings, claim.senders_id,
                     [](const SeenVote& last) { return last.claim.senders_id; });
   });
@@ -65,15 +67,14 @@ bool has_passed_an_id_on(const Step& step) {
 // An id that one object alone has in each of two lists names that object.
 void follow_by_id(const Step& step) {
   const auto id_of = [](const SeenVote& last) { return last.claim.senders_id; };
-  for (std::size_t index = 0; index < step.view.claims.size(); ++index) {
-    const Claim& claim = step.view.claims[index];
-    if (!claim.senders_id || !step.is_new(claim)) continue;
-    const auto last = std::ranges::find(step.voter.sightings, claim.senders_id, id_of);
-    if (last != step.voter.sightings.end() && step.is_left_behind(*last) &&
-        step.is_within_reach(claim, *last) &&
-        std::ranges::count(step.voter.sightings, claim.senders_id, id_of) == 1 &&
-        std::ranges::count(step.view.claims, claim.senders_id, &Claim::senders_id) == 1)
-      step.join(index, *last);
+  const std::span<const Claim> claims = step.view.claims;
+  for (const SeenVote& last : step.voter.sightings) {
+    if (!id_of(last) || !step.is_left_behind(last)) continue;
+    const auto claim = std::ranges::find(claims, id_of(last), &Claim::senders_id);
+    if (claim != claims.end() && step.is_new(*claim) && step.is_within_reach(*claim, last) &&
+        std::ranges::count(step.voter.sightings, id_of(last), id_of) == 1 &&
+        std::ranges::count(claims, id_of(last), &Claim::senders_id) == 1)
+      step.join(claim - claims.begin(), last);
   }
 }
 

@@ -8,9 +8,10 @@ namespace harborline::tracker {
 template <class Item>
 void keep_if(std::vector<Item>& items, auto test) {
   Item* end = items.data();
-  for (const Item item : items) {
+  for (const Item& item : items) {
+    const int passed = test(item);
     *end = item;
-    end += test(item);
+    end += passed;
   }
   items.resize(end - items.data());
 }

@@ -41,8 +41,10 @@ bool is_repeat(const Claim& claim, const View& view, const Associator& matches, 
   int tracked = 0;
   bool doubled = false;
   for (const Claim& other : view.claims) {
-    if (other.slot == kNoSlot) continue;
-    tracked += norm_squared(other.position - claim.position) < square(spot_m);
+    const float apart_m2 = norm_squared(other.position - claim.position);
+    const float reach_m = other.size.length + other.size.width + kLongestCarM;
+    if ((other.slot == kNoSlot) | (apart_m2 > square(reach_m))) continue;
+    tracked += apart_m2 < square(spot_m);
     doubled |= are_one_vehicle(claim, other);
   }
   return tracked >= kMostOnOneSpot ||

@@ -58,9 +58,13 @@ void Tracker::locate(View& view, bool searching, Instant now, const Recall& reca
 
 void Tracker::locate_aligned(View& view, Instant now) {
   begin(view, {}, now);
+  for (const Miss& miss : view.misses) tracks_.expect_find(miss.object);
+  for (const Claim& claim : view.claims) {
+    tracks_.expect_find(claim.object);
+    tracks_.ids().hear(claim.object);
+  }
   voters_.withdraw(*voter_);
   voter_->judged_here = false;
-  for (const Claim& claim : view.claims) tracks_.ids().hear(claim.object);
   associator_.begin(*voter_, now);
   associator_.match(view);
   spawn_unmatched(view, now);
@@ -185,17 +189,16 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
   const bool weighs = stamp && !stamp->down_weighted() && !view.displaced;
   const Casting casting{view, instant, in_seconds(instant - voter.instant), in_seconds(view.interval) / 2,
                         weighs && !view.sender.on_trial};
-  // The room that the last voter gave up is still in the cache.
-  thread_local std::vector<SeenVote> sightings;
-  sightings.resize(view.claims.size());
-  sightings.resize(weigh(casting, associator_, tracks_, sightings.data()) - sightings.data());
-  std::swap(sightings, voter.sightings);
+  thread_local std::vector<SeenVote> room(kMaxClaims);
+  voter.sightings.assign(room.data(), weigh(casting, associator_, tracks_, room.data()));
   Track* const tracks = tracks_.data();
   for (Claim& claim : view.claims) {
     if (claim.slot == kNoSlot) continue;
     Track& track = tracks[claim.slot];
     const Instant seen = claim.age_s > 0 ? instant - Duration{static_cast<int>(claim.age_s * 1e6F)} : instant;
-    track.seen = track.restored | (seen > track.seen) ? seen : track.seen;
+    track.seen = track.restored ? seen
+                                : Instant(Duration(std::max(seen.time_since_epoch().count(),
+                                                            track.seen.time_since_epoch().count())));
     track.restored = track.denied = false;
     if (track.rumoured_axis && casting.witness) {
       track.heading = claim.has_heading ? claim.heading : view.ahead;
@@ -275,7 +278,7 @@ void Tracker::keep_shown(const View& view, Instant now) {
     const Track& track = tracks_[claim.slot];
     if (track.tally.ballot.seen >= 3 && stands_for(claim.slot, place, view.measured, kSafelyShownM)) continue;
     if (stands_for(claim.slot, place, view.measured, kShownWithinM)) {
-      watched_.push_back({claim, place, view.measured, view.sender.vehicle, track.generation, kRoundsToShow});
+      watched_.emplace_back(claim, place, view, track.generation);
     } else {
       show_as_reported(claim, place, view.measured, voter_, now);
     }

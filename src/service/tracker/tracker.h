@@ -53,12 +53,19 @@ class Tracker {
  private:
   // A sighting as it was reported, whose track may yet stray from it.
   struct Watched {
+    Watched(const Claim& sighting, Vec2 reported, const View& view, std::uint16_t of_its_track)
+        : claim(sighting),
+          place(reported),
+          measured(view.measured),
+          vehicle(view.sender.vehicle),
+          generation(of_its_track) {}
+
     Claim claim;
     Vec2 place;
     Instant measured;
     VehicleId vehicle{};
     std::uint16_t generation = 0;
-    std::uint8_t rounds = 0;
+    std::uint8_t rounds = kRoundsToShow;
   };
   struct Duplicates {
     Rivals slots;

@@ -46,6 +46,7 @@ class Tracks {
   Track* data() { return tracks_.data(); }
   bool holds(Slot slot, std::uint16_t generation) const { return tracks_[slot].generation == generation; }
   Slot find(ObjectId id) const;
+  void expect_find(ObjectId id) const { by_id_.prefetch(id); }
   std::size_t slots() const { return tracks_.size(); }
   std::span<const Slot> in_id_order() const { return order_; }
   IdSource& ids() { return ids_; }
@@ -92,7 +93,7 @@ class Tracks {
   // one in use.
   void adopt(Slot slot, ObjectId id) {
     Track& track = tracks_[slot];
-    if (id == ObjectId{} || id == track.id || rename(slot, id)) track.rounds_id_held = kRoundsIdHeld;
+    if ((id == ObjectId{}) | (id == track.id) || rename(slot, id)) track.rounds_id_held = kRoundsIdHeld;
   }
   // Ends the lesser of two tracks of one object.
   void merge(Slot one, Slot other);

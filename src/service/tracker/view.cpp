@@ -17,20 +17,21 @@ float variance_of(float sigma_m, float squared_range_m, const SensorProfile& pro
 }
 
 std::uint8_t stated_error(float variance) {
-  int error = 0;
-  for (const float sigma_m : std::span(kStatedSigmasM).first<kStatedSigmasM.size() - 1>())
-    error += square(sigma_m) < variance;
-  return static_cast<std::uint8_t>(error);
+  Ints below{};
+  for (const Floats sigmas_m : std::bit_cast<std::array<Floats, 4>>(kStatedSigmasM))
+    below -= sigmas_m * sigmas_m < variance;
+  return std::min<std::uint8_t>(below[0] + below[1] + below[2] + below[3], kStatedSigmasM.size() - 1);
 }
 
 // A box is the ground that it covers, however its sides are named.
 void put_length_first(Claim& claim) {
-  const float widest_m = std::max(kSidewaysWidths * typical_size(claim.kind).width, kShortestGroupM);
+  if (claim.size.width <= std::max(claim.size.length, kShortestGroupM)) return;
+  const float widest_m = kSidewaysWidths * typical_size(claim.kind).width;
   // With no class, only what could be a vehicle is turned. A barrier may well be wider than it is long.
   const bool sideways = claim.kind == ObjectClass::kUnknown
                             ? claim.size.length > kShortestGroupM && claim.size.width > kShortestCarM
                             : claim.size.length > 0 && claim.size.width > widest_m;
-  if (!sideways || claim.size.width <= claim.size.length) return;
+  if (!sideways) return;
   std::swap(claim.size.length, claim.size.width);
   const bool turns_left = cross(kDirections[claim.heading], claim.velocity) > 0;
   claim.heading += turns_left ? -kQuarterTurn : kQuarterTurn;
