@@ -110,9 +110,9 @@ struct Ballot {
   void count(const SeenVote& vote, int trust, int sign) {
     using Eight [[gnu::vector_size(16), gnu::aligned(2), gnu::may_alias]] = std::int16_t;
     for (const int half : {0, 1}) {
-      const Eight bits =
-          static_cast<std::int16_t>(vote.counts >> 8 * half) & Eight{1, 2, 4, 8, 16, 32, 64, 128};
-      reinterpret_cast<Eight*>(this)[half] -= (bits > 0) * static_cast<std::int16_t>(sign);
+      const std::int16_t byte = vote.counts >> 8 * half & UINT8_MAX;
+      const Eight counted = (byte & Eight{1, 2, 4, 8, 16, 32, 64, 128}) > 0;
+      reinterpret_cast<Eight*>(this)[half] += sign > 0 ? -counted : counted;
     }
     seen_trust += sign * trust;
     precision += sign * vote.precision;

@@ -164,7 +164,7 @@ struct Sightings {
   // A sensor gives a low score to what it has just lost, but also to what it just sees poorly.
   void outlast_doubt() {
     vote.set(kVote.unsure_s,
-             vote[kClaim.sure] | ~others[kOthers.has_last] ? 0 : last[kVote.unsure_s] + casting.step_s);
+             (vote[kClaim.sure] | ~others[kOthers.has_last]) ? 0 : last[kVote.unsure_s] + casting.step_s);
     vote.set(kClaim.sure, vote[kClaim.sure] | (vote[kVote.unsure_s] > kLongestUnsureS));
   }
 };
@@ -184,8 +184,8 @@ Reals agreement(Masks compared, Reals squared_residual, Reals variance, Reals ot
 // The counts are of the other witnesses.
 Reals weight_among(Counts given, Counts agreeing, Reals share, Reals squared_scales) {
   const Counts upholding = agreeing + (1 & (share >= kLeastAgreement));
-  return (given >= 2) & (given + 1 > 2 * upholding) ? 1 / sqrt(1 + squared_scales / square(kMedianScales))
-                                                    : share;
+  const Masks outvoted = (given >= 2) & (given + 1 > 2 * upholding);
+  return outvoted ? 1 / sqrt(1 + squared_scales / square(kMedianScales)) : share;
 }
 
 Counts steps_of(Reals weight) { return counts(min(weight, kMostWeight) * kWeightSteps) + 1; }
