@@ -62,6 +62,14 @@ groups:
         annotations:
           summary: "Over 2% of vehicles were flagged in ten minutes: an attack, or a sensor model that does not fit"
 
+      - alert: HarborlineMakeOverBudget
+        expr: >
+          sum by (make) (increase(harborline_flagged_vehicles_total[1h]))
+          > 0.045 * sum by (make) (increase(harborline_judged_seconds_total[1h])) / 600 + 4
+        labels: {severity: page}
+        annotations:
+          summary: "Vehicles of the make {{ $labels.make }} are flagged at over three times its budget"
+
   - name: harborline-nodes
     rules:
       - alert: HarborlineNodeDown

@@ -13,6 +13,7 @@ struct MakeInUse {
   std::string version;
   std::size_t vehicles = 0;
   bool on_trial = false;
+  MakeId id{};
 };
 
 // The default make, and each that is enrolled, on trial or has a model, by name.

@@ -307,7 +307,7 @@ void Host::sweep(Now now) {
   counters.regions_needing_zone = regions_needing_zone(replicas, *context_.cluster, layout_);
   counters.clock_offset = clock_.offset();
   counters.regions_rolled_back = rollbacks(now.wall).size();
-  vitals_.count(counters.regions.reports, counters.regions.null_trust_reports, now.mono);
+  vitals_.count(counters.regions, now.mono);
 }
 
 }  // namespace harborline::host

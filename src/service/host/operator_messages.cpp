@@ -118,6 +118,12 @@ void put(const StatusReply& status, operators::Status* out) {
     heard->set_node(raw(node));
     heard->set_ago_us(ago.count());
   }
+  for (const auto& [make, driving] : status.recent_driving) {
+    operators::Driving* entry = out->add_recent_driving();
+    entry->set_make(raw(make));
+    entry->set_judged_us(driving.judged.count());
+    entry->set_flagged(driving.flagged);
+  }
   out->set_recent_reports(status.recent_reports);
   out->set_recent_null_trust(status.recent_null_trust);
   for (const Rollback& rollback : status.rollbacks) {
@@ -142,6 +148,8 @@ StatusReply status_in(const operators::Status& message) {
                     static_cast<Format>(message.newest_format())};
   for (const operators::Replica& replica : message.replicas()) status.replicas.push_back(replica_in(replica));
   for (const std::int64_t start : message.starts_us()) status.starts.emplace_back(Duration{start});
+  for (const operators::Driving& entry : message.recent_driving())
+    status.recent_driving[MakeId{entry.make()}] = {schema::duration_of(entry.judged_us()), entry.flagged()};
   for (const operators::Heard& heard : message.heard())
     status.heard_ago[static_cast<NodeId>(heard.node())] = schema::duration_of(heard.ago_us());
   for (const operators::Rollback& entry : message.rollbacks()) {

@@ -11,6 +11,7 @@
 #include "model/evidence.h"
 #include "model/flag_outcome.h"
 #include "model/report.h"
+#include "region/driving.h"
 #include "replica/status.h"
 #include "trust/seen.h"
 
@@ -115,6 +116,7 @@ struct StatusReply {
   std::vector<Rollback> rollbacks;
   std::vector<Instant> starts;  // Of each lane, by its own clock. They tell this run of the node from others.
   Formats formats;              // Those that its program speaks.
+  region::DrivingByMake recent_driving;  // Of about the last hour.
 };
 
 struct RegionFlags {

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "host/operator_messages.h"
+#include "region/counters.h"
 
 namespace harborline::host {
 
@@ -24,7 +25,7 @@ class Vitals {
   }
   void disk_failed(std::string_view cause) { disk_failure_ = cause; }
   // Takes the lane's running totals. Call it from the start, about once a second.
-  void count(std::uint64_t reports, std::uint64_t null_trust, Instant now);
+  void count(const region::Counters& counters, Instant now);
 
   Instant started() const { return started_; }
   Duration uptime(Instant now) const { return now - started_; }
@@ -38,7 +39,9 @@ class Vitals {
   };
 
   Instant started_;
-  std::deque<Totals> totals_;                       // The last minute's, oldest first.
+  std::deque<Totals> totals_;                                              // The last minute's, oldest first.
+  std::deque<std::pair<Instant, region::DrivingByMake>> earlier_driving_;  // By the minute, for an hour.
+  region::DrivingByMake driving_;
   std::vector<std::optional<Instant>> last_heard_;  // By node.
   std::string disk_failure_;
 };

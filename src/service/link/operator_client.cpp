@@ -40,6 +40,7 @@ void add_lane(const host::StatusReply& lane, host::StatusReply& whole) {
   whole.rollbacks.insert(whole.rollbacks.end(), lane.rollbacks.begin(), lane.rollbacks.end());
   whole.starts.insert(whole.starts.end(), lane.starts.begin(), lane.starts.end());
   if (abs(lane.clock_offset) > abs(whole.clock_offset)) whole.clock_offset = lane.clock_offset;
+  region::add_to(whole.recent_driving, lane.recent_driving);
   whole.recent_reports += lane.recent_reports;
   whole.recent_null_trust += lane.recent_null_trust;
   for (const auto& [peer, ago] : lane.heard_ago) {

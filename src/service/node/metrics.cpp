@@ -142,17 +142,30 @@ std::string label(std::string_view name, const std::string& value) {
                      absl::StrReplaceAll(value, {{"\\", "\\\\"}, {"\"", "\\\""}, {"\n", "\\n"}}));
 }
 
-void add_versions(const cluster::Cluster& cluster, Page& page) {
+void add_versions(const std::vector<cluster::MakeInUse>& makes, Page& page) {
   page.heading("build_info", "The software's version.", "gauge");
   page.sample("build_info", fmt::format("{{{}}}", label("version", std::string(host::software_version()))),
               1);
   page.heading("sensor_model_info", "The model by which each make is judged.", "gauge");
-  for (const cluster::MakeInUse& make : cluster::makes_in_use(cluster)) {
+  for (const cluster::MakeInUse& make : makes) {
     page.sample("sensor_model_info",
                 fmt::format("{{{},{},{}}}", label("make", make.make), label("model", make.model),
                             label("version", make.version)),
                 1);
   }
+}
+
+void add_driving(const NodeSnapshot& node, const std::vector<cluster::MakeInUse>& makes, Page& page) {
+  region::DrivingByMake driving;
+  for (const LaneSnapshot& lane : node.lanes) region::add_to(driving, lane.host.regions.driving);
+  const auto add = [&](std::string_view name, std::string_view help, const auto& value_of) {
+    page.heading(name, help, "counter");
+    for (const cluster::MakeInUse& make : makes)
+      page.sample(name, fmt::format("{{{}}}", label("make", make.make)), value_of(driving[make.id]));
+  };
+  add("judged_seconds_total", "Driving that was judged here.", [](auto& own) { return seconds(own.judged); });
+  add("flagged_vehicles_total", "Times that a vehicle with no flag got one.",
+      [](auto& own) { return own.flagged; });
 }
 
 void add_zones(const NodeSnapshot& node, Page& page) {
@@ -174,7 +187,9 @@ std::string metrics_text(const NodeSnapshot& node) {
   page.scalar("lanes_stuck", "Lanes that did not answer within a second.", node.stuck_lanes);
   page.scalar("healthy", "1 if the health endpoint finds nothing wrong.", ailments_of(node).empty() ? 1 : 0);
   page.scalar("cluster_version", "The version of the cluster file in use.", node.cluster->version);
-  add_versions(*node.cluster, page);
+  const std::vector<cluster::MakeInUse> makes = cluster::makes_in_use(*node.cluster);
+  add_versions(makes, page);
+  add_driving(node, makes, page);
   add_zones(node, page);
   page.scalar("regions", "Regions in the whole city.", node.cluster->city->region_count());
   page.scalar("links_refused_total", "Callers that did not prove a listed key.", node.links_refused);

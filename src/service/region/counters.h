@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "model/refusal.h"
+#include "region/driving.h"
 
 namespace harborline::region {
 
@@ -37,6 +38,7 @@ struct Counters {
   std::array<std::uint64_t, kRefusalNames.size()> refused{};
   Histogram answer_time;  // From a report's arrival to its frame.
   Histogram commit_time;
+  DrivingByMake driving;
 };
 
 }  // namespace harborline::region

@@ -163,7 +163,11 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
     judged.time_of_day = now.wall;
     judged.time_confirmed = outlet_.time_confirmed(now.mono);
     judged.weightless = verdict == Verdict{Novelty::kWeightless};
+    const bool was_flagged = held->dossier.stamp().flags > 0;
     stamp = judge(judged, *weight, *held, now);
+    Driving& driving = counters_.driving[arrival.sender.make];
+    driving.judged += std::min<Duration>(waited, tracker::kLongestInterval);
+    driving.flagged += !was_flagged && held->dossier.stamp().flags > 0 ? 1 : 0;
   } else if (admission_.visitor(vehicle).has_later_than(candidate.name)) {
     if (engine_.show(arrival, now.mono)) admission_.visitor(vehicle).note_backdating(now.mono);
   } else {

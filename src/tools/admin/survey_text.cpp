@@ -6,6 +6,7 @@
 
 #include "admin/advice.h"
 #include "admin/columns.h"
+#include "admin/flag_rates.h"
 #include "admin/founding.h"
 #include "admin/zones.h"
 #include "base/contains.h"
@@ -175,14 +176,18 @@ Json null_trust_json(std::span<const NodeView> nodes) {
   return std::min(1.0, static_cast<double>(null_trust) / static_cast<double>(reports));
 }
 
-Json makes_json(const cluster::Cluster& cluster) {
+Json makes_json(const Survey& survey) {
   Json makes = Json::array();
-  for (const cluster::MakeInUse& make : cluster::makes_in_use(cluster)) {
+  region::DrivingByMake recent = recent_driving(survey);
+  for (const cluster::MakeInUse& make : cluster::makes_in_use(*survey.cluster)) {
     makes.push_back({{"make", make.make},
                      {"model", make.model},
                      {"version", make.version},
                      {"vehicles", make.vehicles},
-                     {"on_trial", make.on_trial}});
+                     {"on_trial", make.on_trial},
+                     {"judged_s", seconds(recent[make.id].judged)},
+                     {"flagged", recent[make.id].flagged},
+                     {"alarm", is_far_over_budget(recent[make.id])}});
   }
   return makes;
 }
@@ -223,6 +228,7 @@ std::string status_text(const Survey& survey) {
   if (const Json share = null_trust_json(survey.nodes); !share.is_null())
     text += fmt::format("In the last minute, {} of reports had null trust.\n", percent_text(share));
   text += fmt::format("\n{}\n{}", nodes_table(survey), makes_table(*survey.cluster));
+  text += alarms_of_makes(survey);
   if (const std::string zones = zones_table(survey); !zones.empty())
     text += "\n" + zones + flaws_of_zones(*survey.cluster);
   if (const std::string troubles = troubles_text(survey); !troubles.empty()) text += "\n" + troubles;
@@ -236,7 +242,7 @@ std::string status_json(const Survey& survey) {
   Json json{{"segments", Json::array()},      {"regions", Json::array()},
             {"nodes", Json::array()},         {"cluster_version", cluster.version},
             {"settled", survey.is_settled()}, {"null_trust", null_trust_json(survey.nodes)},
-            {"makes", makes_json(cluster)},   {"zones", zones_json(survey)}};
+            {"makes", makes_json(survey)},    {"zones", zones_json(survey)}};
   json["format"] = raw(cluster.format);
   for (const Segment& segment : cluster.city->segments()) {
     if (segment.retired()) continue;

@@ -18,7 +18,7 @@ std::string status_json(const Survey& survey);
 nlohmann::ordered_json advice_json(const Survey& survey, const NodeView& view);
 // The share of the nodes' reports that had null trust, in about the last minute.
 nlohmann::ordered_json null_trust_json(std::span<const NodeView> nodes);
-nlohmann::ordered_json makes_json(const cluster::Cluster& cluster);
+nlohmann::ordered_json makes_json(const Survey& survey);
 
 // One paragraph for each thing that is wrong, with the regions that it affects. Empty if nothing is.
 std::string troubles_text(const Survey& survey);

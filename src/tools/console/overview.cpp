@@ -61,7 +61,7 @@ Json overview_of(const admin::Survey& survey, const std::map<RegionId, LoadRecor
   for (const admin::NodeView& view : survey.nodes) nodes.push_back(node_of(survey, view));
   return {{"map_generation", survey.cluster->map_generation},
           {"null_trust", admin::null_trust_json(survey.nodes)},
-          {"makes", admin::makes_json(*survey.cluster)},
+          {"makes", admin::makes_json(survey)},
           {"zones", admin::zones_json(survey)},
           {"regions", std::move(regions)},
           {"nodes", std::move(nodes)}};

@@ -9,6 +9,7 @@
 #include "console/arrival_order.h"
 #include "console/enrolled_names.h"
 #include "console/report_losses.h"
+#include "records/report_reader.h"
 #include "records/report_writer.h"
 #include "region/admission.h"
 
@@ -72,13 +73,11 @@ class Intake {
     if (!closed_ && !recorded_.full) note(losses_);
   }
 
-  void write_due(Instant now, OutputFile& file) {
-    std::unique_lock lock(mutex_);
-    const std::vector<std::string> lines = order_.take_due(now);
+  std::vector<std::string> take_due(Instant now) {
+    const std::scoped_lock lock(mutex_);
+    std::vector<std::string> lines = order_.take_due(now);
     for (const std::string& line : lines) bytes_taken_ += line.size();
-    lock.unlock();
-    for (const std::string& line : lines) file.write(line);
-    file.flush();
+    return lines;
   }
 
   bool is_full() {
@@ -145,7 +144,19 @@ Recorded record(const cluster::Directory& directory, const RecordingPlan& plan,
   for (const std::string& name : plan.regions) wanted.regions.push_back(region_for(desk.city(), name));
   for (const std::string& name : plan.makes) wanted.makes.push_back(make_named(desk.registry(), name));
 
-  OutputFile file(plan.out);
+  auto file = plan.take ? std::nullopt : std::optional<OutputFile>(plan.out);
+  const auto write_due = [&](Instant now) {
+    RecordedReport recorded;
+    for (const std::string& line : intake->take_due(now)) {
+      if (file) {
+        file->write(line);
+      } else {
+        records::parse_report({line}, recorded);
+        plan.take(recorded);
+      }
+    }
+    if (file) file->flush();
+  };
   intake.emplace(desk.registry(), plan.max_bytes);
   desk.client().follow(wanted, [&](NodeId node, link::Reply&& reply) {
     if (auto* arrival = std::get_if<host::ArrivedReport>(&reply)) intake->add(node, std::move(*arrival));
@@ -157,7 +168,7 @@ Recorded record(const cluster::Directory& directory, const RecordingPlan& plan,
   const Instant end = read_clocks().mono + plan.duration;
   for (Instant next_survey; read_clocks().mono < end && !intake->is_full() && !should_stop();) {
     std::this_thread::sleep_for(kWriteGap);
-    intake->write_due(read_clocks().mono, file);
+    write_due(read_clocks().mono);
     desk.registry();  // Takes in the names of vehicles that were enrolled meanwhile.
     if (read_clocks().mono < next_survey) continue;
     survey(desk.client(), wanted.regions, *intake);
@@ -168,7 +179,7 @@ Recorded record(const cluster::Directory& directory, const RecordingPlan& plan,
   while (!intake->is_full() && !survey(desk.client(), wanted.regions, *intake) && read_clocks().mono < latest)
     std::this_thread::sleep_for(kWriteGap);
   Recorded recorded = intake->close(*desk.client().cluster());
-  intake->write_due(Instant::max(), file);
+  write_due(Instant::max());
   return recorded;
 }
 

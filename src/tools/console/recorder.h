@@ -14,6 +14,7 @@ struct RecordingPlan {
   std::vector<std::string> makes;    // Empty means all.
   Duration duration = 20min;
   std::uint64_t max_bytes = std::uint64_t{8} << 30;
+  std::function<void(const RecordedReport&)> take;  // If given, it gets the reports in place of `out`.
 };
 
 struct Recorded {

@@ -14,7 +14,7 @@ function trouble(tone, title, links) {
 }
 
 /** @returns {HTMLElement[]} */
-export function troubles({regions, nodes, zones}) {
+export function troubles({regions, nodes, zones, makes}) {
   const regionsThat = (holds) =>
     regions.filter(holds).map(({region}) => link(region, addressOf("region", {name: region})));
   const nodesThat = (holds) => nodes.filter(holds).map(({node}) => link(node, addressOf("nodes")));
@@ -23,6 +23,8 @@ export function troubles({regions, nodes, zones}) {
     ...trouble("bad", "Lost records noticed in", regionsThat(({alarms}) => alarms.length > 0)),
     ...trouble("bad", "No answer from", nodesThat(({state}) => state === "silent")),
     ...trouble("bad", "Disk failed on", nodesThat(({state}) => state === "out")),
+    ...trouble("bad", "Far too many flags for the make",
+      makes.filter(({alarm}) => alarm).map(({make}) => link(make, addressOf("nodes")))),
     ...trouble("caution", "Replica missing in", regionsThat(({health}) => health === "exposed")),
     ...trouble("caution", "Regions would stop without zone",
       zones.filter((zone) => zone.loss_would_stop.length > 0)

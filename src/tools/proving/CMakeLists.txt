@@ -1,0 +1,1 @@
+harborline_library(proving hl_calibrate hl_console hl_diagnosis)

@@ -1,0 +1,69 @@
+#include "proving/sample.h"
+
+#include <cerrno>
+
+#include "base/error.h"
+#include "wire/report_codec.h"
+
+namespace harborline::proving {
+namespace {
+
+// Two vehicles that see one place clearly are at most this far apart.
+constexpr float kCellM = 100;
+constexpr Duration kLongestInterval = 1100ms;
+
+struct Entry {
+  RecordedReport recorded;
+  Bytes packed;  // Its report as it came over the radio, in a tenth of a recording's bytes.
+
+  void fields(auto& io) {
+    io(recorded.vehicle, recorded.group, recorded.make, recorded.arrives, recorded.station, recorded.thinned,
+       packed);
+  }
+};
+
+void require(bool done) {
+  if (!done) throw Error("could not keep the sample in a temporary file: {}", std::strerror(errno));
+}
+
+}  // namespace
+
+Sample::Sample(Plane plane, std::string make)
+    : plane_(std::move(plane)), make_(std::move(make)), file_(std::tmpfile(), std::fclose) {
+  require(file_ != nullptr);
+}
+
+void Sample::add(const RecordedReport& recorded) {
+  const Vec2 place = plane_.to_plane(recorded.report.position);
+  const Cell cell{std::floor(place.x / kCellM), std::floor(place.y / kCellM)};
+  if (recorded.make == make_) {
+    for (int around = 0; around < 9; ++around)
+      visited_[{cell.first + around % 3 - 1, cell.second + around / 3 - 1}] = recorded.arrives;
+    const Duration gap = recorded.arrives - std::exchange(last_arrivals_[recorded.vehicle], recorded.arrives);
+    if (gap > 0s && gap <= kLongestInterval) driven_ += gap;
+  } else if (recorded.arrives - visited_[cell] > 2 * kLongestInterval) {
+    return;
+  }
+  Entry entry{recorded};
+  wire::write_report(recorded.report, entry.packed);
+  const Bytes bytes = encode(entry);
+  const auto size = static_cast<std::uint32_t>(bytes.size());
+  require(std::fwrite(&size, sizeof size, 1, file_.get()) == 1 &&
+          std::fwrite(bytes.data(), size, 1, file_.get()) == 1);
+  bytes_ += sizeof size + size;
+}
+
+void Sample::read(const std::function<void(RecordedReport)>& take) {
+  require(std::fseek(file_.get(), 0, SEEK_SET) == 0);
+  Bytes bytes;
+  for (std::uint32_t size = 0; std::fread(&size, sizeof size, 1, file_.get()) == 1;) {
+    bytes.resize(size);
+    require(std::fread(bytes.data(), size, 1, file_.get()) == 1);
+    Entry entry = decode<Entry>(bytes).value_or(Entry{});
+    require(wire::read_report(entry.packed, entry.recorded.report));
+    take(std::move(entry.recorded));
+  }
+  require(std::feof(file_.get()) != 0);
+}
+
+}  // namespace harborline::proving

@@ -1,0 +1,37 @@
+// One make's reports, and those of the witnesses around them, in a temporary file that has no name.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+
+#include "base/file.h"
+#include "city/plane.h"
+#include "model/report.h"
+
+namespace harborline::proving {
+
+class Sample {
+ public:
+  Sample(Plane plane, std::string make);
+
+  // In order of arrival. It drops another make's report from where none of this one has just been.
+  void add(const RecordedReport& recorded);
+  void read(const std::function<void(RecordedReport)>& take);
+
+  Duration driven() const { return driven_; }  // By the make's vehicles.
+  std::uint64_t bytes() const { return bytes_; }
+
+ private:
+  using Cell = std::pair<int, int>;
+
+  Plane plane_;
+  std::string make_;
+  FileHandle file_;
+  absl::flat_hash_map<Cell, WallTime> visited_;
+  absl::flat_hash_map<std::string, WallTime> last_arrivals_;
+  Duration driven_{};
+  std::uint64_t bytes_ = 0;
+};
+
+}  // namespace harborline::proving
