@@ -50,7 +50,8 @@ def test_a_fleet_on_trial_is_judged_and_has_weight_only_once_admitted(trio, city
     assert "verified" in statuses(log)
     assert convoy.flagged_in(log) == LIARS
     acts = [row["type"] for row in csv.DictReader(trio.run("audit").stdout.splitlines())]
-    signed = [act for act in acts if act not in ("flag", "hold")]
+    assert "recording" in acts
+    signed = [act for act in acts if act not in ("flag", "hold", "recording")]
     assert signed == ["trial", *["enrol"] * 7, "publish", "admit"]
     events = json.loads(trio.run("audit", "--json").stdout)["events"]
     assert "forced" in json.dumps([one for one in events if one["type"] == "admit"])

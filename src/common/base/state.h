@@ -28,7 +28,8 @@ enum class Table : std::uint8_t {
                   // vehicles.
   kAcceptedLoss,  // When an operator last accepted that this state lacks commits.
   kParked,        // Custody: a parked dossier.
-  kLast = kParked,
+  kAccess,        // An operator has recorded or exported some of the region.
+  kLast = kAccess,
 };
 
 struct Key {

@@ -13,6 +13,7 @@
 #include "cluster/enrolment.h"
 #include "cluster/gateway.h"
 #include "cluster/placement.h"
+#include "cluster/role.h"
 #include "trust/sensor_model.h"
 #include "wire/certificate.h"
 #include "wire/messages.h"
@@ -47,6 +48,7 @@ struct Node {
 struct Operator {
   std::string name;
   wire::PublicKey key{};
+  Role role = Role::kAdministrator;
 };
 
 // A change that the authority signed, for the audit.
@@ -59,6 +61,7 @@ struct Act {
   std::string detail;
   // If it brings a node, the StatusReply::starts of those that were then a region's only member.
   std::vector<Instant> sole_members_starts;
+  std::optional<VehicleId> nameless{};  // In place of the name of a vehicle that is erased.
 
   auto operator<=>(const Act&) const = default;
 };

@@ -93,6 +93,7 @@ void write(const Act& act, pb::Act& entry) {
   entry.set_kind(act.kind);
   entry.set_subject(act.subject);
   entry.set_detail(act.detail);
+  if (act.nameless) entry.set_nameless(raw(*act.nameless));
   for (const Instant start : act.sole_members_starts)
     entry.add_sole_members_starts_us(start.time_since_epoch().count());
 }
@@ -103,6 +104,7 @@ Act read(const pb::Act& entry) {
           entry.subject(),       entry.detail()};
   for (const std::int64_t start : entry.sole_members_starts_us())
     act.sole_members_starts.emplace_back(Duration{start});
+  if (entry.has_nameless()) act.nameless = VehicleId{entry.nameless()};
   return act;
 }
 
@@ -124,6 +126,7 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
     pb::Operator& entry = *message.add_operators();
     entry.set_name(each.name);
     entry.set_key(field_of(each.key));
+    entry.set_role(raw(each.role));
   }
   for (const std::vector<NodeId>& preferred : cluster.placement) {
     pb::PreferredNodes& entry = *message.add_placement();
@@ -158,7 +161,8 @@ std::optional<Content> decode_content(ByteView bytes) {
   Cluster cluster{.version = message.version(), .map_generation = message.map_generation()};
   for (const pb::Node& entry : message.nodes()) cluster.nodes.push_back(read(entry));
   for (const pb::Operator& entry : message.operators())
-    cluster.operators.push_back({entry.name(), key_in(entry.key())});
+    cluster.operators.push_back(
+        {entry.name(), key_in(entry.key()), schema::enum_of(entry.role(), Role::kViewer)});
   for (const pb::PreferredNodes& entry : message.placement()) {
     std::vector<NodeId>& preferred = cluster.placement.emplace_back();
     for (const std::uint32_t node : entry.nodes()) preferred.push_back(static_cast<NodeId>(node));

@@ -11,6 +11,7 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "base/replace_file.h"
+#include "cluster/revocations.h"
 
 namespace harborline {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SensorProfile, min_range_m, min_fov_deg, min_sigma_m, max_sigma_m,
@@ -122,6 +123,7 @@ void Registry::adopt(const Cluster& cluster) {
   for (const auto& [id, group] : cluster.trial_groups) spellings_.groups.add(group);
   for (const auto& [id, make] : cluster.trial_makes) spellings_.makes.add(make);
   published_.clear();
+  for (const VehicleId erased : erased_in(cluster)) published_.insert(erased);
   for (const auto& [id, enrolment] : cluster.vehicles) {
     published_.insert(id);
     remember(enrolment);
@@ -136,6 +138,20 @@ Enrolment Registry::enrol(const Enrolment& enrolment) {
   if (auto known = find(id); known && known->name == enrolment.name) return std::move(*known);
   record(enrolment, read_clocks().wall);
   return find(id).value_or(enrolment);
+}
+
+void Registry::blank_out(const std::set<VehicleId>& vehicles) {
+  if (!std::filesystem::exists(path_)) return;
+  std::ifstream in(path_, std::ios::binary);
+  std::fstream out(path_, std::ios::binary | std::ios::in | std::ios::out);
+  std::streamoff offset = 0;
+  for (std::string text; std::getline(in, text); offset += std::ssize(text) + 1) {
+    const auto line = nlohmann::json::parse(text, nullptr, false);
+    if (line.is_object() && vehicles.contains(vehicle_id(line.value("name", ""))))
+      out.seekp(offset) << std::string(text.size(), ' ');
+  }
+  if (!out.flush()) throw Error("{}: can't be written: {}", path_.string(), std::strerror(errno));
+  sync();
 }
 
 void Registry::sync() const {

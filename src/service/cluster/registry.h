@@ -21,13 +21,15 @@ class Registry {
   // It adopts the cluster file.
   Registry(const Directory& directory, const Cluster& cluster);
 
-  // Takes in the cluster file's enrolments and spellings, which outrank the directory's.
+  // Takes in the cluster file's enrolments, erasures and spellings, which outrank the directory's.
   void adopt(const Cluster& cluster);
   // Records the enrolment unless the vehicle is enrolled already, and returns what is on record.
   Enrolment enrol(const Enrolment& enrolment);
   // Records the enrolment, in place of any earlier one of that name. A caller that notes no act for the audit
   // gives the time.
   void record(const Enrolment& enrolment, std::optional<WallTime> unaudited = std::nullopt);
+  // Writes spaces over their lines, so that other processes keep their places in the file.
+  void blank_out(const std::set<VehicleId>& vehicles);
   // Makes all that was recorded survive a power cut.
   void sync() const;
 

@@ -9,13 +9,33 @@ namespace {
 
 using Acts = std::set<Act>;
 
+std::optional<VehicleId> vehicle_of(const Act& act) {
+  if (act.nameless) return act.nameless;
+  if (act.kind == kGatewayWidened || act.kind == kGatewayNarrowed) return vehicle_id(act.detail);
+  if (act.kind == kEnrolled || act.kind == kRekey || act.kind == kVehicleRevoked)
+    return vehicle_id(act.subject);
+  return std::nullopt;
+}
+
+Act without_name(Act act) {
+  act.nameless = vehicle_of(act);
+  if (act.nameless) act.detail.clear();
+  if (act.nameless && act.kind != kGatewayWidened && act.kind != kGatewayNarrowed) act.subject.clear();
+  return act;
+}
+
+bool revokes(const Act& act) {
+  constexpr auto kKinds = std::to_array<std::string_view>(
+      {kRekey, kVehicleRevoked, kVehicleErased, kOperatorRevoked, kRoleSet, kNodeRevoked, kNodeReplaced,
+       kGatewayRevoked, kGatewayNarrowed, kClusterRestored});
+  return contains(kKinds, act.kind);
+}
+
+// Without vehicles' names, so that an act is the same after an erasure as before.
 Acts revoking_acts(const Cluster& cluster) {
-  constexpr std::array<std::string_view, 8> kKinds{kRekey,           kVehicleRevoked, kOperatorRevoked,
-                                                   kNodeRevoked,     kNodeReplaced,   kGatewayRevoked,
-                                                   kGatewayNarrowed, kClusterRestored};
   Acts acts;
   for (const Act& act : cluster.history) {
-    if (contains(kKinds, act.kind)) acts.insert(act);
+    if (revokes(act)) acts.insert(without_name(act));
   }
   return acts;
 }
@@ -23,7 +43,7 @@ Acts revoking_acts(const Cluster& cluster) {
 std::map<VehicleId, Acts> by_vehicle(const Acts& acts) {
   std::map<VehicleId, Acts> found;
   for (const Act& act : acts) {
-    if (act.kind == kRekey || act.kind == kVehicleRevoked) found[vehicle_id(act.subject)].insert(act);
+    if (act.nameless && act.kind != kGatewayNarrowed) found[*act.nameless].insert(act);
   }
   return found;
 }
@@ -47,10 +67,10 @@ void take_gateways(Cluster& cluster, const Cluster& other) {
     if (gateway.is_revoked) cluster.gateways[key] = gateway;
   }
   const Acts known = revoking_acts(cluster);
-  for (const Act& act : other.history) {
-    if (act.kind != kGatewayNarrowed || known.contains(act)) continue;
+  for (const Act& act : revoking_acts(other)) {
+    if (act.kind != kGatewayNarrowed || !act.nameless || known.contains(act)) continue;
     for (auto& [key, gateway] : cluster.gateways) {
-      if (gateway.name == act.subject) gateway.vehicles.erase(vehicle_id(act.detail));
+      if (gateway.name == act.subject) gateway.vehicles.erase(*act.nameless);
     }
   }
 }
@@ -127,13 +147,14 @@ void take_revocations(Cluster& cluster, const Cluster& other) {
     if (node.is_revoked()) cluster.dismissals.try_emplace(node.key);
   }
   const Acts known = revoking_acts(cluster);
-  for (const Act& act : revoking_acts(other)) {
-    if (known.contains(act)) continue;
+  for (const Act& act : other.history) {
+    if (!revokes(act) || known.contains(without_name(act))) continue;
     cluster.history.push_back(act);
-    for (const Operator& each : cluster.operators) {
-      if (act.kind == kOperatorRevoked && each.name == act.subject &&
-          other.operator_with(each.key) == nullptr)
-        cluster.dismissals.try_emplace(each.key);
+    for (Operator& each : cluster.operators) {
+      if (each.name != act.subject) continue;
+      const Operator* there = other.operator_with(each.key);
+      if (act.kind == kOperatorRevoked && there == nullptr) cluster.dismissals.try_emplace(each.key);
+      if (act.kind == kRoleSet && there != nullptr) each.role = std::max(each.role, there->role);
     }
   }
   const std::vector<NodeId> before = cluster.active_nodes();
@@ -142,6 +163,27 @@ void take_revocations(Cluster& cluster, const Cluster& other) {
   shut_out_dismissed(cluster);
   if (const auto left = cluster.active_nodes(); !left.empty() && left != before) cluster.place_regions();
   std::ranges::stable_sort(cluster.history, {}, &Act::version);
+  forget_erased(cluster);
+}
+
+std::set<VehicleId> erased_in(const Cluster& cluster) {
+  std::set<VehicleId> erased;
+  for (const Act& act : cluster.history) {
+    if (act.kind == kVehicleErased && act.nameless) erased.insert(*act.nameless);
+    if (act.kind == kRekey) erased.erase(vehicle_id(act.subject));
+  }
+  return erased;
+}
+
+void forget_erased(Cluster& cluster) {
+  const std::set<VehicleId> erased = erased_in(cluster);
+  for (const VehicleId vehicle : erased) {
+    cluster.vehicles.erase(vehicle);
+    for (auto& [key, gateway] : cluster.gateways) gateway.vehicles.erase(vehicle);
+  }
+  for (Act& act : cluster.history) {
+    if (const auto vehicle = vehicle_of(act); vehicle && erased.contains(*vehicle)) act = without_name(act);
+  }
 }
 
 }  // namespace harborline::cluster

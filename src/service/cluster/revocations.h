@@ -7,9 +7,11 @@
 
 namespace harborline::cluster {
 
+inline constexpr const char* kEnrolled = "enrol";
+inline constexpr const char* kGatewayWidened = "gateway_widened";  // Its detail is the vehicle.
 inline constexpr const char* kNodeAdded = "node_added";
 inline constexpr const char* kNodeRestored = "node_restored";
-// The kinds of act that shut out a key.
+// The kinds of act that shut out a key, or take powers from it.
 inline constexpr const char* kRekey = "rekey";
 inline constexpr const char* kVehicleRevoked = "vehicle_revoked";
 inline constexpr const char* kOperatorRevoked = "operator_revoked";
@@ -19,6 +21,13 @@ inline constexpr const char* kGatewayNarrowed =
 inline constexpr const char* kNodeRevoked = "node_revoked";
 inline constexpr const char* kNodeReplaced = "node_replaced";
 inline constexpr const char* kClusterRestored = "cluster_restored";
+inline constexpr const char* kVehicleErased = "vehicle_erased";
+inline constexpr const char* kRoleSet = "role_set";
+
+// Those that no rekeying has admitted since.
+std::set<VehicleId> erased_in(const Cluster& cluster);
+// Takes out their enrolments, and their names from the history.
+void forget_erased(Cluster& cluster);
 
 // And knows its nodes, as it does if it descends from `other`.
 bool has_revocations_of(const Cluster& cluster, const Cluster& other);

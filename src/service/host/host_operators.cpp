@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "base/overloaded.h"
+#include "host/erasure.h"
 #include "host/host.h"
 #include "host/record_pages.h"
 #include "host/signed_vouch.h"
@@ -31,8 +32,8 @@ void greet_quiet_members(Context& context, const StatusReply& status) {
   }
 }
 
-// A flag or an event never changes, so what names it stands for all of it. A count of changes would repeat
-// after a restore.
+// A flag or an event changes only by losing an erased witness, so little of it stands for all. A count of
+// changes would repeat after a restore.
 std::uint64_t revision_of(const region::Archive& archive) {
   std::uint64_t revision = 0;
   const auto add = [&](auto... parts) {
@@ -40,7 +41,7 @@ std::uint64_t revision_of(const region::Archive& archive) {
     revision = XXH3_64bits_withSeed(words.data(), sizeof(words), revision);
   };
   for (const FlagRecord& flag : archive.flags())
-    add(flag.vehicle, flag.serial, flag.time.time_since_epoch().count());
+    add(flag.vehicle, flag.serial, flag.time.time_since_epoch().count(), flag.witnessed_by.size());
   for (const FlagEvent& event : archive.events())
     add(event.vehicle, event.serial, event.time.time_since_epoch().count(), event.kind);
   for (const auto& [vehicle, outcomes] : archive.outcomes()) {
@@ -59,6 +60,7 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                     context_.cluster->key_of_operator(operator_name)};
   std::visit(Overloaded{
                  [&](const Subscribe& wanted) {
+                   accesses_.subscribe(session, operator_name, wanted, now);
                    feed_.subscribe(session, request.id, wanted);
                    feed_.mark(session, vitals_.uptime(now.mono), now.mono);
                    for (const auto& [region, leadership] : leaderships_)
@@ -69,8 +71,14 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                    report_status(asker, now);
                  },
                  [&](const AskFlags& question) { report_flags(asker, question, now.mono); },
-                 [&](const AskEvidence& question) { report_evidence(asker, question); },
+                 [&](const AskEvidence& question) {
+                   accesses_.note(question.region, operator_name, Access::Kind::kEvidence, now);
+                   report_evidence(asker, question);
+                 },
                  [&](const AskRecords& question) {
+                   const bool is_audit = question.part == AskRecords::Part::kAccesses;
+                   accesses_.note(question.region, operator_name,
+                                  is_audit ? Access::Kind::kAudit : Access::Kind::kBackup, now);
                    if (context_.lane.has(question.region))
                      feed_.reply(asker, read_page(registers_, question, now.mono));
                  },
@@ -89,13 +97,18 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                            order.seen, now);
                  },
                  [&](const RestartNode&) { feed_.reply(asker, Done{"restarting"}); },
+                 [&](const Erase& order) { erase(asker, order, now); },
+                 [](const ScrubFiles&) {},
                  [&](const Vouch& order) { vouch(asker, operator_name, order, now); },
              },
              request.body);
   follow_registers(now);
 }
 
-void Host::on_session_closed(SessionId session) { feed_.unsubscribe(session); }
+void Host::on_session_closed(SessionId session) {
+  feed_.unsubscribe(session);
+  accesses_.unsubscribe(session);
+}
 
 std::vector<Rollback> Host::rollbacks(WallTime now) const {
   std::vector<Rollback> found;
@@ -178,6 +191,25 @@ void Host::inquire(const Asker& asker, VehicleId vehicle, const std::optional<Fl
   }
   router_.send(home, mail_message(kNoRegion, {}, region::inquiry(vehicle, encode(asker), order, seen)),
                Delivery::kOrdered, now.mono);
+}
+
+void Host::erase(const Asker& asker, const Erase& order, Now now) {
+  const RegionId home = custody::home_of(order.vehicle, context_.cluster->city->region_count());
+  if (!context_.lane.has(order.region == kNoRegion ? home : order.region)) return;
+  if (order.region == kNoRegion) {
+    router_.send(home, mail_message(kNoRegion, {}, region::order_to_strip(order.vehicle, encode(asker))),
+                 Delivery::kOrdered, now.mono);
+    return;
+  }
+  Leadership* leadership = leadership_of(order.region);
+  if (leadership == nullptr) return feed_.reply(asker, Failed{"this node does not lead the region"});
+  const State& state = registers_.state(order.region);
+  Changes changes = erasure_of(order.vehicle, state);
+  if (changes.empty() && !has_unstripped(order.vehicle, state)) return feed_.reply(asker, Done{});
+  region::Archive& archive = leadership->region().amend_archive(now.mono);
+  archive.carry(std::move(changes));
+  archive.forget(order.vehicle);
+  feed_.reply(asker, Failed{"the vehicle is still in its state"});
 }
 
 void Host::vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now) {

@@ -281,6 +281,10 @@ std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request&
       return AskStatus{};
     case operators::Request::kRestartNode:
       return RestartNode{};
+    case operators::Request::kErase:
+      return Erase{VehicleId{message.erase().vehicle()}, region_in(message.erase())};
+    case operators::Request::kScrubFiles:
+      return ScrubFiles{};
     case operators::Request::kAskFlags:
       return question_in(message.ask_flags());
     case operators::Request::kAskRecords:
@@ -350,6 +354,10 @@ Bytes serialize_request(const OperatorRequest& request) {
                  [&](const Subscribe& wanted) { put(wanted, out.mutable_subscribe()); },
                  [&](const AskStatus&) { out.mutable_ask_status(); },
                  [&](const RestartNode&) { out.mutable_restart_node(); },
+                 [&](const Erase& order) {
+                   put({order.region, order.vehicle}, out.mutable_erase());
+                 },
+                 [&](const ScrubFiles&) { out.mutable_scrub_files(); },
                  [&](const AskFlags& question) { put(question, out.mutable_ask_flags()); },
                  [&](const AskRecords& question) { put(question, out.mutable_ask_records()); },
                  [&](const AskEvidence& ask) {

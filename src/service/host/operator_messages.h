@@ -76,7 +76,7 @@ struct RestartNode {};
 
 // For a page of a region's record, from its leader. Nearly all ids are vehicles'.
 struct AskRecords {
-  enum class Part : std::uint8_t { kDossiers, kArchive, kArchiveKeys, kLast = kArchiveKeys };
+  enum class Part : std::uint8_t { kDossiers, kArchive, kArchiveKeys, kAccesses, kLast = kAccesses };
 
   RegionId region{};
   Part part{};
@@ -84,14 +84,36 @@ struct AskRecords {
   std::uint64_t last = UINT64_MAX;
 };
 
+// For a vehicle that the cluster file has erased. With no region, any node has its dossier stripped, and
+// answers with that. A region's leader takes out the rest, and answers Done once it finds nothing.
+struct Erase {
+  VehicleId vehicle{};
+  RegionId region = kNoRegion;
+};
+
+// Answered once the node's files have nothing that its replicas no longer have.
+struct ScrubFiles {};
+
 // Why an order may not give this reason, if it may not.
 std::optional<std::string> fault_in_reason(const std::string& reason);
 
+using RequestBody = std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags,
+                                 HoldFlag, Vouch, RestartNode, AskRecords, Erase, ScrubFiles>;
+
 struct OperatorRequest {
   std::uint64_t id = 0;
-  std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags, HoldFlag, Vouch,
-               RestartNode, AskRecords>
-      body;
+  RequestBody body;
+};
+
+// The value of a Table::kAccess key, whose id is its minute.
+struct Access {
+  enum class Kind : std::uint8_t { kRecording, kEvidence, kAudit, kBackup };  // These numbers are stored.
+
+  WallTime time;
+  std::string by;
+  Kind kind{};
+
+  void fields(auto& io) { io(time, by, kind); }
 };
 
 // Someone knew of a later state than a region had, so disks have lost records.

@@ -10,7 +10,8 @@ constexpr std::size_t kPageBytes = 32 << 10;
 constexpr std::size_t kReadAhead = 64;
 
 constexpr std::array kDossierTables{Table::kHome, Table::kParked, Table::kHeld, Table::kDossier};
-constexpr std::array kArchiveTables{Table::kFlag, Table::kClearance, Table::kOutcomes, Table::kVouch};
+constexpr std::array kArchiveTables{Table::kFlag, Table::kClearance, Table::kOutcomes, Table::kVouch,
+                                    Table::kAccess};
 
 std::optional<std::uint64_t> first_id_from(std::uint64_t id, std::span<const Table> tables,
                                            const State& state) {
@@ -37,10 +38,12 @@ ReplyBody read_page(replica::Registers& registers, const AskRecords& question, I
   const std::optional<Epoch> epoch = registers.leading(region);
   if (!epoch) return Failed{"this node does not lead the region"};
   const State& state = registers.state(region);
-  if (state.contains({Table::kLoss})) return Failed{"it has lost records: see `harborline status`"};
-
   const bool wants_dossiers = question.part == AskRecords::Part::kDossiers;
-  const auto tables = wants_dossiers ? std::span<const Table>(kDossierTables) : kArchiveTables;
+  if (wants_dossiers && state.contains({Table::kLoss}))
+    return Failed{"it has lost records: see `harborline status`"};
+
+  auto tables = wants_dossiers ? std::span<const Table>(kDossierTables) : kArchiveTables;
+  if (question.part == AskRecords::Part::kAccesses) tables = tables.last(1);
   RecordPage page{*epoch, now, registers.last_commit_started(region)};
   std::size_t bytes = 0;
   for (auto id = first_id_from(question.first, tables, state); id && *id <= question.last;

@@ -64,6 +64,8 @@ class OperatorClient {
   bool is_shut_out();
   // Throws Error if so.
   void require_accepted();
+  // Throws Error if nodes would refuse this to its operator.
+  void require_allowed(const Question& question);
   // Throws Error unless some node answers within a few seconds.
   void require_any_node();
   // ask_all(AskStatus), with each node's lanes joined.

@@ -98,6 +98,13 @@ void DiskThread::read(std::size_t lane, const replica::DiskRead& read) {
   changed_.notify_one();
 }
 
+void DiskThread::scrub(OnScrubbed on_scrubbed) {
+  const std::lock_guard lock(mutex_);
+  if (!counters_.failure.empty()) return on_scrubbed("its disk has failed");
+  scrubs_.push_back(std::move(on_scrubbed));
+  changed_.notify_one();
+}
+
 void DiskThread::watch() {
   std::unique_lock lock(mutex_);
   const bool hung = watches_of_this_sync_ && ++*watches_of_this_sync_ > kMaxWatchesOfOneSync;
@@ -150,7 +157,8 @@ bool DiskThread::commit_next(const std::stop_token& stop) {
   std::unique_lock lock(mutex_);
   watches_of_this_sync_.reset();
   changed_.wait(lock, stop, [&] {
-    return !pending_.writes.empty() || !reads_.empty() || is_untidy || !counters_.failure.empty();
+    return !pending_.writes.empty() || !reads_.empty() || !scrubs_.empty() || is_untidy ||
+           !counters_.failure.empty();
   });
   const auto has_gathered = [this] { return gathering_.ends() <= read_clocks().mono; };
   if (!has_gathered()) changed_.wait_for(lock, stop, gathering_.ends() - read_clocks().mono, has_gathered);
@@ -158,13 +166,28 @@ bool DiskThread::commit_next(const std::stop_token& stop) {
   gathering_.close();
   const Batch batch = std::exchange(pending_, {});
   const Reads reads = std::exchange(reads_, {});
+  std::vector<OnScrubbed> scrubs = std::exchange(scrubs_, {});
   watches_of_this_sync_ = 0;
   lock.unlock();
 
   if (!batch.writes.empty()) commit(batch);
   answer(reads);
   if (is_untidy) store_->tidy();
+  follow_scrub(std::move(scrubs));
   return true;
+}
+
+// What was set aside may be the last copy of something, so only an operator removes it.
+void DiskThread::follow_scrub(std::vector<OnScrubbed> asked) {
+  if (!asked.empty()) store_->begin_scrub();
+  std::ranges::move(asked, std::back_inserter(scrubs_under_way_));
+  if (scrubs_under_way_.empty() || store_->is_scrubbing()) return;
+  std::string failure;
+  for (const auto& entry : std::filesystem::directory_iterator(folder_)) {
+    if (entry.is_directory())
+      failure = fmt::format("remove the folders in {}, which have old data", folder_.string());
+  }
+  for (const OnScrubbed& on_scrubbed : std::exchange(scrubs_under_way_, {})) on_scrubbed(failure);
 }
 
 void DiskThread::commit(const Batch& batch) {

@@ -39,6 +39,10 @@ class DiskThread {
   void start(Handlers handlers);
   void submit(std::size_t lane, std::vector<replica::DiskWrite> writes);
   void read(std::size_t lane, const replica::DiskRead& read);
+  // Calls back, on its own thread, once no file has what the writes so far have replaced, or with why one
+  // may.
+  using OnScrubbed = std::function<void(const std::string& failure)>;
+  void scrub(OnScrubbed on_scrubbed);
   // For every write that is submitted after this.
   void use_format(Format format) { format_ = format; }
   // Gives up on a sync that hangs. Call it once a second.
@@ -60,6 +64,7 @@ class DiskThread {
   bool commit_next(const std::stop_token& stop);
   void commit(const Batch& batch);
   void answer(const Reads& reads);
+  void follow_scrub(std::vector<OnScrubbed> asked);
   void wait_until_mended(const std::stop_token& stop);
   bool probe() const;
   void fail(const std::string& cause);
@@ -69,12 +74,14 @@ class DiskThread {
   std::string unreadable_;  // Why there is no store.
   Handlers handlers_;
   std::atomic<Format> format_{};
+  std::vector<OnScrubbed> scrubs_under_way_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
   Batch pending_;
   Gathering gathering_;
   Reads reads_;
+  std::vector<OnScrubbed> scrubs_;
   std::optional<int> watches_of_this_sync_;  // Empty between syncs.
   DiskCounters counters_;
 

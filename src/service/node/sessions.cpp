@@ -1,5 +1,7 @@
 #include "node/sessions.h"
 
+#include "host/permissions.h"
+
 namespace harborline::node {
 namespace {
 
@@ -19,11 +21,13 @@ void Sessions::admit(const std::string& operator_name, link::Admitted caller) {
   if (sessions_.size() == kMaxSessions) return;
   // Random, so that a reply meant for a session before a restart reaches none after it.
   const host::SessionId id{wire::random_number()};
-  const auto on_message = [this, id, operator_name](link::Connection& connection,
-                                                    const link::Message& message) {
+  const auto on_message = [this, id, operator_name, key = caller.hello.caller](link::Connection& connection,
+                                                                               const link::Message& message) {
     if (message.kind != link::MessageKind::kPayload) {
       exchange_.hear(connection, message);
     } else if (const auto request = host::parse_request(message.body)) {
+      if (const auto objection = host::objection_to(request->body, key, *file_.cluster))
+        return answer_later(id, request->id)(*objection);
       handlers_.on_request(id, operator_name, *request);
     } else {
       connection.abort("it sent a malformed request");
@@ -36,7 +40,7 @@ void Sessions::admit(const std::string& operator_name, link::Admitted caller) {
   const auto connection =
       std::make_shared<link::Connection>(std::move(caller.socket), caller.agreement, link::kWithOperators,
                                          link::Connection::Handlers{on_message, on_closed});
-  sessions_[id] = {caller.hello.caller, connection};
+  sessions_[id] = {caller.hello.caller, file_.cluster->operator_with(caller.hello.caller)->role, connection};
   connection->start();
   exchange_.announce(*connection, handlers_.is_file_stored());
 }
@@ -61,8 +65,11 @@ void Sessions::dismiss(link::Admitted caller) {
 
 void Sessions::cluster_changed() {
   for (const auto& [id, session] : sessions_) {
-    if (file_.cluster->operator_with(session.key) == nullptr)
+    if (const cluster::Operator* person = file_.cluster->operator_with(session.key); person == nullptr) {
       link::dismiss(*session.connection, session.key, *file_.cluster);
+    } else if (person->role != session.role) {
+      abort(id);  // It must ask for its subscription again.
+    }
   }
   exchange_.own_changed();
   announce();
@@ -78,6 +85,17 @@ void Sessions::abort(host::SessionId session) {
     if (const auto found = sessions_.find(session); found != sessions_.end())
       found->second.connection->abort("a reply to it was lost");
   });
+}
+
+std::function<void(const std::string&)> Sessions::answer_later(host::SessionId session,
+                                                               std::uint64_t request) {
+  return [this, session, request](const std::string& failure) {
+    host::OperatorReply reply{.id = request, .body = host::Done{}};
+    if (!failure.empty()) reply.body = host::Failed{failure};
+    asio::post(io_, [this, session, bytes = host::serialize_reply(reply)] {
+      send({session, host::Delivery::kOrdered}, bytes);
+    });
+  };
 }
 
 void Sessions::send(const ReplyLabel& label, ByteView reply) {

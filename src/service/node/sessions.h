@@ -16,6 +16,7 @@ struct ReplyLabel {
 };
 
 // Operators' connections. They are on the node's main thread, so that sealing the feed delays no scene.
+// A request goes no further than this unless its operator's role allows it.
 class Sessions {
  public:
   struct Handlers {
@@ -38,6 +39,9 @@ class Sessions {
   void announce();
   // Safe from any thread.
   void abort(host::SessionId session);
+  // For an order that the node itself carries out. Any thread may call the result, with why it failed or
+  // nothing.
+  std::function<void(const std::string&)> answer_later(host::SessionId session, std::uint64_t request);
 
   Mailbox<ReplyLabel>& replies() { return replies_; }
   // Safe from any thread.
@@ -46,6 +50,7 @@ class Sessions {
  private:
   struct Session {
     wire::PublicKey key;
+    cluster::Role role;
     std::shared_ptr<link::Connection> connection;
   };
 

@@ -23,6 +23,7 @@ constexpr const char* kSetUp = R"(
   PRAGMA locking_mode = EXCLUSIVE;
   PRAGMA journal_mode = WAL;
   PRAGMA synchronous = FULL;
+  PRAGMA secure_delete = ON;
   CREATE TABLE IF NOT EXISTS parked(region INTEGER, vehicle INTEGER, value BLOB, UNIQUE(region, vehicle));
 )";
 
@@ -162,6 +163,12 @@ std::optional<RegionId> Shelf::void_region(const Logged& logged) const {
 
 bool Shelf::needs_tidying(const Logged& logged) const {
   return void_region(logged) || backlog(logged) >= kFewestRows;
+}
+
+bool Shelf::scrub(const Logged& logged) {
+  if (void_region(logged) || backlog(logged) > 0) return false;
+  database_.execute("PRAGMA wal_checkpoint(TRUNCATE)");
+  return true;
 }
 
 std::vector<replica::DiskWrite> Shelf::tidy(const Logged& logged) {

@@ -31,6 +31,8 @@ class Shelf {
   bool needs_tidying(const Logged& logged) const;
   // Takes a few of those, and returns the writes that drop them from the log.
   std::vector<replica::DiskWrite> tidy(const Logged& logged);
+  // Leaves no old row in its files. False, doing nothing, until `tidy` has taken every change.
+  bool scrub(const Logged& logged);
 
  private:
   Bytes find(const replica::StoredReplica& logged, const Key& key);

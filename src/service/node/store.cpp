@@ -125,7 +125,15 @@ void Store::keep_superseded(std::span<const replica::DiskWrite> writes) {
 }
 
 void Store::tidy() {
-  if (const auto writes = shelf_.tidy(log_.replicas()); !writes.empty()) log_.append(writes);
+  if (scrubs_shelf_ || !log_scrub_ || shelf_.needs_tidying(log_.replicas())) {
+    if (const auto writes = shelf_.tidy(log_.replicas()); !writes.empty()) log_.append(writes);
+  } else if (log_.go_on_with(*log_scrub_)) {
+    log_scrub_.reset();
+  }
+  if (scrubs_shelf_ && shelf_.scrub(log_.replicas())) {
+    scrubs_shelf_ = false;
+    log_scrub_ = RecordLog::Scrub{};
+  }
 }
 
 // The label changes first, so that no program takes entries that it can't read for damage.

@@ -36,8 +36,11 @@ class Store {
   void commit(std::span<const replica::DiskWrite> writes);
   Changes read(const replica::DiskRead& read) { return shelf_.read(read, log_.replicas()); }
   // Work that no commit waits for. Each call of `tidy` does a few milliseconds of it.
-  bool needs_tidying() const { return shelf_.needs_tidying(log_.replicas()); }
+  bool needs_tidying() const { return is_scrubbing() || shelf_.needs_tidying(log_.replicas()); }
   void tidy();
+  // Adds to that work: writing over all that the commits so far have replaced or erased.
+  void begin_scrub() { scrubs_shelf_ = true; }
+  bool is_scrubbing() const { return scrubs_shelf_ || log_scrub_; }
   // Writes in this format from now on, unless it does in a later one already.
   void use_format(Format format);
 
@@ -53,6 +56,8 @@ class Store {
   RecordLog log_;
   Shelf shelf_;
   std::vector<replica::StoredReplica> loaded_;
+  bool scrubs_shelf_ = false;
+  std::optional<RecordLog::Scrub> log_scrub_;
 };
 
 }  // namespace harborline::node

@@ -124,7 +124,21 @@ void Archive::sweep(const IsClosed& shows_closed, Changes& out) {
     std::erase_if(flags_, [&](const FlagRecord& flag) { return dropped.contains(key_of(flag)); });
 }
 
+void Archive::drop_forgotten() {
+  for (const VehicleId vehicle : std::exchange(to_forget_, {})) {
+    std::erase_if(flags_, [=](const FlagRecord& flag) { return flag.vehicle == vehicle; });
+    for (FlagRecord& flag : flags_) std::erase(flag.witnessed_by, vehicle);
+    std::erase_if(events_, [=](const FlagEvent& event) { return event.vehicle == vehicle; });
+    const auto is_own = [=](const Key& key) { return key.id == raw(vehicle); };
+    std::erase_if(event_keys_, is_own);
+    std::erase_if(clips_, is_own);
+    outcomes_.erase(vehicle);
+  }
+}
+
 void Archive::prepare_sync(const IsClosed& shows_closed, Changes& out) {
+  std::ranges::move(std::exchange(carried_, {}), std::back_inserter(out));
+  drop_forgotten();
   if (has_news_ || ++syncs_unswept_ == kSyncsBetweenSweeps) sweep(shows_closed, out);
   for (FlagEvidence& evidence : std::exchange(new_flags_, {})) {
     out.push_back({key_of(evidence.flag), schema::stored(evidence)});

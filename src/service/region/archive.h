@@ -35,6 +35,10 @@ class Archive {
 
   void add(FlagEvidence evidence) { new_flags_.push_back(std::move(evidence)); }
   void add(FlagEvent event) { new_events_.push_back(std::move(event)); }
+  // Other changes of the state, which go with the next sync.
+  void carry(Changes changes) { std::ranges::move(changes, std::back_inserter(carried_)); }
+  // Those changes erase this vehicle.
+  void forget(VehicleId vehicle) { to_forget_.insert(vehicle); }
 
   // Whether a flag's dossier is at hand, and shows it closed. That may have happened in any region.
   using IsClosed = std::function<bool(const FlagRecord&)>;
@@ -53,6 +57,7 @@ class Archive {
  private:
   Key new_key_for(const FlagEvent& event) const;
   void keep_outcome(const FlagEvent& event, Changes& out);
+  void drop_forgotten();
   void sweep(const IsClosed& shows_closed, Changes& out);
 
   std::deque<FlagRecord> flags_;
@@ -66,6 +71,8 @@ class Archive {
   std::vector<FlagEvent> proposed_events_;
   std::vector<FlagEvidence> new_flags_;
   std::vector<FlagEvent> new_events_;
+  Changes carried_;
+  std::set<VehicleId> to_forget_;
 };
 
 }  // namespace harborline::region

@@ -2,6 +2,7 @@
 #include "base/codec.h"
 #include "base/error.h"
 #include "model/incarnation.h"
+#include "region/erasure.h"
 #include "region/region.h"
 #include "schema/records.h"
 #include "trust/bearings.h"
@@ -23,18 +24,35 @@ constexpr Duration kStillHereFor = 250ms;
 // Two reports that came moments apart were measured within this, whatever their dates say.
 constexpr Duration kFarthestApart = 2 * kOldestReport;
 
+pb::Inquiry& inquiry_in(pb::Envelope& envelope, VehicleId vehicle, ByteView return_address) {
+  envelope.mutable_for_holder()->set_vehicle(raw(vehicle));
+  pb::Inquiry& inquiry = *envelope.mutable_for_holder()->mutable_inquiry();
+  inquiry.set_return_address(schema::field_of(return_address));
+  return inquiry;
+}
+
 }  // namespace
 
 Bytes inquiry(VehicleId vehicle, ByteView return_address, const std::optional<FlagEvent>& order,
               const trust::Seen& seen) {
   pb::Envelope envelope;
-  envelope.mutable_for_holder()->set_vehicle(raw(vehicle));
-  pb::Inquiry& inquiry = *envelope.mutable_for_holder()->mutable_inquiry();
-  inquiry.set_return_address(schema::field_of(return_address));
+  pb::Inquiry& inquiry = inquiry_in(envelope, vehicle, return_address);
   if (order) *inquiry.mutable_order() = schema::to_message(*order);
   inquiry.set_seen(schema::field_of(encode(seen)));
   inquiry.set_brings_flag(seen.lost.has_value());
   return schema::serialize(envelope);
+}
+
+Bytes order_to_strip(VehicleId vehicle, ByteView return_address) {
+  pb::Envelope envelope;
+  inquiry_in(envelope, vehicle, return_address).set_strips(true);
+  return schema::serialize(envelope);
+}
+
+Archive& Region::amend_archive(Instant now) {
+  wake(now);
+  sync_now_ = true;
+  return archive_;
 }
 
 void Region::send_stray(const fusion::Arrival& arrival, std::optional<RegionId> likely_holder, Now now) {
@@ -168,6 +186,10 @@ void Region::open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Held* h
   const ByteView address = schema::bytes_in(inquiry.return_address());
   Finding finding{.return_address = {address.begin(), address.end()}};
   if (held != nullptr) held->last_report = now;
+  if (held != nullptr && inquiry.strips()) {
+    strip(held->amend());
+    engine_.close(vehicle);
+  }
   if (inquiry.has_order()) {
     finding.refusal = held != nullptr ? carry_out(inquiry, *held) : "the vehicle has no open flag";
   }

@@ -1,4 +1,4 @@
 find_library(csv_library csv REQUIRED)
 find_package(simdjson REQUIRED)
 
-harborline_library(admin TBB::tbb hl_node simdjson::simdjson ${csv_library})
+harborline_library(admin TBB::tbb hl_node absl::time simdjson::simdjson ${csv_library})

@@ -119,7 +119,7 @@ Enrolled enrol(const cluster::Directory& directory, const std::vector<Applicatio
     if (known == enrolment && next.draft().vehicles.contains(id)) continue;
     (known && known != enrolment ? any_changed : any_new) = true;
     next.draft().vehicles[id] = enrolment;
-    next.note(kEnrolled, enrolment.name, description_of(enrolment));
+    next.note(cluster::kEnrolled, enrolment.name, description_of(enrolment));
   }
   std::filesystem::create_directories(folder);
   // A newcomer's certificate says all that a node needs, so with too few nodes in reach its listing can wait

@@ -7,8 +7,17 @@
 #include "wire/key_file.h"
 
 namespace harborline::admin {
+namespace {
 
-Published add_operator(const cluster::Directory& directory, const std::string& name,
+auto operator_named(cluster::Cluster& cluster, const std::string& name) {
+  const auto found = std::ranges::find(cluster.operators, name, &cluster::Operator::name);
+  if (found == cluster.operators.end()) throw Error("the cluster has no operator named \"{}\"", name);
+  return found;
+}
+
+}  // namespace
+
+Published add_operator(const cluster::Directory& directory, const std::string& name, cluster::Role role,
                        const cluster::Directory& home) {
   require_plain_name(name);
   Publication next(directory);
@@ -30,8 +39,8 @@ Published add_operator(const cluster::Directory& directory, const std::string& n
     std::filesystem::create_directories(aside.root());
     const cluster::MemberKey key{{wire::random_seed()}, draft.authority};
     aside.write_operator_key(key);
-    draft.operators.push_back({name, key.secret.public_key()});
-    next.note("operator_added", name);
+    draft.operators.push_back({name, key.secret.public_key(), role});
+    next.note("operator_added", name, cluster::kRoleNames.at(raw(role)));
   }
   Published published = next.publish();
   const bool is_own = std::filesystem::equivalent(home.root(), directory.root());
@@ -49,10 +58,14 @@ Published add_operator(const cluster::Directory& directory, const std::string& n
   return published;
 }
 
+void set_role(Publication& next, const std::string& name, cluster::Role role) {
+  operator_named(next.draft(), name)->role = role;
+  next.note(cluster::kRoleSet, name, cluster::kRoleNames.at(raw(role)));
+}
+
 void revoke_operator(Publication& next, const std::string& name) {
   cluster::Cluster& draft = next.draft();
-  const auto revoked = std::ranges::find(draft.operators, name, &cluster::Operator::name);
-  if (revoked == draft.operators.end()) throw Error("the cluster has no operator named \"{}\"", name);
+  const auto revoked = operator_named(draft, name);
   draft.dismissals.try_emplace(revoked->key);
   draft.operators.erase(revoked);
   if (draft.operator_with(next.directory().operator_key().secret.public_key()) == nullptr)

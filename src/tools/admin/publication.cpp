@@ -165,7 +165,7 @@ void Publication::list_vehicles() {
   for (const auto& [id, enrolment] : recorded) {
     const auto time = registry_.enrolled_unaudited_at(id);
     if (!draft_.vehicles.try_emplace(id, enrolment).second || !time) continue;
-    note(kEnrolled, enrolment.name, description_of(enrolment)).time = *time;
+    note(cluster::kEnrolled, enrolment.name, description_of(enrolment)).time = *time;
   }
   const cluster::Issuer issuer(authority_, before_.cluster);
   for (const auto& [id, enrolment] : draft_.vehicles) {

@@ -77,7 +77,6 @@ class Publication {
 };
 
 // An enrolment in the audit.
-inline constexpr const char* kEnrolled = "enrol";
 std::string description_of(const cluster::Enrolment& enrolment);
 
 // A model is found by its make's id, which only the enrolled spelling is sure to give.

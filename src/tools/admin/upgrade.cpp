@@ -45,6 +45,7 @@ void end_and_start(const cluster::Directory& directory, link::OperatorClient& cl
     if (node::is_local(node) && std::filesystem::exists(folder.key_path())) {
       unsupervised.push_back(folder);
     } else {
+      client.require_allowed(host::RestartNode{});
       client.ask(node.id, host::RestartNode{}, kOrderTimeout);
     }
   }

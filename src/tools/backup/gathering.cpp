@@ -2,7 +2,7 @@
 // vehicle is taken as it was at a moment of its own, which is when its dossier was read.
 #include "backup/gathering.h"
 
-#include "backup/side_by_side.h"
+#include "admin/side_by_side.h"
 #include "base/error.h"
 #include "region/holdings.h"
 #include "schema/message.h"
@@ -51,7 +51,8 @@ class Gatherer {
   };
 
   void in_each_region(const std::function<void(RegionId)>& job) {
-    side_by_side(archives_.size(), kAtOnce, [&](std::size_t index) { job(static_cast<RegionId>(index)); });
+    admin::side_by_side(archives_.size(), kAtOnce,
+                        [&](std::size_t index) { job(static_cast<RegionId>(index)); });
   }
 
   void read_archive(RegionId region, std::uint64_t first, std::uint64_t last) {
@@ -88,7 +89,7 @@ class Gatherer {
   }
 
   void ask_holders(const std::vector<VehicleId>& vehicles) {
-    side_by_side(vehicles.size(), kAtOnce, [&](std::size_t index) {
+    admin::side_by_side(vehicles.size(), kAtOnce, [&](std::size_t index) {
       Bytes dossier = source_.dossier(vehicles[index]);
       const std::scoped_lock lock(mutex_);
       copies_[vehicles[index]].dossier = std::move(dossier);
@@ -106,7 +107,8 @@ class Gatherer {
                                             std::back_inserter(differing), archive.value_comp());
       std::set<VehicleId> here;
       for (const auto& [key, value] : differing) {
-        if (!only || only->contains(VehicleId{key.id})) here.insert(VehicleId{key.id});
+        if (key.table != Table::kAccess && (!only || only->contains(VehicleId{key.id})))
+          here.insert(VehicleId{key.id});
       }
       for (const VehicleId vehicle : here) read_archive(region, raw(vehicle), raw(vehicle));
       const std::scoped_lock lock(mutex_);

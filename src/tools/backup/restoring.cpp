@@ -2,15 +2,17 @@
 
 #include "admin/founding.h"
 #include "admin/membership.h"
-#include "backup/side_by_side.h"
+#include "admin/side_by_side.h"
 #include "base/cores.h"
 #include "base/replace_file.h"
 #include "base/utc.h"
 #include "binding/ledger.h"
 #include "cluster/revocations.h"
 #include "custody/custody.h"
+#include "host/erasure.h"
 #include "model/incarnation.h"
 #include "region/archive.h"
+#include "region/erasure.h"
 #include "region/format.h"
 #include "region/frame_number.h"
 #include "schema/message.h"
@@ -61,13 +63,21 @@ Bytes with_flags_held(VehicleId vehicle, const Bytes& stored, WallTime now, regi
   return trust::stored(dossier);
 }
 
+Bytes stripped(const Bytes& stored) {
+  trust::Dossier dossier = trust::read_dossier(stored).value_or(trust::Dossier{});
+  region::strip(dossier);
+  return trust::stored(dossier);
+}
+
 // Every dossier is parked at its home, so no transfer is under way, and no two regions have to agree.
-admin::FirstRecords first_records(const Backup& backup, Epoch epoch, WallTime now) {
+admin::FirstRecords first_records(const Backup& backup, const cluster::Cluster& cluster, WallTime now) {
+  const std::set<VehicleId> erased = cluster::erased_in(cluster);
   std::vector<Changes> records(backup.archives.size());
   std::vector<region::Archive> archives;
   for (std::size_t index = 0; index < records.size(); ++index) {
-    const Entries& archive = backup.archives[index];
-    archives.emplace_back(State(archive.begin(), archive.end()));
+    State archive(backup.archives[index].begin(), backup.archives[index].end());
+    for (const VehicleId vehicle : erased) apply_changes(host::erasure_of(vehicle, archive), archive);
+    archives.emplace_back(archive);
     // The accepted loss keeps a new flag from taking the id of one that is lost.
     records[index] = {{region::kFormatKey, encode(region::kFormat)},
                       {{Table::kAcceptedLoss}, encode(now)},
@@ -78,10 +88,11 @@ admin::FirstRecords first_records(const Backup& backup, Epoch epoch, WallTime no
     const std::size_t home = raw(custody::home_of(vehicle, records.size()));
     custody::pb::Home parked;
     parked.set_hop(1);
-    parked.set_dossier(schema::field_of(with_flags_held(vehicle, stored, now, archives[home])));
+    parked.set_dossier(schema::field_of(
+        erased.contains(vehicle) ? stripped(stored) : with_flags_held(vehicle, stored, now, archives[home])));
     records[home].push_back({{Table::kParked, raw(vehicle)}, schema::serialize(parked)});
   }
-  admin::FirstRecords first{epoch};
+  admin::FirstRecords first{first_epoch_of(cluster.incarnation)};
   for (std::size_t index = 0; index < records.size(); ++index) {
     archives[index].prepare_sync([](const FlagRecord&) { return false; }, records[index]);
     first.by_region.push_back(std::move(records[index]));
@@ -144,10 +155,11 @@ void restore(admin::Publication& next, const Backup& backup, std::vector<cluster
   if (nodes.empty())
     std::ranges::remove_copy_if(draft.nodes, std::back_inserter(nodes), &cluster::Node::is_revoked);
   const std::vector<cluster::NodeFolder> folders = admin::replace_every_node(next, nodes);
-  const admin::FirstRecords first = first_records(backup, first_epoch_of(draft.incarnation), now);
-  side_by_side(folders.size(), available_cores(),
-               [&](std::size_t index) { admin::write_genesis(folders[index], draft, first); });
+  const admin::FirstRecords first = first_records(backup, draft, now);
+  admin::side_by_side(folders.size(), available_cores(),
+                      [&](std::size_t index) { admin::write_genesis(folders[index], draft, first); });
   list_own_operator(next);
+  next.registry().blank_out(cluster::erased_in(draft));
 }
 
 std::string loss_since(const Backup& backup, WallTime now) {

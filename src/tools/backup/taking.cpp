@@ -16,6 +16,7 @@ Backup take_backup(const cluster::Directory& directory, Duration patience) {
   Backup backup{.began = read_clocks().wall};
   link::OperatorClient client(directory);
   client.require_any_node();
+  client.require_allowed(host::AskRecords{});
   RegionReader reader(client, patience);
   gather(reader, client.cluster()->city->region_count(), backup);
   backup.highest_epoch = reader.highest_epoch();

@@ -1,1 +1,1 @@
-harborline_library(binding hl_broadcast hl_convert hl_roster absl::time)
+harborline_library(binding hl_broadcast hl_convert hl_roster)

@@ -42,7 +42,7 @@ void enrol(admin::Publication& next, const admin::Application& application, clus
       sole != next.draft().sole_keys.end() && !sole->second)
     throw Error("{}\"{}\" is revoked: use `rekey` to admit it again", application.origin, enrolment.name);
   if (std::exchange(next.draft().vehicles[id], enrolment) != enrolment)
-    next.note(admin::kEnrolled, enrolment.name, admin::description_of(enrolment));
+    next.note(cluster::kEnrolled, enrolment.name, admin::description_of(enrolment));
 }
 
 void note_changes(admin::Publication& next, const cluster::Gateway* before, const cluster::Gateway& gateway) {
@@ -55,7 +55,7 @@ void note_changes(admin::Publication& next, const cluster::Gateway* before, cons
     }
   };
   const std::set<VehicleId> had = before != nullptr ? before->vehicles : std::set<VehicleId>{};
-  note_each("gateway_widened", gateway.vehicles, had);
+  note_each(cluster::kGatewayWidened, gateway.vehicles, had);
   note_each(cluster::kGatewayNarrowed, had, gateway.vehicles);
 }
 

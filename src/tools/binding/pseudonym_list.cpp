@@ -1,9 +1,9 @@
 #include "binding/pseudonym_list.h"
 
-#include <absl/strings/numbers.h>
-#include <absl/time/time.h>
+#include <algorithm>
 
 #include "admin/table.h"
+#include "admin/time_text.h"
 #include "base/whole_number.h"
 #include "base/wide_text.h"
 
@@ -20,21 +20,6 @@ geonet::CertificateId pseudonym_in(std::string_view cell) {
   if (!id || digits.size() != kIdDigits)
     throw Error("the pseudonym \"{}\" is not 16 hexadecimal digits", cell);
   return geonet::CertificateId{*id};
-}
-
-WallTime expiry_in(const std::string& cell) {
-  // From 2001 to 2286, which neither milliseconds nor a spreadsheet's count of days is.
-  constexpr double kEarliestS = 1e9;
-  constexpr double kLatestS = 1e10;
-  double unix_s = 0;
-  if (absl::Time time; absl::ParseTime(absl::RFC3339_full, cell, &time, nullptr) ||
-                       absl::ParseTime("%Y-%m-%d", cell, &time, nullptr)) {
-    unix_s = static_cast<double>(absl::ToUnixSeconds(time));
-  } else if (!absl::SimpleAtod(cell, &unix_s)) {
-    unix_s = 0;
-  }
-  if (unix_s >= kEarliestS && unix_s < kLatestS) return from_unix_seconds(unix_s);
-  throw Error("expires is \"{}\", and must be like 2027-03-01, 2027-03-01T12:00:00Z or Unix seconds", cell);
 }
 
 }  // namespace
@@ -58,7 +43,8 @@ PseudonymList read_pseudonym_list(const std::filesystem::path& path) {
   for (auto& [line, cells] : std::span(rows).subspan(1)) {
     cells.resize(header.cells.size());
     try {
-      list.rows.push_back({cells[vehicle], pseudonym_in(cells[pseudonym]), expiry_in(cells[expires]), line});
+      list.rows.push_back(
+          {cells[vehicle], pseudonym_in(cells[pseudonym]), admin::time_in(cells[expires], "expires"), line});
     } catch (const Error& error) {
       throw Error("{}:{}: {}", list.source, line, error.what());
     }

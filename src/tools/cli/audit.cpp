@@ -10,17 +10,19 @@ namespace {
 struct Arguments : OperatorOptions {
   std::string out = "-";
   std::string evidence;
+  console::Period period;
 };
 
 // A line for each flag whose evidence its region is bound to keep, newest first. A clip is up to 60 KB as
 // text, so they are never all in memory. A region that stops answering joins the silent ones.
-void export_evidence(console::Desk& desk, console::Ledger& ledger, const std::string& path) {
+void export_evidence(console::Desk& desk, console::Ledger& ledger, const console::Period& period,
+                     const std::string& path) {
   OutputFile file(path);
   console::Presenter presenter(desk);
   std::map<RegionId, std::size_t> newer;
   for (const console::LedgerFlag& flag : ledger.flags) {
     const bool is_kept = newer[flag.region]++ < region::Archive::kMostClips || !flag.is_closed();
-    if (!is_kept || contains(ledger.silent, flag.region)) continue;
+    if (!is_kept || contains(ledger.silent, flag.region) || !period.has(presenter.flag(flag))) continue;
     FlagEvidence clip;
     try {
       clip = desk.clip_of(flag);
@@ -38,14 +40,19 @@ Action declare(CLI::App& app) {
   arguments->add_to(app);
   app.add_option("--out", arguments->out, "The file to write")->capture_default_str();
   app.add_option("--evidence", arguments->evidence, "Write the flags' evidence to this file, as JSON Lines");
+  add_period(app, arguments->period);
   return [arguments] {
     require_apart(cluster::Directory(arguments->directory).own_files(),
                   {arguments->out, arguments->evidence});
     if (arguments->out == "-" && arguments->evidence == "-") throw Error("give --out or --evidence a file");
     console::Desk desk = arguments->desk();
     console::Ledger ledger = console::checked_ledger(desk);
-    if (!arguments->evidence.empty()) export_evidence(desk, ledger, arguments->evidence);
-    return arguments->print(console::Presenter(desk).audit(ledger), console::audit_csv, arguments->out);
+    if (!arguments->evidence.empty()) export_evidence(desk, ledger, arguments->period, arguments->evidence);
+    desk.add_accesses(ledger);
+    console::Json audit = console::Presenter(desk).audit(ledger);
+    std::erase_if(audit["events"].get_ref<console::Json::array_t&>(),
+                  [&](const console::Json& row) { return !arguments->period.has(row); });
+    return arguments->print(audit, console::audit_csv, arguments->out);
   };
 }
 

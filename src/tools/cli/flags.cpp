@@ -15,6 +15,7 @@ struct Arguments : OperatorOptions {
   std::string vehicle;
   std::string group_by;
   std::string flag;
+  std::string out = "-";
   std::vector<std::string> named;
   console::Decision decision;
 
@@ -28,6 +29,7 @@ struct Arguments : OperatorOptions {
         ->check(CLI::IsMember({"hidden", "phantom", "altered"}, CLI::ignore_case));
     app.add_flag("--open", filter.open_only, "Only those that are neither cleared nor worked off");
     app.add_flag("--held", filter.held_only, "Only those that wait for an operator");
+    add_period(app, filter.period);
   }
   bool filters() const { return !vehicle.empty() || !filter.is_empty(); }
 };
@@ -55,6 +57,15 @@ int list(const Arguments& arguments, console::Desk& desk) {
 int show(const Arguments& arguments, console::Desk& desk) {
   const auto [flag, clip] = desk.evidence(arguments.flag, console::checked_ledger(desk));
   return arguments.print(console::Presenter(desk).evidence(flag, clip), console::evidence_report);
+}
+
+int export_bundle(const Arguments& arguments, console::Desk& desk) {
+  require_apart(cluster::Directory(arguments.directory).own_files(), {arguments.out});
+  const console::Ledger ledger = console::checked_ledger(desk);
+  const auto [flag, clip] = desk.evidence(arguments.flag, ledger);
+  return arguments.print(
+      console::Presenter(desk).bundle(ledger, flag, clip),
+      [](const Json& bundle) { return console::text_of(bundle, 2) + '\n'; }, arguments.out);
 }
 
 // One flag, by its id, is answered with its vehicle's dossier.
@@ -114,8 +125,11 @@ Action declare(CLI::App& app) {
   listing->add_option("--by", arguments->group_by, "Count them by this instead")
       ->check(CLI::IsMember({"make", "group", "segment", "region", "vehicle"}));
   CLI::App* showing = app.add_subcommand("show", "Show a flag's evidence");
-  showing->add_option("flag", arguments->flag, "Its id, such as v17-1")->required();
-  for (CLI::App* command : {listing, showing}) arguments->add_to(*command);
+  CLI::App* exporting = app.add_subcommand("export", "Write all that bears on a flag as one JSON file");
+  exporting->add_option("--out", arguments->out, "The file to write")->capture_default_str();
+  for (CLI::App* command : {showing, exporting})
+    command->add_option("flag", arguments->flag, "Its id, such as v17-1")->required();
+  for (CLI::App* command : {listing, showing, exporting}) arguments->add_to(*command);
 
   const auto add_verb = [&](const char* verb, FlagEventKind kind, const char* summary) {
     CLI::App* command = app.add_subcommand(verb, summary);
@@ -133,6 +147,7 @@ Action declare(CLI::App& app) {
   return [=] {
     console::Desk desk = arguments->desk();
     if (listing->parsed()) return list(*arguments, desk);
+    if (exporting->parsed()) return export_bundle(*arguments, desk);
     return showing->parsed() ? show(*arguments, desk) : decide(*arguments, desk);
   };
 }

@@ -3,12 +3,28 @@
 
 #include <fmt/format.h>
 
+#include "admin/time_text.h"
 #include "base/file.h"
 #include "base/whole_output.h"
 #include "cli/cluster_options.h"
+#include "console/flag_filter.h"
 #include "console/plain_text.h"
 
 namespace harborline::cli {
+
+inline void add_period(CLI::App& app, console::Period& period) {
+  const auto add = [&](const char* name, WallTime& end, const char* help) {
+    app.add_option_function<std::string>(
+        name,
+        [name, &end, &period](const std::string& text) {
+          end = admin::time_in(text, name);
+          if (period.since >= period.until) throw Error("--since must be before --until");
+        },
+        help);
+  };
+  add("--since", period.since, "Only from this time on: 2027-03-01, 2027-03-01T12:00:00Z or Unix seconds");
+  add("--until", period.until, "Only before this time");
+}
 
 struct OperatorOptions {
   std::filesystem::path directory;

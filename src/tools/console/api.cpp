@@ -123,7 +123,9 @@ Json Api::decide(const std::string& body) {
 http::Response Api::audit() {
   watch_.refresh_ledger();
   desk_.client().require_accepted();
-  const Json audit = Presenter(desk_).audit(*watch_.ledger());
+  Ledger ledger = *watch_.ledger();
+  desk_.add_accesses(ledger);
+  const Json audit = Presenter(desk_).audit(ledger);
   http::Response response{200, "text/csv; charset=utf-8", audit_csv(audit)};
   if (const auto silent = audit["silent_regions"].get<std::vector<std::string>>(); !silent.empty())
     response.headers["Harborline-Silent-Regions"] = admin::some_of(silent);

@@ -4,6 +4,8 @@
 #include <set>
 #include <thread>
 
+#include "admin/side_by_side.h"
+#include "base/codec.h"
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/whole_number.h"
@@ -16,6 +18,7 @@ namespace {
 constexpr Duration kAttempt = 1500ms;
 // Between rounds, so that a refused link is not hammered.
 constexpr Duration kPause = 100ms;
+constexpr std::size_t kRegionsAtOnce = 16;
 
 // Calls `attempt` until it returns true, or the time is up.
 bool persist(Duration patience, auto&& attempt) {
@@ -168,26 +171,47 @@ std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, con
   return {*flag, clip_of(*flag)};
 }
 
-FlagEvidence Desk::clip_of(const LedgerFlag& flag) {
-  const host::AskEvidence question{flag.region, flag.record.vehicle, flag.record.key()};
+template <class Answer>
+std::optional<Answer> Desk::ask_leader(RegionId region, const link::Question& question) {
   const auto leader = [&] {
     const std::scoped_lock lock(mutex_);
-    return leaders_.at(flag.region);
+    return leaders_.at(region);
   };
-  FlagEvidence clip;
+  std::optional<Answer> answer;
   const Instant deadline = read_clocks().mono + patience_;
-  const bool answered = persist(patience_, [&] {
+  persist(patience_, [&] {
     for (link::Reply& reply : client_.ask(leader(), question, kAttempt)) {
-      if (auto* found = std::get_if<FlagEvidence>(&reply)) {
-        clip = std::move(*found);
-        return true;
-      }
+      if (auto* found = std::get_if<Answer>(&reply)) answer = std::move(*found);
     }
-    ask_for_flags(deadline);  // The region may have a new leader.
-    return false;
+    if (!answer) ask_for_flags(deadline);  // The region may have a new leader.
+    return answer.has_value();
   });
-  if (!answered) throw Error("region {}, which keeps the evidence, did not answer", region_name(flag.region));
-  return clip;
+  return answer;
+}
+
+FlagEvidence Desk::clip_of(const LedgerFlag& flag) {
+  auto clip = ask_leader<FlagEvidence>(
+      flag.region, host::AskEvidence{flag.region, flag.record.vehicle, flag.record.key()});
+  if (!clip) throw Error("region {}, which keeps the evidence, did not answer", region_name(flag.region));
+  return std::move(*clip);
+}
+
+void Desk::add_accesses(Ledger& ledger) {
+  const std::vector<RegionId> silent = ledger.silent;
+  admin::side_by_side(city().region_count(), kRegionsAtOnce, [&](std::size_t index) {
+    const auto region = static_cast<RegionId>(index);
+    for (std::optional<std::uint64_t> next = 0; next && !contains(silent, region);) {
+      const auto page = ask_leader<host::RecordPage>(
+          region, host::AskRecords{region, host::AskRecords::Part::kAccesses, *next});
+      const std::scoped_lock lock(mutex_);
+      if (!page) return ledger.silent.push_back(region);
+      for (const auto& [key, value] : page->entries) {
+        if (auto access = decode<host::Access>(value))
+          ledger.accesses.emplace_back(region, std::move(*access));
+      }
+      next = page->next;
+    }
+  });
 }
 
 std::optional<HeldDossier> Desk::inquire(VehicleId vehicle, const link::Question& question,

@@ -48,6 +48,8 @@ class Desk {
   enum class Wait : std::uint8_t { kForEveryRegion, kOneRound };
   // A silent region keeps what it last told this desk.
   Ledger ledger(Wait wait = Wait::kForEveryRegion);
+  // For an export of the audit, which the regions note. One that does not answer joins the silent.
+  void add_accesses(Ledger& ledger);
   std::pair<LedgerFlag, FlagEvidence> evidence(std::string_view flag_id, const Ledger& ledger);
   FlagEvidence clip_of(const LedgerFlag& flag);
   HeldDossier dossier(std::string_view name);
@@ -63,6 +65,8 @@ class Desk {
   host::AskFlags question_for(NodeId node);
   bool fill_in(host::RegionFlags& flags) const;
   Answered ask_for_flags(Instant deadline);
+  template <class Answer>
+  std::optional<Answer> ask_leader(RegionId region, const link::Question& question);
   std::optional<HeldDossier> inquire(VehicleId vehicle, const link::Question& question,
                                      std::string_view if_unanswered);
 

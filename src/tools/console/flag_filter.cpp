@@ -9,11 +9,12 @@
 namespace harborline::console {
 
 bool FlagFilter::is_empty() const {
-  return !open_only && !held_only &&
+  return !open_only && !held_only && period == Period{} &&
          std::ranges::all_of(fields, [](const auto& field) { return field.second.empty(); });
 }
 
 bool FlagFilter::accepts(const Json& flag) const {
+  if (!period.has(flag)) return false;
   if (open_only && flag["open"] == false) return false;
   if (held_only && flag["last_known"] != "held") return false;
   return std::ranges::all_of(fields, [&](const auto& field) {

@@ -4,11 +4,23 @@
 
 namespace harborline::console {
 
+// From `since` to just before `until`.
+struct Period {
+  WallTime since = WallTime::min();
+  WallTime until = WallTime::max();
+
+  bool has(const Json& record) const {
+    return unix_seconds(since) <= record["t"] && record["t"] < unix_seconds(until);
+  }
+  bool operator==(const Period&) const = default;
+};
+
 // Chooses among flags as the Presenter gives them. An empty field accepts any, and letter case is ignored.
 struct FlagFilter {
   std::map<std::string, std::string> fields;  // Such as "make" or "segment", and the value wanted.
   bool open_only = false;
   bool held_only = false;
+  Period period{};
 
   bool is_empty() const;
   bool accepts(const Json& flag) const;

@@ -34,6 +34,7 @@ struct Ledger {
   std::vector<LedgerFlag> flags;                       // Newest first.
   std::vector<std::pair<RegionId, FlagEvent>> events;  // Oldest first, with the region that held the dossier.
   std::vector<std::pair<RegionId, replica::VouchRecord>> vouches;
+  std::vector<std::pair<RegionId, host::Access>> accesses;  // Only once Desk::add_accesses has asked.
   std::vector<RegionId> silent;  // These did not answer, so flags or events may be missing.
 
   const LedgerFlag* find(VehicleId vehicle, FlagKey key) const;

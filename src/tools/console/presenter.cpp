@@ -5,6 +5,7 @@
 #include "base/compass.h"
 #include "cluster/makes.h"
 #include "console/flag_id.h"
+#include "trust/sensor_model_file.h"
 
 namespace harborline::console {
 namespace {
@@ -54,6 +55,27 @@ Json time_to_work_off(const trust::Dossier& dossier, bool holds_all) {
   if (dossier.open_flags.empty() || is_held(dossier, holds_all)) return nullptr;
   return std::round(trust::kWorkOffS -
                     std::ranges::min(dossier.open_flags, {}, &trust::OpenFlag::agreed_s).agreed_s);
+}
+
+// One for each operator, kind and minute, however many regions have noted it.
+void add_rows_of_accesses(const Ledger& ledger, std::multimap<WallTime, Json>& rows) {
+  constexpr std::array kTypes{"recording", "evidence_read", "audit_exported", "backup", "access"};
+  std::map<std::tuple<std::int64_t, std::string, host::Access::Kind>, std::map<RegionId, WallTime>> acts;
+  for (const auto& [region, access] : ledger.accesses)
+    acts[{access.time.time_since_epoch() / 1min, access.by, access.kind}][region] = access.time;
+  for (const auto& [act, regions] : acts) {
+    std::vector<std::string> names;
+    WallTime first = WallTime::max();
+    for (const auto& [region, time] : regions) {
+      names.push_back(region_name(region));
+      first = std::min(first, time);
+    }
+    rows.emplace(first,
+                 Json{{"type", kTypes.at(std::min<std::size_t>(raw(std::get<2>(act)), kTypes.size() - 1))},
+                      {"t", unix_seconds(first)},
+                      {"by", std::get<1>(act)},
+                      {"detail", fmt::to_string(fmt::join(names, " "))}});
+  }
 }
 
 Json silent_regions(const Ledger& ledger) {
@@ -255,7 +277,9 @@ Json Presenter::audit(const Ledger& ledger) {
     by_time.emplace(act.time, Json{{"type", act.kind},
                                    {"t", unix_seconds(act.time)},
                                    {"by", act.operator_name},
-                                   {"subject", act.subject},
+                                   {"subject", act.nameless && act.subject.empty()
+                                                   ? fmt::format("{:016x}", raw(*act.nameless))
+                                                   : act.subject},
                                    {"detail", act.detail},
                                    {"cluster_version", act.version}});
   }
@@ -266,11 +290,26 @@ Json Presenter::audit(const Ledger& ledger) {
                                      {"by", vouch.by},
                                      {"reason", vouch.reason}});
   }
+  add_rows_of_accesses(ledger, by_time);
   Json events = Json::array();
   for (auto& [time, event] : by_time) events.push_back(std::move(event));
   return {{"events", std::move(events)},
           {"t", unix_seconds(read_clocks().wall)},
           {"silent_regions", silent_regions(ledger)}};
+}
+
+Json Presenter::bundle(const Ledger& ledger, const LedgerFlag& entry, const FlagEvidence& clip) {
+  Json json{{"flag", evidence(entry, clip)}, {"dossier", dossier(desk_.flagged(entry.record.vehicle))}};
+  const Json name = json["flag"]["vehicle"];
+  json.update(audit(ledger));
+  std::erase_if(json["events"].get_ref<Json::array_t&>(), [&](const Json& row) {
+    return std::ranges::none_of(std::array{"vehicle", "subject", "detail"},
+                                [&](const char* field) { return row.value(field, Json()) == name; });
+  });
+  json.update({{"exported_by", desk_.operator_name()},
+               {"cluster_version", cluster_->version},
+               {"sensor_model", Json::parse(trust::to_json(cluster_->sensor_model))}});
+  return json;
 }
 
 void Presenter::append(const SceneRecord& scene, std::string& out) {

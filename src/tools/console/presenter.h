@@ -32,6 +32,8 @@ class Presenter {
   Json dossier(const HeldDossier& held);
   // Every flag, its later events and every act of an operator, oldest first, and the silent regions.
   Json audit(const Ledger& ledger);
+  // A flag with its evidence, its vehicle's dossier and rows of the audit, and the sensor model.
+  Json bundle(const Ledger& ledger, const LedgerFlag& entry, const FlagEvidence& clip);
   // As a line of the log.
   void append(const SceneRecord& scene, std::string& out);
 

@@ -141,6 +141,7 @@ Recorded record(const cluster::Directory& directory, const RecordingPlan& plan,
   Desk desk(directory, 0s);
   desk.client().require_any_node();
   host::Subscribe wanted{.scenes = false, .reports = true};
+  desk.client().require_allowed(wanted);
   for (const std::string& name : plan.regions) wanted.regions.push_back(region_for(desk.city(), name));
   for (const std::string& name : plan.makes) wanted.makes.push_back(make_named(desk.registry(), name));
 

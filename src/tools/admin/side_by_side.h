@@ -4,7 +4,7 @@
 #include <future>
 #include <vector>
 
-namespace harborline::backup {
+namespace harborline::admin {
 
 // Calls `job` with each number below `count`, on that many threads. After one throws, no more are begun.
 void side_by_side(std::size_t count, std::size_t threads, const auto& job) {
@@ -22,4 +22,4 @@ void side_by_side(std::size_t count, std::size_t threads, const auto& job) {
   for (auto& worker : workers) worker.get();
 }
 
-}  // namespace harborline::backup
+}  // namespace harborline::admin

@@ -1,0 +1,43 @@
+# Roles, notes of reading, and erasing a vehicle
+
+## The problem
+
+Anyone who could look could also clear a flag. A recording of named vehicles' routes left no trace. And a vehicle's name was in every node's cluster file for good, and its last place in its dossier.
+
+## Roles
+
+The check could go in each lane's `Host`, or where a session's request is parsed. The second was chosen: it is one call, it goes by the key that opened the link, and it also covers the requests that the node carries out itself.
+A recording that is under way would outlast its role, so a change of role breaks that operator's links. A lowered role counts as a revocation when rival cluster files are joined, or a restored directory would undo it.
+
+## Notes of reading
+
+| option | why, or why not |
+| --- | --- |
+| an act in the cluster file | Only the authority can sign one |
+| the command reports itself | Another program would not |
+| a line in the node's log | It is not in the `audit`, and is lost with the node |
+| **a key in each region's state, written by the leader that is read** | Chosen. The key is the minute, the operator and the kind, so a backup's thousand pages make one commit, and the audit joins the regions' notes into one row |
+
+The answer does not wait for that commit. Waiting would stop a cut-off leader from showing evidence, and what is lost is one region's copy of a note.
+Subscriptions to scenes are not noted: each console and `drive` would wake every sleeping region.
+
+## Erasing
+
+The first plan deleted the dossier, and kept a list of flagged ids in the cluster file. That needs a new kind of custody record, since a home that forgets a vehicle makes a clean dossier for it.
+**Stripping the dossier of its places** needs none: it is one more order to the holder, and R12 then keeps the flag by itself.
+
+The name was harder than the places. Rival cluster files are compared by their revoking acts, and those have names. With the name taken out, every older file looked as if it had a revocation that the new one lacked, and would have been carried along, name and all.
+So acts are now compared without names.
+
+| getting old bytes out of files | why, or why not |
+| --- | --- |
+| wait for the log to come round | An idle node's never does |
+| zero the old file at every turn | It doubles a node's writes for good |
+| rewrite the store as the node starts | An erasure would need a rolling restart, and so a supervisor and three nodes |
+| **on request, force a turn and zero the rest, 256 KiB between commits** | Chosen. SQLite's `secure_delete` and a truncating checkpoint do the same for parked dossiers |
+
+The command drives it all, and nodes remember nothing, so a silent node means exit status 1 and another run. Folders that a node has set aside are named and not deleted, since one may be the last copy of a flag.
+
+## Not done
+
+A flag's bundle has no signed messages. A gateway keeps none, so that needs the incident archive.

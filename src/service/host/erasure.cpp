@@ -1,0 +1,58 @@
+#include "host/erasure.h"
+
+#include <cstring>
+
+#include "base/codec.h"
+#include "region/keys.h"
+#include "region/region.pb.h"
+#include "schema/message.h"
+#include "schema/stored_flags.h"
+#include "trust/dossier.h"
+
+namespace harborline::host {
+
+bool has_unstripped(VehicleId vehicle, const State& state) {
+  const auto has_places = [](ByteView stored) {
+    const auto dossier = trust::read_dossier(stored);
+    return dossier && (dossier->bearings.position || !dossier->pairs.empty());
+  };
+  return has_places(region::value_of(state, region::synced_dossier_key(vehicle))) ||
+         std::ranges::any_of(entries_of(state, Table::kOutbox), [&](const auto& entry) {
+           const auto parcel = schema::parse<custody::pb::Parcel>(entry.second);
+           return parcel && parcel->vehicle() == raw(vehicle) &&
+                  has_places(schema::bytes_in(parcel->dossier()));
+         });
+}
+
+Changes erasure_of(VehicleId vehicle, const State& state) {
+  Changes changes;
+  for (const Table table : {Table::kFlag, Table::kClearance, Table::kOutcomes}) {
+    const auto end = state.upper_bound({table, raw(vehicle), UINT64_MAX});
+    for (auto own = state.lower_bound({table, raw(vehicle)}); own != end; ++own)
+      changes.push_back({own->first});
+  }
+  // Reading every clip would hold up the region's scenes. An id is stored as these bytes.
+  const Bytes id = encode(vehicle);
+  for (const auto& [key, value] : entries_of(state, Table::kFlag)) {
+    if (key.id == raw(vehicle) || memmem(value.data(), value.size(), id.data(), id.size()) == nullptr)
+      continue;
+    std::optional<FlagEvidence> evidence = schema::read_flag(key, value);
+    if (!evidence) continue;
+    std::erase(evidence->flag.witnessed_by, vehicle);
+    for (EvidenceSample& sample : evidence->samples)
+      std::erase_if(sample.witnesses,
+                    [=](const Testimony& testimony) { return testimony.vehicle == vehicle; });
+    if (Bytes stored = schema::stored(*evidence); stored != value)
+      changes.push_back({key, std::move(stored)});
+  }
+  if (auto round = schema::parse<region::pb::SavedTracks>(region::value_of(state, region::kTracksKey))) {
+    auto& members = *round->mutable_absentees()->mutable_members();
+    const auto own = std::ranges::find(members, raw(vehicle), &region::pb::SavedAbsentees::Member::vehicle);
+    if (own == members.end()) return changes;
+    members.erase(own);
+    changes.push_back({region::kTracksKey, schema::serialize(*round)});
+  }
+  return changes;
+}
+
+}  // namespace harborline::host

@@ -1,0 +1,15 @@
+// Finding an erased vehicle in a region's state.
+#pragma once
+
+#include "base/ids.h"
+#include "base/state.h"
+
+namespace harborline::host {
+
+// Whether a dossier of the vehicle that is held here, or is leaving, has yet to be stripped.
+bool has_unstripped(VehicleId vehicle, const State& state);
+// The changes that take out the rest: its flags' records, its testimony in others', and where it was last
+// heard.
+Changes erasure_of(VehicleId vehicle, const State& state);
+
+}  // namespace harborline::host

@@ -1,0 +1,50 @@
+#include "host/permissions.h"
+
+#include <fmt/format.h>
+
+#include "base/overloaded.h"
+#include "cluster/revocations.h"
+
+namespace harborline::host {
+namespace {
+
+// There is no default, so that a new request must be given its role.
+cluster::Role role_for(const RequestBody& request) {
+  using enum cluster::Role;
+  return std::visit(Overloaded{
+                        [](const AskStatus&) { return kViewer; },
+                        [](const AskFlags&) { return kViewer; },
+                        [](const AskEvidence&) { return kViewer; },
+                        [](const AskDossier&) { return kViewer; },
+                        [](const Subscribe& wanted) { return wanted.reports ? kReviewer : kViewer; },
+                        [](const ClearFlags&) { return kReviewer; },
+                        [](const HoldFlag&) { return kReviewer; },
+                        [](const AskRecords& ask) {
+                          return ask.part == AskRecords::Part::kAccesses ? kViewer : kAdministrator;
+                        },
+                        [](const Vouch&) { return kAdministrator; },
+                        [](const RestartNode&) { return kAdministrator; },
+                        [](const Erase&) { return kAdministrator; },
+                        [](const ScrubFiles&) { return kAdministrator; },
+                    },
+                    request);
+}
+
+}  // namespace
+
+std::optional<std::string> objection_to(const RequestBody& request, const wire::PublicKey& asker,
+                                        const cluster::Cluster& cluster) {
+  const cluster::Operator* person = cluster.operator_with(asker);
+  if (person == nullptr) return "the cluster does not list this operator's key";
+  if (const cluster::Role needed = role_for(request); person->role > needed) {
+    return fmt::format("this takes the role of {}, and {} has that of {}",
+                       cluster::kRoleNames.at(raw(needed)), person->name,
+                       cluster::kRoleNames.at(raw(person->role)));
+  }
+  if (const auto* order = std::get_if<Erase>(&request);
+      order != nullptr && !cluster::erased_in(cluster).contains(order->vehicle))
+    return "the cluster's authority has not erased this vehicle";
+  return std::nullopt;
+}
+
+}  // namespace harborline::host

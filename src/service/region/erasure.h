@@ -1,0 +1,19 @@
+// What is left of a vehicle that the authority has erased: under its id, a dossier with no place in it.
+#pragma once
+
+#include "base/state.h"
+#include "trust/dossier.h"
+
+namespace harborline::region {
+
+// Its flags stay, and are held, since their evidence goes.
+inline void strip(trust::Dossier& dossier) {
+  dossier.hold_flags(1, UINT32_MAX);
+  dossier.pairs.clear();
+  dossier.bearings = {};
+  dossier.precedent = {};
+  dossier.last_list = {};
+  dossier.judged = {};
+}
+
+}  // namespace harborline::region

@@ -1,0 +1,120 @@
+#include "admin/erasure.h"
+
+#include <thread>
+
+#include "admin/side_by_side.h"
+#include "cluster/revocations.h"
+
+namespace harborline::admin {
+namespace {
+
+constexpr Duration kReplyTimeout = 5s;
+constexpr Duration kRetryGap = 200ms;
+// For a node to write over its log, between commits.
+constexpr Duration kScrubTimeout = 60s;
+// Regions, or nodes. More ends sooner, and slows more members of one region together.
+constexpr std::size_t kAtOnce = 8;
+
+// By a region's epoch, and then the count of its commits.
+using Progress = std::pair<Epoch, std::uint64_t>;
+
+std::optional<std::string> failure_in(const std::vector<link::Reply>& replies) {
+  if (replies.empty()) return "it does not answer";
+  const auto* failed = std::get_if<host::Failed>(&replies.front());
+  return failed != nullptr ? std::optional(failed->cause) : std::nullopt;
+}
+
+void for_each_copy(const Survey& survey, const auto& visit) {
+  for (const NodeView& view : survey.nodes) {
+    if (!view.status) continue;
+    for (const replica::ReplicaStatus& copy : view.status->replicas) {
+      if (!copy.blank && !copy.disk_failed)
+        visit(copy.route.region, Progress{copy.copy_epoch, copy.sequence});
+    }
+  }
+}
+
+// Throws Error unless every copy within reach is rid of them. A new leader may have a state from before that,
+// so it must all happen in one epoch.
+void erase_from_states(link::OperatorClient& client, std::span<const VehicleId> vehicles) {
+  const Survey before = take_survey(client);
+  for (const VehicleId vehicle : vehicles) {
+    const auto reply = client.ask_any(host::Erase{vehicle}, kReplyTimeout);
+    if (const auto failure = failure_in(reply ? std::vector{*reply} : std::vector<link::Reply>{}))
+      throw Error("the dossier's holder: {}", *failure);
+  }
+  std::vector<std::optional<std::string>> failures(before.regions.size());
+  side_by_side(failures.size(), kAtOnce, [&](std::size_t index) {
+    const std::optional<NodeId> leader = before.regions[index].leader;
+    for (const VehicleId vehicle : vehicles) {
+      const host::Erase order{vehicle, static_cast<RegionId>(index)};
+      if (auto failure = leader ? failure_in(client.ask(*leader, order, kReplyTimeout)) : "it is not served")
+        failures[index] = std::move(failure);
+    }
+  });
+  for (std::size_t index = 0; index < failures.size(); ++index) {
+    if (const auto& failure = failures[index]) throw Error("r{}: {}", index, *failure);
+  }
+
+  std::map<RegionId, Progress> goals;
+  for_each_copy(take_survey(client), [&](RegionId region, Progress reached) {
+    if (reached.first > before.regions.at(raw(region)).epoch) throw Error("leaders keep changing");
+    goals[region] = std::max(goals[region], reached);
+  });
+  bool all_there = false;
+  survey_until(client, kReplyTimeout, [&](const Survey& survey) {
+    all_there = true;
+    for_each_copy(survey, [&](RegionId region, Progress reached) {
+      all_there &= reached.first == goals[region].first && reached >= goals[region];
+    });
+    return all_there;
+  });
+  if (!all_there) throw Error("some replicas do not catch up: see `harborline status`");
+}
+
+}  // namespace
+
+VehicleId erase_name(Publication& next, const std::string& name, Risk risk) {
+  next.require_newest();
+  cluster::Cluster& draft = next.draft();
+  const VehicleId vehicle = vehicle_id(next.registry().name_as_enrolled(name));
+  if (risk == Risk::kRefuse && !next.registry().find(vehicle) && !draft.sole_keys.contains(vehicle))
+    throw Error("no vehicle named \"{}\" is enrolled. If its record is lost, give --force", name);
+  draft.sole_keys[vehicle] = std::nullopt;
+  if (!cluster::erased_in(draft).contains(vehicle)) next.note(cluster::kVehicleErased, "").nameless = vehicle;
+  cluster::forget_erased(draft);
+  next.registry().adopt(draft);
+  next.once_stored([&next, vehicle] { next.registry().blank_out({vehicle}); });
+  return vehicle;
+}
+
+std::vector<std::string> erase_places(const cluster::Directory& directory,
+                                      std::span<const VehicleId> vehicles, Duration timeout) {
+  link::OperatorClient client(directory);
+  // A node that comes back later may not have caught up.
+  const Survey survey = take_survey(client);
+  for (const Instant deadline = read_clocks().mono + timeout;; std::this_thread::sleep_for(kRetryGap)) {
+    try {
+      erase_from_states(client, vehicles);
+      break;
+    } catch (const Error& error) {
+      if (read_clocks().mono >= deadline) return {error.what()};
+    }
+  }
+  std::vector<std::string> left(survey.nodes.size());
+  side_by_side(left.size(), kAtOnce, [&](std::size_t index) {
+    const NodeView& view = survey.nodes[index];
+    auto failure = view.status ? failure_in(client.ask(view.node.id, host::ScrubFiles{}, kScrubTimeout))
+                               : "it is silent";
+    const link::Announcement file = client.announcements()[view.node.id];
+    if (!failure && (!file.stored || file.edition != client.file().edition))
+      failure = "it has not stored the cluster file";
+    if (failure) left[index] = fmt::format("{}: {}", view.node.name, *failure);
+  });
+  std::erase(left, "");
+  if (const auto revoked = directory.root() / "revoked"; exists(revoked))
+    left.push_back(fmt::format("{} has the data of revoked nodes: remove it", revoked.string()));
+  return left;
+}
+
+}  // namespace harborline::admin

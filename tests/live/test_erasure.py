@@ -1,0 +1,70 @@
+"""An erased vehicle's name and places leave every node, and its flags stay."""
+
+import json
+
+import convoy
+from client_kit import enrol
+from machines import is_served
+from rig import Cluster
+from trial import end
+
+PAGE = 4096
+
+
+def witnesses_against_the_inventor(cluster):
+    flag = json.loads(cluster.run("flags show", "inventor-1", "--json").stdout)
+    testified = {one["vehicle"] for moment in flag["evidence"] for one in moment["witnesses"]}
+    return testified | set(flag["witnessed_by"])
+
+
+def files_that_name(name, folder):
+    return [path for path in folder.rglob("*") if path.is_file() and name.encode() in path.read_bytes()]
+
+
+def pages_of_logs(cluster):
+    logs = [path.read_bytes() for path in cluster.dir.glob("nodes/*/data/log.?")]
+    return {log[start:start + PAGE] for log in logs for start in range(0, len(log), PAGE)} - {bytes(PAGE)}
+
+
+def assert_only_its_flag_is_left(cluster, witnesses):
+    assert files_that_name("hider", cluster.dir / "nodes") == []
+    assert "hider" not in cluster.run("audit").stdout
+    listed = json.loads(cluster.run("flags list", "--json").stdout)["flags"]
+    assert {flag["vehicle"] for flag in listed} == {"inventor"}
+    assert witnesses_against_the_inventor(cluster) == witnesses
+    dossier = json.loads(cluster.run("dossier", "hider", "--json").stdout)
+    assert (dossier["pairs"], dossier["held"], dossier["revoked"]) == ([], True, True)
+
+
+def test_an_erased_liar_is_in_no_file_nor_any_restore_and_comes_back_flagged(tmp_path, city):
+    with Cluster(tmp_path, city, nodes=5) as cluster:
+        key = enrol(cluster, tmp_path, "hider")
+        convoy.catch_liars(cluster)
+        cluster.run("flags confirm", "hider-1", "--reason", "hider is on camera")
+        cluster.run("backup", "--out", tmp_path / "backup")
+        witnesses = witnesses_against_the_inventor(cluster) - {"hider"}
+        erased = ("hider", witnesses.pop())
+        old_pages = pages_of_logs(cluster)
+        assert files_that_name("hider", cluster.dir / "nodes")
+
+        end(cluster, "n4")
+        partly = cluster.run("erase", *erased, "--json", check=False)
+        assert (partly.returncode, json.loads(partly.stdout)["left"]) == (1, ["n4: it is silent"])
+        cluster.run("up")
+        cluster.run("erase", *erased)
+        assert not old_pages & pages_of_logs(cluster)
+        assert files_that_name("hider", cluster.dir) == []
+        assert cluster.run("audit").stdout.count("vehicle_erased") == 2
+        assert not is_served(key, reports=10)
+        cluster.run("down")
+        cluster.run("up")
+        assert_only_its_flag_is_left(cluster, witnesses)
+
+        cluster.run("restore", "--from", tmp_path / "backup", "--force")
+        cluster.run("up")
+        assert_only_its_flag_is_left(cluster, witnesses)
+        assert "is revoked" in cluster.run("enrol", "hider", "--out", tmp_path, check=False).stderr
+        for name in erased:
+            cluster.run("rekey", name, "--out", tmp_path)
+        convoy.assert_liars_remembered(cluster)
+        assert "no vehicle named" in cluster.run("erase", "hidre", check=False).stderr
