@@ -279,6 +279,7 @@ void Host::sweep(Now now) {
   next_sweep_ = region::next_beat(now.mono, Balancer::kInterval);
   ++sweeps_;
   door_.sweep(now.mono);
+  accesses_.note_recordings(now);
   relay_.drop_old(now.mono);
   queue_.sweep(now.mono);
 

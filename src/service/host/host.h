@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "host/access_log.h"
 #include "host/balancer.h"
 #include "host/check_ins.h"
 #include "host/fleet_clock.h"
@@ -100,6 +101,7 @@ class Host : private replica::Environment {
   void report_evidence(const Asker& asker, const AskEvidence& question);
   void inquire(const Asker& asker, VehicleId vehicle, const std::optional<FlagEvent>& order,
                const trust::Seen& seen, Now now);
+  void erase(const Asker& asker, const Erase& order, Now now);
   void vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now);
 
   Context context_;
@@ -116,6 +118,7 @@ class Host : private replica::Environment {
   std::map<RegionId, peer::Bulletin> bulletins_;  // The latest of each region that is led elsewhere.
   Vitals vitals_;
   std::map<RegionId, std::unique_ptr<Leadership>> leaderships_;
+  AccessLog accesses_{leaderships_, registers_};
   std::map<RegionId, std::string> unservable_;  // Why regions that were won here could not start.
   std::uint64_t sweeps_ = 0;
   Instant next_sweep_;

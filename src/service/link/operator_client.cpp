@@ -10,6 +10,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "cluster/change.h"
+#include "host/permissions.h"
 #include "link/dial.h"
 #include "link/host_lookups.h"
 #include "link/mesh.h"
@@ -374,6 +375,12 @@ bool OperatorClient::is_shut_out() { return worker_->is_shut_out(); }
 
 void OperatorClient::require_accepted() {
   if (is_shut_out()) throw Error("{}", kShutOut);
+}
+
+void OperatorClient::require_allowed(const Question& question) {
+  require_accepted();
+  const wire::PublicKey key = cluster::Directory(directory_).operator_key().secret.public_key();
+  if (const auto objection = host::objection_to(question, key, *cluster())) throw Error("{}", *objection);
 }
 
 void OperatorClient::require_any_node() {

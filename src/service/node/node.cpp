@@ -210,6 +210,8 @@ class Node {
     const auto on_request = [this](host::SessionId session, const std::string& name,
                                    const host::OperatorRequest& request) {
       with_each_host([=](host::Host& host, Now now) { host.on_request(session, name, request, now); });
+      if (std::holds_alternative<host::ScrubFiles>(request.body))
+        disk_->scrub(sessions_.answer_later(session, request.id));
       if (!std::holds_alternative<host::RestartNode>(request.body)) return;
       spdlog::info("{} has asked for a restart", name);
       retire();

@@ -203,4 +203,22 @@ void RecordLog::write_entry(pb::LogEntry& entry, std::uint64_t oldest_needed) {
   end_ += bytes.size();
 }
 
+bool RecordLog::go_on_with(Scrub& scrub) {
+  if (oldest_needed_ == first_in_file_ && !std::exchange(scrub.has_turned, true)) turn();
+  if (oldest_needed_ != first_in_file_) {
+    append({});
+    return false;
+  }
+  for (std::size_t file = 0; file < files_.size(); ++file) {
+    const std::size_t from = std::max(scrub.zeroed.at(file), file == file_ ? end_ : 0);
+    if (from >= file_bytes_.at(file)) continue;
+    scrub.zeroed.at(file) = std::min(from + kSpareBytes, file_bytes_.at(file));
+    files_.at(file).write_at(from, Bytes(scrub.zeroed.at(file) - from));
+    files_.at(file).sync();
+    return false;
+  }
+  for (std::size_t file = 0; file < files_.size(); ++file) files_.at(file).resize(file_bytes_.at(file));
+  return true;
+}
+
 }  // namespace harborline::node

@@ -35,6 +35,13 @@ class RecordLog {
   // All or none.
   void append(std::span<const replica::DiskWrite> writes);
   void turn_if_full();
+  // A turn, and then zeros over all that came before it.
+  struct Scrub {
+    bool has_turned = false;
+    std::array<std::size_t, 2> zeroed{};
+  };
+  // Takes a short step. True if none was left.
+  bool go_on_with(Scrub& scrub);
   // For the entries that follow.
   void use_format(Format format) { format_ = format; }
   Format format() const { return format_; }

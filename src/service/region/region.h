@@ -99,6 +99,8 @@ class Region {
   }
   bool needs_new_epoch() const { return framer_.nearly_exhausted(); }
   const Archive& archive() const { return archive_; }
+  // For a change that the next commit must have.
+  Archive& amend_archive(Instant now);
   const Holdings& holdings() const { return holdings_; }
   const fusion::Load& load() const { return load_; }
   // A time of day that the last leader knew to have come.
