@@ -26,7 +26,9 @@ Cluster erased() {
   return cluster;
 }
 
-bool names_it(const Bytes& file) { return !std::ranges::search(file, std::string_view(kName)).empty(); }
+bool names_it(const Bytes& file) {
+  return std::string(file.begin(), file.end()).find(kName) != std::string::npos;
+}
 
 TEST(Erased, AnOlderFileDoesNotBringTheNameBack) {
   ASSERT_TRUE(names_it(*file_of(rekeyed()).bytes));
