@@ -9,10 +9,7 @@ namespace {
 // velocity pass for longer, and more is later to bear out a true one.
 constexpr float kGivenAfterS = 0.25F;
 constexpr float kProvedAfterS = 0.45F;
-// A settled track keeps its accounts for this long at least. Longer reads fewer votes, and is later to change
-// what scenes say is borne out.
-constexpr Duration kAccountsStand = 250ms;
-// With more voters than this they stand longer still, until most votes are new.
+// So many voters' accounts are gathered in every round, however slow they are.
 constexpr std::size_t kFewVoters = 128;
 // Fewer witnesses than this could be overturned by the next few reports.
 constexpr int kManyWitnesses = 6;
@@ -46,7 +43,7 @@ bool Accounts::has_lost_often(const Voter& voter) const {
 
 // New shelves go after the old, whose room is taken back when all are gathered.
 void Accounts::make_room(const Voters& voters, const Tracks& tracks, Instant now) {
-  if (now - all_gathered_ >= kAccountsStand && are_most_votes_new(voters, now)) {
+  if (are_most_votes_new(voters, now)) {
     all_gathered_ = now;
     shelves_.clear();
     used_ = 0;

@@ -9,7 +9,8 @@ namespace harborline::tracker {
 
 class Accounts {
  public:
-  // Once a round. That reads the votes, so a track on which many agree keeps its accounts for a few rounds.
+  // Once a round. That reads every vote, so in a crowd that is heard seldom, a track on which many agree
+  // keeps its accounts until most votes are new.
   void gather(const Voters& voters, const Tracks& tracks, Instant now);
   // As of the last round, so none for a track that has begun since.
   std::span<const Account> of(Slot slot, const Track& track) const {
