@@ -16,10 +16,8 @@ constexpr hn::CappedTag<float, kMostLanes> kReals;
 constexpr hn::Rebind<std::int32_t, decltype(kReals)> kInts;
 constexpr hn::Rebind<Slot, decltype(kReals)> kSlots;
 using Vector = hn::Vec<decltype(kReals)>;
-// So many slots are paired up at a time, which keeps the room for that in the cache.
-constexpr std::size_t kStretch = 256;
 template <class Value>
-using BySlot = std::array<Value, kStretch + kMostLanes>;
+using BySlot = std::array<Value, kMaxTracks + kMostLanes>;
 
 // Without AVX-512, Highway 1.0's own copies its table to the stack at each call.
 template <class Lanes>
@@ -65,7 +63,7 @@ HWY_INLINE auto are_within(Vector x, Vector y, Vec2 centre, Vector radius_m) {
 }
 
 HWY_INLINE void list(const Forecast tracks, std::vector<Slot>& out, auto test) {
-  std::array<Slot, kMaxTracks + kMostLanes> found;
+  BySlot<Slot> found;
   Slot* end = found.data();
   auto slots = hn::Iota(kInts, 0);
   for (std::size_t first = 0; first < tracks.reaches_m.size(); first += hn::Lanes(kReals)) {
@@ -87,14 +85,13 @@ void list_within(const Forecast& tracks, Vec2 centre, float radius_m, std::vecto
 }
 
 // No step here branches on a distance, which a processor could not predict.
-void pair_stretch(const Forecast tracks, std::size_t from, std::span<const Disc> claims, Vec2 centre,
-                  Vec2 half, std::vector<Candidate>& out) {
+void pair_up(const Forecast tracks, std::span<const Disc> claims, Vec2 centre, Vec2 half,
+             std::vector<Candidate>& out) {
   BySlot<float> x, y, reach_m;
   BySlot<std::int32_t> slot, leads, lead_bits;
   std::size_t near = 0;
   const auto iota = hn::Iota(kInts, 0);
-  const std::size_t end = std::min(from + kStretch, tracks.reaches_m.size());
-  for (std::size_t first = from; first < end; first += hn::Lanes(kReals)) {
+  for (std::size_t first = 0; first < tracks.reaches_m.size(); first += hn::Lanes(kReals)) {
     const Places places(tracks, first);
     const auto passed = places.reach_into(centre, half);
     hn::StoreU(compress(places.x, passed), kReals, &x[near]);
@@ -144,12 +141,6 @@ void pair_stretch(const Forecast tracks, std::size_t from, std::span<const Disc>
       out.insert(out.end(), added.data(), added.data() + added.size());
     }
   }
-}
-
-void pair_up(const Forecast& tracks, std::span<const Disc> claims, Vec2 centre, Vec2 half,
-             std::vector<Candidate>& out) {
-  for (std::size_t from = 0; from < tracks.reaches_m.size(); from += kStretch)
-    pair_stretch(tracks, from, claims, centre, half, out);
 }
 
 }  // namespace harborline::tracker::HWY_NAMESPACE
