@@ -48,7 +48,8 @@ class Framer {
     Instant next_publication;
     Instant lacks_until = Instant::min();
     bool still_empty = false;  // Its last frame was empty, and nothing has been fused since.
-    std::array<std::pair<std::uint32_t, Instant>, 128> recent_cuts{};  // Each at its counter's remainder.
+    // Each at its counter's remainder. They lie apart, so that a search of the streams reads few cache lines.
+    std::vector<std::pair<std::uint32_t, Instant>> recent_cuts{128};
 
     Instant due(bool watched) const;
   };
