@@ -1,4 +1,4 @@
-#include "records/local_chart.h"
+#include "city/local_chart.h"
 
 #include <gtest/gtest.h>
 

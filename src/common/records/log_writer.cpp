@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "records/local_chart.h"
+#include "city/local_chart.h"
 #include "records/placed.h"
 
 namespace harborline::records {

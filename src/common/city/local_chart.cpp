@@ -1,6 +1,6 @@
-#include "records/local_chart.h"
+#include "city/local_chart.h"
 
-namespace harborline::records {
+namespace harborline {
 namespace {
 
 // Between the projected places, and the farthest that is interpolated. The error grows as its cube.
@@ -40,4 +40,4 @@ LatLon LocalChart::to_lat_lon(Vec2 place) const {
   return {value(lat_), value(lon_)};
 }
 
-}  // namespace harborline::records
+}  // namespace harborline

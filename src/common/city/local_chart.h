@@ -4,7 +4,7 @@
 
 #include "city/plane.h"
 
-namespace harborline::records {
+namespace harborline {
 
 // A plane's latitudes and longitudes round one place, at a twentieth of the cost of projecting each. It
 // interpolates between six projected places, to within a millimetre, and projects any place that is far off.
@@ -25,4 +25,4 @@ class LocalChart {
   bool smooth_ = false;  // Neither a pole nor the date line is near.
 };
 
-}  // namespace harborline::records
+}  // namespace harborline
