@@ -1,4 +1,4 @@
-foreach(bench cost scene_size)
+foreach(bench cell cost report_size scene_size vehicles)
   add_executable(wire_${bench}_bench ${bench}.cpp)
   target_include_directories(wire_${bench}_bench PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(wire_${bench}_bench PRIVATE hl_client hl_records)

@@ -3,7 +3,7 @@
 
 #include "base/error.h"
 #include "client/sealer.h"
-#include "tests/wire/samples.h"
+#include "tests/wire/drive.h"
 #include "wire/report_codec.h"
 
 namespace harborline {
@@ -38,14 +38,15 @@ void measure(std::size_t objects) {
                             samples::as_certified, wire::random_number);
   wire::SceneEncoder encoder("quay-1", Plane(samples::kOrigin));
   samples::Street street(objects, 1);
-  const Report report = samples::report(40);
+  samples::Drive drive(40, 1);
   std::array<std::optional<wire::HeldFrame>, kFramesToABase> bases;
 
   Stopwatch send, open, quantise, delta, seal, receive;
   Bytes message, up, down;
   for (int frame = 0; frame < kFrames; ++frame) {
     std::optional<wire::HeldFrame>& base = bases.at(frame % kFramesToABase);
-    wire::Request head;
+    wire::Request head{.sequence = static_cast<std::uint32_t>(frame), .reads_rice = true};
+    const Report report = drive.advance(100ms);
     if (base) head.acknowledged = {base->frame.head.segment, base->frame.head.number};
     message.clear(), up.clear(), down.clear();
     const Scene& scene = street.advance(100ms / kFramesToABase);
@@ -62,13 +63,15 @@ void measure(std::size_t objects) {
                 "the report is accepted");
     });
     quantise.time([&] { encoder.push(scene); });
-    delta.time([&] { encoded = encoder.encode(head.acknowledged); });
-    seal.time([&] { responder.seal(vehicle.vehicle(), {.scene = encoded}, down); });
+    delta.time([&] { encoded = encoder.fill({.acknowledged = head.acknowledged, .reads_rice = true}); });
+    seal.time(
+        [&] { responder.seal(vehicle.vehicle(), {.sequence = head.sequence, .scene = encoded}, down); });
     receive.time([&] {
       wire::for_each_datagram(down, [&](ByteView datagram) {
         const auto opened = vehicle.open(datagram);
         if (!opened) return;
         vehicle.keep_ticket(node.node, RegionId{}, opened->ticket);
+        vehicle.keep_base(node.node, message, {});
         base = wire::decode_scene(opened->answer.scene, base ? &*base : nullptr);
       });
     });
@@ -83,7 +86,7 @@ void measure(std::size_t objects) {
 
 int main() try {
   std::puts("Microseconds.\n\n| objects | node: open | quantise | delta | seal | vehicle: send | receive |");
-  for (const std::size_t objects : {40, 150, 500}) harborline::measure(objects);
+  for (const std::size_t objects : {40, 150, 500, 1400}) harborline::measure(objects);
 } catch (const std::exception& error) {
   std::fprintf(stderr, "%s\n", error.what());
   return 2;

@@ -16,7 +16,8 @@ struct Tally {
   std::size_t scenes = 0;
   std::size_t objects = 0;
   std::size_t whole_bytes = 0;
-  std::size_t delta_bytes = 0;
+  std::array<std::size_t, 2> delta_bytes{};  // For a library before 0.6.0, and in Rice codes.
+  std::array<std::chrono::duration<double, std::micro>, 2> taken{};
 };
 
 struct Stream {
@@ -40,13 +41,21 @@ void measure(const City& city, const std::filesystem::path& log) {
     ++tally.scenes;
     tally.objects += scene.objects.size();
     tally.whole_bytes += stream.encoder.encode(std::nullopt).size();
-    tally.delta_bytes += stream.encoder.encode(stream.last).size();
+    for (const bool rice : {tally.scenes % 2 == 0, tally.scenes % 2 != 0}) {
+      const auto start = std::chrono::steady_clock::now();
+      tally.delta_bytes.at(rice) +=
+          stream.encoder.fill({.acknowledged = stream.last, .reads_rice = rice}).size();
+      tally.taken.at(rice) += std::chrono::steady_clock::now() - start;
+    }
     stream.last = {scene.segment, scene.frame};
   }
-  std::puts("| scenes | mean objects | bytes whole | bytes as a delta |");
+  std::puts("| scenes | mean objects | bytes whole | as a delta | in Rice codes | microseconds for each |");
   for (const auto& [bin, tally] : bins) {
-    fmt::print("| {} | {} | {} | {} |\n", tally.scenes, tally.objects / tally.scenes,
-               tally.whole_bytes / tally.scenes, tally.delta_bytes / tally.scenes);
+    const auto scenes = static_cast<double>(tally.scenes);
+    fmt::print("| {} | {} | {} | {} | {} | {:.1f}, {:.1f} |\n", tally.scenes, tally.objects / tally.scenes,
+               tally.whole_bytes / tally.scenes, tally.delta_bytes[0] / tally.scenes,
+               tally.delta_bytes[1] / tally.scenes, tally.taken[0].count() / scenes,
+               tally.taken[1].count() / scenes);
   }
 }
 

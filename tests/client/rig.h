@@ -118,11 +118,12 @@ class Rig final : Driver {
     encoder.push(scene);
     if (!node.refusal) answer.scene = encoder.encode(node.stuck_at ? std::nullopt : request.acknowledged);
     Bytes datagrams;
-    node.responder->seal(request.sender.vehicle, answer, datagrams);
-    wire::for_each_datagram(datagrams, [&](ByteView datagram) {
+    const wire::Volley volley = node.responder->seal(request.sender.vehicle, answer, datagrams, now);
+    const auto send_down = [&](ByteView datagram) {
       last_answer.assign(datagram.begin(), datagram.end());
       fly(datagram, [this](ByteView landed) { core.on_datagram(landed, now); });
-    });
+    };
+    wire::for_each_datagram(datagrams, send_down, volley.datagram_bytes);
   }
 
   std::mt19937_64 random_{1};

@@ -5,7 +5,7 @@ add_library(fuzz_support OBJECT main.cpp town.cpp)
 target_include_directories(fuzz_support PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(fuzz_support PUBLIC hl_host hl_client hl_link hl_v2x hl_geonet)
 
-foreach(name datagram scene link node_message stored_state standard_message packet)
+foreach(name datagram request_delta scene link node_message stored_state standard_message packet)
   if(HARBORLINE_FUZZ)
     add_executable(fuzz_${name} ${name}.cpp)
     target_link_options(fuzz_${name} PRIVATE -fsanitize=fuzzer)

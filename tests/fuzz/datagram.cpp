@@ -43,6 +43,8 @@ void to_node(ByteView input) {
   wire::for_each_datagram(sealed(wire::CertifiedHeader{.certificate = vehicle().certificate}, input, true),
                           open);
   open(input);
+  Bytes answer;
+  responder.seal(vehicle_id("v1"), {.scene = input}, answer);
 }
 
 void to_client(ByteView input) {
@@ -60,9 +62,8 @@ void to_reassembler(ByteView input) {
   wire::Reassembler reassembler;
   Bytes joined;
   Reader reader(input);
-  for (wire::Piece piece; reader(piece), piece.bytes = reader.take(1), reader.ok();) {
-    if (piece.index < piece.count) reassembler.add(0, piece, joined);
-  }
+  for (wire::Piece piece; reader(piece), piece.bytes = reader.take(1 + piece.padding % 3), reader.ok();)
+    reassembler.add(0, piece, joined);
 }
 
 }  // namespace
@@ -71,16 +72,19 @@ std::vector<Bytes> seeds() {
   std::vector<Bytes> all;
   for (const std::size_t objects : {0, 3, 60}) {
     Writer request(all.emplace_back());
-    wire::Request{.acknowledged = wire::Acknowledged{}}.head_fields(request);
+    request(wire::RequestCover{{8, true, 20}});
+    wire::Request{.acknowledged = wire::Acknowledged{}, .crop_m = 60}.head_fields(request);
     wire::write_report(samples::report(objects), all.back());
 
     wire::SceneEncoder encoder("quay-1", Plane(samples::kOrigin));
     encoder.push(samples::Street(objects, 1).scene());
     Writer answer(all.emplace_back());
-    answer(wire::Ticket{});
+    answer(wire::AnswerCover{wire::Ticket{}, true});
     wire::Answer{.steering = wire::Steering{RegionId{1}, 1, {samples::contact(1), samples::contact(2)}}}
         .head_fields(answer);
-    const ByteView scene = encoder.encode({});
+    const ByteView scene =
+        encoder.fill({.reads_rice = objects == 3,
+                      .window = objects > 3 ? std::optional(wire::Window{0, 0, 200}) : std::nullopt});
     answer.append(scene.data(), scene.size());
   }
   all.push_back(sealed(wire::CertifiedHeader{.certificate = vehicle().certificate}, all[0], true));

@@ -46,6 +46,26 @@ TEST(Runs, EveryTableComesBackExactly) {
   }
 }
 
+TEST(Runs, EveryTableComesBackExactlyFromRiceCodesAndNoTruncationDoes) {
+  for (const std::size_t rows : std::vector<std::size_t>{1, 9, 340, kMaxSceneObjects}) {
+    for (const double share : {0.0, 0.001, 0.3, 0.6, 1.0}) {
+      Columns table = table_of(rows, share);
+      table[kAge][rows - 1] = table[kLabel][0] = 0x8000;
+      std::fill_n(table[kWidth], rows, 0x8000);
+      Bytes bytes;
+      pack_rice(table, bytes);
+      for (const std::size_t cut : {0, 1}) {
+        Columns back;
+        back.reset(rows);
+        Reader reader(ByteView(bytes).first(bytes.size() - cut));
+        unpack_rice(reader, back);
+        EXPECT_EQ(reader.ok() && reader.rest().empty(), cut == 0);
+        EXPECT_TRUE(cut > 0 || std::ranges::equal(back.values(), table.values())) << rows << " " << share;
+      }
+    }
+  }
+}
+
 TEST(Runs, TheBitsAreAsTheProtocolSays) {
   Columns table;
   table.reset(3);

@@ -1,1 +1,3 @@
-harborline_library(wire hl_model hl_plane)
+pkg_check_modules(isal REQUIRED IMPORTED_TARGET GLOBAL libisal)
+
+harborline_library(wire hl_model hl_plane PkgConfig::isal)

@@ -4,28 +4,101 @@
 
 #include <map>
 
+#include "wire/parity.h"
+
 namespace harborline::wire {
 namespace {
 
-constexpr std::size_t kNonceBytes = crypto_aead_chacha20poly1305_ietf_NPUBBYTES;
+constexpr std::size_t kSaltBytes = crypto_aead_chacha20poly1305_ietf_NPUBBYTES;
+constexpr std::size_t kCounterBytes = sizeof(Piece::counter);
 constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
-constexpr std::size_t kPieceHeaderBytes = 6;
-constexpr std::size_t kSealBytes = kNonceBytes + kPieceHeaderBytes + kTagBytes;
+constexpr int kVersionShift = 4;
 
-void write_header(const Header& header, Bytes& out) {
+// The first version's pieces have no padding.
+std::size_t piece_header_bytes(Version version) {
+  return kCounterBytes + (version == Version::kFirst ? 2 : 3);
+}
+std::size_t seal_bytes(Version version) { return kSaltBytes + piece_header_bytes(version) + kTagBytes; }
+
+void write_header(const Header& header, Version version, Bytes& out) {
+  const auto first_byte = [version](std::uint8_t type) -> std::uint8_t {
+    return raw(version) << kVersionShift | type;
+  };
   Writer writer(out);
   const auto* certified = std::get_if<CertifiedHeader>(&header);
   if (certified != nullptr && certified->certificate.is_gateways) {
-    writer(CertifiedHeader::kGatewaysType, *certified);
+    writer(first_byte(CertifiedHeader::kGatewaysType), *certified);
   } else if (certified != nullptr && certified->certificate.is_version_2()) {
-    writer(CertifiedHeader::kVersion2Type, *certified);
+    writer(first_byte(CertifiedHeader::kSensorsType), *certified);
     Certificate(certified->certificate).sensor_fields(writer);
   } else {
-    std::visit([&](const auto& kind) { writer(kind.kType, kind); }, header);
+    std::visit([&](const auto& kind) { writer(first_byte(kind.kType), kind); }, header);
   }
 }
 
+// The start of the header, then the salt and the counter. Its first byte is above the number of any block of
+// a datagram, so the two versions never run the cipher on one input, and can share a key.
+using LongNonce = std::array<std::uint8_t, crypto_aead_xchacha20poly1305_ietf_NPUBBYTES>;
+static_assert(raw(Version::kSecond) << kVersionShift > kMaxDatagramBytes / 64 + 1);
+LongNonce long_nonce(const std::uint8_t* header, const std::uint8_t* salt) {
+  LongNonce nonce{};
+  std::copy_n(salt, kSaltBytes + kCounterBytes,
+              std::copy_n(header, nonce.size() - kSaltBytes - kCounterBytes, nonce.begin()));
+  return nonce;
+}
+
+// In place. The salt is a hash of the datagram under a random key. So it is random, and two machines that
+// draw the same numbers, as a clone or a restored snapshot does, share one only for the very same datagram.
+void seal(std::span<std::uint8_t> datagram, std::size_t header_size, Version version, const CipherKey& key,
+          const Random& random) {
+  const std::array<std::uint64_t, 2> drawn{random(), random()};
+  std::array<std::uint8_t, crypto_shorthash_siphashx24_BYTES> hash{};
+  crypto_shorthash_siphashx24(hash.data(), datagram.data(), datagram.size() - kTagBytes,
+                              reinterpret_cast<const std::uint8_t*>(drawn.data()));
+  std::uint8_t* const salt = &datagram[header_size];
+  std::copy_n(hash.begin(), kSaltBytes, salt);
+  auto secret = datagram.first(datagram.size() - kTagBytes).subspan(header_size + kSaltBytes);
+  if (version == Version::kFirst) {
+    crypto_aead_chacha20poly1305_ietf_encrypt(secret.data(), nullptr, secret.data(), secret.size(),
+                                              datagram.data(), header_size, nullptr, salt, key.data());
+    return;
+  }
+  secret = secret.subspan(kCounterBytes);
+  crypto_aead_xchacha20poly1305_ietf_encrypt(secret.data(), nullptr, secret.data(), secret.size(),
+                                             datagram.data(), header_size, nullptr,
+                                             long_nonce(datagram.data(), salt).data(), key.data());
+}
+
+// Leaves the counter and all after it in the buffer.
+bool unseal(const Sealed& sealed, const CipherKey& key, OpenBuffer& buffer) {
+  const ByteView header = sealed.header_bytes;
+  const ByteView piece = sealed.rest.subspan(kSaltBytes);
+  if (sealed.version == Version::kFirst) {
+    return crypto_aead_chacha20poly1305_ietf_decrypt(buffer.data(), nullptr, nullptr, piece.data(),
+                                                     piece.size(), header.data(), header.size(),
+                                                     sealed.rest.data(), key.data()) == 0;
+  }
+  std::copy_n(piece.begin(), kCounterBytes, buffer.begin());
+  const ByteView secret = piece.subspan(kCounterBytes);
+  return crypto_aead_xchacha20poly1305_ietf_decrypt(
+             &buffer[kCounterBytes], nullptr, nullptr, secret.data(), secret.size(), header.data(),
+             header.size(), long_nonce(header.data(), sealed.rest.data()).data(), key.data()) == 0;
+}
+
+// The message, padded to `count` equal pieces, and then their spares. Valid until this thread's next call.
+ByteView with_spares(ByteView message, const Split& split, std::size_t piece_bytes) {
+  thread_local Bytes pieces;
+  pieces.assign(message.begin(), message.end());
+  pieces.resize((split.count + split.spares) * piece_bytes);
+  add_spares(pieces, split.count, split.spares);
+  return pieces;
+}
+
 }  // namespace
+
+bool Piece::is_sound() const {
+  return count > 0 && index < count + (count <= kMostProtectedPieces ? kMostSpares : 0);
+}
 
 std::optional<SharedKeys> agree_as_vehicle(const SecretKey& key, const PublicKey& own,
                                            const PublicKey& node) {
@@ -68,12 +141,13 @@ std::optional<Sealed> parse_datagram(ByteView datagram) {
   Reader reader(datagram);
   std::uint8_t type = 0;
   reader(type);
-  Sealed sealed;
-  switch (type) {
+  Sealed sealed{static_cast<Version>(type >> kVersionShift)};
+  if (sealed.version != Version::kFirst && sealed.version != Version::kSecond) return std::nullopt;
+  switch (type % (1 << kVersionShift)) {
     case CertifiedHeader::kType:
       reader(sealed.header.emplace<CertifiedHeader>());
       break;
-    case CertifiedHeader::kVersion2Type:
+    case CertifiedHeader::kSensorsType:
       reader(sealed.header.emplace<CertifiedHeader>());
       std::get<CertifiedHeader>(sealed.header).certificate.sensor_fields(reader);
       break;
@@ -91,53 +165,55 @@ std::optional<Sealed> parse_datagram(ByteView datagram) {
       return std::nullopt;
   }
   sealed.rest = reader.rest();
-  if (sealed.rest.size() < kSealBytes) return std::nullopt;
+  if (sealed.rest.size() < seal_bytes(sealed.version)) return std::nullopt;
   sealed.header_bytes = datagram.first(datagram.size() - sealed.rest.size());
   return sealed;
 }
 
 std::optional<Piece> open_piece(const Sealed& sealed, const CipherKey& key, OpenBuffer& buffer) {
-  const ByteView secret = sealed.rest.subspan(kNonceBytes);
-  if (crypto_aead_chacha20poly1305_ietf_decrypt(buffer.data(), nullptr, nullptr, secret.data(), secret.size(),
-                                                sealed.header_bytes.data(), sealed.header_bytes.size(),
-                                                sealed.rest.data(), key.data()) != 0)
-    return std::nullopt;
-  Reader reader(ByteView(buffer).first(secret.size() - kTagBytes));
+  if (!unseal(sealed, key, buffer)) return std::nullopt;
+  Reader reader(ByteView(buffer).first(sealed.rest.size() - kSaltBytes - kTagBytes));
   Piece piece;
-  reader(piece);
+  reader(piece.counter, piece.index, piece.count);
+  if (sealed.version != Version::kFirst) reader(piece.padding);
   piece.bytes = reader.rest();
-  if (piece.index >= piece.count) return std::nullopt;
+  if (!piece.is_sound()) return std::nullopt;
   return piece;
 }
 
-void seal_message(const Header& header, ByteView message, const CipherKey& key, std::uint32_t& counter,
-                  const Random& random, Bytes& out) {
+Volley seal_message(const Header& header, ByteView message, const CipherKey& key, std::uint32_t& counter,
+                    const Random& random, Bytes& out, const Protection& protection, Version version) {
   const std::size_t first = out.size();
-  write_header(header, out);
+  write_header(header, version, out);
   const std::size_t header_size = out.size() - first;
-  out.resize(first);
-  const std::size_t room = kMaxDatagramBytes - header_size - kSealBytes;
-  const std::size_t count = std::max<std::size_t>(1, (message.size() + room - 1) / room);
-  if (count > UINT8_MAX) return;
-
-  for (Piece piece{.count = static_cast<std::uint8_t>(count)}; piece.index < piece.count; ++piece.index) {
-    const std::size_t start = out.size();
-    write_header(header, out);
-    piece.counter = counter++;
-    const ByteView bytes =
-        message.subspan(piece.index * room).first(std::min(room, message.size() - piece.index * room));
-
-    const std::array<std::uint64_t, 2> nonce{random(), random()};
-    Writer writer(out);
-    writer.append(nonce.data(), kNonceBytes);
-    writer(piece);
-    writer.append(bytes.data(), bytes.size());
-    out.resize(out.size() + kTagBytes);
-    std::uint8_t* const clear = &out[start];
-    std::uint8_t* const secret = clear + header_size + kNonceBytes;
-    crypto_aead_chacha20poly1305_ietf_encrypt(secret, nullptr, secret, kPieceHeaderBytes + bytes.size(),
-                                              clear, header_size, nullptr, clear + header_size, key.data());
+  const std::size_t overhead = header_size + seal_bytes(version);
+  const Split split = split_for(message.size(), kMaxDatagramBytes - overhead, protection);
+  if (split.count > UINT8_MAX) {
+    out.resize(first);
+    return {};
   }
+  const std::size_t piece_bytes =
+      split.spares > 0 ? (message.size() + split.count - 1) / split.count : kMaxDatagramBytes - overhead;
+  const std::size_t padding = split.spares > 0 ? split.count * piece_bytes - message.size() : 0;
+  // The spares of a single piece are its copies.
+  const std::size_t stride = split.count > 1 ? piece_bytes : 0;
+  if (split.count > 1 && split.spares > 0) message = with_spares(message, split, piece_bytes);
+
+  for (std::size_t index = 0, start = first; index < split.count + split.spares;
+       ++index, start = out.size()) {
+    const ByteView rest = message.subspan(index * stride);
+    const ByteView bytes = rest.first(std::min(piece_bytes, rest.size()));
+    out.resize(start + overhead + bytes.size());
+    if (index > 0) std::copy_n(&out[first], header_size, &out[start]);
+    std::uint8_t* const piece = &out[start + header_size + kSaltBytes];
+    std::memcpy(piece, &counter, kCounterBytes);
+    std::ranges::copy(std::array{index, split.count}, piece + kCounterBytes);
+    if (version != Version::kFirst) piece[kCounterBytes + 2] = padding;
+    std::ranges::copy(bytes, piece + piece_header_bytes(version));
+    seal(std::span(out).subspan(start), header_size, version, key, random);
+    ++counter;
+  }
+  return {split, overhead + piece_bytes};
 }
 
 }  // namespace harborline::wire

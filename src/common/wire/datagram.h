@@ -1,4 +1,4 @@
-// The sealed datagram: a clear header, a random nonce, and one piece of a message, encrypted.
+// The sealed datagram: a clear header, a nonce, and one piece of a message, encrypted.
 #pragma once
 
 #include <functional>
@@ -6,6 +6,7 @@
 
 #include "base/codec.h"
 #include "wire/certificate.h"
+#include "wire/protection.h"
 
 namespace harborline::wire {
 
@@ -23,11 +24,14 @@ enum class RunId : std::uint64_t {};  // Drawn by a client each time that it sta
 enum class Ticket : std::uint64_t {
 };  // Drawn by a node for a run. It dies with the node's memory of the run.
 
+// The high four bits of a sealed datagram's first byte. A node answers in the version that it was asked in.
+enum class Version : std::uint8_t { kFirst = 1, kSecond = 2 };
+
 // From a vehicle that the node may not know.
 struct CertifiedHeader {
-  static constexpr std::uint8_t kType = 0x10;          // The protocol's version, then the kind of datagram.
-  static constexpr std::uint8_t kVersion2Type = 0x13;  // The certificate's sensor fields follow it.
-  static constexpr std::uint8_t kGatewaysType = 0x16;
+  static constexpr std::uint8_t kType = 0;         // The low four bits of the first byte.
+  static constexpr std::uint8_t kSensorsType = 3;  // The certificate's sensor fields follow it.
+  static constexpr std::uint8_t kGatewaysType = 6;
   RegionId region{};
   RunId run{};
   Certificate certificate;
@@ -37,7 +41,7 @@ struct CertifiedHeader {
 
 // From a vehicle that the node has answered.
 struct TicketedHeader {
-  static constexpr std::uint8_t kType = 0x11;
+  static constexpr std::uint8_t kType = 1;
   RegionId region{};
   Ticket ticket{};
 
@@ -45,7 +49,7 @@ struct TicketedHeader {
 };
 
 struct AnswerHeader {
-  static constexpr std::uint8_t kType = 0x12;
+  static constexpr std::uint8_t kType = 2;
   NodeId node{};
   RunId run{};
 
@@ -69,20 +73,23 @@ std::optional<SharedKeys> agree_as_node(const SecretKey& key, const PublicKey& o
 // The same for the certificate's sender. A gateway has thousands, so each thread remembers its agreements.
 std::optional<SharedKeys> agree_as_sender(const SecretKey& key, const Certificate& own,
                                           const PublicKey& node);
-// From a gateway's keys. Each sender has its own, since random nonces are safe only for so many datagrams.
+// From a gateway's keys. Each sender has its own, so that no datagram can pass for another sender's.
 SharedKeys keys_of_sender(const SharedKeys& gateways, VehicleId sender);
 
 struct Piece {
-  std::uint32_t counter = 0;  // Rises by one with each datagram of a sender.
-  std::uint8_t index = 0;
+  std::uint32_t counter = 0;  // Rises by one with each datagram from one end of a run to the other.
+  std::uint8_t index = 0;     // From `count` on, it is a spare.
   std::uint8_t count = 1;
+  std::uint8_t padding = 0;  // The zeros after the message that make all its pieces as long.
   ByteView bytes;
 
-  void fields(auto& io) { io(counter, index, count); }
+  bool is_sound() const;
+  void fields(auto& io) { io(counter, index, count, padding); }
 };
 
 // A datagram, parsed but not yet believed.
 struct Sealed {
+  Version version = Version::kSecond;
   Header header;
   ByteView header_bytes;
   ByteView rest;
@@ -94,15 +101,22 @@ std::optional<Sealed> parse_datagram(ByteView datagram);
 using OpenBuffer = std::array<std::uint8_t, kMaxDatagramBytes>;
 std::optional<Piece> open_piece(const Sealed& sealed, const CipherKey& key, OpenBuffer& buffer);
 
-// Appends the message's datagrams back to back, all but the last kMaxDatagramBytes long, and advances
-// `counter` past them. Appends nothing if that would take over 255, which the largest scene doesn't.
-void seal_message(const Header& header, ByteView message, const CipherKey& key, std::uint32_t& counter,
-                  const Random& random, Bytes& out);
+// A message's datagrams, which lie back to back. Only with no spares may the last be shorter.
+struct Volley {
+  Split split;
+  std::size_t datagram_bytes = kMaxDatagramBytes;
+};
 
-// Calls `visit` with each of the datagrams that seal_message appended.
-void for_each_datagram(ByteView datagrams, auto visit) {
-  for (std::size_t start = 0; start < datagrams.size(); start += kMaxDatagramBytes)
-    visit(datagrams.subspan(start, std::min(kMaxDatagramBytes, datagrams.size() - start)));
+// Appends the message's datagrams, and advances `counter` past them. Appends nothing if that would take over
+// 255, which the largest scene doesn't. The first version has no protection.
+Volley seal_message(const Header& header, ByteView message, const CipherKey& key, std::uint32_t& counter,
+                    const Random& random, Bytes& out, const Protection& protection = {},
+                    Version version = Version::kSecond);
+
+// Calls `visit` with each of the datagrams that seal_message appended. With spares, give the volley's size.
+void for_each_datagram(ByteView datagrams, auto visit, std::size_t datagram_bytes = kMaxDatagramBytes) {
+  for (std::size_t start = 0; start < datagrams.size(); start += datagram_bytes)
+    visit(datagrams.subspan(start, std::min(datagram_bytes, datagrams.size() - start)));
 }
 
 }  // namespace harborline::wire

@@ -174,17 +174,19 @@ void write_tables(const Script& script, std::size_t runs_above_bytes, Bytes& out
   out.erase(out.begin() + static_cast<std::ptrdiff_t>(start), out.begin() + static_cast<std::ptrdiff_t>(end));
 }
 
-void read_tables(Reader& reader, Script& script) {
+void read_tables(Reader& reader, Script& script, bool is_rice) {
+  if (is_rice) {
+    unpack_rice(reader, script.added);
+    return unpack_rice(reader, script.kept);
+  }
   const ByteView start = reader.rest().first(std::min(reader.rest().size(), kRunsFollow.size()));
   const bool runs = std::ranges::equal(start, kRunsFollow);
   if (runs) reader.take(kRunsFollow.size());
   for (Columns* table : {&script.added, &script.kept}) (runs ? unpack_runs : unpack)(reader, *table);
 }
 
-}  // namespace
-
-HARBORLINE_VECTORISED void write_delta(const Frame& base, const Frame& frame, Bytes& out,
-                                       std::size_t runs_above_bytes) {
+// All but the tables.
+HARBORLINE_VECTORISED const Script& write_edits(const Frame& base, const Frame& frame, Bytes& out) {
   prefetch(std::span(base.ids));
   prefetch(base.columns.values());
   Script& script = scratch();
@@ -208,10 +210,22 @@ HARBORLINE_VECTORISED void write_delta(const Frame& base, const Frame& frame, By
       [&](Stretch stretch, std::size_t kept_row) {
         apply_prediction<-1>(base, frame, stretch, frame.columns, stretch.row, script.kept, kept_row);
       });
-  write_tables(script, runs_above_bytes, out);
+  return script;
 }
 
-void read_delta(const Frame& base, Reader& reader, Frame& frame) {
+}  // namespace
+
+void write_delta(const Frame& base, const Frame& frame, Bytes& out, std::size_t runs_above_bytes) {
+  write_tables(write_edits(base, frame, out), runs_above_bytes, out);
+}
+
+void write_rice_delta(const Frame& base, const Frame& frame, Bytes& out) {
+  const Script& script = write_edits(base, frame, out);
+  pack_rice(script.added, out);
+  pack_rice(script.kept, out);
+}
+
+HARBORLINE_VECTORISED void read_delta(const Frame& base, Reader& reader, Frame& frame, bool is_rice) {
   Script& script = scratch();
   const std::size_t rows = read_edits(reader, base.ids.size(), script.edits);
   if (!reader.ok()) return;
@@ -225,7 +239,7 @@ void read_delta(const Frame& base, Reader& reader, Frame& frame) {
         std::copy_n(base.ids.data() + stretch.base_row, stretch.count, frame.ids.data() + stretch.row);
       });
   size_columns(script);
-  read_tables(reader, script);
+  read_tables(reader, script, is_rice);
   frame.columns.reset(rows);
   std::array<std::uint16_t, kColumnCount> previous{};
   walk(

@@ -8,8 +8,10 @@ namespace harborline::wire {
 
 // If `out` would grow past `runs_above_bytes`, the tables are packed as runs, unless that saves nothing.
 void write_delta(const Frame& base, const Frame& frame, Bytes& out, std::size_t runs_above_bytes = SIZE_MAX);
+// The smallest form, which libraries before 0.6.0 can't read.
+void write_rice_delta(const Frame& base, const Frame& frame, Bytes& out);
 
 // Fills the objects of a frame whose head is already read. A fault fails the reader.
-void read_delta(const Frame& base, Reader& reader, Frame& frame);
+void read_delta(const Frame& base, Reader& reader, Frame& frame, bool is_rice = false);
 
 }  // namespace harborline::wire

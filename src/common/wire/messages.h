@@ -52,6 +52,31 @@ struct Acknowledged {
   }
 };
 
+// A disc on the city's plane, to which a scene is cropped.
+struct Window {
+  std::int32_t x_m = 0;
+  std::int32_t y_m = 0;
+  std::uint16_t radius_m = 0;
+
+  void fields(auto& io) { io(Varint{x_m}, Varint{y_m}, Varint{radius_m}); }
+};
+
+// All that decides how a frame is coded for one client.
+struct SceneOrder {
+  std::optional<Acknowledged> acknowledged;
+  bool with_sigmas = false;
+  bool with_borne_out = false;
+  bool head_only = false;
+  bool reads_rice = false;
+  std::optional<Window> window;
+  std::optional<Window> acknowledged_window;
+
+  void fields(auto& io) {
+    io(acknowledged, window, acknowledged_window);
+    flag_byte(io, with_sigmas, with_borne_out, head_only, reads_rice);
+  }
+};
+
 // An authenticated, well-formed report, as a node gets it and may relay it.
 struct Request {
   Identity sender;
@@ -70,6 +95,9 @@ struct Request {
   NodeId newest_node{};   // The highest that the client has heard of.
   // It is answered with the frame's head and no objects, marked truncated. That is enough to echo.
   bool declines_objects = false;
+  bool reads_rice = false;
+  std::uint16_t crop_m = 0;  // If not zero, it wants only the objects within this of the vehicle.
+  std::optional<Window> acknowledged_window;  // With that, what the acknowledged scene was cropped to.
 
   static constexpr int kHighestNodeTold = 15;
   static constexpr Duration kEchoStep = 10ms;
@@ -105,10 +133,13 @@ struct Request {
                                            wants_city << 3 | (echoed ? steps : newest) << 4);
     io(sequence, sent, route_digest, flags);
     bool echoes = echoed.has_value();
-    flag_byte(io, echoes, wants_borne_out, declines_objects);
+    bool crops = crop_m > 0;
+    flag_byte(io, echoes, wants_borne_out, declines_objects, reads_rice, crops);
     echoed = echoes ? std::optional(echoed.value_or(Acknowledged{})) : std::nullopt;
     if (echoed) io(*echoed);
+    if (crops) io(Varint{crop_m}, acknowledged_window);
     if constexpr (std::is_same_v<decltype(io), Reader&>) {
+      if (!crops) std::tie(crop_m, acknowledged_window) = std::tuple(0, std::nullopt);
       std::tie(resent, wants_held, wants_uncertainty, wants_city) =
           std::tuple(flags & 1, flags & 2, flags & 4, flags & 8);
       newest_node = static_cast<NodeId>(echoed ? raw(echoed->segment) >> kSegmentBits : flags >> 4);

@@ -3,33 +3,19 @@
 #include <limits>
 
 #include "wire/messages.h"
+#include "wire/report_layout.h"
 
 namespace harborline::wire {
 namespace {
 
 constexpr double kStepsPerDegreeOfArc = 1e7;
-constexpr float kOffsetStepsPerM = 50;
 constexpr float kRangeStepsPerM = 10;
-constexpr float kHundredths = 100;  // Speeds, and the vehicle's own sigma and field of view.
 constexpr float kSizeStepsPerM = 40;
 constexpr float kObjectSigmaStepsPerM = 50;  // It saturates at 5.1 m, above what a sensor profile allows.
 constexpr float kConfidenceSteps = 250;
 
-// An object's first byte is its class, and which of its optional fields follow.
-constexpr std::uint8_t kClassMask = 0x07;
-constexpr std::uint8_t kHasIdLow = 0x08;
-constexpr std::uint8_t kHasIdHigh = 0x10;
-constexpr std::uint8_t kHasVelocity = 0x20;
-constexpr std::uint8_t kHasHeading = 0x40;
-constexpr std::uint8_t kHasSize = 0x80;
 static_assert(kObjectClassCount <= kClassMask + 1);
 static_assert(kMaxDetections == UINT8_MAX);
-
-// A box is 32 bits: 12 of length, and 10 each of width and height. They saturate at 102 m and
-// 25 m, and are then given in full after the objects.
-constexpr int kSideBits = 10;
-constexpr std::uint32_t kLongestSide = (1 << kSideBits) - 1;
-constexpr std::uint32_t kLongestLength = UINT32_MAX >> 2 * kSideBits;
 static_assert(kMaxDimensionM * kSizeStepsPerM <= UINT16_MAX);
 
 using Pair = std::array<std::int16_t, 2>;

@@ -1,17 +1,22 @@
 #include "wire/responder.h"
 
+#include <utility>
+
 #include "model/unbound.h"
 #include "wire/reassembler.h"
 #include "wire/report_codec.h"
+#include "wire/request_delta.h"
 
 namespace harborline::wire {
 namespace {
 
-// A datagram costs one token, and a report is made up to what the largest costs. That lets through 60 reports
-// a second, of any size. More would let one vehicle take more of a node.
-constexpr Rate kSenderRate{.per_second = 300, .burst = 200};
-constexpr int kReportTokens = 5;
+// More of either would let one vehicle take more of a node. The datagrams are enough for the largest reports
+// with all their spares.
+constexpr Rate kReportRate{.per_second = 60, .burst = 40};
+constexpr Rate kDatagramRate{.per_second = 600, .burst = 400};
 constexpr std::size_t kMaxReportPieces = 8;
+// A base is let go once a delta names one this much later. Fewer loses a delta that many have overtaken.
+constexpr std::uint16_t kBasesForStragglers = 6;
 
 // Longer spares a returning vehicle its key agreement and recognises older replays, for 400 bytes a vehicle.
 constexpr Duration kForgetAfter = 5min;
@@ -29,9 +34,50 @@ constexpr Duration kForgetUnboundAfter = 2s;
 
 // One life of a client. A restart is a new run with counters of its own, so it is never locked out.
 struct Responder::Run {
+  struct Recent {
+    std::uint32_t sequence = 0;
+    bool was_ticketed = false;
+    Instant arrived;
+    Bytes request;
+  };
+
+  // It goes by the low bits, as a delta names its base.
+  const Recent* find(std::uint16_t sequence) const {
+    const Recent* one = recent.empty() ? nullptr : &recent[sequence % kBasesKept];
+    return one != nullptr && !one->request.empty() && static_cast<std::uint16_t>(one->sequence) == sequence
+               ? one
+               : nullptr;
+  }
+
+  // Its client has moved on to a later base. The memory is free for the next request.
+  Bytes retire(std::uint16_t sequence) {
+    return find(sequence) != nullptr ? std::exchange(recent[sequence % kBasesKept].request, {}) : Bytes();
+  }
+
+  void keep(Recent latest) {
+    recent.resize(kBasesKept);
+    Recent& slot = recent[latest.sequence % kBasesKept];
+    if (slot.request.empty() || static_cast<std::int32_t>(latest.sequence - slot.sequence) >= 0)
+      slot = std::move(latest);
+  }
+
+  AnswerCover cover_of(std::uint32_t sequence, Instant now) const {
+    const Recent* asked = find(sequence);
+    if (asked == nullptr) return {ticket, false, receipt, UINT8_MAX};
+    return {asked->was_ticketed ? std::nullopt : std::optional(ticket), true, receipt,
+            static_cast<std::uint8_t>(std::clamp<std::int64_t>((now - asked->arrived) / 1ms, 0, UINT8_MAX))};
+  }
+
   RunId id{};
   Ticket ticket{};
+  std::uint32_t counter = 0;  // Of its answers' datagrams.
+  Version version = Version::kSecond;
   ReplayWindow window;
+  Receipt receipt;
+  bool excuses_gap = true;
+  Protection protection;
+  // They go with the ticket, so a node that takes a ticket has the base of any delta that comes under it.
+  std::vector<Recent> recent;
   std::optional<std::uint32_t> last_sequence;
   bool wants_held = false;
   bool wants_city = false;
@@ -46,14 +92,15 @@ struct Responder::Gateway {
 
 struct Responder::Sender {
   bool is_spent(Instant now) const {
-    return allowance.spent(now) || (ration != nullptr && ration->spent(now));
+    return datagrams.spent(now) || (ration != nullptr && ration->spent(now));
   }
 
   Certificate certificate;
   Identity identity;
   SharedKeys keys;
   Instant last_heard;
-  Allowance<kSenderRate> allowance;
+  Allowance<kDatagramRate> datagrams;
+  Allowance<kReportRate> reports;
   Allowance<kUnboundRate>* ration = nullptr;
   absl::InlinedVector<Run, 1> runs;
   Reassembler reassembler;
@@ -67,12 +114,12 @@ Responder::Responder(NodeId self, const SecretKey& key, const PublicKey& authori
       authority_(authority),
       holder_of_(std::move(holder_of)),
       random_(std::move(random)),
-      is_listed_(std::move(is_listed)),
-      counter_(static_cast<std::uint32_t>(random_())) {}
+      is_listed_(std::move(is_listed)) {}
 
 Responder::~Responder() = default;
 
-Responder::Opened Responder::open(ByteView datagram, const Endpoint& from, Instant now) {
+Responder::Opened Responder::open(ByteView datagram, const Endpoint& from, Instant now, Duration waited) {
+  arrived_ = now - waited;
   const std::optional<Sealed> sealed = parse_datagram(datagram);
   if (!sealed) return Refusal::kMalformed;
   if (const auto* header = std::get_if<TicketedHeader>(&sealed->header))
@@ -82,14 +129,22 @@ Responder::Opened Responder::open(ByteView datagram, const Endpoint& from, Insta
   return Refusal::kMalformed;
 }
 
-std::optional<VehicleId> Responder::claimed_sender(ByteView datagram) const {
+std::optional<VehicleId> Responder::claimed_sender(ByteView datagram) {
+  const auto excuse = [](Sender* sender) {
+    if (sender == nullptr) return;
+    for (Run& run : sender->runs) run.excuses_gap = true;
+  };
   const std::optional<Sealed> sealed = parse_datagram(datagram);
   if (!sealed) return std::nullopt;
-  if (const auto* header = std::get_if<CertifiedHeader>(&sealed->header))
+  if (const auto* header = std::get_if<CertifiedHeader>(&sealed->header)) {
+    excuse(find(header->certificate));
     return header->certificate.identity.vehicle;
+  }
   const auto* header = std::get_if<TicketedHeader>(&sealed->header);
   const auto known = header != nullptr ? tickets_.find(header->ticket) : tickets_.end();
-  return known == tickets_.end() ? std::nullopt : std::optional(known->second->identity.vehicle);
+  if (known == tickets_.end()) return std::nullopt;
+  excuse(known->second);
+  return known->second->identity.vehicle;
 }
 
 Responder::Opened Responder::open_ticketed(const TicketedHeader& header, const Sealed& sealed, Instant now) {
@@ -102,7 +157,7 @@ Responder::Opened Responder::open_ticketed(const TicketedHeader& header, const S
   Run& run = *std::ranges::find(sender.runs, header.ticket, &Run::ticket);
   if (!run.window.accept(piece->counter)) return Refusal::kRepeated;
   run.last_ticketed = now;
-  return accept(sender, run, *piece, header.region, now);
+  return accept(sender, run, sealed, *piece, header.region, now);
 }
 
 Responder::Opened Responder::open_certified(const CertifiedHeader& header, const Sealed& sealed,
@@ -114,7 +169,7 @@ Responder::Opened Responder::open_certified(const CertifiedHeader& header, const
   if (!piece) return Refusal::kUnauthenticated;
   Run& run = run_of(sender, header.run);
   if (!run.window.accept(piece->counter)) return Refusal::kRepeated;
-  return accept(sender, run, *piece, header.region, now);
+  return accept(sender, run, sealed, *piece, header.region, now);
 }
 
 std::variant<Responder::Sender*, Refusal> Responder::admit(const Certificate& certificate,
@@ -200,24 +255,50 @@ Responder::Run& Responder::run_of(Sender& sender, RunId id) {
     tickets_.erase(idlest->ticket);
     sender.runs.erase(idlest);
   }
-  Run& run = sender.runs.emplace_back(Run{id, Ticket{random_()}});
+  Run& run = sender.runs.emplace_back(Run{id, Ticket{random_()}, static_cast<std::uint32_t>(random_())});
   tickets_[run.ticket] = &sender;
   return run;
 }
 
-Responder::Opened Responder::accept(Sender& sender, Run& run, const Piece& piece, RegionId region,
-                                    Instant now) {
+Responder::Opened Responder::accept(Sender& sender, Run& run, const Sealed& sealed, const Piece& piece,
+                                    RegionId region, Instant now) {
   sender.last_heard = now;
-  sender.allowance.charge(now);
+  sender.datagrams.charge(now);
   if (sender.ration != nullptr) sender.ration->charge(now);
+  run.version = sealed.version;
+  if (std::exchange(run.excuses_gap, false)) run.receipt.start_at(piece.counter);
+  run.receipt.note(piece.counter);
   if (piece.count > kMaxReportPieces) return Refusal::kMalformed;
-  const std::optional<ByteView> message = sender.reassembler.add(raw(run.id), piece, joined_);
+  const std::optional<ByteView> joined = sender.reassembler.add(raw(run.id), piece, joined_);
   sender_run_ = run.id;
-  if (!message || message->empty()) return Incomplete{.introduction = message.has_value()};
-  if (const auto known = decode<std::uint16_t>(*message)) return Incomplete{true, known};
+  if (!joined || joined->empty()) return Incomplete{.introduction = joined.has_value()};
+  if (const auto known = decode<std::uint16_t>(*joined)) return Incomplete{true, known};
 
-  sender.allowance.charge(now, std::max(0, kReportTokens - piece.count));
-  Reader reader(*message);
+  if (sender.reports.spent(now)) return Refusal::kTooFrequent;
+  sender.reports.charge(now);
+  Reader reader(*joined);
+  RequestCover cover;
+  if (run.version != Version::kFirst) reader(cover);
+  run.protection = cover.for_answer;
+  ByteView message = reader.rest();
+  if (cover.base) {
+    // So many later reports have overtaken it that it would be refused anyway.
+    const Run::Recent* base = run.find(*cover.base);
+    if (base == nullptr) return Refusal::kLate;
+    if (!read_request_delta(base->request, message, rebuilt_)) return Refusal::kMalformed;
+    message = rebuilt_;
+  }
+  const Opened opened = read_request(sender, run, message, region);
+  if (run.version == Version::kFirst || !std::holds_alternative<const Request*>(opened)) return opened;
+  Bytes kept = cover.base ? run.retire(*cover.base - kBasesForStragglers) : Bytes();
+  kept.assign(message.begin(), message.end());
+  run.keep(
+      {request_.sequence, std::holds_alternative<TicketedHeader>(sealed.header), arrived_, std::move(kept)});
+  return opened;
+}
+
+Responder::Opened Responder::read_request(Sender& sender, Run& run, ByteView message, RegionId region) {
+  Reader reader(message);
   request_.head_fields(reader);
   if (!read_report(reader.rest(), request_.report)) return Refusal::kMalformed;
   request_.sender = sender.identity;
@@ -234,27 +315,32 @@ Responder::Opened Responder::accept(Sender& sender, Run& run, const Piece& piece
   return &request_;
 }
 
-void Responder::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
+Volley Responder::seal(VehicleId vehicle, const Answer& answer, Bytes& out, Instant now) {
   const auto known = senders_.find(vehicle);
-  if (known == senders_.end()) return;
+  if (known == senders_.end()) return {};
   // Runs start their sequences at random, so the one that asked is the one whose sequence is near.
   const auto distance = [&](const Run& candidate) -> std::int64_t {
     if (!candidate.last_sequence) return INT64_MAX;
     return std::abs(std::int64_t{static_cast<std::int32_t>(*candidate.last_sequence - answer.sequence)});
   };
   const Sender* asker = nullptr;
-  const Run* nearest = nullptr;
+  Run* nearest = nullptr;
   for (const std::unique_ptr<Sender>& sender : known->second) {
-    for (const Run& run : sender->runs) {
+    for (Run& run : sender->runs) {
       if (nearest == nullptr || distance(run) < distance(*nearest))
         std::tie(asker, nearest) = std::pair(sender.get(), &run);
     }
   }
-  if (nearest == nullptr) return;
-  const Run& run = *nearest;
+  if (nearest == nullptr) return {};
+  Run& run = *nearest;
   answer_.clear();
   Writer writer(answer_);
-  writer(run.ticket);
+  const bool has_cover = run.version != Version::kFirst;
+  if (has_cover) {
+    writer(run.cover_of(answer.sequence, now));
+  } else {
+    writer(run.ticket);
+  }
   Answer head = answer;
   // A client that asks for no flag may read their byte as a bool.
   if (run.wants_held) head.dismissals_mark = dismissals_mark_;
@@ -262,7 +348,8 @@ void Responder::seal(VehicleId vehicle, const Answer& answer, Bytes& out) {
   if (run.wants_city) head.city = decode<CityId>(ByteView(authority_).first(sizeof(CityId)));
   head.head_fields(writer);
   writer.append(answer.scene.data(), answer.scene.size());
-  seal_message(AnswerHeader{self_, run.id}, answer_, asker->keys.send, counter_, random_, out);
+  return seal_message(AnswerHeader{self_, run.id}, answer_, asker->keys.send, run.counter, random_, out,
+                      has_cover ? run.protection : Protection{}, run.version);
 }
 
 void Responder::revocations_changed() {
@@ -277,7 +364,10 @@ void Responder::sweep(Instant now) {
   if (now < next_sweep_) return;
   next_sweep_ = now + kSweepEvery;
   checks_.forget_old(now);
-  forget_if([&](const Sender& sender) {
+  forget_if([&](Sender& sender) {
+    if (now - sender.last_heard > kBasesKeptFor) {
+      for (Run& run : sender.runs) run.recent = std::vector<Run::Recent>();
+    }
     return now - sender.last_heard > (sender.ration != nullptr ? kForgetUnboundAfter : kForgetAfter);
   });
 }

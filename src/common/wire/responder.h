@@ -6,14 +6,13 @@
 #include <memory>
 
 #include "wire/check_budget.h"
-#include "wire/datagram.h"
-#include "wire/messages.h"
+#include "wire/cover.h"
 #include "wire/scene_codec.h"
 
 namespace harborline::wire {
 
 struct Incomplete {
-  bool introduction = false;  // It only introduces its sender. Otherwise it is a fragment.
+  bool introduction = false;  // It only introduces its sender. Otherwise it is a fragment or a spare.
   std::optional<std::uint16_t> dismissals_known;  // An introduction may say.
 };
 
@@ -32,15 +31,16 @@ class Responder {
   ~Responder();
 
   // The request is valid until the next call. A refusal here is to be counted, and never answered.
-  Opened open(ByteView datagram, const Endpoint& from, Instant now);
-  // Whose the datagram says that it is, which anyone can forge. It costs no cipher.
-  std::optional<VehicleId> claimed_sender(ByteView datagram) const;
+  Opened open(ByteView datagram, const Endpoint& from, Instant now, Duration waited = {});
+  // Whose the datagram says that it is, which anyone can forge. It costs no cipher. It is for a node that
+  // may drop the datagram unopened, so its sender is not told of gaps as if its radio had made them.
+  std::optional<VehicleId> claimed_sender(ByteView datagram);
   // Of the sender of the request that was opened last.
   const PublicKey& sender_key() const { return sender_key_; }
   RunId sender_run() const { return sender_run_; }  // Or of the introduction.
-  // Appends the answer's datagrams to `out`, back to back. All but the last are kMaxDatagramBytes long.
-  // Appends nothing if the vehicle is not known here.
-  void seal(VehicleId vehicle, const Answer& answer, Bytes& out);
+  // Appends the answer's datagrams to `out`, with the spares that the vehicle asked for. Appends nothing if
+  // it is not known here.
+  Volley seal(VehicleId vehicle, const Answer& answer, Bytes& out, Instant now = {});
 
   void set_dismissals_mark(std::uint8_t mark) { dismissals_mark_ = mark; }
   // Asks `holder_of` again of every known sender.
@@ -66,7 +66,9 @@ class Responder {
                                                const Sealed& sealed, Instant now);
   Sender* find(const Certificate& certificate);
   Run& run_of(Sender& sender, RunId id);
-  Opened accept(Sender& sender, Run& run, const Piece& piece, RegionId region, Instant now);
+  Opened accept(Sender& sender, Run& run, const Sealed& sealed, const Piece& piece, RegionId region,
+                Instant now);
+  Opened read_request(Sender& sender, Run& run, ByteView message, RegionId region);
   void forget_if(const std::function<bool(Sender&)>& condition);
 
   NodeId self_;
@@ -84,11 +86,12 @@ class Responder {
   std::size_t unbound_senders_ = 0;
   CheckBudget checks_;
   std::uint64_t certificates_checked_ = 0;
-  std::uint32_t counter_;
   Instant next_sweep_ = Instant::min();
 
   OpenBuffer buffer_{};
+  Instant arrived_;  // The datagram that is being opened.
   Bytes joined_;
+  Bytes rebuilt_;
   Bytes answer_;
   Request request_;
   PublicKey sender_key_{};

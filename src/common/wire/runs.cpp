@@ -2,65 +2,146 @@
 
 #include <utility>
 
+#include "base/masks.h"
 #include "base/vectorised.h"
 
 namespace harborline::wire {
 namespace {
 
 // Numbers are under 2^16, and a code's order is under 16.
-constexpr int kWidestNumber = 16;
+constexpr unsigned kWidestNumber = 16;
 constexpr std::size_t kLongestCodeBytes = 5;
 constexpr std::size_t kHeadCodes = 3;
 
-// The code of order k for n: with x = n + 2^k and w = floor(log2 x), w - k zeros, a one, and x's low w bits.
+// A code of order k sorts numbers into buckets, and is the bucket's number in zeros, a one, and the place in
+// the bucket. The first buckets hold 2^k numbers each, and the rest twice as many as the one before.
+struct Family {
+  unsigned further_even_buckets = 0;
+  bool has_dense_columns = false;
+};
+constexpr Family kExpGolomb;
+constexpr Family kRice{3, true};
+// With more eighths of its rows not zero, a column is no larger without runs, and takes fewer codes.
+constexpr std::size_t kDenseEighths = 3;
+
+template <Family kFamily>
+struct Bucket {
+  static constexpr unsigned kEven = kFamily.further_even_buckets;
+
+  static constexpr Bucket holding(std::uint32_t number, unsigned order) {
+    const unsigned even = std::min(number >> order, kEven);
+    return {even, static_cast<unsigned>(std::bit_width((number >> order) - even + 1) - 1)};
+  }
+  static Bucket numbered(unsigned zeros) {
+    const unsigned doublings = (zeros - kEven) & mask_if(zeros > kEven);
+    return {zeros - doublings, doublings};
+  }
+
+  constexpr unsigned zeros() const { return even + doublings; }
+  constexpr std::uint32_t first(unsigned order) const { return (even + (1U << doublings) - 1) << order; }
+
+  unsigned even = 0;
+  unsigned doublings = 0;
+};
+
+// Its length is in the low byte, and its bits are above that.
+template <Family kFamily>
+constexpr std::uint64_t code_of(std::uint32_t number, unsigned order) {
+  const auto bucket = Bucket<kFamily>::holding(number, order);
+  return (std::uint64_t{number - bucket.first(order)} << 1 | 1) << (bucket.zeros() + 8) |
+         (bucket.zeros() + 1 + bucket.doublings + order);
+}
+
+constexpr std::size_t kSmallNumbers = 256;
+template <Family kFamily>
+constexpr auto kSmallCodes = [] {
+  std::array<std::array<std::uint32_t, kSmallNumbers>, kWidestNumber> codes{};
+  for (unsigned order = 0; order < codes.size(); ++order) {
+    for (std::uint32_t number = 0; number < kSmallNumbers; ++number)
+      codes[order][number] = code_of<kFamily>(number, order);
+  }
+  return codes;
+}();
+
+template <Family kFamily>
 class CodeWriter {
  public:
   // It may scribble a word past the last code.
   explicit CodeWriter(std::uint8_t* out) : next_(out) {}
 
   void put(std::uint32_t number, unsigned order) {
-    const std::uint64_t biased = number + (1U << order);
-    const unsigned width = std::bit_width(biased) - 1;
-    const unsigned zeros = width - order;
-    held_ |= ((biased ^ std::uint64_t{1} << width) << 1 | 1) << (zeros + held_bits_);
-    held_bits_ += zeros + 1 + width;
+    std::uint64_t code = kSmallCodes<kFamily>[order][number % kSmallNumbers];
+    if (number >= kSmallNumbers) [[unlikely]]
+      code = code_of<kFamily>(number, order);
+    append(code >> 8, static_cast<std::uint8_t>(code));
+  }
+  // Four codes nearly always fit one word.
+  void put_all(std::span<const std::uint16_t> numbers, unsigned order) {
+    constexpr unsigned kMostBits = 56;
+    for (; numbers.size() >= 4; numbers = numbers.subspan(4)) {
+      std::uint64_t bits = 0;
+      unsigned length = 0;
+      unsigned any = 0;
+      for (const std::uint16_t number : numbers.first<4>()) {
+        const std::uint64_t code = kSmallCodes<kFamily>[order][number % kSmallNumbers];
+        bits |= code >> 8 << length % 64;
+        length += static_cast<std::uint8_t>(code);
+        any |= number;
+      }
+      if (any < kSmallNumbers && length <= kMostBits) [[likely]] {
+        append(bits, length);
+      } else {
+        for (const std::uint16_t number : numbers.first<4>()) put(number, order);
+      }
+    }
+    for (const std::uint16_t number : numbers) put(number, order);
+  }
+  std::uint8_t* end() const { return next_ + (held_bits_ > 0 ? 1 : 0); }
+
+ private:
+  void append(std::uint64_t bits, unsigned length) {
+    held_ |= bits << held_bits_;
+    held_bits_ += length;
     std::memcpy(next_, &held_, sizeof held_);
     next_ += held_bits_ / 8;
     held_ >>= held_bits_ / 8 * 8;
     held_bits_ %= 8;
   }
-  std::uint8_t* end() const { return next_ + (held_bits_ > 0 ? 1 : 0); }
 
- private:
   std::uint8_t* next_;
   std::uint64_t held_ = 0;
   unsigned held_bits_ = 0;
 };
 
+// After a code that is too long, or runs past the end, its numbers mean nothing and ok() is false.
+template <Family kFamily>
 class CodeReader {
  public:
   explicit CodeReader(ByteView in) : in_(in) {}
 
-  // Empty if the code is too long, or runs past the end.
-  std::optional<std::uint32_t> get(std::uint32_t order) {
+  std::uint32_t get(unsigned order) {
     const std::uint64_t bits = window();
-    const std::uint64_t zeros = std::countr_zero(bits);
-    const std::uint64_t width = zeros + order;
-    if (width > kWidestNumber || used_bits_ + zeros + 1 + width > 8 * in_.size()) return std::nullopt;
+    const unsigned zeros = std::countr_zero(bits);
+    const auto bucket = Bucket<kFamily>::numbered(zeros);
+    const unsigned width = bucket.doublings + order;
+    if (width > kWidestNumber) [[unlikely]] {
+      used_bits_ = 8 * in_.size() + 1;
+      return 0;
+    }
     used_bits_ += zeros + 1 + width;
-    const std::uint64_t top = std::uint64_t{1} << width;
-    return (top | (bits >> (zeros + 1) & (top - 1))) - (1U << order);
+    return bucket.first(order) + (bits >> (zeros + 1) & ((1U << width) - 1));
   }
+  bool ok() const { return used_bytes() <= in_.size(); }
   std::size_t used_bytes() const { return (used_bits_ + 7) / 8; }
 
  private:
   std::uint64_t window() const {
-    const ByteView rest = in_.subspan(used_bits_ / 8);
+    const std::size_t first = used_bits_ / 8;
     std::uint64_t bits = 0;
-    if (rest.size() >= sizeof bits) [[likely]] {
-      std::memcpy(&bits, rest.data(), sizeof bits);
+    if (first + sizeof bits <= in_.size()) [[likely]] {
+      std::memcpy(&bits, &in_[first], sizeof bits);
     } else {
-      std::ranges::copy(rest, reinterpret_cast<std::uint8_t*>(&bits));
+      for (std::size_t byte = in_.size(); byte > first; --byte) bits = bits << 8 | in_[byte - 1];
     }
     return bits >> used_bits_ % 8;
   }
@@ -69,30 +150,69 @@ class CodeReader {
   std::size_t used_bits_ = 0;
 };
 
-// By the mean width, which a few large numbers don't move as they would the mean.
+// By the mean width, which a few large numbers don't move as they would the mean. A float's exponent gives
+// the width in any processor's vectors.
 unsigned order_for(std::span<const std::uint16_t> numbers) {
-  std::size_t widths = 0;
-  for (const std::uint32_t number : numbers) widths += std::bit_width(number << 1 | 1) - 1;
-  const std::size_t rounded = (2 * widths + numbers.size()) / (2 * numbers.size());
-  return std::max<std::size_t>(rounded, 1) - 1;
+  std::uint32_t widths = 0;
+  for (const int number : numbers)
+    widths += (std::bit_cast<std::uint32_t>(static_cast<float>(number << 1 | 1)) >> 23) - 127;
+  const auto count = static_cast<std::uint32_t>(numbers.size());
+  return std::max((4 * widths + 3 * count) / (4 * count), 1U) - 1;
+}
+
+// For each set of a block's rows, their numbers.
+using Places = std::array<std::uint16_t, Columns::kBlockRows>;
+constexpr auto kPlacesOf = [] {
+  std::array<Places, 1 << Columns::kBlockRows> table{};
+  for (unsigned set = 0; set < table.size(); ++set) {
+    for (unsigned left = set, count = 0; left != 0; left &= left - 1)
+      table[set][count++] = std::countr_zero(left);
+  }
+  return table;
+}();
+
+// Lists the rows that are not zero, with no branch. It may scribble a block past them.
+std::size_t find_values(const Columns& columns, std::size_t column, std::uint16_t* rows) {
+  using Values [[gnu::vector_size(sizeof(Places))]] = std::uint16_t;
+  using Flags [[gnu::vector_size(Columns::kBlockRows)]] = std::uint8_t;
+  const std::uint16_t* values = columns[column];
+  const std::size_t stride = columns.stride();
+  std::size_t count = 0;
+  Values first{};
+  for (std::size_t row = 0; row < stride; row += Columns::kBlockRows, first += Columns::kBlockRows) {
+    Values block;
+    std::memcpy(&block, values + row, sizeof block);
+    const auto flags = std::bit_cast<std::uint64_t>(__builtin_convertvector(block != 0, Flags));
+    const std::uint64_t set = (flags & 0x8040201008040201) * 0x0101010101010101 >> 56;
+    block = std::bit_cast<Values>(kPlacesOf[set]) + first;
+    std::memcpy(rows + count, &block, sizeof block);
+    count += std::popcount(set);
+  }
+  return count;
 }
 
 // The writer goes by value, which keeps it in registers while it stores bytes.
-CodeWriter pack_column(std::span<const std::uint16_t> column, CodeWriter writer) {
-  std::array<std::uint16_t, kMaxSceneObjects> runs;
+template <Family kFamily>
+CodeWriter<kFamily> pack_column(const Columns& columns, std::size_t column, CodeWriter<kFamily> writer) {
+  const std::span all(columns[column], columns.rows());
+  std::array<std::uint16_t, kMaxSceneObjects + Columns::kBlockRows> runs;
   std::array<std::uint16_t, kMaxSceneObjects> values;
-  std::size_t count = 0;
-  for (std::size_t row = 0; row < column.size(); ++row) {
-    runs[count] = row;
-    count += column[row] != 0 ? 1 : 0;
+  const std::size_t count = find_values(columns, column, runs.data());
+  if (kFamily.has_dense_columns && 8 * count > kDenseEighths * all.size()) {
+    std::ranges::transform(all, values.begin(), zigzag);
+    const unsigned order = order_for(std::span(values).first(all.size()));
+    writer.put(0, 0);
+    writer.put(order, 0);
+    writer.put_all(std::span(values).first(all.size()), order);
+    return writer;
   }
+  writer.put(count + kFamily.has_dense_columns, 0);
+  if (count == 0) return writer;
   for (std::size_t index = 0, run_from = 0; index < count; ++index) {
     const std::size_t row = runs[index];
-    values[index] = zigzag(column[row]) - 1;
+    values[index] = zigzag(all[row]) - 1;
     runs[index] = row - std::exchange(run_from, row + 1);
   }
-  writer.put(count, 0);
-  if (count == 0) return writer;
   const unsigned run_order = order_for(std::span(runs).first(count));
   const unsigned value_order = order_for(std::span(values).first(count));
   writer.put(run_order, 0);
@@ -104,41 +224,56 @@ CodeWriter pack_column(std::span<const std::uint16_t> column, CodeWriter writer)
   return writer;
 }
 
-bool unpack_column(CodeReader& reader, std::span<std::uint16_t> column) {
-  const auto count = reader.get(0);
-  if (count == 0U) return true;
-  const auto run_order = reader.get(0);
-  const auto value_order = reader.get(0);
-  if (!count || !run_order || !value_order) return false;
-  std::size_t row = 0;
-  for (std::uint32_t index = 0; index < *count; ++index, ++row) {
-    const auto run = reader.get(*run_order);
-    const auto value = reader.get(*value_order);
-    if (!run || !value || row + *run >= column.size()) return false;
-    row += *run;
-    column[row] = unzigzag(*value + 1);
+template <Family kFamily>
+bool unpack_column(CodeReader<kFamily>& reader, std::span<std::uint16_t> column) {
+  std::uint32_t count = reader.get(0);
+  if (kFamily.has_dense_columns && count-- == 0) {
+    const unsigned order = reader.get(0);
+    for (std::uint16_t& value : column) value = unzigzag(reader.get(order));
+    return reader.ok();
   }
-  return true;
+  if (count == 0) return reader.ok();
+  const unsigned run_order = reader.get(0);
+  const unsigned value_order = reader.get(0);
+  for (std::size_t row = 0; count > 0; --count, ++row) {
+    row += reader.get(run_order);
+    if (row >= column.size()) return false;
+    column[row] = unzigzag(reader.get(value_order) + 1);
+  }
+  return reader.ok();
+}
+
+template <Family kFamily>
+void pack_in(const Columns& columns, Bytes& out) {
+  thread_local Bytes codes;
+  const std::size_t most_bytes = kColumnCount * (kHeadCodes + 2 * columns.rows()) * kLongestCodeBytes;
+  codes.resize(std::max(codes.size(), most_bytes + sizeof(std::uint64_t)));
+  CodeWriter<kFamily> writer(codes.data());
+  for (std::size_t column = 0; column < kColumnCount; ++column) writer = pack_column(columns, column, writer);
+  out.insert(out.end(), codes.data(), writer.end());
+}
+
+template <Family kFamily>
+void unpack_in(Reader& reader, Columns& columns) {
+  CodeReader<kFamily> codes(reader.rest());
+  for (std::size_t column = 0; column < kColumnCount; ++column) {
+    if (!unpack_column(codes, {columns[column], columns.rows()})) return reader.fail();
+  }
+  reader.take(codes.used_bytes());
 }
 
 }  // namespace
 
 HARBORLINE_VECTORISED void pack_runs(const Columns& columns, Bytes& out) {
-  thread_local Bytes codes;
-  const std::size_t most_bytes = kColumnCount * (kHeadCodes + 2 * columns.rows()) * kLongestCodeBytes;
-  codes.resize(std::max(codes.size(), most_bytes + sizeof(std::uint64_t)));
-  CodeWriter writer(codes.data());
-  for (std::size_t column = 0; column < kColumnCount; ++column)
-    writer = pack_column({columns[column], columns.rows()}, writer);
-  out.insert(out.end(), codes.data(), writer.end());
+  pack_in<kExpGolomb>(columns, out);
+}
+HARBORLINE_VECTORISED void pack_rice(const Columns& columns, Bytes& out) {
+  if (columns.rows() > 0) pack_in<kRice>(columns, out);
 }
 
-void unpack_runs(Reader& reader, Columns& columns) {
-  CodeReader codes(reader.rest());
-  for (std::size_t column = 0; column < kColumnCount; ++column) {
-    if (!unpack_column(codes, {columns[column], columns.rows()})) return reader.fail();
-  }
-  reader.take(codes.used_bytes());
+void unpack_runs(Reader& reader, Columns& columns) { unpack_in<kExpGolomb>(reader, columns); }
+HARBORLINE_VECTORISED void unpack_rice(Reader& reader, Columns& columns) {
+  if (columns.rows() > 0) unpack_in<kRice>(reader, columns);
 }
 
 }  // namespace harborline::wire

@@ -1,19 +1,55 @@
 #include "wire/scene_codec.h"
 
 #include "base/error.h"
+#include "wire/crop.h"
 #include "wire/delta.h"
 
 namespace harborline::wire {
 namespace {
 
-// A client whose base is older than either gets a whole scene. Each frame kept costs 32 bytes an object.
-constexpr Duration kOldestBase = 450ms;
-constexpr std::size_t kMaxBases = 48;
+// Each frame kept costs 32 bytes an object.
+constexpr std::size_t kMaxBases = 58;
 // What one datagram holds of a scene. Runs cost CPU, and a small machine pays far more for a second datagram.
 constexpr std::size_t kRunsAboveBytes = 1140;
 
 // A whole scene says where it is, and a delta which frame it builds on.
-using Basis = std::variant<Setting, FrameNumber>;
+struct Basis {
+  bool is_delta = false;
+  bool is_rice = false;
+  bool is_cropped = false;
+  Setting setting;
+  FrameNumber base{};
+  Window window;
+  std::uint32_t cropped_digest = 0;
+
+  // With Rice codes, the base is counted back from the frame itself.
+  void fields(auto& io, FrameNumber frame) {
+    flag_byte(io, is_delta, is_rice, is_cropped);
+    std::uint64_t back = raw(frame) - raw(base);
+    if (!is_delta) {
+      io(setting);
+    } else if (is_rice) {
+      io(Varint{back});
+      base = FrameNumber{raw(frame) - back};
+    } else {
+      io(base);
+    }
+    if (is_cropped) io(window, cropped_digest);
+  }
+};
+
+void write_head(const FrameHead& head, const Setting& setting, const Frame* base, Basis basis, Bytes& out) {
+  basis.is_delta = base != nullptr;
+  if (base != nullptr) {
+    basis.base = base->head.number;
+  } else {
+    basis.setting = setting;
+  }
+  out.clear();
+  Writer writer(out);
+  writer(head);
+  basis.fields(writer, head.number);
+}
 
 const Frame kEmptyFrame;
 
@@ -36,21 +72,21 @@ bool read_extras(ByteView bytes, Frame& frame) {
   return frame.sigmas.empty() || frame.sigmas.size() == rows;
 }
 
-// A delta leaves `setting` as it is, and asks `find_base` for the frame that it builds on.
-bool read_frame(ByteView bytes, Setting& setting, Frame& frame, const auto& find_base) {
+// A delta leaves the setting as it is, and asks `find_base` for the frame that it builds on.
+bool read_frame(ByteView bytes, HeldFrame& held, const auto& find_base) {
+  Frame& frame = held.frame;
   Reader reader(bytes);
   Basis basis;
-  reader(frame.head, basis);
-  const Frame* base = &kEmptyFrame;
-  if (auto* own = std::get_if<Setting>(&basis)) {
-    if (std::abs(own->origin.lat) > 90 || std::abs(own->origin.lon) > 180) return false;
-    setting = std::move(*own);
-  } else {
-    base = find_base(std::get<FrameNumber>(basis));
-    if (base == nullptr) return false;
-  }
-  read_delta(*base, reader, frame);
-  return reader.ok() && read_extras(reader.rest(), frame) && digest_of(frame) == frame.head.digest;
+  reader(frame.head);
+  basis.fields(reader, frame.head.number);
+  const Frame* base = basis.is_delta ? find_base(basis.base) : &kEmptyFrame;
+  if (base == nullptr || std::abs(basis.setting.origin.lat) > 90 || std::abs(basis.setting.origin.lon) > 180)
+    return false;
+  if (!basis.is_delta) held.setting = std::move(basis.setting);
+  if (basis.is_cropped) held.window = basis.window;
+  read_delta(*base, reader, frame, basis.is_rice);
+  return reader.ok() && read_extras(reader.rest(), frame) &&
+         digest_of(frame) == (basis.is_cropped ? basis.cropped_digest : frame.head.digest);
 }
 
 }  // namespace
@@ -71,12 +107,12 @@ void SceneEncoder::push(const Scene& scene) {
 }
 
 bool SceneEncoder::push_encoded(ByteView bytes) {
-  Setting setting = setting_;
-  Frame frame;
-  if (!read_frame(bytes, setting, frame, [this](FrameNumber number) { return find(number); })) return false;
-  set(setting);
-  make_room(frame.head.time);
-  frames_.push_back(std::move(frame));
+  HeldFrame held{setting_};
+  if (!read_frame(bytes, held, [this](FrameNumber number) { return find(number); }) || held.window)
+    return false;
+  set(held.setting);
+  make_room(held.frame.head.time);
+  frames_.push_back(std::move(held.frame));
   return true;
 }
 
@@ -93,7 +129,7 @@ const Frame* SceneEncoder::find(FrameNumber number) const {
 
 Frame SceneEncoder::make_room(WallTime time) {
   Frame frame;
-  if (!frames_.empty() && encodings_used_ == 0) {
+  if (!frames_.empty() && !latest_was_sent_) {
     frame = std::move(frames_.back());
     frames_.pop_back();
   }
@@ -103,39 +139,70 @@ Frame SceneEncoder::make_room(WallTime time) {
     frames_.pop_front();
   }
   encodings_used_ = 0;
+  latest_was_sent_ = false;
   head_.clear();
   return frame;
 }
 
-const SceneEncoder::Encoding& SceneEncoder::encoding_for(const std::optional<Acknowledged>& acknowledged) {
-  invariant(!frames_.empty(), "a scene is pushed before it is encoded");
+const Frame* SceneEncoder::base_of(const SceneOrder& order) const {
+  const auto& acknowledged = order.acknowledged;
+  return acknowledged && acknowledged->segment == frames_.back().head.segment ? find(acknowledged->frame)
+                                                                              : nullptr;
+}
+
+const SceneEncoder::Encoding& SceneEncoder::encoding_for(const SceneOrder& order) {
   const Frame& latest = frames_.back();
-  const Frame* held =
-      acknowledged && acknowledged->segment == latest.head.segment ? find(acknowledged->frame) : nullptr;
-  const Frame* base = held != nullptr ? held : &kEmptyFrame;
-  const bool reads_runs = acknowledged && acknowledged->reads_runs;
+  const Frame* base = base_of(order);
+  const bool reads_runs = order.acknowledged && order.acknowledged->reads_runs;
+  const Tables tables = order.reads_rice ? Tables::kRice : reads_runs ? Tables::kRunsIfLong : Tables::kBlocks;
   for (const Encoding& encoding : std::span(encodings_).first(encodings_used_)) {
-    if (encoding.base == base && encoding.may_have_runs == reads_runs) return encoding;
+    if (encoding.base == base && encoding.tables == tables) return encoding;
   }
 
   if (encodings_used_ == encodings_.size()) encodings_.emplace_back();
   Encoding& encoding = encodings_[encodings_used_++];
   encoding.base = base;
-  encoding.may_have_runs = reads_runs;
-  encoding.bytes.clear();
-  Writer{encoding.bytes}(latest.head, base == &kEmptyFrame ? Basis{setting_} : Basis{base->head.number});
-  write_delta(*base, latest, encoding.bytes, reads_runs ? kRunsAboveBytes : SIZE_MAX);
+  encoding.tables = tables;
+  write_head(latest.head, setting_, base, {.is_rice = order.reads_rice}, encoding.bytes);
+  const Frame& from = base != nullptr ? *base : kEmptyFrame;
+  if (order.reads_rice) {
+    write_rice_delta(from, latest, encoding.bytes);
+  } else {
+    write_delta(from, latest, encoding.bytes, reads_runs ? kRunsAboveBytes : SIZE_MAX);
+  }
   encoding.plain_size = encoding.bytes.size();
   encoding.bytes.insert(encoding.bytes.end(), latest.sigmas.begin(), latest.sigmas.end());
   return encoding;
 }
 
-ByteView SceneEncoder::encode(const std::optional<Acknowledged>& acknowledged, bool with_sigmas,
-                              bool with_borne_out) {
-  const Encoding& encoding = encoding_for(acknowledged);
+// The client's base is cut again from the whole frame, so nothing is kept for each client.
+ByteView SceneEncoder::encode_cropped(const SceneOrder& order, const Window& window) {
+  thread_local Frame part;
+  thread_local Frame base_part;
+  crop(frames_.back(), window, part);
+  const Frame* base = base_of(order);
+  if (base != nullptr && order.acknowledged_window) {
+    crop(*base, *order.acknowledged_window, base_part);
+    base = &base_part;
+  }
+  const std::uint32_t digest = digest_of(part);
+  write_head(part.head, setting_, base,
+             {.is_rice = true, .is_cropped = true, .window = window, .cropped_digest = digest}, extended_);
+  write_rice_delta(base != nullptr ? *base : kEmptyFrame, part, extended_);
+  if (order.with_sigmas) extended_.insert(extended_.end(), part.sigmas.begin(), part.sigmas.end());
+  if (order.with_borne_out && !part.borne_out.empty()) write_borne_out(part.borne_out, extended_);
+  return extended_;
+}
+
+ByteView SceneEncoder::fill(const SceneOrder& order) {
+  invariant(!frames_.empty(), "a scene is pushed before it is encoded");
+  if (order.head_only) return encode_head();
+  latest_was_sent_ = true;
+  if (order.window) return encode_cropped(order, *order.window);
+  const Encoding& encoding = encoding_for(order);
   const ByteView shared =
-      ByteView(encoding.bytes).first(with_sigmas ? encoding.bytes.size() : encoding.plain_size);
-  if (!with_borne_out || frames_.back().borne_out.empty()) return shared;
+      ByteView(encoding.bytes).first(order.with_sigmas ? encoding.bytes.size() : encoding.plain_size);
+  if (!order.with_borne_out || frames_.back().borne_out.empty()) return shared;
   extended_.assign(shared.begin(), shared.end());
   write_borne_out(frames_.back().borne_out, extended_);
   return extended_;
@@ -147,14 +214,14 @@ ByteView SceneEncoder::encode_head() {
   Frame bare;
   const FrameHead& head = frames_.back().head;
   quantise_scene({head.segment, head.number, head.time, head.degraded, true}, bare);
-  Writer{head_}(bare.head, Basis{setting_});
+  write_head(bare.head, setting_, nullptr, {}, head_);
   write_delta(kEmptyFrame, bare, head_, SIZE_MAX);
   return head_;
 }
 
 std::optional<HeldFrame> decode_scene(ByteView bytes, const HeldFrame* base) {
   HeldFrame held;
-  const bool whole = read_frame(bytes, held.setting, held.frame, [&](FrameNumber number) -> const Frame* {
+  const bool whole = read_frame(bytes, held, [&](FrameNumber number) -> const Frame* {
     if (base == nullptr || base->frame.head.number != number) return nullptr;
     held.setting = base->setting;
     return &base->frame;

@@ -8,6 +8,9 @@
 
 namespace harborline::wire {
 
+// A client whose base is older gets a whole scene.
+inline constexpr Duration kOldestBase = 560ms;
+
 // Encodes one segment's frames, each once for each base that clients hold.
 class SceneEncoder {
  public:
@@ -24,19 +27,27 @@ class SceneEncoder {
   // The latest frame, against `acknowledged` if that is a recent one of this segment, and else whole. Valid
   // until the next push, or with `with_borne_out`, until the next call.
   ByteView encode(const std::optional<Acknowledged>& acknowledged, bool with_sigmas = false,
-                  bool with_borne_out = false);
+                  bool with_borne_out = false) {
+    return fill({acknowledged, with_sigmas, with_borne_out});
+  }
+  // The same, as a client ordered it. A cropped one too is valid until the next call.
+  ByteView fill(const SceneOrder& order);
   // The latest frame with no objects, and so marked truncated. Valid until the next push.
   ByteView encode_head();
 
  private:
+  enum class Tables : std::uint8_t { kBlocks, kRunsIfLong, kRice };
+
   struct Encoding {
     const Frame* base = nullptr;
-    bool may_have_runs = false;
+    Tables tables{};
     std::size_t plain_size = 0;  // The sigmas follow.
     Bytes bytes;
   };
 
-  const Encoding& encoding_for(const std::optional<Acknowledged>& acknowledged);
+  const Frame* base_of(const SceneOrder& order) const;
+  const Encoding& encoding_for(const SceneOrder& order);
+  ByteView encode_cropped(const SceneOrder& order, const Window& window);
   const Frame* find(FrameNumber number) const;
   // Drops the frames that are too old for one of this time to build on, and returns one for its memory.
   Frame make_room(WallTime time);
@@ -45,6 +56,7 @@ class SceneEncoder {
   std::deque<Frame> frames_;  // Those that were sent, and then the latest.
   std::vector<Encoding> encodings_;
   std::size_t encodings_used_ = 0;  // The rest are kept for their memory.
+  bool latest_was_sent_ = false;
   Bytes extended_;
   Bytes head_;  // Empty until it is asked for.
 };
@@ -53,6 +65,7 @@ class SceneEncoder {
 struct HeldFrame {
   Setting setting;
   Frame frame;
+  std::optional<Window> window;  // If it was cropped. The digest in its head is still that of the whole.
 };
 
 // Empty if the bytes are malformed, or build on anything but `base`, which may be null.

@@ -4,6 +4,7 @@
 #include "model/unbound.h"
 #include "region/frame_number.h"
 #include "schema/message.h"
+#include "wire/crop.h"
 
 namespace harborline::host {
 namespace {
@@ -38,11 +39,8 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                         request.sequence,
                         request.route_digest,
                         accepted != nullptr ? accepted->next : id_,
-                        request.acknowledged,
+                        order_of(request),
                         accepted != nullptr ? accepted->held : std::nullopt,
-                        request.wants_uncertainty,
-                        request.wants_borne_out,
-                        request.declines_objects,
                         observed.disputes_time};
   if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
@@ -58,6 +56,16 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                                                                  : steering_for(pending, now.mono)});
   }
   return std::nullopt;
+}
+
+wire::SceneOrder Answerer::order_of(const wire::Request& request) const {
+  wire::SceneOrder order{request.acknowledged, request.wants_uncertainty, request.wants_borne_out,
+                         request.declines_objects, request.reads_rice};
+  if (request.crop_m > 0) {
+    order.window = wire::window_round(city_.plane().to_plane(request.report.position), request.crop_m);
+    order.acknowledged_window = request.acknowledged_window;
+  }
+  return order;
 }
 
 // Only a request that echoes a frame or a challenge of this node's is known to be fresh. A replay is late by
@@ -101,17 +109,13 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
                         .steering = steering_for(pending, now.mono)};
     answer.held = pending.flag_held;
     if (caller.from_front && crowd_.gathered()) {
-      peer::Answers& answers = *bundle_of(caller, scene.segment).message.mutable_answers();
-      auto& recipient = add_recipient(answers, pending.vehicle, caller.path.endpoint, answer);
-      recipient.set_wants_uncertainty(pending.wants_uncertainty);
-      recipient.set_wants_borne_out(pending.wants_borne_out);
-      recipient.set_declines_objects(pending.declines_objects);
-      if (pending.acknowledged) recipient.set_acknowledged(schema::field_of(encode(*pending.acknowledged)));
+      Bundle& bundle = bundle_of(caller, scene.segment);
+      bundle.with_sigmas |= pending.order.with_sigmas;
+      bundle.with_borne_out |= pending.order.with_borne_out;
+      add_recipient(*bundle.message.mutable_answers(), pending.vehicle, caller.path.endpoint, answer)
+          .set_order(schema::field_of(encode(pending.order)));
     } else {
-      answer.scene =
-          pending.declines_objects
-              ? encoder.encode_head()
-              : encoder.encode(pending.acknowledged, pending.wants_uncertainty, pending.wants_borne_out);
+      answer.scene = encoder.fill(pending.order);
       services_.door.answer(pending.vehicle, caller.path, answer);
     }
   }
@@ -119,12 +123,8 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
     peer::Answers& answers = *bundle.message.mutable_answers();
     answers.mutable_shared()->set_region(raw(id_));
     answers.mutable_shared()->set_segment(raw(scene.segment));
-    const bool with_sigmas =
-        std::ranges::any_of(answers.recipients(), &peer::Answers::Recipient::wants_uncertainty);
-    const bool with_borne_out =
-        std::ranges::any_of(answers.recipients(), &peer::Answers::Recipient::wants_borne_out);
-    answers.set_scene(
-        schema::field_of(encoder.encode(base_for(bundle, scene, now.mono), with_sigmas, with_borne_out)));
+    answers.set_scene(schema::field_of(
+        encoder.encode(base_for(bundle, scene, now.mono), bundle.with_sigmas, bundle.with_borne_out)));
     services_.context.send(bundle.path.node, bundle.path.lane, bundle.message, Delivery::kFleeting);
   }
 }

@@ -51,11 +51,8 @@ class Answerer {
     std::uint32_t sequence = 0;
     std::uint32_t route_digest = 0;
     RegionId next{};
-    std::optional<wire::Acknowledged> acknowledged;
+    wire::SceneOrder order;
     std::optional<bool> flag_held;
-    bool wants_uncertainty = false;
-    bool wants_borne_out = false;
-    bool declines_objects = false;
     bool disputes_time = false;
   };
 
@@ -64,6 +61,8 @@ class Answerer {
     ReturnPath path;
     std::optional<wire::Acknowledged> held;
     peer::Message message;
+    bool with_sigmas = false;
+    bool with_borne_out = false;
   };
 
   struct WholeFrame {
@@ -78,6 +77,7 @@ class Answerer {
 
   Observation observe_time(const region::Region& region, const wire::Request& request,
                            const Testimony& testimony, Instant arrived, Now now);
+  wire::SceneOrder order_of(const wire::Request& request) const;
   std::optional<wire::Steering> challenge(Pending pending, Instant now);
   std::optional<wire::Steering> steering_for(const Pending& pending, Instant now) const;
   std::optional<wire::Acknowledged> base_for(const Bundle& bundle, const Scene& scene, Instant now);

@@ -110,20 +110,15 @@ bool Door::has_missed_growth(const wire::Request& request) const {
 }
 
 bool Door::pass_on(const peer::Answers& answers, Instant now) {
+  now_ = now;
   const ByteView scene = schema::bytes_in(answers.scene());
   wire::SceneEncoder* frames =
       answers.has_shared() ? &encoder(SegmentId{answers.shared().segment()}, now) : nullptr;
   if (frames != nullptr && !frames->push_encoded(scene)) return false;
   for (const peer::Answers::Recipient& to : answers.recipients()) {
     wire::Answer answer = answer_in(to);
-    if (frames == nullptr) {
-      answer.scene = scene;
-    } else if (to.declines_objects()) {
-      answer.scene = frames->encode_head();
-    } else {
-      answer.scene = frames->encode(decode<wire::Acknowledged>(schema::bytes_in(to.acknowledged())),
-                                    to.wants_uncertainty(), to.wants_borne_out());
-    }
+    const auto order = decode<wire::SceneOrder>(schema::bytes_in(to.order()));
+    answer.scene = frames != nullptr ? frames->fill(order.value_or(wire::SceneOrder{})) : scene;
     if (const auto endpoint = decode<Endpoint>(schema::bytes_in(to.endpoint())))
       seal_and_send(VehicleId{to.vehicle()}, *endpoint, answer);
   }
@@ -132,7 +127,7 @@ bool Door::pass_on(const peer::Answers& answers, Instant now) {
 
 wire::SceneEncoder& Door::encoder(SegmentId segment, Instant now) {
   Recent& recent = frames_[segment];
-  recent.used = now;
+  recent.used = now_ = now;
   return recent.encoder;
 }
 
@@ -148,8 +143,14 @@ void Door::sweep(Instant now) {
 
 void Door::seal_and_send(VehicleId vehicle, const Endpoint& endpoint, const wire::Answer& answer) {
   datagrams_.clear();
-  responder_.seal(vehicle, answer, datagrams_);
-  if (!datagrams_.empty()) context_.driver.send_datagrams(endpoint, datagrams_);
+  const wire::Volley volley = responder_.seal(vehicle, answer, datagrams_, now_);
+  spares_.send(endpoint, datagrams_, volley, now_,
+               std::bind_front(&Driver::send_datagrams, &context_.driver));
+}
+
+Instant Door::work(Instant now) {
+  spares_.send_due(now_ = now, std::bind_front(&Driver::send_datagrams, &context_.driver));
+  return spares_.next();
 }
 
 }  // namespace harborline::host

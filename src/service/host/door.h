@@ -2,6 +2,7 @@
 
 #include "host/router.h"
 #include "wire/dismissal.h"
+#include "wire/postponed.h"
 #include "wire/responder.h"
 #include "wire/scene_codec.h"
 
@@ -13,12 +14,17 @@ class Door {
   Door(Context& context, const wire::SecretKey& key);
 
   wire::Responder& responder() { return responder_; }
+  wire::Responder::Opened open(ByteView datagram, const Endpoint& from, Instant now, Duration waited) {
+    return responder_.open(datagram, from, now_ = now, waited);
+  }
   // The cluster file has changed, or an address in it.
   void follow_cluster();
 
   // Nothing if the client's steering, with this digest, is already right.
   std::optional<wire::Steering> steering(const Route& route, std::uint32_t client_digest) const;
   void answer(VehicleId vehicle, const ReturnPath& path, const wire::Answer& answer);
+  // Sends the spares that are due, and returns when the next are.
+  Instant work(Instant now);
   // One byte, which no client reads. A network may hold up the first packet to an address, and that should
   // not be the first answer after a takeover.
   void nod(const Endpoint& to);
@@ -52,6 +58,8 @@ class Door {
   std::vector<wire::Dismissal> dismissals_;     // Those that are signed.
   std::vector<std::uint32_t> address_digests_;  // By node.
   Bytes datagrams_;
+  wire::Postponed spares_;
+  Instant now_;  // As it was last told.
 };
 
 }  // namespace harborline::host

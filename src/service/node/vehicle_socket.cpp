@@ -12,6 +12,9 @@ namespace {
 constexpr int kBufferBytes = 4 << 20;
 // What the kernel takes in one send.
 constexpr std::size_t kMaxRunBytes = 48 * wire::kMaxDatagramBytes;
+// A message's pieces and spares go to the kernel as one run from this many on. A virtual network may lose a
+// run as a whole, so a lone spare is worth its own way through.
+constexpr std::size_t kShortestJoinedRun = 5;
 // Each address is kept for at least this long, or through this many other senders. An answer takes far less.
 constexpr Duration kKeepLocalAddressFor = 5s;
 constexpr std::size_t kMostLocalAddresses = 1 << 16;
@@ -24,10 +27,6 @@ int set_option(asio::ip::udp::socket& socket, int option, const Value& value, in
 template <class Value>
 void require_option(asio::ip::udp::socket& socket, int option, const Value& value, int level = SOL_SOCKET) {
   if (set_option(socket, option, value, level) != 0) throw std::system_error(errno, std::system_category());
-}
-
-std::size_t datagrams_in(std::size_t bytes) {
-  return (bytes + wire::kMaxDatagramBytes - 1) / wire::kMaxDatagramBytes;
 }
 
 template <class Value>
@@ -187,12 +186,26 @@ msghdr VehicleSocket::describe(const Outgoing& outgoing, Slot& slot) {
   slot.span = {&out_bytes_[outgoing.offset], outgoing.size};
   msghdr header = slot.header(slot.address.size(), 0);
   if (const Address* local = local_address_for(outgoing.to)) add_source(header, {*local});
-  if (outgoing.size > wire::kMaxDatagramBytes)
-    add_control(header, SOL_UDP, UDP_SEGMENT, std::uint16_t{wire::kMaxDatagramBytes});
+  if (outgoing.datagrams() > 1)
+    add_control(header, SOL_UDP, UDP_SEGMENT, static_cast<std::uint16_t>(outgoing.datagram_bytes));
   return header;
 }
 
+void VehicleSocket::join_runs() {
+  for (auto first = outgoing_.begin(); first != outgoing_.end(); ++first) {
+    const auto end = std::find_if(first, outgoing_.end(), [&](const Outgoing& one) {
+      return one.size != first->size || one.to != first->to ||
+             one.offset + one.size > first->offset + kMaxRunBytes;
+    });
+    const auto count = static_cast<std::size_t>(end - first);
+    if (count < kShortestJoinedRun || first->datagrams() > 1) continue;
+    first->datagram_bytes = std::exchange(first->size, count * first->size);
+    outgoing_.erase(first + 1, end);
+  }
+}
+
 void VehicleSocket::flush() {
+  if (segmenting_) join_runs();
   std::array<Slot, kBatch> slots;
   std::array<mmsghdr, kBatch> headers;
   for (std::size_t index = 0; index < outgoing_.size(); ++index)
@@ -209,13 +222,13 @@ void VehicleSocket::flush() {
 // The kernel won't cut a run apart on some devices (EIO), nor for a path whose MTU is less than a datagram
 // (EMSGSIZE, or EINVAL in older kernels). It does fragment a datagram that is sent alone.
 void VehicleSocket::retry_or_drop(const Outgoing& run, int error) {
-  if (run.size <= wire::kMaxDatagramBytes || (error != EIO && error != EMSGSIZE && error != EINVAL)) {
-    counters_.send_drops += datagrams_in(run.size);
+  if (run.datagrams() == 1 || (error != EIO && error != EMSGSIZE && error != EINVAL)) {
+    counters_.send_drops += run.datagrams();
     return;
   }
   if (error == EIO) segmenting_ = false;
-  for (std::size_t done = 0; done < run.size; done += wire::kMaxDatagramBytes) {
-    const Outgoing datagram{run.to, run.offset + done, std::min(wire::kMaxDatagramBytes, run.size - done)};
+  for (std::size_t done = 0; done < run.size; done += run.datagram_bytes) {
+    const Outgoing datagram{run.to, run.offset + done, std::min(run.datagram_bytes, run.size - done)};
     Slot slot;
     const msghdr header = describe(datagram, slot);
     if (sendmsg(socket_.native_handle(), &header, MSG_DONTWAIT) < 0) {
@@ -228,7 +241,7 @@ void VehicleSocket::retry_or_drop(const Outgoing& run, int error) {
 
 void VehicleSocket::count_sent(const Outgoing& outgoing) {
   counters_.bytes_sent += outgoing.size;
-  counters_.datagrams_sent += datagrams_in(outgoing.size);
+  counters_.datagrams_sent += outgoing.datagrams();
 }
 
 SocketCounters VehicleSocket::counters() {

@@ -68,6 +68,9 @@ class VehicleSocket {
     Endpoint to;
     std::size_t offset = 0;
     std::size_t size = 0;
+    std::size_t datagram_bytes = wire::kMaxDatagramBytes;
+
+    std::size_t datagrams() const { return (size + datagram_bytes - 1) / datagram_bytes; }
   };
 
   void steer_by_region(host::Lane lane);
@@ -75,6 +78,7 @@ class VehicleSocket {
   const Address* local_address_for(const Endpoint& vehicle) const;
   void enlarge_buffers();
   void expect_datagram(std::size_t index);
+  void join_runs();
   msghdr describe(const Outgoing& outgoing, Slot& slot);
   void retry_or_drop(const Outgoing& run, int error);
   void count_sent(const Outgoing& outgoing);

@@ -105,7 +105,7 @@ std::vector<cpm::Message> cpms_of(const Bulletin& bulletin) {
 
 std::optional<Bulletin> bulletin_of(const client::Delivered& delivered, const Plane& plane, Vec2 centre,
                                     Now now) {
-  const auto& [setting, frame] = *delivered.held;
+  const auto& [setting, frame, window] = *delivered.held;
   if (delivered.freshness.stale(now.mono + kLeastTimeLeft) || frame.head.degraded) return std::nullopt;
   // By whichever time of day is earlier, so that one fast clock makes no late scene pass for fresh.
   const WallTime late_after = std::chrono::floor<std::chrono::milliseconds>(

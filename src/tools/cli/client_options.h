@@ -13,10 +13,17 @@ inline void add_client_options(CLI::App& app, client::FleetOptions& fleet) {
       ->capture_default_str();
   app.add_option("--radio-loss", fleet.radio.loss, "Lose this share of datagrams each way")
       ->check(CLI::Range(0.0, 1.0));
-  app.add_option_function<double>(
-         "--radio-round-trip-ms", [&fleet](double ms) { fleet.radio.round_trip = from_seconds(ms / 1000); },
-         "Add this much delay, half each way")
-      ->check(CLI::Range(0.0, 1000.0));
+  const auto add_span = [&app](const std::string& name, Duration& span, const std::string& meaning) {
+    app.add_option_function<double>(
+           name, [&span](double ms) { span = from_seconds(ms / 1000); }, meaning)
+        ->check(CLI::Range(0.0, 1000.0));
+  };
+  add_span("--radio-round-trip-ms", fleet.radio.round_trip, "Add this much delay, half each way");
+  add_span("--radio-burst-ms", fleet.radio.burst, "Lose them in fades that last this long on average");
+  add_span("--radio-jitter-ms", fleet.radio.jitter, "Let each datagram take up to this much more or less");
+  app.add_option("--crop-m", fleet.crop_m, "Ask for only the objects within this of each vehicle")
+      ->check(CLI::Range(0, 10'000));
+  add_span("--scene-interval-ms", fleet.scene_interval, "Ask for a scene only this often");
 }
 
 }  // namespace harborline::cli

@@ -56,6 +56,7 @@ Report report_of(const hl_report& given) {
                 .size = {given.length, given.width, given.height},
                 .range_m = given.range,
                 .fov_deg = given.fov};
+  report.objects.reserve(std::min(given.object_count, kMaxDetections));
   std::ranges::transform(std::span(given.objects, given.object_count), std::back_inserter(report.objects),
                          detection_of);
   return report;
@@ -128,6 +129,20 @@ const hl_scene* hl_read(hl_client* client, double timeout) {
   return guarded([&]() -> const hl_scene* {
     auto scene = client->read(from_seconds(timeout > 0 ? std::min(timeout, kLongestTimeoutS) : 0));
     return scene ? new OwnedScene(std::move(*scene)) : nullptr;
+  });
+}
+
+bool hl_crop(hl_client* client, double radius) {
+  return guarded([&] {
+    client->crop(radius);
+    return true;
+  });
+}
+
+bool hl_limit_rate(hl_client* client, double scenes_per_second) {
+  return guarded([&] {
+    client->limit_rate(scenes_per_second);
+    return true;
   });
 }
 

@@ -11,16 +11,18 @@
 
 #include "base/contains.h"
 #include "base/error.h"
+#include "city/local_chart.h"
 #include "client/contact_file.h"
 #include "client/core.h"
 #include "client/frame_file.h"
 #include "client/udp_socket.h"
+#include "client/waker.h"
 
 namespace harborline::client {
 namespace {
 
-// Shorter than any wait for an answer, so the thread learns of a new report's deadline before it is due.
-constexpr Duration kLongestSleep = 25ms;
+constexpr double kWidestCropM = 10'000;
+constexpr double kLongestSceneIntervalS = 60;
 // After this, a leader that was deposed before the client started marks all its scenes degraded.
 constexpr Duration kLongestLease = 300ms;
 // Between writes of the contacts. Shorter keeps them newer, and wears the vehicle's disk more.
@@ -32,13 +34,13 @@ std::filesystem::path contacts_beside(const FrameFile& frames) {
   return companion_of(frames.path(), ".contacts");
 }
 
-PlacedObject place_object(const SceneObject& object, const Plane& plane) {
+PlacedObject place_object(const SceneObject& object, const Plane& plane, const LocalChart& chart) {
   const float north_heading_deg = plane.north_heading_deg(object.position);
   return {.id = object.id,
           .kind = object.kind,
           .status = object.status,
           .witnesses = object.witnesses,
-          .position = plane.to_lat_lon(object.position),
+          .position = chart.to_lat_lon(object.position),
           .velocity = turned_clockwise(object.velocity, -north_heading_deg),
           .heading_deg = std::fmod(object.heading_deg - north_heading_deg + 360, 360.0F),
           .size = object.size,
@@ -57,8 +59,11 @@ PlacedScene place_scene(const Delivered& delivered, const Plane& plane) {
                      .degraded = scene.degraded,
                      .truncated = scene.truncated,
                      .freshness = delivered.freshness};
+  if (scene.objects.empty()) return placed;
+  const LocalChart chart(plane, scene.objects.front().position);
   placed.objects.reserve(scene.objects.size());
-  for (const SceneObject& object : scene.objects) placed.objects.push_back(place_object(object, plane));
+  for (const SceneObject& object : scene.objects)
+    placed.objects.push_back(place_object(object, plane, chart));
   return placed;
 }
 
@@ -96,14 +101,30 @@ class Client::Connection final : Driver, FrameMemory {
     if (const auto fault = core_.submit(report, now, {now, read_clocks().wall}))
       throw Error("the report is refused: {}", *fault);
     socket_.flush();
+    set_alarm(now);
   }
 
   std::optional<PlacedScene> read(Duration timeout) {
     require_owner();
-    timeout = std::clamp(timeout, {}, kLongestTimeout);
+    const Instant end = BootClock::now() + std::clamp(timeout, {}, kLongestTimeout);
     std::unique_lock lock(mutex_);
-    if (!arrival_.wait_for(lock, timeout, [&] { return unread_.held != nullptr; })) return std::nullopt;
+    for (Instant now = BootClock::now(); !unread_.held;) {
+      if (now >= end) return std::nullopt;
+      if (is_writing_) {
+        written_.wait_for(lock, end - now);
+        now = BootClock::now();
+        continue;
+      }
+      ++readers_;
+      lock.unlock();
+      waker_.await_scene(end - now);
+      lock.lock();
+      --readers_;
+      now = BootClock::now();
+      if (!is_writing_) work(now);
+    }
     const Delivered scene = std::exchange(unread_, {});
+    waker_.set_scene_ready(false);
     if (plane_.origin() != scene.held->setting.origin) plane_ = Plane(scene.held->setting.origin);
     const Plane plane = plane_;
     lock.unlock();
@@ -117,6 +138,12 @@ class Client::Connection final : Driver, FrameMemory {
   }
 
   bool held() const { return held_; }
+
+  void change(const std::function<void(Core&)>& setting) {
+    require_owner();
+    const std::lock_guard lock(mutex_);
+    setting(core_);
+  }
 
  private:
   struct Unkept {
@@ -145,16 +172,31 @@ class Client::Connection final : Driver, FrameMemory {
     unkept_.push_back({series.city, series.vehicle, std::string(series.segment), frame});
   }
 
-  // A scene waits for its frame to be written, but no caller waits for the disk.
-  void publish(std::unique_lock<std::mutex>& lock) {
-    if (!unkept_.empty()) {
+  // Whoever is woken does it. A scene waits for its frame to be written, which is left to the thread, so that
+  // no caller waits for the disk.
+  void work(Instant now) {
+    const auto on_datagram = [&](ByteView datagram) { core_.on_datagram(datagram, now); };
+    has_backlog_ = socket_.receive(std::ref(on_datagram));
+    core_.tick(now);
+    socket_.flush();
+    keep_contacts(now);
+    if (arrived_.held && unkept_.empty()) unread_ = std::exchange(arrived_, {});
+    set_alarm(now);
+  }
+
+  void set_alarm(Instant now) {
+    waker_.set_alarm(is_closing_ || has_backlog_ || !unkept_.empty() ? now : core_.next_deadline(), now);
+  }
+
+  void keep_frames(std::unique_lock<std::mutex>& lock) {
+    for (; !unkept_.empty(); unkept_.erase(unkept_.begin())) {
+      const Unkept one = unkept_.front();
+      is_writing_ = true;
       lock.unlock();
-      for (const Unkept& one : std::exchange(unkept_, {}))
-        frames_->keep({one.city, one.vehicle, one.segment}, one.frame);
+      frames_->keep({one.city, one.vehicle, one.segment}, one.frame);
       lock.lock();
+      is_writing_ = false;
     }
-    unread_ = std::exchange(arrived_, {});
-    arrival_.notify_one();
   }
 
   // Another thread writes them, since that takes two syncs.
@@ -180,15 +222,22 @@ class Client::Connection final : Driver, FrameMemory {
   }
 
   void run(const std::stop_token& stop) {
-    for (Duration sleep{}; !stop.stop_requested(); socket_.await_input(sleep)) {
+    const std::stop_callback rouse(stop, [this] {
+      const std::lock_guard lock(mutex_);
+      is_closing_ = true;
+      set_alarm(BootClock::now());
+    });
+    for (bool is_last = false; !is_last;) {
+      waker_.await_work();
       std::unique_lock lock(mutex_);
-      const Instant now = BootClock::now();
-      socket_.receive([&](ByteView datagram) { core_.on_datagram(datagram, now); });
-      core_.tick(now);
-      socket_.flush();
-      sleep = std::min(core_.next_deadline(), now + kLongestSleep) - now;
-      keep_contacts(now);
-      if (arrived_.held) publish(lock);
+      is_last = is_closing_;
+      if (!unkept_.empty()) {
+        keep_frames(lock);
+        written_.notify_all();
+        unread_ = std::exchange(arrived_, {});
+      }
+      work(BootClock::now());
+      if (unread_.held && readers_ > 0) waker_.set_scene_ready(true);
     }
     // What it learnt during the last write is still to be kept.
     if (writing_contacts_.valid()) writing_contacts_.wait();
@@ -197,7 +246,7 @@ class Client::Connection final : Driver, FrameMemory {
 
   const pid_t owner_ = getpid();
   mutable std::mutex mutex_;
-  std::condition_variable arrival_;
+  std::condition_variable written_;
   std::unique_ptr<FrameFile> frames_;
   wire::Certificate certificate_;
   KnownNodes kept_;
@@ -205,7 +254,12 @@ class Client::Connection final : Driver, FrameMemory {
   std::future<bool> writing_contacts_;
   Core core_;
   UdpSocket socket_;
-  std::vector<Unkept> unkept_;  // This, `arrived_` and `frames_` are the thread's alone.
+  Waker waker_{socket_.descriptor()};
+  int readers_ = 0;  // That are waiting on it.
+  bool has_backlog_ = false;
+  bool is_closing_ = false;
+  bool is_writing_ = false;  // `frames_` is the thread's alone meanwhile, so nothing is received.
+  std::vector<Unkept> unkept_;
   Delivered arrived_;
   Delivered unread_;
   Plane plane_{LatLon{}};
@@ -234,6 +288,19 @@ Client::~Client() {
 
 void Client::submit(const Report& report) { connection_->submit(report); }
 std::optional<PlacedScene> Client::read(Duration timeout) { return connection_->read(timeout); }
+
+void Client::crop(double radius_m) {
+  if (!(radius_m >= 0 && radius_m <= kWidestCropM)) throw Error("a crop is from 0 to 10,000 m");
+  connection_->change([=](Core& core) { core.set_crop(static_cast<std::uint16_t>(std::ceil(radius_m))); });
+}
+
+void Client::limit_rate(double scenes_per_s) {
+  if (scenes_per_s != 0 && !(scenes_per_s >= 1 / kLongestSceneIntervalS))
+    throw Error("a rate of scenes is 0, or at least one a minute");
+  connection_->change(
+      [=](Core& core) { core.set_scene_interval(scenes_per_s > 0 ? from_seconds(1 / scenes_per_s) : 0us); });
+}
+
 std::optional<Refusal> Client::refusal() const { return connection_->refusal(); }
 bool Client::held() const { return connection_->held(); }
 

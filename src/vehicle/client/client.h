@@ -57,8 +57,8 @@ struct Options {
   bool borne_out = false;  // Ask which of each object's fields witnesses bear out.
 };
 
-// A thread of its own receives and resends. Safe across threads. It belongs to the process that opened it:
-// in a forked child it can only be destroyed, and submit and read throw.
+// A thread of its own resends, and receives while nobody waits in `read`. Safe across threads. It belongs to
+// the process that opened it: in a forked child it can only be destroyed, and submit and read throw.
 class Client {
  public:
   // The file that enrolment wrote for this vehicle. Throws std::runtime_error.
@@ -70,6 +70,12 @@ class Client {
   void submit(const Report& report);
   // The newest scene that hasn't been read, waiting up to `timeout` for one.
   std::optional<PlacedScene> read(Duration timeout);
+  // From the next report on, scenes have only the objects that may reach to within this of the vehicle, at
+  // most 10,000 m. Zero gives whole scenes again. Throws std::runtime_error for any other number.
+  void crop(double radius_m);
+  // Scenes come at most this often, and at least once a minute. Zero gives one for each report again. Throws
+  // likewise.
+  void limit_rate(double scenes_per_s);
   // Why a node refused a report, if one has since the last scene.
   std::optional<Refusal> refusal() const;
   // Whether this vehicle has a flag that waits for an operator, as a node last said. It has no weight

@@ -37,6 +37,8 @@ constexpr Duration kIntroduceEvery = 30s;
 // While a node has another number of revoked keys. Shorter learns a long list sooner, and asks more in vain
 // of a node that is behind.
 constexpr Duration kAskForDismissalsAgain = 1s;
+// A report that is this much early for the next scene still asks for it, since no sender keeps an exact beat.
+constexpr Duration kSceneLeeway = 20ms;
 // Two sources of frames never share the bits above these.
 constexpr int kBitsOfOneSource = 16;
 
@@ -55,6 +57,7 @@ Core::Core(const wire::Credentials& credentials, Driver& driver, CoreOptions opt
       options_(std::move(options)),
       sealer_(credentials.key, credentials.certificate, [&driver] { return driver.random(); }),
       contacts_(credentials.seeds, driver.random()),
+      radio_([&driver] { return driver.random(); }),
       next_sequence_(static_cast<std::uint32_t>(driver.random())) {
   if (!options_.revoked_keys) return;
   for (const wire::PublicKey& key : *options_.revoked_keys) sealer_.shut_out(key);
@@ -73,14 +76,18 @@ std::optional<std::string_view> Core::submit(const Report& report, Instant due, 
   clocks_ = clocks;
   const Instant now = clocks.mono;
   if (pending_.size() == kMaxPending) settle_oldest(1);
-  Pending& pending = pending_.emplace_back(
-      Pending{.sequence = next_sequence_++, .due = due, .base = base_, .base_arrived = base_arrived_});
+  const Wish wish = wish_at(due);
+  Pending& pending = pending_.emplace_back(Pending{.sequence = next_sequence_++,
+                                                   .due = due,
+                                                   .wish = wish,
+                                                   .base = wish == Wish::kScene ? base_ : latest_});
   pending.record = {sealer_.vehicle(), report.measured};
   pending.record.delay = clocks.wall + (due - now) - report.measured;
   wire::write_report(report, pending.report);
 
   if (options_.revoked_keys && now >= ask_seeds_for_dismissals_at_) ask_seeds_for_dismissals(now);
   budget_.note_report();
+  radio_.note_report();
   send_new(pending, now);
   if (now >= introduce_at_) introduce(1, now);
   return std::nullopt;
@@ -90,6 +97,12 @@ void Core::on_datagram(ByteView datagram, Instant now) {
   if (const auto notice = wire::parse_notice(datagram)) return on_notice(*notice);
   if (const auto dismissals = wire::parse_dismissals(datagram)) return on_dismissals(*dismissals);
   std::optional<Sealer::Opened> opened = sealer_.open(datagram);
+  if (const auto received = sealer_.take_receipt(contacts_.first().node))
+    radio_.note_datagram(contacts_.first().node, *received,
+                         opened && opened->node == contacts_.first().node
+                             ? std::optional(opened->cover.receipt)
+                             : std::nullopt,
+                         now);
   if (!opened) return;
   const wire::Answer& answer = opened->answer;
   note_dismissals_mark(*opened, now);
@@ -113,19 +126,42 @@ void Core::on_datagram(ByteView datagram, Instant now) {
 
 void Core::tick(Instant now) {
   while (!pending_.empty() && now >= pending_.front().expiry()) settle_oldest(1);
+  spares_.send_due(now, std::bind_front(&Driver::send, &driver_));
   for (Pending& pending : pending_) {
     if (now < pending.resend_at) continue;
+    if (radio_.is_only_slow(now)) {
+      pending.resend_at = Instant::max();
+      continue;
+    }
     // A silent node may have restarted, and forgotten the ticket.
     for (const Attempt& attempt : pending.attempts) sealer_.drop_ticket(attempt.node);
-    if (pending.attempts.front().node == contacts_.first().node) contacts_.doubt_first();
+    if (pending.attempts.front().node == contacts_.first().node && !radio_.explains_silence(now))
+      contacts_.doubt_first();
     resend(pending, now);
   }
+}
+
+void Core::set_scene_interval(Duration interval) {
+  if (std::exchange(options_.scene_interval, interval) != interval) next_scene_at_ = Instant::min();
 }
 
 Instant Core::next_deadline() const {
   Instant deadline = pending_.empty() ? Instant::max() : pending_.front().expiry();
   for (const Pending& pending : pending_) deadline = std::min(deadline, pending.resend_at);
-  return deadline;
+  return std::min(deadline, spares_.next());
+}
+
+// A whole scene is several deltas long. In a full cell, it would make the next base late too, and the
+// cell would stay full with room for every delta. So there scenes are asked for one at a time, until it
+// clears.
+Core::Wish Core::wish_at(Instant due) {
+  if (due + kSceneLeeway < next_scene_at_) return Wish::kNoSceneYet;
+  const bool comes_whole = !base_.held || due - base_.asked > wire::kOldestBase;
+  if (due < scene_asked_ + wire::kOldestBase && !options_.declines_objects &&
+      (radio_.is_bloated() || (comes_whole && radio_.is_choked(due))))
+    return Wish::kNoRoom;
+  scene_asked_ = due;
+  return Wish::kScene;
 }
 
 void Core::send_new(Pending& pending, Instant now) {
@@ -164,21 +200,30 @@ Duration Core::random_within(Duration span) {
   return Duration{static_cast<Duration::rep>(driver_.random() % span.count())};
 }
 
+wire::Request Core::head_of(const Pending& pending, Instant now) const {
+  wire::Request head{.sequence = pending.sequence,
+                     .route_digest = contacts_.steering().digest,
+                     .resent = !pending.attempts.empty(),
+                     .sent = clocks_.wall + (now - clocks_.mono),
+                     .wants_held = options_.wants_held,
+                     .wants_uncertainty = options_.wants_uncertainty,
+                     .wants_city = options_.memory != nullptr && !city_,
+                     .wants_borne_out = options_.wants_borne_out,
+                     .declines_objects = options_.declines_objects || pending.wish != Wish::kScene,
+                     .reads_rice = true,
+                     .crop_m = options_.crop_m};
+  if (const auto& base = pending.base.held; base && (head.crop_m > 0 || !base->window)) {
+    head.acknowledged = {base->frame.head.segment, base->frame.head.number};
+    head.acknowledged_window = base->window;
+    head.echo_delay = wire::Request::told_exactly(now - pending.base.arrived);
+  }
+  return head;
+}
+
 void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
   if (!pending.attempts.empty() && !budget_.pay()) return;
   const wire::Steering& steering = contacts_.steering();
-  wire::Request head{
-      .sequence = pending.sequence,
-      .route_digest = steering.digest,
-      .resent = !pending.attempts.empty(),
-      .sent = clocks_.wall + (now - clocks_.mono),
-      .wants_held = options_.wants_held,
-      .wants_uncertainty = options_.wants_uncertainty,
-      .wants_city = options_.memory != nullptr && !city_,
-      .wants_borne_out = options_.wants_borne_out,
-      .echo_delay = pending.base ? wire::Request::told_exactly(now - pending.base_arrived) : Duration{},
-      .declines_objects = options_.declines_objects};
-  if (pending.base) head.acknowledged = {pending.base->frame.head.segment, pending.base->frame.head.number};
+  wire::Request head = head_of(pending, now);
   if (head.resent) {
     sealer_.drop_ticket(to.node);
     driver_.resent();
@@ -190,8 +235,14 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
   Writer writer(message);
   head.head_fields(writer);
   writer.append(pending.report.data(), pending.report.size());
-  transmit(to, message);
-  pending.attempts.push_back({to.node, steering.region, now});
+  thread_local Bytes datagrams;
+  datagrams.clear();
+  const wire::Volley volley =
+      sealer_.seal(to, steering.region, message, datagrams, radio_.protections(round_trip_, now), now);
+  spares_.send(to.endpoint, datagrams, volley, now, [this](const Endpoint& endpoint, ByteView run) {
+    wire::for_each_datagram(run, [&](ByteView datagram) { driver_.send(endpoint, datagram); });
+  });
+  pending.attempts.push_back({to.node, steering.region, now, message});
   const Duration patience = round_trip_.patience() * (pending.attempts.size() < kQuickAttempts ? 1 : 2);
   const bool restrained = now < restrained_until_ && pending.sequence % kScoutEvery != 0;
   pending.resend_at = now + (restrained ? std::max(patience, kPatienceInRestraint) : patience);
@@ -205,7 +256,7 @@ void Core::resend(Pending& pending, Instant now) {
   // Steering may have named a new leader since the report first left.
   const bool first_tried = contains(pending.attempts, contacts_.first().node, &Attempt::node);
   send(pending, first_tried ? contacts_.next_fallback() : contacts_.first(), now);
-  if (pending.attempts.size() >= kQuickAttempts) return;
+  if (pending.attempts.size() >= kQuickAttempts || radio_.explains_silence(now)) return;
   // The last try that can be answered in time goes twice.
   const Instant last_chance = pending.due + kDeadline - round_trip_.slow();
   if (now > last_chance || pending.resend_at <= last_chance) return;
@@ -274,13 +325,15 @@ void Core::on_dismissals(const wire::Dismissals& dismissals) {
   }
 }
 
-void Core::note_answer(const Pending& pending, const Sealer::Opened& opened, Instant now) {
+void Core::note_answer(Pending& pending, const Sealer::Opened& opened, Instant now) {
   // With two tries at one node there is no telling which was answered.
   if (std::ranges::count(pending.attempts, opened.node, &Attempt::node) != 1) return;
-  const Attempt& attempt = *std::ranges::find(pending.attempts, opened.node, &Attempt::node);
+  Attempt& attempt = *std::ranges::find(pending.attempts, opened.node, &Attempt::node);
   sealer_.keep_ticket(opened.node, attempt.region, opened.ticket);
-  if (opened.answer.refusal) return;
+  if (opened.cover.is_base) sealer_.keep_base(opened.node, std::exchange(attempt.request, {}), attempt.sent);
   const Duration taken = now - attempt.sent;
+  if (opened.cover.at_node_ms < UINT8_MAX) radio_.note_flight(taken - opened.cover.at_node_ms * 1ms, now);
+  if (opened.answer.refusal) return;
   const bool only_slow = &attempt == pending.attempts.data() && opened.node == contacts_.first().node &&
                          round_trip_.is_unusual(taken);
   if (only_slow) restrained_until_ = now + kRestraint;
@@ -309,9 +362,9 @@ void Core::on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, I
 }
 
 void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
-  std::optional<wire::HeldFrame> decoded = wire::decode_scene(opened.answer.scene, pending.base.get());
+  std::optional<wire::HeldFrame> decoded = wire::decode_scene(opened.answer.scene, pending.base.held.get());
   if (!decoded) {
-    base_ = pending.base = nullptr;
+    base_ = pending.base = {};
     return resend(pending, now);
   }
   const wire::FrameHead head = decoded->frame.head;
@@ -334,10 +387,16 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
   const Freshness freshness{pending.due, opened.answer.stale};
   if (opened.answer.held) driver_.told_held(*opened.answer.held);
   if (head.number > order.last) {
-    base_arrived_ = now;
-    deliver(std::move(*decoded), freshness, order);
+    latest_ = {std::make_shared<const wire::HeldFrame>(std::move(*decoded)), pending.due, now};
+    if (pending.wish == Wish::kScene) {
+      base_ = latest_;
+      deliver({base_.held, freshness}, order);
+      // Only a scene that can be acted on ends the asking.
+      if (options_.scene_interval > Duration{} && !head.degraded && !freshness.stale(now))
+        next_scene_at_ = pending.due + options_.scene_interval;
+    }
   }
-  if (!pending.record.latency || !head.degraded) {
+  if (pending.wish != Wish::kNoRoom && (!pending.record.latency || !head.degraded)) {
     pending.record = {sealer_.vehicle(),    pending.record.time, now - pending.due,
                       head.segment,         head.number,         head.digest,
                       freshness.stale(now), head.degraded,       pending.record.delay};
@@ -366,15 +425,15 @@ Core::Order& Core::order_of(const std::string& segment) {
   return entry->second;
 }
 
-void Core::deliver(wire::HeldFrame frame, Freshness freshness, Order& order) {
+void Core::deliver(const Delivered& scene, Order& order) {
+  const wire::HeldFrame& frame = *scene.held;
   const FrameNumber number = frame.frame.head.number;
   const bool new_source = order.uncertain || !order.last ||
                           raw(*order.last) >> kBitsOfOneSource != raw(number) >> kBitsOfOneSource;
   if (new_source && options_.memory != nullptr && city_)
     options_.memory->keep({*city_, sealer_.vehicle(), frame.setting.segment_name}, number);
   order = {.last = number, .is_of_this_run = true};
-  base_ = std::make_shared<const wire::HeldFrame>(std::move(frame));
-  driver_.deliver({base_, freshness});
+  driver_.deliver(scene);
 }
 
 void Core::served_by(NodeId node) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <memory>
 
@@ -8,10 +9,12 @@
 #include "client/copy_budget.h"
 #include "client/frame_memory.h"
 #include "client/freshness.h"
+#include "client/radio_gauge.h"
 #include "client/round_trip.h"
 #include "client/sealer.h"
 #include "model/records.h"
 #include "wire/dismissal.h"
+#include "wire/postponed.h"
 #include "wire/scene_codec.h"
 
 namespace harborline::client {
@@ -51,6 +54,8 @@ struct CoreOptions {
   // A run that ended before this may have left no trace. That has the same effect as unknown frames, but only
   // while a node that was deposed by then could still answer.
   std::optional<Instant> traced_since;
+  std::uint16_t crop_m = 0;   // If not zero, scenes have only the objects within this of the vehicle.
+  Duration scene_interval{};  // If not zero, scenes come only this often. Every report is still answered.
 };
 
 // Of the Core that a node's datagram is for.
@@ -72,9 +77,12 @@ class Core {
   // Freshness and latency count from `due`. A report with a fault is not sent, and the fault is returned.
   std::optional<std::string_view> submit(const Report& report, Instant due, Now clocks);
   void on_datagram(ByteView datagram, Instant now);
-  // Call it by next_deadline, which is Instant::max() when every report is settled.
+  // Call it by next_deadline, which is Instant::max() when every report is settled and sent.
   void tick(Instant now);
   Instant next_deadline() const;
+
+  void set_crop(std::uint16_t radius_m) { options_.crop_m = radius_m; }
+  void set_scene_interval(Duration interval);
 
   const wire::Steering& steering() const { return contacts_.steering(); }
   const std::set<wire::PublicKey>& revoked_keys() const { return sealer_.revoked(); }
@@ -86,15 +94,29 @@ class Core {
     NodeId node{};
     RegionId region{};
     Instant sent;
+    Bytes request;
+  };
+
+  // A frame to acknowledge.
+  struct Echo {
+    std::shared_ptr<const wire::HeldFrame> held;
+    Instant asked;
+    Instant arrived;
+  };
+
+  enum class Wish : std::uint8_t {
+    kScene,
+    kNoSceneYet,  // The application wants them less often.
+    kNoRoom,      // The radio has no room for one, so the report counts as unanswered.
   };
 
   struct Pending {
     std::uint32_t sequence = 0;
     Instant due;
     Bytes report;
-    std::shared_ptr<const wire::HeldFrame> base;
-    Instant base_arrived;
-    std::vector<Attempt> attempts;
+    Wish wish = Wish::kScene;
+    Echo base;
+    absl::InlinedVector<Attempt, 1> attempts;
     Instant resend_at = Instant::max();
     DeliveryRecord record;  // The best so far.
 
@@ -109,12 +131,14 @@ class Core {
     bool is_of_this_run = false;
   };
 
+  Wish wish_at(Instant due);
   void send_new(Pending& pending, Instant now);
   bool seed_is_due(Instant now);
   void ask_seed(Pending& pending, Instant now);
   Duration random_within(Duration span);
   // Nothing, if it is a copy that the budget can't pay for.
   void send(Pending& pending, const wire::Contact& to, Instant now);
+  wire::Request head_of(const Pending& pending, Instant now) const;
   void resend(Pending& pending, Instant now);
   void transmit(const wire::Contact& to, ByteView message);
   void introduce(std::size_t first_contact, Instant now);
@@ -124,12 +148,12 @@ class Core {
   void ask_seeds_for_dismissals(Instant now);
   void note_dismissals_mark(const Sealer::Opened& opened, Instant now);
   void on_dismissals(const wire::Dismissals& dismissals);
-  void note_answer(const Pending& pending, const Sealer::Opened& opened, Instant now);
+  void note_answer(Pending& pending, const Sealer::Opened& opened, Instant now);
   void on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, Instant now);
   void on_scene(Pending& pending, Sealer::Opened& opened, Instant now);
   bool may_precede_untraced_run(const Pending& pending, const wire::Answer& answer) const;
   Order& order_of(const std::string& segment);
-  void deliver(wire::HeldFrame frame, Freshness freshness, Order& order);
+  void deliver(const Delivered& scene, Order& order);
   void served_by(NodeId node);
   void settle_oldest(std::size_t count);
 
@@ -138,12 +162,16 @@ class Core {
   Sealer sealer_;
   ContactList contacts_;
   RoundTrip round_trip_;
+  RadioGauge radio_;
+  wire::Postponed spares_;
   CopyBudget budget_;
   std::optional<NodeId> answered_by_;  // Since the last report.
   std::uint32_t next_sequence_;
   std::vector<Pending> pending_;  // Oldest first.
-  std::shared_ptr<const wire::HeldFrame> base_;
-  Instant base_arrived_;
+  Echo base_;                     // The last scene.
+  Echo latest_;                   // That, or a later frame's head.
+  Instant scene_asked_ = Instant::min();
+  Instant next_scene_at_ = Instant::min();
   std::optional<wire::CityId> city_;  // Asked for only by a client with a memory.
   // By name, which outlasts a change of map. It has no more entries than the city has segments.
   absl::flat_hash_map<std::string, Order> orders_;

@@ -3,20 +3,17 @@
 #include <filesystem>
 #include <memory>
 
+#include "client/air.h"
 #include "model/records.h"
 #include "wire/credentials.h"
 
 namespace harborline::client {
 
-// An emulated link between every vehicle and the nodes.
-struct Radio {
-  double loss = 0;  // The share of datagrams lost, each way.
-  Duration round_trip{};
-};
-
 struct FleetOptions {
   std::size_t threads = 2;
   Radio radio;
+  std::uint16_t crop_m = 0;  // As a Core's, and the next too.
+  Duration scene_interval{};
 };
 
 // Bytes are UDP payload, and include what the emulated radio then lost.

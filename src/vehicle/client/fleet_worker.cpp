@@ -19,8 +19,9 @@ constexpr int kBatchesPerTurn = 8;
 
 }  // namespace
 
-FleetWorker::FleetWorker(const Radio& radio, const std::filesystem::path& frame_file)
-    : radio_(radio),
+FleetWorker::FleetWorker(const FleetOptions& options, const std::filesystem::path& frame_file)
+    : options_(options),
+      air_(options.radio, wire::random_number()),
       // A fleet's syncs would slow the disk of any node beside it.
       frames_(frame_file.empty() ? nullptr
                                  : std::make_unique<FrameFile>(frame_file, FrameFile::Outlasts::kCrash)),
@@ -108,14 +109,19 @@ void FleetWorker::receive() {
   const auto on_datagram = [this](ByteView datagram) {
     ++counters_.datagrams_received;
     counters_.bytes_received += datagram.size();
-    now_ = read_clocks().mono;
+    const auto run = run_of(datagram);
+    const auto known = run ? by_run_.find(*run) : by_run_.end();
+    if (known == by_run_.end()) return;
+    current_ = known->second;
+    now_ = BootClock::now();
     cross_radio(std::nullopt, datagram);
   };
   for (int batch = 0; batch < kBatchesPerTurn && socket_->receive(on_datagram); ++batch) {
   }
-  while (!in_flight_.empty() && in_flight_.front().lands <= now_) {
-    const InFlight landed = std::move(in_flight_.front());
-    in_flight_.pop_front();
+  while (!in_flight_.empty() && in_flight_.begin()->first <= now_) {
+    const InFlight landed = std::move(in_flight_.begin()->second);
+    in_flight_.erase(in_flight_.begin());
+    current_ = landed.vehicle;
     land(landed.to, landed.datagram);
   }
 }
@@ -127,18 +133,15 @@ void FleetWorker::send(const Endpoint& to, ByteView datagram) {
 }
 
 void FleetWorker::cross_radio(const std::optional<Endpoint>& to, ByteView datagram) {
-  if (radio_.loss > 0 && static_cast<double>(random()) * 0x1p-64 < radio_.loss) return;
-  if (radio_.round_trip <= Duration{}) return land(to, datagram);
-  in_flight_.push_back({now_ + radio_.round_trip / 2, to, {datagram.begin(), datagram.end()}});
+  const auto lands = air_.carry(to ? Air::kUp : Air::kDown, datagram.size(), vehicles_[current_].fades, now_);
+  if (lands == now_) return land(to, datagram);
+  if (lands) in_flight_.emplace(*lands, InFlight{current_, to, {datagram.begin(), datagram.end()}});
 }
 
 void FleetWorker::land(const std::optional<Endpoint>& to, ByteView datagram) {
   if (to) return socket_->send(*to, datagram);
-  const auto run = run_of(datagram);
-  const auto known = run ? by_run_.find(*run) : by_run_.end();
-  if (known == by_run_.end()) return;
-  vehicles_[known->second].core->on_datagram(datagram, now_);
-  set_alarm(known->second);
+  vehicles_[current_].core->on_datagram(datagram, now_);
+  set_alarm(current_);
 }
 
 void FleetWorker::settle(const DeliveryRecord& record) {
@@ -153,6 +156,7 @@ void FleetWorker::ring_alarms() {
     Vehicle& vehicle = vehicles_[index];
     if (vehicle.alarm != instant) continue;
     vehicle.alarm = Instant::max();
+    current_ = index;
     vehicle.core->tick(now_);
     set_alarm(index);
   }
@@ -173,7 +177,7 @@ void FleetWorker::send_due_reports() {
        ++count) {
     const Submission& next = submissions_.front();
     while (!by_id_.contains(next.vehicle)) enrol_next();
-    const std::size_t index = by_id_.at(next.vehicle);
+    const std::size_t index = current_ = by_id_.at(next.vehicle);
     ++counters_.reports;
     counters_.late_sends += now_ - next.due > FleetCounters::kLateSend ? 1 : 0;
     counters_.latest_send = std::max(counters_.latest_send, now_ - next.due);
@@ -188,10 +192,12 @@ void FleetWorker::enrol_next() {
   invariant(!enrolments_.empty(), "a vehicle is enrolled before it submits");
   Enrolment& enrolment = enrolments_.front();
   Driver& driver = *this;
-  const CoreOptions options{.memory = frames_.get()};
+  const CoreOptions options{
+      .memory = frames_.get(), .crop_m = options_.crop_m, .scene_interval = options_.scene_interval};
   Core& core =
       *vehicles_.emplace_back(Vehicle{std::make_unique<Core>(enrolment.credentials, driver, options)}).core;
-  by_id_[enrolment.credentials.certificate.identity.vehicle] = by_run_[core.run()] = vehicles_.size() - 1;
+  by_id_[enrolment.credentials.certificate.identity.vehicle] = by_run_[core.run()] = current_ =
+      vehicles_.size() - 1;
   core.prepare(std::move(enrolment.steering), now_);
   socket_->flush();
   enrolments_.pop_front();
@@ -202,7 +208,7 @@ Instant FleetWorker::next_event() const {
   Instant next = now_ + kLongestSleep;
   if (!submissions_.empty()) next = std::min(next, submissions_.front().due);
   if (!alarms_.empty()) next = std::min(next, alarms_.top().first);
-  if (!in_flight_.empty()) next = std::min(next, in_flight_.front().lands);
+  if (!in_flight_.empty()) next = std::min(next, in_flight_.begin()->first);
   return next;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -26,7 +28,7 @@ class FleetWorker final : Driver {
     Report report;
   };
 
-  FleetWorker(const Radio& radio, const std::filesystem::path& frame_file);
+  FleetWorker(const FleetOptions& options, const std::filesystem::path& frame_file);
 
   void enrol(Enrolment enrolment);
   void submit(Submission submission);
@@ -38,13 +40,14 @@ class FleetWorker final : Driver {
   struct Vehicle {
     std::unique_ptr<Core> core;
     Instant alarm = Instant::max();  // Its earliest entry in alarms_.
+    Air::Fades fades;
   };
   using Alarm = std::pair<Instant, std::size_t>;
 
   // A datagram that is crossing the emulated radio.
   struct InFlight {
-    Instant lands;
-    std::optional<Endpoint> to;  // Empty on its way to a vehicle.
+    std::size_t vehicle = 0;
+    std::optional<Endpoint> to;  // Empty on its way to the vehicle.
     Bytes datagram;
   };
 
@@ -76,17 +79,19 @@ class FleetWorker final : Driver {
   std::unique_ptr<UdpSocket> opened_;
 
   // The thread's own.
-  Radio radio_;
+  FleetOptions options_;
+  Air air_;
   std::unique_ptr<FrameFile> frames_;
   UdpSocket* socket_ = nullptr;
   Instant now_;
+  std::size_t current_ = 0;  // The vehicle whose datagram or alarm is being dealt with.
   std::vector<Vehicle> vehicles_;
   absl::flat_hash_map<VehicleId, std::size_t> by_id_;
   absl::flat_hash_map<wire::RunId, std::size_t> by_run_;
   std::deque<Enrolment> enrolments_;
   std::deque<Submission> submissions_;  // In order of when they are due.
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
-  std::deque<InFlight> in_flight_;
+  absl::btree_multimap<Instant, InFlight> in_flight_;  // By when they land.
   std::vector<DeliveryRecord> settled_;
   std::size_t finished_ = 0;
   FleetCounters counters_;

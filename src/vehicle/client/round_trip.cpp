@@ -14,6 +14,7 @@ constexpr Duration kUsualMargin = 20ms;
 // On a slow link the margin shrinks as far as this, so that a second try ends with some time to spare.
 constexpr Duration kLeastMargin = 4ms;
 constexpr Duration kTimeToSpare = 12ms;
+constexpr Duration kBeforeNextReport = 95ms;
 // An answer that took this much over twice the median was held up by a stall or a takeover. Waiting as long
 // for the next would hide a crash that follows one.
 constexpr Duration kUsualSpread = 10ms;
@@ -29,7 +30,9 @@ void RoundTrip::add(Duration sample) {
 }
 
 Duration RoundTrip::patience() const {
-  const Duration spare = kDeadline - kTimeToSpare - 2 * slow_;
+  // Where no second try can be in time, it need only come before the next report.
+  const Duration spare =
+      2 * slow_ + kLeastMargin > kDeadline ? kBeforeNextReport - slow_ : kDeadline - kTimeToSpare - 2 * slow_;
   return std::clamp(slow_ + std::clamp(spare, kLeastMargin, kUsualMargin), kLeastPatience, kMostPatience);
 }
 

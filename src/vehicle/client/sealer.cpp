@@ -1,26 +1,67 @@
 #include "client/sealer.h"
 
+#include <utility>
+
+#include "wire/request_delta.h"
+
 namespace harborline::client {
 namespace {
 
 // More spares a vehicle that comes back to a node one key agreement.
 constexpr std::size_t kMaxLinks = 16;
+// A base is at most this many reports back, and this old. The rest of what a node keeps is for a delta that
+// is overtaken or held up.
+constexpr std::uint32_t kFarthestBase = wire::kBasesKept - 6;
+constexpr Duration kOldestBase = wire::kBasesKeptFor / 2;
+
+std::uint32_t sequence_of(ByteView request) {
+  std::uint32_t sequence = 0;
+  Reader{request}(sequence);
+  return sequence;
+}
 
 }  // namespace
+
+void Sealer::Link::drop_ticket() {
+  ticket.reset();
+  base.clear();
+}
+
+std::optional<std::uint16_t> Sealer::Link::base_for(ByteView request, Instant now) const {
+  if (base.empty() || sequence_of(request) - sequence_of(base) > kFarthestBase ||
+      now - base_sent > kOldestBase)
+    return std::nullopt;
+  return sequence_of(base);
+}
 
 Sealer::Sealer(const wire::SecretKey& key, const wire::Certificate& certificate, wire::Random random)
     : key_(key), certificate_(certificate), random_(std::move(random)), run_{random_()} {}
 
-void Sealer::seal(const wire::Contact& to, RegionId region, ByteView message, Bytes& out) {
+wire::Volley Sealer::seal(const wire::Contact& to, RegionId region, ByteView message, Bytes& out,
+                          const Protections& protections, Instant now) {
   Link* link = link_to(to);
-  if (link == nullptr) return;
+  if (link == nullptr) return {};
   if (revoked_.contains(to.key)) message = {};
-  if (message.size() <= sizeof(std::uint16_t) || (link->ticket && link->ticket->region != region))
-    link->ticket.reset();
+  const bool only_introduces = message.size() <= sizeof(std::uint16_t);
+  if (only_introduces || (link->ticket && link->ticket->region != region)) link->drop_ticket();
+  thread_local Bytes covered;
+  if (!only_introduces) {
+    const wire::RequestCover cover{protections.down, link->base_for(message, now)};
+    covered.clear();
+    Writer{covered}(cover);
+    if (cover.base) {
+      wire::write_request_delta(link->base, message, covered);
+    } else {
+      covered.insert(covered.end(), message.begin(), message.end());
+    }
+    message = covered;
+  }
   const wire::Header header =
       link->ticket ? wire::Header{*link->ticket} : wire::CertifiedHeader{region, run_, certificate_};
-  wire::seal_message(header, message, link->keys.send, counter_, random_, out);
-  link->last_counter = counter_;
+  const wire::Volley volley =
+      wire::seal_message(header, message, link->keys.send, link->counter, random_, out, protections.up);
+  link->last_used = datagrams_ += volley.split.count + volley.split.spares;
+  return volley;
 }
 
 std::optional<Sealer::Opened> Sealer::open(ByteView datagram) {
@@ -28,15 +69,20 @@ std::optional<Sealer::Opened> Sealer::open(ByteView datagram) {
   thread_local Bytes joined;
   const auto sealed = wire::parse_datagram(datagram);
   const auto* header = sealed ? std::get_if<wire::AnswerHeader>(&sealed->header) : nullptr;
-  const Link* link = header != nullptr && header->run == run_ ? find(header->node) : nullptr;
+  Link* link = header != nullptr && header->run == run_ ? find(header->node) : nullptr;
   if (!sealed || link == nullptr || revoked_.contains(link->key)) return std::nullopt;
   const auto piece = wire::open_piece(*sealed, link->keys.receive, buffer);
-  const auto message = piece ? reassembler_.add(raw(link->node), *piece, joined) : std::nullopt;
+  if (!piece) return std::nullopt;
+  if (!link->received) link->received.emplace().start_at(piece->counter);
+  link->received->note(piece->counter);
+  link->has_news = true;
+  const auto message = reassembler_.add(raw(link->node), *piece, joined);
   if (!message) return std::nullopt;
 
   Opened opened{link->node};
   Reader reader(*message);
-  reader(opened.ticket);
+  reader(opened.cover);
+  opened.ticket = opened.cover.ticket.value_or(link->last_ticket);
   opened.answer.head_fields(reader);
   opened.answer.scene = reader.rest();
   if (!reader.ok()) return std::nullopt;
@@ -44,16 +90,28 @@ std::optional<Sealer::Opened> Sealer::open(ByteView datagram) {
 }
 
 void Sealer::keep_ticket(NodeId node, RegionId region, wire::Ticket ticket) {
-  if (Link* link = find(node)) link->ticket = {region, ticket};
+  Link* link = find(node);
+  if (link == nullptr) return;
+  if (ticket != link->last_ticket) link->base.clear();
+  link->ticket = {region, link->last_ticket = ticket};
+}
+
+void Sealer::keep_base(NodeId node, Bytes request, Instant sent) {
+  if (Link* link = find(node)) std::tie(link->base, link->base_sent) = std::pair(std::move(request), sent);
 }
 
 void Sealer::drop_ticket(NodeId node) {
-  if (Link* link = find(node)) link->ticket.reset();
+  if (Link* link = find(node)) link->drop_ticket();
 }
 
 bool Sealer::has_ticket(NodeId node, RegionId region) {
   const Link* link = find(node);
   return link != nullptr && link->ticket && link->ticket->region == region;
+}
+
+std::optional<wire::Receipt> Sealer::take_receipt(NodeId node) {
+  Link* link = find(node);
+  return link != nullptr && std::exchange(link->has_news, false) ? link->received : std::nullopt;
 }
 
 Sealer::Link* Sealer::find(NodeId node) {
@@ -68,9 +126,10 @@ Sealer::Link* Sealer::link_to(const wire::Contact& contact) {
   if (!keys) return nullptr;
   if (link == nullptr) {
     link = links_.size() < kMaxLinks ? &links_.emplace_back()
-                                     : &*std::ranges::min_element(links_, {}, &Link::last_counter);
+                                     : &*std::ranges::min_element(links_, {}, &Link::last_used);
   }
-  *link = {contact.node, contact.key, *keys};
+  // The node may remember an earlier link's counters, which were all below this.
+  *link = {.node = contact.node, .key = contact.key, .keys = *keys, .counter = datagrams_};
   return link;
 }
 

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "wire/cover.h"
 #include "wire/credentials.h"
 #include "wire/reassembler.h"
 
@@ -14,6 +15,12 @@ class Sealer {
     NodeId node{};
     wire::Ticket ticket{};
     wire::Answer answer;
+    wire::AnswerCover cover;
+  };
+
+  struct Protections {
+    wire::Protection up;
+    wire::Protection down;
   };
 
   Sealer(const wire::SecretKey& key, const wire::Certificate& certificate, wire::Random random);
@@ -22,14 +29,19 @@ class Sealer {
   const wire::Certificate& certificate() const { return certificate_; }
   VehicleId vehicle() const { return certificate_.identity.vehicle; }
 
-  // Appends the message's datagrams. They carry the certificate unless a ticket is held for this node and
-  // region. A message of up to two bytes only introduces the vehicle.
-  void seal(const wire::Contact& to, RegionId region, ByteView message, Bytes& out);
+  // Appends the message's datagrams. They carry the certificate, unless a ticket is held for this node and
+  // region, and then the message may go as a delta. One of up to two bytes only introduces the vehicle.
+  wire::Volley seal(const wire::Contact& to, RegionId region, ByteView message, Bytes& out,
+                    const Protections& protections = {}, Instant now = {});
   // An answer, once this datagram completes one. Its scene is valid until this thread's next call.
   std::optional<Opened> open(ByteView datagram);
+  // Of a node's datagrams, if one has come since the last call.
+  std::optional<wire::Receipt> take_receipt(NodeId node);
 
   // A ticket is good for one region, since a node's threads share nothing.
   void keep_ticket(NodeId node, RegionId region, wire::Ticket ticket);
+  // A request that the node keeps with that ticket.
+  void keep_base(NodeId node, Bytes request, Instant sent);
   void drop_ticket(NodeId node);
   bool has_ticket(NodeId node, RegionId region);
 
@@ -43,7 +55,16 @@ class Sealer {
     wire::PublicKey key{};
     wire::SharedKeys keys;
     std::optional<wire::TicketedHeader> ticket;
-    std::uint32_t last_counter = 0;
+    wire::Ticket last_ticket{};  // Even if it is not in use.
+    Bytes base;                  // Empty without a ticket.
+    Instant base_sent;
+    std::uint32_t counter = 0;
+    std::uint32_t last_used = 0;  // By the run's count of datagrams.
+    std::optional<wire::Receipt> received;
+    bool has_news = false;
+
+    void drop_ticket();
+    std::optional<std::uint16_t> base_for(ByteView request, Instant now) const;
   };
 
   Link* find(NodeId node);
@@ -53,7 +74,7 @@ class Sealer {
   wire::Certificate certificate_;
   wire::Random random_;
   wire::RunId run_;
-  std::uint32_t counter_ = 0;
+  std::uint32_t datagrams_ = 0;
   std::vector<Link> links_;
   std::set<wire::PublicKey> revoked_;
   wire::Reassembler reassembler_;

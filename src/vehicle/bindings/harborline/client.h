@@ -93,6 +93,11 @@ void hl_close(struct hl_client* client);
 bool hl_submit(struct hl_client* client, const struct hl_report* report);
 /* The newest scene that hasn't been read, or NULL if none comes within `timeout`. Free it with hl_free. */
 const struct hl_scene* hl_read(struct hl_client* client, double timeout);
+/* From the next report on, scenes have only the objects that may reach to within `radius` of the vehicle.
+ * Zero gives whole scenes again. False unless it is from 0 to 10,000. */
+bool hl_crop(struct hl_client* client, double radius);
+/* Scenes come at most this often. Zero gives one for each report again. False for under one a minute. */
+bool hl_limit_rate(struct hl_client* client, double scenes_per_second);
 /* Why a node refused a report, if one has since the last scene, or else NULL. */
 const char* hl_refusal(const struct hl_client* client);
 /* Whether this vehicle has a flag that waits for an operator, as a node last said. */
@@ -109,7 +114,7 @@ double hl_age(const struct hl_scene* scene); /* Since the report that it answers
 bool hl_stale(const struct hl_scene* scene); /* Over 150 ms old, or marked so by the node. */
 void hl_free(const struct hl_scene* scene);
 
-/* Why this thread's last hl_open or hl_submit failed. */
+/* Why this thread's last hl_open, hl_submit, hl_crop or hl_limit_rate failed. */
 const char* hl_error(void);
 
 #ifdef __cplusplus

@@ -3,7 +3,9 @@
 Units are metres, seconds and degrees. Positions are WGS84, and headings run clockwise from true north.
 """
 
+import ctypes
 import enum
+import functools
 import os
 import time
 import weakref
@@ -124,18 +126,25 @@ class _Handle:
 class Scene:
     """One frame of one road segment."""
 
-    def __init__(self, pointer: Any) -> None:
+    def __init__(self, pointer: Any, uncertainty: bool = True, borne_out: bool = True) -> None:
         self._handle = _Handle(pointer, library.hl_free)
+        self._has_sigmas, self._has_borne_out = uncertainty, borne_out
         scene = pointer.contents
         self.segment: str = scene.segment.decode(errors="replace")
         self.frame: int = scene.frame
         self.time: float = scene.time
         self.degraded: bool = scene.degraded
         self.truncated: bool = scene.truncated
-        self.objects: list[SceneObject] = [
-            _object_of(scene.objects[index], library.hl_sigma(pointer, index),
-                       library.hl_borne_out(pointer, index))
-            for index in range(scene.object_count)
+
+    @functools.cached_property
+    def objects(self) -> list[SceneObject]:
+        pointer = self._handle.pointer
+        scene = pointer.contents
+        packed = ctypes.string_at(scene.objects, scene.object_count * _c.OBJECT_LAYOUT.size)
+        return [
+            _object_of(values, library.hl_sigma(pointer, index) if self._has_sigmas else 0,
+                       library.hl_borne_out(pointer, index) if self._has_borne_out else 0)
+            for index, values in enumerate(_c.OBJECT_LAYOUT.iter_unpack(packed))
         ]
 
     @property
@@ -164,6 +173,7 @@ class Client:
         pointer = _checked(library.hl_open_asking(os.fsencode(credentials), options, asks))
         self._handle = _Handle(pointer, library.hl_close)
         self._owner = os.getpid()
+        self._asked = uncertainty, borne_out
 
     def submit(self, report: Report) -> None:
         """Sends at once. Raises Error for a report that no node would accept."""
@@ -180,7 +190,15 @@ class Client:
         while not (pointer := library.hl_read(self._pointer(), min(timeout, _LONGEST_WAIT))):
             if not (timeout := end - time.monotonic()) > 0:
                 return None
-        return Scene(pointer)
+        return Scene(pointer, *self._asked)
+
+    def crop(self, radius: float) -> None:
+        """Asks for only the objects within `radius` of the vehicle, up to 10,000 m, or with 0, for all."""
+        _checked(library.hl_crop(self._pointer(), radius))
+
+    def limit_rate(self, scenes_per_second: float) -> None:
+        """Asks for scenes at most this often, down to one a minute, or with 0, for one for each report."""
+        _checked(library.hl_limit_rate(self._pointer(), scenes_per_second))
 
     @property
     def refusal(self) -> str | None:
@@ -212,6 +230,8 @@ class Client:
 
 _DETECTION_FIELDS = [field.name for field in fields(Detection)]
 _REPORT_FIELDS = [field.name for field in fields(Report) if field.name != "objects"]
+_OBJECT_FIELDS = [field.name for field in fields(SceneObject)]
+_KINDS, _STATUSES, _BORNE_OUT = list(Kind), list(Status), [Field(bits) for bits in range(16)]
 _LONGEST_WAIT = 0.1  # Python handles a signal, such as Ctrl-C, only between two calls of the library.
 
 
@@ -243,8 +263,9 @@ def _struct_of(detection: Detection) -> Any:
     return struct
 
 
-def _object_of(struct: _c.Object, sigma: float, borne_out: int) -> SceneObject:
-    values: dict[str, Any] = {name: getattr(struct, name) for name, *_ in struct._fields_}
-    values.update(kind=Kind(struct.kind), status=Status(struct.status), sigma=sigma or None,
-                  borne_out=Field(borne_out))
-    return SceneObject(**values)
+def _object_of(values: tuple[Any, ...], sigma: float, borne_out: int) -> SceneObject:
+    """A frozen class's own constructor takes three times as long."""
+    thing = object.__new__(SceneObject)
+    vars(thing).update(zip(_OBJECT_FIELDS, values), kind=_KINDS[values[1]], status=_STATUSES[values[2]],
+                       sigma=sigma or None, borne_out=_BORNE_OUT[borne_out])
+    return thing

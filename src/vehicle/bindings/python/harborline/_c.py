@@ -1,6 +1,7 @@
 """The structs and functions of harborline/client.h."""
 
 import ctypes
+import struct
 from ctypes import POINTER, c_bool, c_char_p, c_double, c_float, c_size_t, c_uint32, c_uint64, c_void_p
 from pathlib import Path
 from typing import Any
@@ -35,6 +36,9 @@ class Object(ctypes.Structure):
                 + _each(c_float, "v_east v_north heading length width height existence age"))
 
 
+OBJECT_LAYOUT = struct.Struct("4I2d8f")  # The same, for reading a whole scene's at once.
+
+
 class Scene(ctypes.Structure):
     _fields_ = [("segment", c_char_p), ("frame", c_uint64), ("time", c_double), ("degraded", c_bool),
                 ("truncated", c_bool), ("objects", POINTER(Object)), ("object_count", c_size_t)]
@@ -49,6 +53,8 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "hl_close": (None, [c_void_p]),
     "hl_submit": (c_bool, [c_void_p, POINTER(Report)]),
     "hl_read": (POINTER(Scene), [c_void_p, c_double]),
+    "hl_crop": (c_bool, [c_void_p, c_double]),
+    "hl_limit_rate": (c_bool, [c_void_p, c_double]),
     "hl_refusal": (c_char_p, [c_void_p]),
     "hl_held": (c_bool, [c_void_p]),
     "hl_sigma": (c_float, [POINTER(Scene), c_size_t]),

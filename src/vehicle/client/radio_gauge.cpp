@@ -1,0 +1,142 @@
+#include "client/radio_gauge.h"
+
+#include <utility>
+
+namespace harborline::client {
+namespace {
+
+// A receipt is read no sooner after the last, which gives an overtaken or postponed datagram time to come.
+constexpr Duration kReadingGap = 50ms;
+// A path this slow is taken for a radio, with this loss, until it has been measured.
+constexpr Duration kRadioFlight = 20ms;
+constexpr float kPresumedLoss = 0.04F;
+
+// No working radio loses this much to noise. Less leaves a poor radio unprotected, and more lets spares take
+// more of a full cell that queues nothing.
+constexpr float kCongestedLoss = 0.22F;
+// A lesser loss is congestion too, if it looks like a queue's: it comes in bursts, or most flights wait a
+// little.
+constexpr float kSuspectLoss = 0.09F;
+constexpr Duration kSomeQueue = 4ms;
+// Every recent flight was longer than the shortest by this, and by more than they differ: a queue stands.
+constexpr Duration kStandingQueue = 12ms;
+// The shortest flight is that of the last one or two of these. Shorter gets used to a slower path sooner, and
+// to a standing queue too.
+constexpr Duration kPeriod = 40s;
+// Spares stop for about the first after a sign of congestion, and twice as long each time that they bring it
+// back, up to the second. Shorter protects a vehicle sooner, and disturbs a full cell more often.
+constexpr Duration kShortestPause = 16s;
+constexpr Duration kLongestPause = 128s;
+// With so many reports in a row unanswered, nothing is measured, and spares are evidently no cure.
+constexpr std::uint32_t kMostUnanswered = 5;
+
+// On a congested radio, a node that has been silent for longer is doubted all the same. Shorter finds a dead
+// one sooner, and sends more whole reports into a full cell.
+constexpr Duration kLongestSilence = 250ms;
+constexpr Duration kLongestChokedSilence = 2s;
+// The latest flights, so many in a row, that show a queue which makes them late.
+constexpr std::size_t kBloatedFlights = 5;
+constexpr Duration kBloat = 70ms;
+
+// The last spares leave three times this late. More outlasts longer bursts, and delays what it mends.
+constexpr Duration kShortestSpread = 5ms;
+constexpr Duration kLongestSpread = 20ms;
+
+}  // namespace
+
+void RadioGauge::note_datagram(NodeId node, const wire::Receipt& down, const std::optional<wire::Receipt>& up,
+                               Instant now) {
+  if (std::exchange(source_, node) != node) {
+    up_.change_source();
+    down_.change_source();
+  }
+  heard_ = now;
+  const auto read = [&](LossMeter& meter, const wire::Receipt& receipt, wire::Protection given,
+                        Instant& next) {
+    if (now < next) return;
+    next = now + kReadingGap;
+    meter.read(receipt, given.spread_ms > 0);
+    if (shows_congestion(meter)) back_off(now);
+    if (now < congested_until_) meter.forget();
+  };
+  read(down_, down, given_.down, next_readings_[0]);
+  if (up) read(up_, *up, given_.up, next_readings_[1]);
+}
+
+bool RadioGauge::shows_congestion(const LossMeter& meter) const {
+  if (meter.recent_loss() > kCongestedLoss) return true;
+  if (meter.lasting_loss() <= kSuspectLoss) return false;
+  return meter.is_bursty() || sorted_flights()[flights_.size() / 2] - kSomeQueue > shortest_flight();
+}
+
+void RadioGauge::note_flight(Duration flight, Instant now) {
+  unanswered_ = 0;
+  if (now >= period_ends_) {
+    period_ends_ = now + kPeriod;
+    shortest_ = {Duration::max(), shortest_[0]};
+  }
+  shortest_[0] = std::min(shortest_[0], flight);
+  flights_.at(flight_count_++ % flights_.size()) = flight;
+  if (flight > shortest_flight() + kStandingQueue && has_standing_queue()) back_off(now);
+}
+
+RadioGauge::Flights RadioGauge::sorted_flights() const {
+  Flights sorted = flights_;
+  std::ranges::sort(sorted);
+  return sorted;
+}
+
+bool RadioGauge::has_standing_queue() const {
+  if (flight_count_ < flights_.size()) return false;
+  const Flights sorted = sorted_flights();
+  const Duration jitter = sorted[sorted.size() * 3 / 4] - sorted.front();
+  return is_bloated() || sorted.front() > shortest_flight() + kStandingQueue + jitter;
+}
+
+// The pause is random, so that a cell's vehicles don't all try again together.
+void RadioGauge::back_off(Instant now) {
+  if (now >= paused_until_) pause_ = now < paused_until_ + kLongestPause / 2 ? 2 * pause_ : kShortestPause;
+  pause_ = std::min(pause_, kLongestPause);
+  congested_until_ = now + pause_ / 2;
+  paused_until_ = congested_until_ + pause_ / 4 + Duration{random_() % (pause_ / 2).count()};
+}
+
+bool RadioGauge::explains_silence(Instant now) const {
+  return now < paused_until_ && now - heard_ <= kLongestSilence;
+}
+
+bool RadioGauge::is_only_slow(Instant now) const {
+  if (flight_count_ < flights_.size() || now - heard_ > kLongestSilence) return false;
+  const Flights sorted = sorted_flights();
+  return sorted.front() > kDeadline || (now < congested_until_ && 2 * sorted[sorted.size() / 2] > kDeadline);
+}
+
+bool RadioGauge::is_bloated() const {
+  if (flight_count_ < kBloatedFlights) return false;
+  return std::ranges::all_of(
+      std::views::iota(flight_count_ - kBloatedFlights, flight_count_), [this](std::size_t each) {
+        return flights_.at(each % flights_.size()) > std::max(kDeadline, shortest_flight() + kBloat);
+      });
+}
+
+bool RadioGauge::is_choked(Instant now) const {
+  return now - heard_ < kLongestChokedSilence &&
+         (down_.recent_loss() > kCongestedLoss || std::ranges::min(flights_) > kDeadline);
+}
+
+Sealer::Protections RadioGauge::protections(const RoundTrip& round_trip, Instant now) {
+  const Duration slack = kDeadline - round_trip.slow();
+  if (flight_count_ == 0 || now < paused_until_ || unanswered_ > kMostUnanswered ||
+      shortest_flight() > kDeadline)
+    return given_ = {};
+  const auto protection = [&](const LossMeter& meter) -> wire::Protection {
+    const float loss = meter.loss(shortest_flight() > kRadioFlight ? kPresumedLoss : 0);
+    const auto steps = static_cast<std::uint8_t>(
+        std::min<float>(loss / wire::Protection::kLossStep + 0.5F, wire::Protection::kMostLossSteps));
+    const Duration spread = meter.is_bursty() ? std::clamp(slack / 4, kShortestSpread, kLongestSpread) : 0ms;
+    return {steps, round_trip.patience() > slack, static_cast<std::uint8_t>(spread / 1ms)};
+  };
+  return given_ = {protection(up_), protection(down_)};
+}
+
+}  // namespace harborline::client

@@ -1,0 +1,105 @@
+// All in simulated time. The cell itself checks that each report reaches the node as it was sent.
+#include <gtest/gtest.h>
+
+#include "tests/client/cell.h"
+
+namespace harborline::client {
+namespace {
+
+Cell::Score settled(const Radio& radio, std::size_t vehicles = 8, std::size_t objects = 60,
+                    const CoreOptions& options = {}) {
+  Cell cell(radio, vehicles, objects, options);
+  cell.run(20s);
+  return cell.run(30s);
+}
+
+TEST(Radio, ACleanOneCarriesDeltasAndNoSpares) {
+  const Cell::Score score = settled({0, 50ms}, 2);
+  EXPECT_LT(score.bytes[Air::kUp], 300);
+  EXPECT_LT(score.datagrams[Air::kUp], 1.02);
+  EXPECT_LT(score.datagrams[Air::kDown], 1.02);
+}
+
+TEST(Radio, ALossCostsNoRoundTrip) {
+  const Cell::Score score = settled({0.04, 50ms});
+  EXPECT_GE(score.fresh, 0.999);
+  EXPECT_LE(score.p99, 60ms);
+}
+
+TEST(Radio, ScenesAreFreshWhereAResendWouldBeLate) { EXPECT_GE(settled({0.05, 80ms}).fresh, 0.997); }
+
+TEST(Radio, ASceneOfSeveralDatagramsTakesFewerSparesThanCopiesWould) {
+  const Cell::Score score = settled({0.04, 50ms}, 3, 1400);
+  EXPECT_LE(score.p99, 60ms);
+  EXPECT_LT(score.bytes[Air::kDown], 1.7 * settled({0, 50ms}, 1, 1400).bytes[Air::kDown]);
+}
+
+TEST(Radio, SparesOutlastShortFades) { EXPECT_GE(settled({0.05, 80ms, 5ms}).fresh, 0.99); }
+
+TEST(Radio, JitterIsTakenNeitherForLossNorForAQueue) {
+  EXPECT_LT(settled({0, 80ms, {}, 15ms}).datagrams[Air::kDown], 1.1);
+  EXPECT_GE(settled({0.05, 80ms, {}, 15ms}).fresh, 0.995);
+}
+
+TEST(Radio, SparesBeginWithLossAndEndAfterIt) {
+  Cell cell({0, 80ms}, 4, 20);
+  cell.run(20s);
+  cell.radio().loss = 0.05;
+  cell.run(5s);
+  EXPECT_GE(cell.run(20s).fresh, 0.99);
+  cell.radio().loss = 0;
+  cell.run(60s);
+  EXPECT_LT(cell.run(5s).datagrams[Air::kDown], 1.02);
+}
+
+// Its loss alone would call for two with each report. What is left are the tries after a pause.
+TEST(Radio, AFullCellIsSentFewSpares) {
+  for (const Duration queue : {30ms, 100ms, 500ms}) {
+    const Cell::Score score = settled({0.04, 50ms, {}, {}, 110e3, queue}, 50, 20);
+    EXPECT_LT(score.datagrams[Air::kUp], 1.15 + score.resends) << queue / 1ms;
+  }
+}
+
+TEST(Radio, ACellWithRoomForDeltasAloneClearsAfterAJam) {
+  Cell cell({0, 50ms, {}, {}, 30e3, 300ms}, 16, 200);
+  cell.run(10s);
+  cell.radio().cell_bytes_per_s = 150e3;
+  cell.run(10s);
+  EXPECT_GE(cell.run(10s).fresh, 0.999);
+}
+
+TEST(Radio, ANodeThatLostItsBasesCostsNoMoreThanOneThatLostItsTickets) {
+  Cell cell({0, 50ms}, 8, 20);
+  cell.run(10s);
+  for (std::uint8_t node = 0; node < 3; ++node) {
+    cell.restart(node);
+    EXPECT_EQ(cell.run(3s).fresh, 1);
+    cell.change_leader();
+    const Cell::Score score = cell.run(3s);
+    EXPECT_EQ(score.resends, 0);
+    EXPECT_LE(score.longest_gap, 115ms);
+  }
+}
+
+TEST(Radio, NoReportChangesOnItsWayThroughRestartsLossAndReordering) {
+  Cell cell({0.1, 400ms, 20ms, 200ms}, 8, 20);
+  double scenes = 0;
+  for (std::uint8_t turn = 0; turn < 20; ++turn) {
+    scenes += cell.run(2s).scenes / 20;
+    turn % 2 == 0 ? cell.restart(turn % 3) : cell.change_leader();
+  }
+  EXPECT_GT(scenes, 0.1);
+}
+
+TEST(Radio, ALowerRateOrACropSavesBytesAndEveryReportIsStillAnswered) {
+  const double whole = settled({0, 50ms}, 1, 300).bytes[Air::kDown];
+  const Cell::Score slow = settled({0, 50ms}, 1, 300, {.scene_interval = 500ms});
+  EXPECT_NEAR(slow.scenes, 0.2, 0.01);
+  for (const Cell::Score& score : {slow, settled({0, 50ms}, 1, 300, {.crop_m = 100})}) {
+    EXPECT_EQ(score.fresh, 1);
+    EXPECT_LT(score.bytes[Air::kDown], whole / 2);
+  }
+}
+
+}  // namespace
+}  // namespace harborline::client

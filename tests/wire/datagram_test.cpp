@@ -1,0 +1,102 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "tests/wire/drive.h"
+#include "wire/reassembler.h"
+
+namespace harborline::wire {
+namespace {
+
+constexpr Protection kLossy{.loss_steps = 10, .is_only_try = true};
+
+// As a restored snapshot seals: with the same key, counter and random numbers every time.
+std::vector<Bytes> sealed(ByteView message, const Protection& protection = {},
+                          Version version = Version::kSecond, const Header& header = AnswerHeader{},
+                          const CipherKey& key = {}) {
+  Bytes all;
+  std::uint32_t counter = 7;
+  const Volley volley = seal_message(
+      header, message, key, counter, [] { return 4; }, all, protection, version);
+  std::vector<Bytes> datagrams;
+  for_each_datagram(
+      all, [&](ByteView one) { datagrams.emplace_back(one.begin(), one.end()); }, volley.datagram_bytes);
+  return datagrams;
+}
+
+std::vector<Bytes> messages_in(const std::vector<Bytes>& datagrams, const CipherKey& key = {}) {
+  Reassembler reassembler;
+  std::vector<Bytes> messages;
+  OpenBuffer buffer;
+  Bytes joined;
+  for (const Bytes& datagram : datagrams) {
+    const auto parsed = parse_datagram(datagram);
+    const auto piece = parsed ? open_piece(*parsed, key, buffer) : std::nullopt;
+    if (const auto message = piece ? reassembler.add(0, *piece, joined) : std::nullopt)
+      messages.emplace_back(message->begin(), message->end());
+  }
+  return messages;
+}
+
+TEST(Datagram, ClonesThatDrawTheSameNumbersShareNoNonceForDifferentMessages) {
+  for (const Version version : {Version::kFirst, Version::kSecond}) {
+    std::set<Bytes> salts;
+    for (std::size_t place = 0; place < 500; ++place) {
+      Bytes message(500);
+      message[place] = 1;
+      const Bytes datagram = sealed(message, {}, version).at(0);
+      salts.emplace(datagram.begin() + 11, datagram.begin() + 23);
+    }
+    EXPECT_EQ(salts.size(), 500);
+  }
+}
+
+TEST(Datagram, AnyOfThePiecesThatAreEnoughGiveTheMessageOnceAndFewerGiveNothing) {
+  std::mt19937_64 random(1);
+  for (const std::size_t size : {3, 100, 801, 1154, 1155, 5003, 36'000}) {
+    for (const Protection& protection : {kLossy, Protection{31, true}, Protection{1, false, 20}}) {
+      Bytes message(size);
+      std::ranges::generate(message, std::ref(random));
+      const Split split = split_for(size, 1154, protection);
+      ASSERT_GT(split.spares, 0);
+      for (int trial = 0; trial < 20; ++trial) {
+        std::vector<Bytes> datagrams = sealed(message, protection);
+        std::ranges::shuffle(datagrams, random);
+        EXPECT_EQ(messages_in(datagrams), std::vector<Bytes>(1, message));
+        datagrams.resize(split.count);
+        EXPECT_EQ(messages_in(datagrams), std::vector<Bytes>(1, message));
+        datagrams.pop_back();
+        EXPECT_TRUE(messages_in(datagrams).empty());
+      }
+    }
+  }
+}
+
+TEST(Datagram, NoProtectionThatAClientCanAskForTakesOverThreeTimesThePieces) {
+  for (std::size_t size = 1; size < 60'000; size += 97) {
+    for (std::uint8_t steps = 0; steps <= Protection::kMostLossSteps; ++steps) {
+      const Split split = split_for(size, 1154, {steps, true, static_cast<std::uint8_t>(size % 2)});
+      EXPECT_LE(split.spares, steps == 0 ? 0 : 2 * split.count);
+    }
+  }
+}
+
+TEST(Datagram, ARequestOfTheFirstVersionIsAnsweredInIt) {
+  const Credentials old = samples::credentials("old");
+  const SharedKeys keys =
+      agree_as_vehicle(old.key, old.certificate.key, old.seeds[0].key).value_or(SharedKeys{});
+  Responder node(NodeId{}, samples::key(0), samples::authority().public_key(), samples::as_certified,
+                 [] { return 9; });
+  const Bytes request = sealed(samples::request_of(samples::report(3)), {}, Version::kFirst,
+                               CertifiedHeader{.certificate = old.certificate}, keys.send)
+                            .at(0);
+  ASSERT_EQ(request[0], 0x10);
+  ASSERT_TRUE(std::holds_alternative<const Request*>(node.open(request, {}, {})));
+  Bytes answer;
+  node.seal(vehicle_id("old"), {}, answer);
+  EXPECT_EQ(answer.at(0), 0x12);
+  EXPECT_EQ(messages_in({answer}, keys.receive).at(0), (Bytes{9, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}));
+}
+
+}  // namespace
+}  // namespace harborline::wire
