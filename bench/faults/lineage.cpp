@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/codec.h"
 #include "base/contains.h"
 #include "replica/stubs.h"
 
@@ -18,10 +19,13 @@ Lineage::Hashes Lineage::hash_of(const State& state) {
   for (const auto& [key, value] : state) {
     // A takeover that rests on a vouch adds it to the record, with no proposal.
     if (key.table == Table::kVouch) continue;
-    Hash& hash = key.table == Table::kWorking ? hashes.working : hashes.record;
-    const Hash with_key = ((hash + raw(key.table)) * 31 + key.id) * 31 + key.part;
     const bool may_be_a_stub = key.table == Table::kParked && !replica::is_stub(key, value);
-    hash = may_be_a_stub ? mix(with_key, replica::stub_of(value)) : mix(with_key, value);
+    const Hash of_key = (Hash{raw(key.table)} * 31 + key.id) * 31 + key.part;
+    const Bytes entry = encode(may_be_a_stub ? mix(of_key, replica::stub_of(value)) : mix(of_key, value));
+    Hash& hash = key.table == Table::kWorking ? hashes.working : hashes.record;
+    hash = mix(hash, entry);
+    if (key.table != Table::kWorking && key.table != Table::kPassedOver)
+      hashes.hosts = mix(hashes.hosts, entry);
   }
   return hashes;
 }
