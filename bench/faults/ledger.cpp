@@ -85,7 +85,11 @@ void Ledger::watch(int machine, const replica::Registers& registers, std::vector
     const Seat before = std::exchange(seats[index], {epoch, pending, {}, world_.now()});
     if (!epoch) continue;
 
-    const Lineage::Hashes hash = seats[index].state = Lineage::hash_of(registers.state(id));
+    Lineage::Hashes hash = Lineage::hash_of(registers.state(id));
+    // The step that ends a commit may begin the register's own next, which forgets a passed-over member.
+    if (epoch == before.epoch && !pending && hash.hosts == before.state.hosts)
+      hash.record = before.state.record;
+    seats[index].state = hash;
     if (epoch != before.epoch) {
       world_.trace("n{} serves r{} under epoch {}", machine, index, raw(*epoch));
       world_.tally.count(Event::kTakeover);

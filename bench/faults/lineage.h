@@ -18,6 +18,7 @@ class Lineage {
   struct Hashes {
     Hash record = 0;
     Hash working = 0;
+    Hash hosts = 0;  // The record, less what the register writes by itself.
   };
 
   static Hashes hash_of(const State& state);

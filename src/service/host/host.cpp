@@ -180,7 +180,7 @@ Instant Host::work(Now now) {
   }
   follow_registers(now);
   if (!queue_.empty()) next = now.mono;
-  return std::min({next, router_.probe(now.mono), registers_.next_deadline()});
+  return std::min({next, door_.work(now.mono), router_.probe(now.mono), registers_.next_deadline()});
 }
 
 Leadership* Host::leadership_of(RegionId region) {

@@ -54,7 +54,7 @@ void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited,
       refuse_unopened(datagram, Refusal::kOverloaded);
     return;
   }
-  const auto opened = door_.responder().open(datagram, from, now.mono);
+  const auto opened = door_.open(datagram, from, now.mono, waited);
   if (const auto* refusal = std::get_if<Refusal>(&opened)) {
     if (*refusal == Refusal::kUnauthenticated) door_.give_notice(from, datagram);
     return refuse_unopened(datagram, *refusal);

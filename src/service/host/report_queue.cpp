@@ -61,7 +61,8 @@ ReportQueue::Turn ReportQueue::take(Instant now) {
   // A lane that keeps up answers every copy, since the way back of the original may be broken.
   if (waited > kBehindAfter && crossed_its_answer(turn.report)) {
     turn.dropped = Refusal::kRepeated;
-  } else if (waited > kLongestWait || (overloaded_ && queued > Turns::kLongestWait) ||
+  } else if (waited > kLongestWait ||
+             (overloaded_ && queued + (request.resent ? kLostByResend : 0ms) > Turns::kLongestWait) ||
              (request.resent && waited + kLostByResend > kDeadline) ||
              (!turns_.spend(turn.report) && overloaded_)) {
     turn.dropped = Refusal::kOverloaded;
