@@ -9,6 +9,7 @@ namespace {
 
 struct Arguments {
   std::filesystem::path directory;
+  std::filesystem::path archive;
   console::Listening listening;
 };
 
@@ -21,8 +22,9 @@ Action declare(CLI::App& app) {
   app.add_option("--listen", arguments->listening.address,
                  "The address. Beyond loopback, put a TLS proxy in front")
       ->capture_default_str();
+  app.add_option("--archive", arguments->archive, "An incident archive, for a time slider");
   return [arguments] {
-    console::serve(cluster::Directory(arguments->directory), arguments->listening,
+    console::serve(cluster::Directory(arguments->directory), arguments->archive, arguments->listening,
                    [](const std::string& url) {
                      fmt::print("{}\n", url);
                      std::fflush(stdout);

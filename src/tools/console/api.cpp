@@ -4,10 +4,12 @@
 #include <absl/strings/str_split.h>
 
 #include "admin/survey_text.h"
+#include "admin/time_text.h"
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/names.h"
 #include "city/city_file.h"
+#include "console/past.h"
 #include "console/plain_text.h"
 
 namespace harborline::console {
@@ -25,10 +27,19 @@ FlagEventKind decision_named(std::string_view name) {
   throw Error("a decision is cleared, held or confirmed");
 }
 
+Json kept_in(const std::filesystem::path& archive) {
+  return json_of(incidents::Archive(archive, incidents::Archive::kRead).extent());
+}
+
 }  // namespace
 
 http::Response refusal(int status, std::string_view cause) {
   return {status, kJson, text_of({{"error", cause}})};
+}
+
+Api::Api(const cluster::Directory& directory, std::filesystem::path archive)
+    : watch_(directory), desk_(watch_.desk()), archive_(std::move(archive)) {
+  if (!archive_.empty()) kept_in(archive_);
 }
 
 http::Response Api::answer(const http::Request& request) try {
@@ -47,7 +58,10 @@ std::optional<std::string> Api::json_for(const http::Request& request) {
   const std::string route = request.method + ' ' + request.path;
   if (route == "GET /api/city") return to_geojson(desk_.city());
   if (route == "GET /api/overview") return text_of(watch_.overview());
-  if (route == "GET /api/scenes") return scenes(given("regions"));
+  if (route == "GET /api/scenes") return scenes(regions_in(given("regions")));
+  if (route == "GET /api/archive") return text_of(archive_.empty() ? Json() : kept_in(archive_));
+  if (route == "GET /api/past" && !archive_.empty())
+    return moment_in(archive_, regions_in(given("regions")), admin::time_in(given("time"), "time"));
   if (route == "GET /api/flags") return text_of(flags());
   if (route == "GET /api/vehicles") return text_of(vehicles(given("search")));
   if (route == "GET /api/dossier") return text_of(Presenter(desk_).dossier(desk_.dossier(given("vehicle"))));
@@ -57,14 +71,18 @@ std::optional<std::string> Api::json_for(const http::Request& request) {
   return text_of(Presenter(desk_).evidence(flag, clip));
 }
 
-std::string Api::scenes(const std::string& region_list) {
+std::set<RegionId> Api::regions_in(const std::string& list) {
   std::set<RegionId> regions;
-  for (const absl::string_view word : absl::StrSplit(region_list, ',', absl::SkipEmpty())) {
+  for (const absl::string_view word : absl::StrSplit(list, ',', absl::SkipEmpty())) {
     std::uint32_t index = 0;
     if (!absl::SimpleAtoi(word, &index) || index >= desk_.city().region_count())
       throw Error("no such region");
     regions.insert(static_cast<RegionId>(index));
   }
+  return regions;
+}
+
+std::string Api::scenes(const std::set<RegionId>& regions) {
   Presenter presenter(desk_);
   std::string text = "[";
   for (const Watch::LiveScene& live : watch_.scenes(regions)) {

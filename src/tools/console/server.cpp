@@ -60,11 +60,11 @@ bool bears(const http::Request& request, const std::string& secret) {
 
 }  // namespace
 
-void serve(const cluster::Directory& directory, const Listening& listening,
-           const std::function<void(const std::string& url)>& on_ready) {
+void serve(const cluster::Directory& directory, const std::filesystem::path& archive,
+           const Listening& listening, const std::function<void(const std::string& url)>& on_ready) {
   const Files files = page_files();
   const std::string secret = fresh_secret();
-  Api api(directory);
+  Api api(directory, archive);
   const auto answer = [&](const http::Request& request) {
     http::Response response = !request.path.starts_with("/api/") ? page_file(files, request)
                               : bears(request, secret)

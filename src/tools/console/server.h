@@ -14,7 +14,7 @@ struct Listening {
 
 // Serves the console until the process ends. `on_ready` gets its address, with a fresh secret that every
 // request for data must bear. Throws Error if it can't start.
-void serve(const cluster::Directory& directory, const Listening& listening,
-           const std::function<void(const std::string& url)>& on_ready);
+void serve(const cluster::Directory& directory, const std::filesystem::path& archive,
+           const Listening& listening, const std::function<void(const std::string& url)>& on_ready);
 
 }  // namespace harborline::console

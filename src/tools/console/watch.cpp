@@ -52,6 +52,14 @@ std::jthread repeat(Duration gap, std::function<void()> task) {
 
 }  // namespace
 
+void keep_to_its_segment(SceneRecord& record, const City& city) {
+  const auto is_elsewhere = [&](const auto& item) {
+    return city.segment_at(item.position) != record.scene.segment;
+  };
+  std::erase_if(record.scene.objects, is_elsewhere);
+  std::erase_if(record.vehicles, is_elsewhere);
+}
+
 Watch::Watch(const cluster::Directory& directory)
     : desk_(directory, kPatience, kToSendFlags), scene_feed_(directory) {
   desk_.client().subscribe({.scenes = false}, [this](NodeId, Record&& record) { hear(std::move(record)); });
@@ -164,13 +172,7 @@ std::vector<Watch::LiveScene> Watch::scenes(const std::set<RegionId>& regions) {
       }
     }
   }
-  for (LiveScene& live : found) {
-    const auto is_elsewhere = [&](const auto& item) {
-      return city.segment_at(item.position) != live.record.scene.segment;
-    };
-    std::erase_if(live.record.scene.objects, is_elsewhere);
-    std::erase_if(live.record.vehicles, is_elsewhere);
-  }
+  for (LiveScene& live : found) keep_to_its_segment(live.record, city);
   return found;
 }
 

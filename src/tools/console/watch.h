@@ -11,6 +11,9 @@ namespace harborline::console {
 // Nodes are asked for the scenes of at most this many regions, whatever the browsers want.
 inline constexpr std::size_t kMostWatchedRegions = 48;
 
+// So that nothing shows twice among neighbours.
+void keep_to_its_segment(SceneRecord& record, const City& city);
+
 // Follows a cluster, so that browsers are answered from memory and add no work for the nodes. Safe across
 // threads.
 class Watch {

@@ -12,10 +12,12 @@ import {MEASURES} from "./measures.js";
 import {addressOf, currentRoute, go} from "./routes.js";
 import {SceneLayer} from "./scene_layer.js";
 import {STATUS_TONES} from "./symbols.js";
+import {TimeSlider} from "./time_slider.js";
 import {troubles} from "./troubles.js";
 import {vehicleView} from "./vehicle_view.js";
 
 const OVERVIEW_GAP_MS = 1000;
+const ARCHIVE_GAP_MS = 5000;
 const SCENE_GAP_MS = 200;
 // Scenes are asked for only this many regions, nearest the middle of the view.
 const MOST_REGIONS = 20;
@@ -28,6 +30,7 @@ const state = {
 };
 const map = new CityMap(byId("map"));
 const scenes = new SceneLayer(map.leaflet);
+const slider = new TimeSlider(byId("past"));
 const queue = new FlagQueue();
 const flagList = new FlagList(queue, refresh);
 
@@ -105,10 +108,10 @@ async function refresh() {
   view.refresh(state);
 }
 
-function sceneNote(answers, regionsInView) {
+function sceneNote(answers, regionsInView, time, holes) {
   if (!map.showsScenes) return ["Zoom in for the live scene"];
   // Their roads look empty, whatever is on them.
-  const unserved = regionsInView.filter((index) => state.overview?.regions[index].health === "down");
+  const unserved = regionsInView.filter((index) => time === null && state.overview?.regions[index].health === "down");
   const missing = `Traffic unknown in ${unserved.map((index) => `r${index}`).join(" ")}`;
   const marks = ["stale", "degraded", "truncated"].filter((mark) => answers.some(({scene}) => scene[mark]));
   const tallied = ([status, total]) =>
@@ -117,17 +120,26 @@ function sceneNote(answers, regionsInView) {
     ...Object.entries(scenes.tally()).map(tallied),
     ...marks.map((mark) => html("b", {class: "warning"}, `${capitalised(mark)} scenes`)),
     ...(unserved.length > 0 ? [html("b", {class: "bad"}, missing)] : []),
+    ...[...new Set(holes.map(({cause}) => cause))].map((cause) => html("b", {class: "bad"}, `A hole: ${cause}`)),
   ];
   // Or the roads that were left out would look empty.
-  const extent = regionsInView.length > MOST_REGIONS ? `Live in the middle ${MOST_REGIONS} regions` : "Live";
+  const title = time === null ? "Live" : `Archive, ${when(time)}`;
+  const extent = regionsInView.length > MOST_REGIONS ? `${title} in the middle ${MOST_REGIONS} regions` : title;
   return [extent, ...parts.flatMap((part) => [" · ", part])];
+}
+
+async function scenesAt(time, regions) {
+  if (regions.length === 0) return {answers: []};
+  if (time === null) return {answers: await get("scenes", {regions})};
+  return get("past", {regions, time: new Date(time * 1000).toISOString()});
 }
 
 async function refreshScenes() {
   const regions = document.hidden ? [] : map.regionsInView();
-  const answers = regions.length > 0 ? await get("scenes", {regions: regions.slice(0, MOST_REGIONS)}) : [];
-  scenes.show(answers);
-  byId("scene-note").replaceChildren(...sceneNote(answers, regions));
+  const {time} = slider;
+  const {answers, holes = []} = await scenesAt(time, regions.slice(0, MOST_REGIONS));
+  scenes.show(answers, time === null);
+  byId("scene-note").replaceChildren(...sceneNote(answers, regions, time, holes));
 }
 
 const showLegend = () => byId("legend").replaceChildren(...legend(state.measure, map.showsScenes));
@@ -155,6 +167,7 @@ addEventListener("keydown", onKey);
 showLegend();
 followAddress();
 repeat(OVERVIEW_GAP_MS, refresh, showAlert);
+repeat(ARCHIVE_GAP_MS, async () => slider.setKept(await get("archive")), () => {});
 repeat(SCENE_GAP_MS, refreshScenes, () => {
   scenes.show([]);
   byId("scene-note").replaceChildren("Traffic unknown");

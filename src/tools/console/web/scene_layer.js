@@ -19,6 +19,7 @@ export class SceneLayer {
   #objects = [];
   #vehicles = [];
   #received = 0;
+  #longestGuess = 0;
   #project = () => ({x: NaN, y: NaN});
 
   /** @param {L.Map} map */
@@ -34,8 +35,9 @@ export class SceneLayer {
     frame();
   }
 
-  /** @param {{age: number, scene: object}[]} answers */
-  show(answers) {
+  /** @param {{age: number, scene: object}[]} answers @param {boolean} isLive */
+  show(answers, isLive = true) {
+    this.#longestGuess = isLive ? LONGEST_GUESS_S : 0;
     this.#received = performance.now();
     this.#objects =
       answers.flatMap(({age, scene}) => scene.objects.map((object) => ({...object, waited: age})));
@@ -74,7 +76,7 @@ export class SceneLayer {
     const since = (performance.now() - this.#received) / 1000;
     this.#project = (item) => {
       const [east, up] = offsetOf(item, origin);
-      const ahead = Math.min(since + item.waited, LONGEST_GUESS_S);
+      const ahead = Math.min(since + item.waited, this.#longestGuess);
       return {
         x: size.x / 2 + (east + item.v_east * ahead) * scale,
         y: size.y / 2 - (up + item.v_north * ahead) * scale

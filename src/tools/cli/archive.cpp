@@ -1,0 +1,174 @@
+#include <csignal>
+
+#include "base/counted.h"
+#include "base/utc.h"
+#include "base/whole_output.h"
+#include "cli/command.h"
+#include "cli/operator_options.h"
+#include "console/archivist.h"
+#include "console/past.h"
+#include "records/report_writer.h"
+
+namespace harborline::cli {
+namespace {
+
+using incidents::Archive;
+using incidents::Span;
+
+// Vehicles this near a segment can see into it, or witness those that do.
+constexpr float kAroundM = 150;
+// So much is in memory at once.
+constexpr Duration kStep = 20s;
+
+volatile std::sig_atomic_t interrupted = 0;
+
+struct Options {
+  std::filesystem::path directory;
+  std::filesystem::path file;
+  incidents::Limits limits;
+  console::Period period;
+  std::string segment;
+  std::vector<double> at;
+  std::string log;
+  std::string reports;
+  std::string city;
+  bool as_json = false;
+};
+
+int keep(const Options& options) {
+  const cluster::Directory directory(options.directory);
+  require_apart(directory.own_files(), {options.file});
+  const auto on_started = [] {
+    for (const int signal : {SIGINT, SIGTERM}) std::signal(signal, [](int) { interrupted = 1; });
+    fmt::print(stderr, "archiving\n");
+  };
+  console::keep_archive(directory, options.file, options.limits, on_started, [] { return interrupted != 0; });
+  return 0;
+}
+
+Span extent_of(Archive& archive, const Options& options) {
+  const auto extent = archive.extent();
+  if (!extent) throw Error("{}: it holds nothing yet", options.file.string());
+  return *extent;
+}
+
+Span asked_of(Span kept, const console::Period& period) {
+  const console::Period open;
+  const Span span{period.since == open.since ? kept.from : period.since,
+                  period.until == open.until ? kept.to : period.until};
+  if (span.from >= kept.to || span.to <= kept.from)
+    throw Error("the archive runs only from {} to {}", utc_text(kept.from), utc_text(kept.to));
+  return span;
+}
+
+void print_holes(std::FILE* stream, const std::vector<incidents::Hole>& holes) {
+  for (const auto& [region, span, cause] : holes) {
+    fmt::print(stream, "A hole of {:.1f} s from {}{}: {}.\n", seconds(span.to - span.from),
+               utc_text(span.from), region == kNoRegion ? "" : ", in " + region_name(region), cause);
+  }
+}
+
+int list_holes(const Options& options) {
+  Archive archive(options.file, Archive::kRead);
+  const Span kept = extent_of(archive, options);
+  const auto holes = archive.holes({}, asked_of(kept, options.period));
+  if (options.as_json) {
+    fmt::print("{}\n",
+               console::text_of({{"kept", console::json_of(kept)}, {"holes", console::json_of(holes)}}));
+    return 0;
+  }
+  fmt::print("It runs from {} to {}.\n", utc_text(kept.from), utc_text(kept.to));
+  print_holes(stdout, holes);
+  return 0;
+}
+
+SegmentId segment_in(const City& city, const Options& options) {
+  const bool is_place =
+      !options.at.empty() && std::abs(options.at[0]) <= 90 && std::abs(options.at[1]) <= 180;
+  const auto segment = is_place ? city.segment_at(city.plane().to_plane({options.at[0], options.at[1]}))
+                                : city.segment_named(options.segment);
+  if (!segment) throw Error("the map of that time has no such {}", options.at.empty() ? "segment" : "place");
+  return *segment;
+}
+
+int show(const Options& options) {
+  require_apart({options.file}, {options.log, options.reports, options.city});
+  Archive archive(options.file, Archive::kRead);
+  const Span kept = extent_of(archive, options);
+  const Span span = asked_of(kept, options.period);
+  const City city = archive.map_at(span.from);
+  const SegmentId segment = segment_in(city, options);
+  const std::array own{city.segment(segment).region};
+  std::vector<RegionId> around =
+      options.reports.empty() ? std::vector<RegionId>() : city.regions_that_see_into(own[0], kAroundM);
+  around.push_back(own[0]);
+
+  if (!options.city.empty()) write_whole_output(options.city, to_geojson(city));
+  records::VehicleNames names;
+  std::optional<records::LogWriter> log;
+  std::optional<OutputFile> recording;
+  if (!options.log.empty() || options.reports.empty())
+    log.emplace(options.log.empty() ? "-" : options.log, records::LogFormat{city, names});
+  if (!options.reports.empty()) recording.emplace(options.reports);
+  for (WallTime from = std::max(span.from, kept.from - kStep); from < std::min(span.to, kept.to);
+       from += kStep) {
+    const Span step{from, std::min(from + kStep, span.to)};
+    if (log) {
+      for (const SceneRecord& record : archive.scenes(own, step, names))
+        if (record.scene.segment == segment) log->write(record);
+      log->flush();
+    }
+    if (recording) {
+      std::string line;
+      for (const RecordedReport& report : archive.reports(around, step)) {
+        line.clear();
+        records::append_report(report, line);
+        recording->write(line);
+      }
+      recording->flush();
+    }
+  }
+  const auto holes = archive.holes(around, span);
+  print_holes(stderr, holes);
+  return holes.empty() ? 0 : 1;
+}
+
+Action declare(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  app.require_subcommand(1);
+  CLI::App* keeping = app.add_subcommand("keep", "Add a running cluster's scenes and reports, until Ctrl-C");
+  add_directory(*keeping, options->directory);
+  keeping
+      ->add_option("--max-size", options->limits.bytes,
+                   "Drop the oldest past this, such as 2TB (default: 100GiB)")
+      ->transform(CLI::AsSizeValue(true));
+  keeping
+      ->add_option_function<double>(
+          "--max-days", [options](double days) { options->limits.age = from_seconds(days * seconds(24h)); },
+          "Drop what is older (default: 7)")
+      ->check(CLI::Range(0.0, 3650.0));
+
+  CLI::App* showing = app.add_subcommand(
+      "show", "Print one segment's scenes, with the trust behind them; the status is 1 if there are holes");
+  CLI::App* where = showing->add_option_group("Where")->require_option(1);
+  where->add_option("--segment", options->segment, "Its name");
+  where->add_option("--at", options->at, "A place on it: LAT,LON")->delimiter(',')->expected(2);
+  showing->add_option("--out", options->log, "Write the scenes to this log");
+  showing->add_option("--reports", options->reports, "Write the reports from around it to this recording");
+  showing->add_option("--city", options->city, "Write the map of that time to this file");
+
+  CLI::App* listing = app.add_subcommand("holes", "Say which time it covers, and what it lacks");
+  listing->add_flag("--json", options->as_json, "Print JSON");
+  for (CLI::App* parser : {showing, listing}) add_period(*parser, options->period);
+  for (CLI::App* parser : {keeping, showing, listing})
+    parser->add_option("file", options->file, "The archive")->required();
+  return [options, keeping, showing] {
+    if (keeping->parsed()) return keep(*options);
+    return showing->parsed() ? show(*options) : list_holes(*options);
+  };
+}
+
+const Command kArchive{"archive", "Keep scenes and reports, and look back at a place and a time", declare};
+
+}  // namespace
+}  // namespace harborline::cli

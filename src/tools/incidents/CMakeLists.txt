@@ -1,0 +1,1 @@
+harborline_library(incidents hl_node hl_records)

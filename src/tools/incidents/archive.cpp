@@ -1,0 +1,197 @@
+#include "incidents/archive.h"
+
+#include <set>
+
+#include "base/replace_file.h"
+#include "city/plan_codec.h"
+#include "region/admission.h"
+#include "schema/message.h"
+
+namespace harborline::incidents {
+namespace {
+
+using node::Statement;
+using schema::microseconds_of;
+using schema::time_of;
+
+constexpr int kFormat = 1;
+constexpr int kKindOfFile = 0x48424152;
+
+// `watch` is when the archive began to gather that block or hole, by its own clock. Blocks leave by that, so
+// that a node's wrong clock keeps none for ever. The large columns come last, so that the rest are quick to
+// read.
+constexpr const char* kTables = R"(
+  CREATE TABLE maps (from_us INTEGER PRIMARY KEY, plan BLOB);
+  CREATE TABLE watches (watch INTEGER, to_us INTEGER);
+  CREATE TABLE holes (watch INTEGER, region INTEGER, from_us INTEGER, to_us INTEGER, cause BLOB);
+  CREATE TABLE blocks (watch INTEGER, region INTEGER, from_us INTEGER, to_us INTEGER, scenes BLOB, reports BLOB);
+  CREATE INDEX watches_by_age ON watches (watch);
+  CREATE INDEX holes_by_age ON holes (watch);
+  CREATE INDEX blocks_by_age ON blocks (watch);
+  CREATE INDEX blocks_by_place ON blocks (region, to_us, from_us);)";
+
+const std::filesystem::path& present(const std::filesystem::path& path, Archive::Use use) {
+  if (std::filesystem::exists(path)) return path;
+  if (use == Archive::kRead) throw Error("{}: there is no such file", path.string());
+  replace_file(path, {}, Readers::kOwner);
+  return path;
+}
+
+// Joins the neighbours of one region and cause.
+std::vector<Hole> joined(std::vector<Hole> holes) {
+  std::ranges::sort(holes, {},
+                    [](const Hole& hole) { return std::tie(hole.region, hole.cause, hole.span.from); });
+  std::vector<Hole> out;
+  for (Hole& hole : holes) {
+    if (!out.empty() && out.back().region == hole.region && out.back().cause == hole.cause &&
+        hole.span.from <= out.back().span.to) {
+      out.back().span.to = std::max(out.back().span.to, hole.span.to);
+    } else {
+      out.push_back(std::move(hole));
+    }
+  }
+  std::ranges::stable_sort(out, {}, [](const Hole& hole) { return hole.span.from; });
+  return out;
+}
+
+}  // namespace
+
+Archive::Archive(const std::filesystem::path& path, Use use) : database_(present(path, use)) {
+  try {
+    database_.execute(
+        "PRAGMA busy_timeout = 10000; PRAGMA secure_delete = ON; PRAGMA journal_size_limit = 0");
+    if (use == kWrite && number("SELECT count(*) FROM sqlite_schema") == 0) {
+      database_.execute(fmt::format("PRAGMA journal_mode = WAL; BEGIN; PRAGMA application_id = {}; "
+                                    "PRAGMA user_version = {}; {} COMMIT",
+                                    kKindOfFile, kFormat, kTables)
+                            .c_str());
+    }
+    if (number("PRAGMA application_id") != kKindOfFile) throw Error("it is not an archive");
+    if (number("PRAGMA user_version") != kFormat)
+      throw Error("it was written by a later version of harborline");
+  } catch (const Error& error) {
+    throw Error("{}: {}", path.string(), error.what());
+  }
+  // A reader sees one moment of the file, so nothing is dropped between its holes and its blocks.
+  if (use == kRead) database_.execute("BEGIN");
+}
+
+std::int64_t Archive::number(const char* query) {
+  Statement statement(database_, query);
+  return statement.next_row() ? statement.number(0) : 0;
+}
+
+void Archive::add_map(const City& city, WallTime from) {
+  Statement(database_,
+            "INSERT OR REPLACE INTO maps SELECT ?1, ?2 WHERE ?2 IS NOT (SELECT plan FROM maps ORDER BY "
+            "from_us DESC)")
+      .run(microseconds_of(from), schema::serialize(to_message(city.plan())));
+}
+
+void Archive::drop_until(WallTime time) {
+  for (const char* table : {"watches", "holes", "blocks"})
+    Statement(database_, fmt::format("DELETE FROM {} WHERE watch <= ?", table).c_str())
+        .run(microseconds_of(time));
+  Statement(database_, "DELETE FROM maps WHERE from_us < (SELECT max(from_us) FROM maps WHERE from_us <= ?)")
+      .run(microseconds_of(time));
+}
+
+void Archive::add(Span watched, std::span<const Block> blocks, std::span<const Hole> holes, Limits limits) {
+  database_.execute("BEGIN IMMEDIATE");
+  drop_until(watched.from - limits.age);
+  std::uint64_t coming = 0;
+  for (const Block& block : blocks) coming += block.reports.size() + block.scenes.size();
+  const auto used = [this] {
+    return (number("PRAGMA page_count") - number("PRAGMA freelist_count")) * number("PRAGMA page_size");
+  };
+  while (used() + coming > limits.bytes && number("SELECT EXISTS (SELECT * FROM watches)") != 0)
+    drop_until(time_of(number("SELECT min(watch) FROM watches")));
+
+  const std::int64_t watch = microseconds_of(watched.from);
+  Statement(database_, "INSERT INTO watches VALUES (?, ?)").run(watch, microseconds_of(watched.to));
+  Statement add_block(database_, "INSERT INTO blocks VALUES (?, ?, ?, ?, ?, ?)");
+  for (const auto& [region, span, reports, scenes] : blocks)
+    add_block.run(watch, raw(region), microseconds_of(span.from), microseconds_of(span.to), scenes, reports);
+  Statement add_hole(database_, "INSERT INTO holes VALUES (?, ?, ?, ?, ?)");
+  for (const auto& [region, span, cause] : holes)
+    add_hole.run(watch, raw(region), microseconds_of(span.from), microseconds_of(span.to),
+                 schema::bytes_in(cause));
+  database_.execute("COMMIT");
+}
+
+std::optional<Span> Archive::extent() {
+  const std::int64_t to = number("SELECT to_us FROM watches ORDER BY watch DESC");
+  if (to == 0) return std::nullopt;
+  return Span{time_of(number("SELECT min(watch) FROM watches")), time_of(to)};
+}
+
+City Archive::map_at(WallTime time) {
+  Statement maps(database_, "SELECT plan FROM maps ORDER BY from_us > ?1, abs(from_us - ?1) LIMIT 1");
+  maps.bind_all(microseconds_of(time));
+  const auto plan = maps.next_row() ? schema::parse<city::pb::CityPlan>(maps.bytes(0)) : std::nullopt;
+  if (!plan) throw Error("the archive has no map");
+  return City(from_message(*plan));
+}
+
+std::vector<Hole> Archive::holes(std::span<const RegionId> regions, Span span) {
+  std::vector<Hole> found;
+  Statement watches(database_,
+                    "SELECT watch, to_us FROM watches WHERE to_us > ? AND watch < ? ORDER BY watch");
+  watches.bind_all(microseconds_of(span.from), microseconds_of(span.to));
+  WallTime reached = span.from;
+  const auto skip_to = [&](WallTime time) {
+    if (time > reached) found.push_back({kNoRegion, {reached, time}, "nothing is kept of this time"});
+  };
+  while (watches.next_row()) {
+    skip_to(time_of(watches.number(0)));
+    reached = std::max(reached, time_of(watches.number(1)));
+  }
+  skip_to(span.to);
+
+  Statement rows(database_,
+                 "SELECT region, from_us, to_us, cause FROM holes WHERE to_us > ? AND from_us < ?");
+  rows.bind_all(microseconds_of(span.from), microseconds_of(span.to));
+  while (rows.next_row()) {
+    const auto region = static_cast<RegionId>(rows.number(0));
+    const ByteView cause = rows.bytes(3);
+    if (region == kNoRegion || regions.empty() || contains(regions, region))
+      found.push_back(
+          {region, {time_of(rows.number(1)), time_of(rows.number(2))}, {cause.begin(), cause.end()}});
+  }
+  return joined(std::move(found));
+}
+
+void Archive::each_block(std::string_view column, std::span<const RegionId> regions, Span span,
+                         const std::function<void(ByteView)>& take) {
+  Statement rows(
+      database_,
+      fmt::format("SELECT {} FROM blocks WHERE region = ? AND to_us > ? AND from_us < ?", column).c_str());
+  for (const RegionId region : regions) {
+    rows.bind_all(raw(region), microseconds_of(span.from), microseconds_of(span.to));
+    while (rows.next_row()) take(rows.bytes(0));
+  }
+}
+
+std::vector<RecordedReport> Archive::reports(std::span<const RegionId> regions, Span span) {
+  std::vector<RecordedReport> found;
+  each_block("reports", regions, span, [&](ByteView block) { unpack_reports(block, found); });
+  std::ranges::stable_sort(found, {}, &RecordedReport::arrives);
+  // Around a failover or a boundary, a report can reach two leaders.
+  std::set<std::tuple<std::string, WallTime, std::uint32_t>> seen;
+  std::erase_if(found, [&](const RecordedReport& one) {
+    return !seen.emplace(one.vehicle, one.report.measured, region::name_of(one.report).fingerprint).second ||
+           !span.has(one.arrives);
+  });
+  return found;
+}
+
+std::vector<SceneRecord> Archive::scenes(std::span<const RegionId> regions, Span span,
+                                         records::VehicleNames& names) {
+  std::vector<SceneRecord> found;
+  each_block("scenes", regions, span, [&](ByteView block) { unpack_scenes(block, names, found); });
+  std::erase_if(found, [&](const SceneRecord& one) { return !span.has(one.scene.time); });
+  std::ranges::stable_sort(found, {}, [](const SceneRecord& one) { return one.scene.time; });
+  return found;
+}
+
+}  // namespace harborline::incidents

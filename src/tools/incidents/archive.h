@@ -1,0 +1,62 @@
+// The incident archive's file. One process writes it while any number read. One thread uses each of these.
+#pragma once
+
+#include "city/city.h"
+#include "incidents/block.h"
+#include "node/database.h"
+
+namespace harborline::incidents {
+
+struct Span {
+  WallTime from;
+  WallTime to;
+
+  bool has(WallTime time) const { return from <= time && time < to; }
+};
+
+struct Block {
+  RegionId region{};
+  Span span;
+  Bytes reports;
+  Bytes scenes;
+};
+
+struct Hole {
+  RegionId region = kNoRegion;  // That is, any.
+  Span span;
+  std::string cause;
+};
+
+struct Limits {
+  std::uint64_t bytes = std::uint64_t{100} << 30;
+  Duration age = 7 * 24h;
+};
+
+// Every call throws Error.
+class Archive {
+ public:
+  enum Use : std::uint8_t { kRead, kWrite };
+  Archive(const std::filesystem::path& path, Use use);
+
+  void add_map(const City& city, WallTime from);
+  // All that was heard while `watched`, or none of it. The oldest gives way.
+  void add(Span watched, std::span<const Block> blocks, std::span<const Hole> holes, Limits limits);
+
+  // From the first moment that it has to the last. Nothing if it is empty.
+  std::optional<Span> extent();
+  City map_at(WallTime time);
+  // These three are in order of time. With no regions, holes() gives those of all.
+  std::vector<Hole> holes(std::span<const RegionId> regions, Span span);
+  std::vector<RecordedReport> reports(std::span<const RegionId> regions, Span span);
+  std::vector<SceneRecord> scenes(std::span<const RegionId> regions, Span span, records::VehicleNames& names);
+
+ private:
+  std::int64_t number(const char* query);
+  void drop_until(WallTime time);
+  void each_block(std::string_view column, std::span<const RegionId> regions, Span span,
+                  const std::function<void(ByteView)>& take);
+
+  node::Database database_;
+};
+
+}  // namespace harborline::incidents

@@ -1,0 +1,149 @@
+#include "incidents/block.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <zstd.h>
+
+#include <map>
+
+#include "base/error.h"
+#include "wire/report_codec.h"
+#include "wire/request_delta.h"
+#include "wire/scene_codec.h"
+
+namespace harborline::incidents {
+namespace {
+
+constexpr std::size_t kMostBlockBytes = std::size_t{1} << 30;
+
+struct SendersReports {
+  RecordedReport sender;
+  std::vector<Duration> delays;  // From each one's date to its arrival.
+  std::vector<Bytes> reports;
+
+  void fields(auto& io) {
+    io(sender.vehicle, sender.group, sender.make, sender.station, sender.thinned, delays, reports);
+  }
+};
+
+struct PackedScene {
+  Bytes frame;
+  bool stale = false;
+  std::vector<Contributor> vehicles;
+
+  void fields(auto& io) { io(frame, stale, vehicles); }
+};
+
+struct PackedScenes {
+  std::vector<std::string> names;
+  std::vector<std::vector<PackedScene>> by_segment;
+
+  void fields(auto& io) { io(names, by_segment); }
+};
+
+void require(bool is_sound) {
+  if (!is_sound) throw Error("a block of the archive is damaged");
+}
+
+Bytes squeezed(const auto& value) {
+  const Bytes plain = encode(value);
+  Bytes block(ZSTD_compressBound(plain.size()));
+  const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> coder(ZSTD_createCCtx(), ZSTD_freeCCtx);
+  ZSTD_CCtx_setParameter(coder.get(), ZSTD_c_checksumFlag, 1);
+  block.resize(ZSTD_compress2(coder.get(), block.data(), block.size(), plain.data(), plain.size()));
+  return block;
+}
+
+template <class T>
+T unsqueezed(ByteView block) {
+  const auto size = ZSTD_getFrameContentSize(block.data(), block.size());
+  require(size <= kMostBlockBytes);
+  Bytes plain(size);
+  require(ZSTD_decompress(plain.data(), plain.size(), block.data(), block.size()) == size);
+  std::optional<T> value = decode<T>(plain);
+  require(value.has_value());
+  return std::move(value).value_or(T{});
+}
+
+// A delta is between two requests, so each report is given this empty one.
+Bytes empty_head() {
+  Bytes head;
+  Writer writer(head);
+  wire::Request().head_fields(writer);
+  return head;
+}
+
+}  // namespace
+
+Bytes pack_reports(std::span<const RecordedReport> reports) {
+  using Sender = std::tuple<std::string_view, std::string_view, std::string_view, Station, bool>;
+  std::map<Sender, std::vector<const RecordedReport*>> by_sender;
+  for (const RecordedReport& one : reports)
+    by_sender[{one.vehicle, one.group, one.make, one.station, one.thinned}].push_back(&one);
+  std::vector<SendersReports> packed;
+  for (const auto& [sender, own] : by_sender) {
+    SendersReports& entry = packed.emplace_back(SendersReports{*own.front()});
+    Bytes last;
+    for (const RecordedReport* one : own) {
+      Bytes request = empty_head();
+      wire::write_report(one->report, request);
+      entry.delays.push_back(one->arrives - one->report.measured);
+      if (last.empty()) {
+        entry.reports.push_back(request);
+      } else {
+        wire::write_request_delta(last, request, entry.reports.emplace_back());
+      }
+      last = std::move(request);
+    }
+  }
+  return squeezed(packed);
+}
+
+void unpack_reports(ByteView block, std::vector<RecordedReport>& out) {
+  const std::size_t head_bytes = empty_head().size();
+  for (const SendersReports& entry : unsqueezed<std::vector<SendersReports>>(block)) {
+    require(entry.delays.size() == entry.reports.size());
+    Bytes last;
+    for (std::size_t index = 0; index < entry.reports.size(); ++index) {
+      Bytes request = index == 0 ? entry.reports[0] : Bytes{};
+      require(index == 0 || wire::read_request_delta(last, entry.reports[index], request));
+      RecordedReport& one = out.emplace_back(entry.sender);
+      require(request.size() > head_bytes &&
+              wire::read_report(ByteView(request).subspan(head_bytes), one.report));
+      one.arrives = one.report.measured + entry.delays[index];
+      last = std::move(request);
+    }
+  }
+}
+
+Bytes pack_scenes(std::span<const SceneRecord> scenes, const std::function<std::string(VehicleId)>& name_of) {
+  std::map<SegmentId, std::pair<wire::SceneEncoder, std::vector<PackedScene>>> by_segment;
+  absl::flat_hash_set<VehicleId> named;
+  PackedScenes packed;
+  for (const SceneRecord& record : scenes) {
+    auto& [encoder, own] = by_segment[record.scene.segment];
+    const auto last = encoder.latest();
+    encoder.push(record.scene);
+    const ByteView frame = encoder.encode(last, true, true);
+    own.push_back({{frame.begin(), frame.end()}, record.stale, record.vehicles});
+    for (const Contributor& contributor : record.vehicles) {
+      if (named.insert(contributor.vehicle).second) packed.names.push_back(name_of(contributor.vehicle));
+    }
+  }
+  for (auto& [segment, entry] : by_segment) packed.by_segment.push_back(std::move(entry.second));
+  return squeezed(packed);
+}
+
+void unpack_scenes(ByteView block, records::VehicleNames& names, std::vector<SceneRecord>& out) {
+  auto packed = unsqueezed<PackedScenes>(block);
+  for (const std::string& name : packed.names) names.add(name);
+  for (std::vector<PackedScene>& own : packed.by_segment) {
+    std::optional<wire::HeldFrame> held;
+    for (PackedScene& one : own) {
+      held = wire::decode_scene(one.frame, held ? &*held : nullptr);
+      if (!held) return require(false);
+      out.push_back({wire::scene_of(held->frame), one.stale, std::move(one.vehicles)});
+    }
+  }
+}
+
+}  // namespace harborline::incidents

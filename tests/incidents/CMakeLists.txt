@@ -1,0 +1,1 @@
+harborline_test(incidents hl_incidents)

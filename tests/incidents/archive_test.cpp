@@ -1,0 +1,108 @@
+#include "incidents/archive.h"
+
+#include <gtest/gtest.h>
+
+#include <fstream>
+
+namespace harborline::incidents {
+namespace {
+
+constexpr WallTime kStart{1'799'150'000s};
+constexpr std::array kFirstRegion{RegionId{0}};
+
+class AnArchive : public testing::Test {
+ protected:
+  AnArchive() { std::filesystem::remove(path_); }
+  ~AnArchive() override { std::filesystem::remove(path_); }
+
+  static std::vector<RecordedReport> reports_in(Span span) {
+    std::vector<RecordedReport> reports;
+    for (WallTime time = span.from; time < span.to; time += 100ms) {
+      const Detection car{.offset = {static_cast<float>(reports.size()), 3}};
+      reports.push_back(
+          {"bus", "transit", time, {.measured = time - 20ms, .position = {53.5, 10}, .objects = {car}}});
+    }
+    return reports;
+  }
+
+  void add(Span span, Limits limits = {}, std::size_t padding = 0) {
+    const Block block{kFirstRegion[0], span, pack_reports(reports_in(span)), Bytes(padding + 1)};
+    Archive(path_, Archive::kWrite).add(span, {&block, 1}, {}, limits);
+  }
+
+  std::filesystem::path path_ = testing::TempDir() + "archive-" + std::to_string(getpid());
+};
+
+TEST_F(AnArchive, GivesBackJustTheReportsOfASpanAcrossBlocks) {
+  add({kStart, kStart + 5s});
+  add({kStart + 5s, kStart + 10s});
+  const auto found = Archive(path_, Archive::kRead).reports(kFirstRegion, {kStart + 4s, kStart + 6s});
+  ASSERT_EQ(found.size(), 20);
+  EXPECT_EQ(found[9].group, "transit");
+  EXPECT_EQ(found[9].arrives, kStart + 4900ms);
+  EXPECT_EQ(found[9].report.measured, kStart + 4880ms);
+  EXPECT_FLOAT_EQ(found[9].report.objects.at(0).offset.x, 49);
+}
+
+TEST_F(AnArchive, CallsEveryTimeThatItDidNotWatchAHole) {
+  add({kStart, kStart + 5s});
+  add({kStart + 8s, kStart + 10s});
+  const auto holes = Archive(path_, Archive::kRead).holes(kFirstRegion, {kStart + 1s, kStart + 12s});
+  ASSERT_EQ(holes.size(), 2);
+  EXPECT_EQ(holes[0].span.from, kStart + 5s);
+  EXPECT_EQ(holes[0].span.to, kStart + 8s);
+  EXPECT_EQ(holes[1].span.from, kStart + 10s);
+}
+
+TEST_F(AnArchive, DropsItsOldestToStayWithinItsSizeAndAge) {
+  for (int step = 0; step < 30; ++step)
+    add({kStart + step * 5s, kStart + (step + 1) * 5s}, {1'000'000}, 100'000);
+  EXPECT_LE(std::filesystem::file_size(path_), 1'000'000);
+  EXPECT_EQ(Archive(path_, Archive::kRead).extent().value().from, kStart + 105s);
+  add({kStart + 150s, kStart + 155s}, {.age = 12s});
+  EXPECT_EQ(Archive(path_, Archive::kRead).extent().value().from, kStart + 140s);
+}
+
+TEST_F(AnArchive, LeavesAnotherKindOfFileAlone) {
+  std::ofstream(path_) << "name,make\nbus-17,acme\n";
+  EXPECT_THROW(Archive(path_, Archive::kWrite), Error);
+  EXPECT_EQ(std::filesystem::file_size(path_), 22);
+}
+
+TEST_F(AnArchive, RefusesABlockWithAnyByteChanged) {
+  const Bytes block = pack_reports(reports_in({kStart, kStart + 1s}));
+  for (std::size_t index = 0; index < block.size(); ++index) {
+    Bytes damaged = block;
+    damaged[index] ^= 0xFF;
+    std::vector<RecordedReport> out;
+    EXPECT_THROW(unpack_reports(damaged, out), Error) << index;
+  }
+}
+
+TEST(PackedScenes, KeepTheirTrustAndSurviveAFrameThatIsOutOfOrder) {
+  std::vector<SceneRecord> scenes;
+  for (const int frame : {7, 9, 8, 10}) {
+    const SceneObject truck{.id = ObjectId{3},
+                            .status = Status::kVerified,
+                            .position = {static_cast<float>(frame), 2},
+                            .sigma_m = 1};
+    scenes.push_back(
+        {{SegmentId{1}, static_cast<FrameNumber>(frame), kStart + frame * 100ms, false, false, {truck}},
+         frame == 8,
+         {{vehicle_id("bus"), Stamp{5, 0.2F, 1}}}});
+  }
+  records::VehicleNames names;
+  std::vector<SceneRecord> found;
+  unpack_scenes(pack_scenes(scenes, [](VehicleId) { return "bus"; }), names, found);
+  ASSERT_EQ(found.size(), 4);
+  for (std::size_t index = 0; index < found.size(); ++index) {
+    EXPECT_EQ(found[index].scene.frame, scenes[index].scene.frame);
+    EXPECT_EQ(found[index].stale, scenes[index].stale);
+    EXPECT_FLOAT_EQ(found[index].scene.objects.at(0).position.x, scenes[index].scene.objects[0].position.x);
+    EXPECT_EQ(found[index].vehicles.at(0).stamp, scenes[index].vehicles[0].stamp);
+  }
+  EXPECT_EQ(names.name_of(vehicle_id("bus")), "bus");
+}
+
+}  // namespace
+}  // namespace harborline::incidents

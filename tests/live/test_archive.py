@@ -1,0 +1,89 @@
+"""The incident archive gives back what vehicles sent and were told, and says what it lacks."""
+
+import json
+import re
+import signal
+import subprocess
+import time
+from contextlib import contextmanager
+
+import convoy
+from browser import console, open_page
+from rig import PROGRAM, harborline, read_log
+from test_record import Recorder
+
+
+@contextmanager
+def archiving(cluster, path):
+    command = [PROGRAM, "archive", "keep", path, "--dir", cluster.dir]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+        try:
+            assert process.stderr.readline() == "archiving\n"
+            yield process
+        finally:
+            process.send_signal(signal.SIGINT)
+
+
+def holes_in(path):
+    return json.loads(harborline("archive", "holes", path, "--json").stdout)["holes"]
+
+
+def test_an_export_is_what_was_recorded_and_replays_to_the_same_flags(trio, tmp_path):
+    path, reports, city, log = (tmp_path / name for name in ("archive", "reports", "map", "log"))
+    recorder = Recorder(trio, tmp_path / "recorded.jsonl")
+    with archiving(trio, path) as keeper:
+        convoy.catch_liars(trio)
+    recorded = [report for report in recorder.stop() if report["vehicle"] != "loner"]
+    assert keeper.returncode == 0
+    live = read_log(tmp_path / "lies.log")["scene"]
+    segment = next(one["segment"] for one in reversed(live) if any(each["flags"] for each in one["vehicles"]))
+
+    files = ("--out", log, "--reports", reports, "--city", city)
+    shown = harborline("archive", "show", path, "--segment", segment, *files, check=False)
+    assert shown.returncode == ("A hole" in shown.stderr), shown.stderr
+    exported = [json.loads(line) for line in reports.read_text().splitlines()]
+    names = {(report["vehicle"], report["t"]): report for report in exported}
+    assert len(recorded) > 300 and all(names[each["vehicle"], each["t"]] == each for each in recorded)
+    assert path.stat().st_size < recorder.path.stat().st_size / 10 + 65536
+
+    kept = {scene["frame"]: scene for scene in read_log(log)["scene"]}
+    for scene in (one for one in live if one["segment"] == segment):
+        assert kept[scene["frame"]]["vehicles"] == scene["vehicles"]
+        assert [(one["id"], one["status"]) for one in kept[scene["frame"]]["objects"]] == [
+            (one["id"], one["status"]) for one in scene["objects"]]
+
+    harborline("replay", "--city", city, "--reports", reports, "--out", tmp_path / "again")
+    assert {flag["vehicle"] for flag in read_log(tmp_path / "again")["flag"]} == {"hider", "inventor"}
+
+
+def test_a_failover_and_a_crash_of_the_archive_are_holes(trio, tmp_path):
+    path = tmp_path / "archive"
+    with archiving(trio, path):
+        drive = trio.drive(convoy.write_reports(tmp_path / "sent", (0, 6)), tmp_path / "log")
+        drive.wait_until(2)
+        trio.kill(trio.segment("road-0")["leader"])
+        drive.process.communicate()
+    with archiving(trio, path) as keeper:
+        crashed = time.time()
+        keeper.kill()
+    with archiving(trio, path):
+        pass
+    holes = holes_in(path)
+    assert "its leader changed" in {hole["cause"] for hole in holes}
+    assert any(hole["from"] < crashed < hole["to"] and hole["region"] is None for hole in holes)
+    assert harborline("archive", "show", path, "--segment", "road-0", check=False).returncode == 1
+
+
+def test_the_consoles_slider_shows_traffic_that_has_gone(trio, tmp_path):
+    path = tmp_path / "archive"
+    with archiving(trio, path):
+        convoy.catch_liars(trio)
+    flagged = json.loads(trio.run("flags list", "--json").stdout)["flags"][0]["t"]
+    with console(trio.dir, "--archive", path) as address, open_page(address) as page:
+        page.find(".row a").click()
+        page.shows("scene-note", "Live · 0 verified")
+        move = "arguments[0].value = arguments[1]; arguments[0].dispatchEvent(new Event('input'))"
+        page.browser.execute_script(move, page.find("#past [type=range]"), flagged)
+        page.until(lambda _: re.match(r"Archive, .* [1-9]\d* verified", page.find("#scene-note").text))
+        page.find("#past button").click()
+        page.shows("scene-note", "Live · 0 verified")
