@@ -5,6 +5,7 @@ The status is 1 if a promise was broken.
 """
 
 import argparse
+import contextlib
 import json
 import os
 import random
@@ -43,6 +44,10 @@ class Bench:
         cores = sorted(os.sched_getaffinity(0))
         count = options.fleet_cores or min(MOST_FLEET_CORES, round(len(cores) * FLEET_SHARE_OF_CORES)) or 1
         self.fleet_cores, self.node_cores = cores[-count:], cores[:-count] or cores
+        wanted = options.node_cores or options.nodes * (options.cores_per_node or 0)
+        if wanted > len(self.node_cores):
+            sys.exit(f"the nodes need {wanted} cores, and the fleet leaves {len(self.node_cores)}")
+        self.node_cores = self.node_cores[: wanted or None]
 
     def command(self, *arguments: object) -> list[str]:
         return [str(argument) for argument in (self.options.program, *arguments)]
@@ -115,11 +120,16 @@ class Bench:
         os.sched_setaffinity(0, self.node_cores)
         self.harborline("up", *self.cluster, *founding, *threads)
         os.sched_setaffinity(0, self.fleet_cores)
+        each = self.options.cores_per_node
+        for index, node in enumerate(self.nodes if each else []):
+            for thread in Path(f"/proc/{self.pid_of(node)}/task").iterdir():
+                with contextlib.suppress(ProcessLookupError):
+                    os.sched_setaffinity(int(thread.name), self.node_cores[index * each:][:each])
 
     def run(self) -> Json:
         options = self.options
         self.harborline("simulate", *self.scenario, "--city", self.folder / "city.geojson")
-        start = ["--city", self.folder / "city.geojson", "--nodes", options.nodes]
+        start = ["--city", options.city or self.folder / "city.geojson", "--nodes", options.nodes]
         start += ["--base-port", options.base_port] if options.base_port else []
         start += ["--zones", options.zones] if options.zones else []
         try:
@@ -231,6 +241,7 @@ def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="scripts/bench", description=__doc__)
     add = parser.add_argument
     add("--scenario", type=Path, default=ROOT / "scenarios" / "harborline.toml", help="default: the pilot")
+    add("--city", type=Path, help="in place of the scenario's map, such as the same roads in other regions")
     add("--seed", type=int, default=1)
     add("--set", action="append", default=[], metavar="LINE", help="TOML to read after the scenario")
     add("--nodes", type=int, default=8, help="node processes (default: 8)")
@@ -244,6 +255,9 @@ def parse_options() -> argparse.Namespace:
     add("--zone-pauses", action="store_true", help="pause it instead, which looks like a power cut")
     add("--base-port", type=int, help="default: any that are free")
     add("--node-threads", type=int, help="default: the cores, shared among the nodes")
+    sharing = parser.add_mutually_exclusive_group().add_argument
+    sharing("--node-cores", type=int, help="shared by all the nodes (default: all but the fleet's)")
+    sharing("--cores-per-node", type=int, help="give each node so many of its own instead")
     add("--fleet-cores", type=int, help="kept from the nodes (default: three eighths, and at most 8)")
     add("--scratch", type=Path, help="a folder on the disk to measure (default: the temporary folder)")
     add("--program", type=Path, default=ROOT / "build" / "harborline")
