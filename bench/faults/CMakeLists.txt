@@ -15,6 +15,8 @@ foreach(first 0 200 400 600 800 1000 1200)
 endforeach()
 add_test(NAME Faults.PromisesHoldWhenSparesFrontForTheVehicles
          COMMAND fault-simulator --crowd 2 --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,20,200>)
+add_test(NAME Faults.PromisesHoldWithClerksAndBids
+         COMMAND fault-simulator --costly --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,10,150>)
 add_test(NAME Faults.PromisesHoldWithDriftOverloadNewMapsAndVouches
          COMMAND fault-simulator --strain --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,20,300>)
 add_test(NAME Faults.ServiceReturnsOverANarrowBackhaul

@@ -24,6 +24,7 @@ struct Options {
   unsigned soak_minutes = 0;
   int zones = 0;
   std::size_t crowd = SIZE_MAX;
+  bool costly = false;
   bool strain = false;
   bool narrow = false;
   bool trace = false;
@@ -37,6 +38,7 @@ int checked(int result, const char* call) {
 bool run_seed(std::uint64_t seed, const Options& options, const Town& town, Tally& tally) {
   World world(seed, options.trace);
   world.crowd_limit = options.crowd;
+  world.costly = options.costly;
   world.strained = options.strain;
   world.narrow = options.narrow;
   try {
@@ -134,6 +136,8 @@ int run(int argc, char** argv) {
                  "Instead of faults, this many minutes of vehicles coming and going");
   app.add_option("--zones", options.zones, "Have this many zones of three nodes, and lose one")
       ->check(CLI::Range(3, 20));
+  app.add_flag("--costly", options.costly,
+               "Reports seem so dear that regions take clerks, and move between nodes");
   app.add_option("--crowd", options.crowd, "Spares front for a region that has this many vehicles")
       ->check(CLI::PositiveNumber);
   app.add_flag("--strain", options.strain, "Add drifting clocks, overload, new maps and vouches");

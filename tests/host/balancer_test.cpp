@@ -8,41 +8,141 @@ namespace {
 using testing::ElementsAre;
 using testing::IsEmpty;
 
-constexpr std::size_t kCapacity = 100;
 constexpr RegionId kLarge{1};
 constexpr RegionId kSmall{2};
+const std::vector kPreferred{NodeId{0}, NodeId{1}, NodeId{2}};
 
-std::vector<RegionId> after(int intervals, Balancer& balancer, const std::vector<Balancer::Seat>& seats) {
-  for (int interval = 1; interval < intervals; ++interval) balancer.decide(seats, kCapacity);
-  return balancer.decide(seats, kCapacity);
+Balancer::Decision after(int intervals, Balancer& balancer, const std::vector<Balancer::Seat>& seats) {
+  for (int interval = 1; interval < intervals; ++interval) balancer.decide(seats);
+  return balancer.decide(seats);
 }
+
+// Lanes that are all members of every region, and hand one over as soon as they rank another first.
+class Lanes {
+ public:
+  struct Region {
+    float cost = 0;
+    int home = 0;
+    int leader = home;
+  };
+
+  Lanes(int count, std::vector<Region> all) : regions(std::move(all)) {
+    for (int lane = 0; lane < count; ++lane) balancers_.emplace_back(static_cast<NodeId>(lane));
+  }
+
+  void run(int intervals) {
+    for (; intervals > 0; --intervals, now_ += Balancer::kInterval) {
+      std::vector<float> told;
+      std::ranges::transform(balancers_, std::back_inserter(told), &Balancer::load_to_shed);
+      std::vector<Balancer::Decision> decisions(balancers_.size());
+      for (int lane = 0; lane < std::ssize(balancers_); ++lane)
+        decisions[lane] = balancers_[lane].decide(seats_of(lane, told));
+      for (int lane = 0; lane < std::ssize(balancers_); ++lane)
+        deliver(static_cast<NodeId>(lane), decisions[lane]);
+      for (std::size_t region = 0; region < regions.size(); ++region) hand_over(region);
+    }
+  }
+  float greatest_load() const {
+    std::vector<float> loads(balancers_.size());
+    for (const Region& region : regions) loads[region.leader] += region.cost;
+    return std::ranges::max(loads);
+  }
+
+  std::vector<Region> regions;
+  int moves = 0;
+
+ private:
+  std::vector<Balancer::Seat> seats_of(int lane, const std::vector<float>& told) const {
+    std::vector<Balancer::Seat> seats;
+    seats.reserve(regions.size());
+    for (const auto [cost, home, leader] : regions) {
+      seats.push_back({static_cast<RegionId>(seats.size()), cost, leader == lane, home == lane, false,
+                       static_cast<NodeId>(leader), leader == lane ? 0 : told[leader]});
+    }
+    return seats;
+  }
+  void deliver(NodeId from, const Balancer::Decision& decision) {
+    const auto decline = [this](NodeId node, RegionId region) {
+      for (Balancer& balancer : balancers_) balancer.note_declined(node, region, now_);
+    };
+    for (const RegionId region : decision.declined) decline(from, region);
+    for (const Balancer::Bid& bid : decision.bids) {
+      if (balancers_[raw(bid.leader)].grant(bid.region, from, bid.load)) decline(bid.leader, bid.region);
+    }
+    balancers_[raw(from)].refresh(now_);
+  }
+  void hand_over(std::size_t index) {
+    Region& region = regions[index];
+    std::vector<NodeId> preferred(balancers_.size());
+    for (std::size_t place = 0; place < preferred.size(); ++place)
+      preferred[place] = static_cast<NodeId>((region.home + place) % preferred.size());
+    const int first = raw(
+        balancers_[region.leader].order(static_cast<RegionId>(index), preferred, preferred.size()).front());
+    moves += std::exchange(region.leader, first) != first ? 1 : 0;
+  }
+
+  std::vector<Balancer> balancers_;
+  Instant now_;
+};
 
 TEST(Balancer, AFullLaneShedsItsSmallerRegionAndTakesItBackOnlyWithRoomToSpare) {
-  Balancer balancer(NodeId{2});
-  EXPECT_THAT(after(1, balancer, {{kSmall, 30, true}, {kLarge, 80, true}}), IsEmpty());
-  EXPECT_THAT(after(1, balancer, {{kSmall, 30, true}, {kLarge, 80, true}}), ElementsAre(kSmall));
-  EXPECT_THAT(after(60, balancer, {{kSmall, 30}, {kLarge, 60, true}}), ElementsAre(kSmall));
-  EXPECT_THAT(after(9, balancer, {{kSmall, 30}, {kLarge, 40, true}}), ElementsAre(kSmall));
-  EXPECT_THAT(after(1, balancer, {{kSmall, 30}, {kLarge, 40, true}}), IsEmpty());
-}
-
-TEST(Balancer, GuestsGoBeforeTheLanesOwnRegions) {
-  Balancer balancer(NodeId{2});
-  EXPECT_THAT(after(2, balancer, {{kSmall, 30, true, true}, {kLarge, 80, true}}), ElementsAre(kLarge));
+  Lanes lanes(2, {{0.2F, 0}, {0.52F, 0}, {0.3F, 1}});
+  lanes.run(2);
+  EXPECT_EQ(lanes.moves, 0);
+  lanes.run(1);
+  EXPECT_EQ(lanes.regions[0].leader, 1);
+  lanes.regions[1].cost = 0.39F;
+  lanes.run(60);
+  lanes.regions[1].cost = 0.26F;
+  lanes.run(9);
+  EXPECT_EQ(lanes.moves, 1);
+  lanes.run(4);
+  EXPECT_EQ(lanes.regions[0].leader, 0);
+  EXPECT_EQ(lanes.moves, 2);
 }
 
 TEST(Balancer, ALaneKeepsItsOnlyRegionHoweverLarge) {
+  Lanes lanes(3, {{3, 0}});
+  lanes.run(20);
+  EXPECT_EQ(lanes.moves, 0);
+}
+
+TEST(Balancer, LargeRegionsSpreadThoughNoLaneHasRoomForOne) {
+  std::vector<Lanes::Region> regions(3, {0.45F, 0});
+  for (int region = 0; region < 50; ++region) regions.push_back({0.05F, region % 5});
+  Lanes lanes(5, regions);
+  lanes.run(8);
+  EXPECT_LT(lanes.greatest_load(), 0.9F);  // The mean is 0.77.
+  const int moves = lanes.moves;
+  lanes.run(60);
+  EXPECT_EQ(lanes.moves, moves);
+}
+
+TEST(Balancer, ManyFullLanesDoNotSwampAnEmptyOne) {
+  std::vector<Lanes::Region> regions(36);
+  for (int region = 0; region < 36; ++region) regions[region] = {0.1F, region % 4};
+  Lanes lanes(5, regions);
+  for (int interval = 0; interval < 30; ++interval) {
+    lanes.run(1);
+    EXPECT_LT(lanes.greatest_load(), 0.91F);
+  }
+  EXPECT_LT(lanes.greatest_load(), 0.81F);
+  EXPECT_LE(lanes.moves, 12);
+}
+
+TEST(Balancer, AMemberDeclinesToInheritOnlyWhatWouldOverloadIt) {
   Balancer balancer(NodeId{2});
-  EXPECT_THAT(after(20, balancer, {{kLarge, 500, true}}), IsEmpty());
+  const std::vector<Balancer::Seat> seats{{RegionId{0}, 0.6F, true, true}, {kLarge, 0.5F}, {kSmall, 0.1F}};
+  EXPECT_THAT(after(1, balancer, seats).declined, ElementsAre(kLarge));
+  EXPECT_THAT(after(10, balancer, {{RegionId{0}, 0.1F, true, true}, seats[1]}).declined, IsEmpty());
 }
 
 TEST(Balancer, AGuestRegionMovesOnlyToGoHome) {
   Balancer balancer(NodeId{2});
-  const std::vector preferred{NodeId{0}, NodeId{1}, NodeId{2}};
-  after(1, balancer, {{kSmall, 30, true}});
-  EXPECT_EQ(balancer.order(kSmall, preferred, 3), preferred);
+  after(1, balancer, {{kSmall, 0.2F, true}});
+  EXPECT_EQ(balancer.order(kSmall, kPreferred, 3), kPreferred);
   balancer.note_declined(NodeId{0}, kSmall, Instant{1s});
-  EXPECT_THAT(balancer.order(kSmall, preferred, 3), ElementsAre(NodeId{2}, NodeId{1}, NodeId{0}));
+  EXPECT_THAT(balancer.order(kSmall, kPreferred, 3), ElementsAre(NodeId{2}, NodeId{1}, NodeId{0}));
 }
 
 TEST(Balancer, ANodeThatDeclinesIsRankedLastAmongTheMembersWhileItSaysSo) {

@@ -1,5 +1,7 @@
 #include "tests/host/busy_node.h"
 
+#include <thread>
+
 #include "model/unbound.h"
 #include "tests/cluster/sample.h"
 
@@ -85,8 +87,9 @@ void BusyNode::Car::settle(const DeliveryRecord& record) {
   longest_gap = std::max(longest_gap, node.now() - std::exchange(last_fresh, node.now()));
 }
 
-BusyNode::BusyNode()
-    : cluster_(cluster_of_parallel_roads()),
+BusyNode::BusyNode(std::size_t cores)
+    : cores_(cores),
+      cluster_(cluster_of_parallel_roads()),
       host_(cluster_, NodeId{0}, cluster::sample_key(0), {}, first_disk(), *this, now_) {
   run(1s);
   host_.on_request({}, "admin", {1, Subscribe{.scenes = false}}, now_);
@@ -135,6 +138,17 @@ void BusyNode::send_reply(SessionId /*session*/, ByteView reply, Delivery /*deli
   }
 }
 
+void BusyNode::side_by_side(std::size_t count, absl::FunctionRef<void(std::size_t)> part) {
+  cores_used_ = std::clamp(count, cores_used_, cores_);
+  if (!uses_threads) return Driver::side_by_side(count, part);
+  std::vector<std::jthread> threads(count);
+  for (std::size_t index = 0; index < count; ++index) threads[index] = std::jthread(part, index);
+}
+
+Duration BusyNode::processor_time() const {
+  return static_cast<std::int64_t>(counters().regions.reports) * kReportCost;
+}
+
 void BusyNode::pass(Duration span) {
   for (const Instant end = now() + span; now() < end;) {
     const Duration step = std::min(kTick, end - now());
@@ -163,7 +177,9 @@ void BusyNode::run(Duration span) {
     take_input();
     const std::uint64_t before = host_.counters().regions.reports;
     host_.work(now_);
-    pass(std::max(static_cast<int>(host_.counters().regions.reports - before) * kReportCost, kTick / 2));
+    pass(std::max(static_cast<int>(host_.counters().regions.reports - before) * kReportCost /
+                      static_cast<int>(std::exchange(cores_used_, 1)),
+                  kTick / 2));
     for (const Datagram& answer : std::exchange(answers_, {}))
       cars.at(answer.car).core.on_datagram(answer.bytes, now());
   }

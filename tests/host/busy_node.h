@@ -47,15 +47,17 @@ class BusyNode : Driver {
     Duration longest_gap{};
   };
 
-  BusyNode();
+  explicit BusyNode(std::size_t cores = 1);
 
   void add_parties(RegionId region, std::size_t count, bool are_bound = true);
   void run(Duration span);
   // Runs with each car's counts begun afresh.
   void measure(Duration span);
+  const Counters& counters() const { return host_.counters(); }
   Instant now() const { return now_.mono; }
 
   std::deque<Car> cars;
+  bool uses_threads = false;  // That changes nothing but the time that a test takes, unless there is a race.
 
  private:
   struct Datagram {
@@ -70,11 +72,16 @@ class BusyNode : Driver {
   void write(replica::DiskWrite write) override { unsynced_ = write.id; }
   std::uint64_t random() override { return random_(); }
   void log(std::string_view /*event*/) override {}
+  float idle_cores() override { return static_cast<float>(cores_ - 1 - counters().clerks); }
+  void side_by_side(std::size_t count, absl::FunctionRef<void(std::size_t)> part) override;
+  Duration processor_time() const override;
 
   Report report_of(const Car& car) const;
   void take_input();
   void pass(Duration span);
 
+  std::size_t cores_;
+  std::size_t cores_used_ = 1;  // In this turn.
   Now now_{Instant{1h}, from_unix_seconds(1799150000)};
   std::mt19937_64 random_{1};
   std::shared_ptr<const cluster::Cluster> cluster_;

@@ -8,41 +8,104 @@
 namespace harborline::host {
 namespace {
 
-// A lane gives up a region that it leads once it has had no room for this many intervals. By then every other
-// member that is full has said so. Fewer relieve it sooner, and may hand the region on twice.
+// A lane takes bids once it has been full for this many intervals. Fewer move regions for a burst.
 constexpr int kIntervalsToShed = 2;
-// It takes one back once it has had room to spare for this many. Fewer follow a crowd more closely, and flap.
+// It takes one back once it has had a quarter of its room to spare for this many. Fewer follow a crowd more
+// closely, and flap.
 constexpr int kIntervalsToTakeBack = 10;
+constexpr int kIntervalsToHandOver = 2;
+// A move must lower the greater of two loads by this much, and is not worth its handover for a region that
+// costs less than the second.
+constexpr float kLeastGain = 0.08F;
+constexpr float kLeastCost = 0.01F;
+// A lane declines to inherit a region that would take it past this. Lower leaves a lost zone's regions to
+// fewer heirs.
+constexpr float kFullForAnHeir = 0.9F;
 // Outlasts two lost messages.
 constexpr Duration kDeclinedFor = 3 * Balancer::kInterval + Balancer::kInterval / 2;
 
+enum class Rank : std::uint8_t { kGrantee, kKeepsCrowd, kHome, kKeepsGuest, kMember, kDeclines };
+
 }  // namespace
 
-std::vector<RegionId> Balancer::decide(std::vector<Seat> seats, std::size_t capacity) {
-  // What the lane has comes before what it might be given, and its own regions before its guests.
-  const auto priority = [this](const Seat& seat) {
-    return std::tuple(seat.serves_crowd, !choices_[seat.region].declined, seat.leads, seat.is_home,
-                      seat.vehicles);
+Balancer::Decision Balancer::decide(std::vector<Seat> seats) {
+  std::ranges::stable_sort(seats, std::greater{},
+                           [](const Seat& seat) { return std::pair(seat.leaders_load, seat.cost); });
+  load_ = std::ranges::any_of(seats, &Seat::serves_crowd) ? 1 : 0;
+  for (const Seat& seat : seats) follow(seat);
+  times_full_ = load_ > kFull ? times_full_ + 1 : 0;
+  float promised = load_;
+  Decision decision{decline(seats, promised)};
+  decision.bids = bid(seats, promised);
+  return decision;
+}
+
+void Balancer::follow(const Seat& seat) {
+  Choice& choice = choices_[seat.region];
+  const auto ranking = [&] {
+    return std::tuple(choice.seat.leads, choice.seat.serves_crowd, choice.was_bid_for, choice.granted_to);
   };
-  std::ranges::stable_sort(seats, std::greater{}, priority);
+  const auto before = ranking();
+  choice.deal_stands_for = seat.leads != choice.seat.leads ? 0 : std::max(choice.deal_stands_for - 1, 0);
+  choice.seat = seat;
+  if (choice.deal_stands_for == 0) {
+    choice.granted_to.reset();
+    choice.was_bid_for &= seat.leads;
+  }
+  if (seat.leads && !choice.granted_to) load_ += seat.cost;
+  orders_changed_ |= ranking() != before;
+}
+
+// A lane's own regions come back to it unless it declines them, so it must have room for all of those at
+// once.
+std::vector<RegionId> Balancer::decline(const std::vector<Seat>& seats, float& promised) {
   std::vector<RegionId> declined;
-  std::size_t used = 0;
-  led_.clear();
-  std::set<RegionId> crowds_led;
   for (const Seat& seat : seats) {
-    if (seat.leads) led_.insert(seat.region);
-    if (seat.leads && seat.serves_crowd) crowds_led.insert(seat.region);
     Choice& choice = choices_[seat.region];
-    const std::size_t weight = seat.serves_crowd ? capacity : seat.vehicles;
-    const bool fits = used == 0 || used + weight <= (choice.declined ? capacity - capacity / 4 : capacity);
-    if (fits && (seat.leads || seat.serves_crowd)) used += weight;
-    choice.times_overruled = fits == choice.declined ? choice.times_overruled + 1 : 0;
-    const int patience = choice.declined ? kIntervalsToTakeBack : seat.leads ? kIntervalsToShed : 1;
-    if (choice.times_overruled >= patience) choice = {.declined = !choice.declined};
+    const float load = (seat.is_home ? promised : load_);
+    const float room = (seat.is_home ? kFull : kFullForAnHeir) * (choice.declined ? 0.75F : 1);
+    const bool fits = load < kLeastGain || load + seat.cost <= room;
+    choice.times_with_room = fits && choice.declined ? choice.times_with_room + 1 : 0;
+    if (seat.leads || seat.serves_crowd) {
+      choice.declined = choice.granted_to.has_value();
+    } else {
+      choice.declined = !fits || (choice.declined && choice.times_with_room < kIntervalsToTakeBack);
+      if (seat.is_home && fits) promised += seat.cost;
+    }
     if (choice.declined) declined.push_back(seat.region);
   }
-  crowds_changed_ |= std::exchange(crowds_led_, crowds_led) != crowds_led;
   return declined;
+}
+
+std::vector<Balancer::Bid> Balancer::bid(const std::vector<Seat>& seats, float promised) {
+  std::vector<Bid> bids;
+  std::map<NodeId, float> relieved;
+  for (const Seat& seat : seats) {
+    if (seat.cost < kLeastCost ||
+        promised + seat.cost + kLeastGain > seat.leaders_load - relieved[seat.leader])
+      continue;
+    promised += seat.cost;
+    relieved[seat.leader] += seat.cost;
+    bids.push_back({seat.region, seat.leader, promised});
+    Choice& choice = choices_[seat.region];
+    choice.deal_stands_for = kIntervalsToHandOver;
+    orders_changed_ |= !std::exchange(choice.was_bid_for, true);
+  }
+  return bids;
+}
+
+float Balancer::load_to_shed() const { return times_full_ >= kIntervalsToShed && load_ > kFull ? load_ : 0; }
+
+bool Balancer::grant(RegionId region, NodeId bidder, float bid) {
+  Choice& choice = choices_[region];
+  if (!choice.seat.leads || choice.seat.serves_crowd || choice.granted_to ||
+      bid + kLeastGain > load_to_shed())
+    return false;
+  load_ -= choice.seat.cost;
+  choice.granted_to = bidder;
+  choice.deal_stands_for = kIntervalsToHandOver;
+  choice.declined = true;
+  return true;
 }
 
 bool Balancer::note_declined(NodeId node, RegionId region, Instant now) {
@@ -52,17 +115,23 @@ bool Balancer::note_declined(NodeId node, RegionId region, Instant now) {
 bool Balancer::refresh(Instant now) {
   const auto lapsed =
       std::erase_if(declined_, [now](const auto& word) { return now - word.second > kDeclinedFor; });
-  return std::exchange(crowds_changed_, false) || lapsed > 0;
+  return std::exchange(orders_changed_, false) || lapsed > 0;
 }
 
 std::vector<NodeId> Balancer::order(RegionId region, std::vector<NodeId> preferred,
                                     std::size_t members) const {
   if (members == 0) return preferred;
-  // Handing a crowd back would cost its vehicles as much as the fault that moved it.
-  const bool stays = crowds_led_.contains(region) ||
-                     (led_.contains(region) && declined_.contains({region, preferred.front()}));
+  const auto found = choices_.find(region);
+  const Choice choice = found != choices_.end() ? found->second : Choice{};
+  const NodeId home = preferred.front();
   const auto rank = [&](NodeId node) {
-    return std::pair(declined_.contains({region, node}), !(stays && node == self_));
+    if (node == choice.granted_to) return Rank::kGrantee;
+    if (node == self_ && choice.seat.leads && choice.seat.serves_crowd) return Rank::kKeepsCrowd;
+    if (node == self_ && (choice.was_bid_for || choice.granted_to)) return Rank::kKeepsGuest;
+    if (declined_.contains({region, node})) return Rank::kDeclines;
+    if (node == home) return Rank::kHome;
+    return node == self_ && choice.seat.leads && declined_.contains({region, home}) ? Rank::kKeepsGuest
+                                                                                    : Rank::kMember;
   };
   std::ranges::stable_sort(std::span(preferred).first(members), {}, rank);
   return preferred;

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
@@ -9,26 +9,48 @@
 
 namespace harborline::host {
 
-// Makes placement follow load. A lane that has no room for a region declines it, and tells its members. They
-// rank the lane last, so that the registers hand the region to another. No replica moves, and a wrong or lost
-// word costs a handover and never safety.
+// Makes leadership follow load, which is counted in cores. A lane bids for regions of one that is full, and
+// that one grants the bids which leave the two more even. Each counts what it has promised, so neither
+// overshoots however many act at once. A lane declines the regions that it has no room for, and is ranked
+// last among their members.
+//
+// The registers do the handing over. No replica moves, and a wrong or lost word costs a handover and never
+// safety.
 class Balancer {
  public:
   // A region that this lane is a member of, or fronts for.
   struct Seat {
     RegionId region{};
-    std::size_t vehicles = 0;
+    float cost = 0;
     bool leads = false;
     bool is_home = false;       // The cluster file has this node lead it.
-    bool serves_crowd = false;  // As its leader, an heir or a front. That takes all of a lane.
+    bool serves_crowd = false;  // As its leader, an heir or a front. That fills a lane.
+    NodeId leader{};
+    float leaders_load = 0;  // Zero unless that lane would give the region up.
+  };
+  struct Bid {
+    RegionId region{};
+    NodeId leader{};
+    float load = 0;  // Of this lane, with the region.
+  };
+  struct Decision {
+    std::vector<RegionId> declined;
+    std::vector<Bid> bids;
   };
 
   static constexpr Duration kInterval = 1s;
+  // Lower leaves more time for a takeover's backlog, and moves more regions about.
+  static constexpr float kFull = 0.65F;
 
   explicit Balancer(NodeId self) : self_(self) {}
 
-  // Call it every kInterval. Returns the regions that this lane declines. `capacity` is in vehicles.
-  std::vector<RegionId> decide(std::vector<Seat> seats, std::size_t capacity);
+  // Call it every kInterval.
+  Decision decide(std::vector<Seat> seats);
+  float load() const { return load_; }
+  // Zero unless the lane has been full for long enough to take bids.
+  float load_to_shed() const;
+  // Whether the region, which is led here, will go to the bidder. This lane then declines it.
+  bool grant(RegionId region, NodeId bidder, float bid);
 
   // A node, which may be this one, declines the region. These two return whether any order has changed.
   bool note_declined(NodeId node, RegionId region, Instant now);
@@ -39,14 +61,22 @@ class Balancer {
 
  private:
   struct Choice {
+    Seat seat;
     bool declined = false;
-    int times_overruled = 0;  // In a row, by the load.
+    int times_with_room = 0;  // In a row, since it was declined.
+    bool was_bid_for = false;
+    std::optional<NodeId> granted_to;
+    int deal_stands_for = 0;  // Intervals left for a bid or a grant to be carried out.
   };
 
+  void follow(const Seat& seat);
+  std::vector<RegionId> decline(const std::vector<Seat>& seats, float& promised);
+  std::vector<Bid> bid(const std::vector<Seat>& seats, float promised);
+
   NodeId self_;
-  std::set<RegionId> led_;
-  std::set<RegionId> crowds_led_;
-  bool crowds_changed_ = false;
+  float load_ = 0;
+  int times_full_ = 0;
+  bool orders_changed_ = false;
   std::map<RegionId, Choice> choices_;
   std::map<std::pair<RegionId, NodeId>, Instant> declined_;
 };

@@ -25,6 +25,7 @@ struct Context {
   Driver& driver;
   Counters counters;
   Bytes scratch;
+  std::size_t spare_cores = 0;  // As of the last sweep.
 };
 
 }  // namespace harborline::host

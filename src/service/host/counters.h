@@ -23,6 +23,8 @@ struct Counters {
   std::uint32_t replicas_recovering = 0;
   std::uint32_t dossiers_held = 0;
   std::uint32_t second_tier_pairs = 0;
+  std::uint32_t clerks = 0;
+  float load = 0;  // In cores.
   Duration clock_offset{};
   std::map<std::string, std::uint32_t> regions_needing_zone;  // Of those led here.
 };

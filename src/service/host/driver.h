@@ -1,8 +1,11 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <string_view>
 
 #include "base/endpoint.h"
+#include "base/time.h"
 #include "replica/disk.h"
 
 namespace harborline::host {
@@ -50,6 +53,17 @@ class Driver {
   virtual bool is_ready_to_lead() const { return true; }
   // How many vehicles in one region are too many for this machine to exchange datagrams with.
   virtual std::size_t crowd_limit() const { return SIZE_MAX; }
+
+  // How many of the cores that the node may use have been idle since the last call.
+  virtual float idle_cores() { return 0; }
+  // Calls `part` with each index below `count`, on any threads, and returns when all have ended.
+  virtual void side_by_side(std::size_t count, absl::FunctionRef<void(std::size_t)> part) {
+    for (std::size_t index = 0; index < count; ++index) part(index);
+  }
+  // These two only measure load. The first is cheap, and any thread may read it. The second is the lane's,
+  // with its parts on other threads.
+  virtual Duration stopwatch() const { return processor_time(); }
+  virtual Duration processor_time() const { return {}; }
 };
 
 }  // namespace harborline::host

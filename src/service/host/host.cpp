@@ -16,8 +16,6 @@ constexpr std::uint64_t kSweepsPerGreeting = 10;
 constexpr Duration kRelayBeat = region::kFrameGap / 4;
 // An overloaded lane may run dry for a moment, having refused too many.
 constexpr Duration kOverloadedBeat = 1ms;
-// What one thread of a server can lead with a fifth of its time to spare. Fewer move more regions about.
-constexpr std::size_t kVehiclesPerLane = 800;
 
 std::vector<RegionId> expected_regions(const Context& context) {
   std::vector<RegionId> regions = context.cluster->regions_of(context.self);
@@ -205,7 +203,8 @@ void Host::follow_register(RegionId region, Now now) {
   unservable_.erase(region);
   if (epoch) {
     try {
-      auto leadership = std::make_unique<Leadership>(services(), region, *epoch, round_phase_at(now), now);
+      auto leadership = std::make_unique<Leadership>(services(), region, *epoch, round_phase_at(now),
+                                                     bulletins_[region].cost(), now);
       leadership->publish_stored_flags(std::nullopt);
       leaderships_[region] = std::move(leadership);
     } catch (const Error& error) {
@@ -246,35 +245,6 @@ void Host::on_locate(NodeId from, RegionId region, const peer::Locate& locate, I
   context_.send(from, static_cast<RegionId>(locate.lane()), answer, Delivery::kFleeting);
 }
 
-void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now) {
-  std::vector<Balancer::Seat> seats;
-  const std::vector<RegionId> fronted = relay_.crowds(now);
-  seats.reserve(fronted.size() + replicas.size());
-  for (const RegionId region : fronted) seats.push_back({.region = region, .serves_crowd = true});
-  for (const replica::ReplicaStatus& status : replicas) {
-    const RegionId region = status.route.region;
-    if (!context_.has_region(region) || contains(fronted, region)) continue;
-    const Leadership* led = leadership_of(region);
-    const peer::Bulletin& bulletin = bulletins_[region];
-    const bool is_heir = contains(without_standbys(status.route).members, context_.self);
-    seats.push_back(
-        {.region = region,
-         .vehicles = led != nullptr ? led->vehicles() : bulletin.vehicles(),
-         .leads = led != nullptr,
-         .is_home = replica::rank_of(context_.self, context_.cluster->preferred_nodes(region)) == 0,
-         .serves_crowd = led != nullptr ? led->has_crowd() : is_heir && bulletin.has_crowd()});
-  }
-  // A small machine has room for about twice as many as make a crowd, if they are spread over its regions.
-  const std::size_t capacity = 2 * std::min(kVehiclesPerLane / 2, context_.driver.crowd_limit());
-  peer::Message declined;
-  declined.mutable_declined();
-  for (const RegionId region : balancer_.decide(std::move(seats), capacity)) {
-    for (const NodeId member : context_.cluster->members_of(region))
-      context_.send(member, region, declined, Delivery::kFleeting);
-  }
-  if (balancer_.refresh(now)) follow_placement(now);
-}
-
 void Host::sweep(Now now) {
   next_sweep_ = region::next_beat(now.mono, Balancer::kInterval);
   ++sweeps_;
@@ -297,7 +267,7 @@ void Host::sweep(Now now) {
   }
   counters.regions_backed_off = 0;
   for (const auto& [id, leadership] : leaderships_) {
-    leadership->send_bulletin(now);
+    leadership->send_bulletin(now, balancer_.load_to_shed());
     counters.regions_backed_off += registers_.unrest(id).backoff(now.mono) > 0s ? 1 : 0;
     const region::Region& region = leadership->region();
     counters.regions_degraded += region.has_majority(now.mono) ? 0 : 1;

@@ -67,11 +67,17 @@ class Host : private replica::Environment {
   void announce_serving(RegionId region, Epoch epoch);
   void on_locate(NodeId from, RegionId region, const peer::Locate& locate, Instant now);
   void sweep(Now now);
-  void balance(std::span<const replica::ReplicaStatus> replicas, Instant now);
   bool leads_a_crowd() const;
   void follow_placement(Instant now);
   Services services() { return {context_, registers_, router_, door_, feed_, clock_}; }
   Leadership* leadership_of(RegionId region);
+
+  // host_load.cpp
+  void conclude_deferred();
+  void read_meters(Instant now);
+  void balance(std::span<const replica::ReplicaStatus> replicas, Instant now);
+  void decline(RegionId region);
+  void on_bid(NodeId bidder, RegionId region, const peer::Bid& bid, Instant now);
 
   // host_traffic.cpp
   bool has_replica(RegionId region) const;
@@ -80,7 +86,7 @@ class Host : private replica::Environment {
   void direct(PendingReport report, Instant now);
   void enqueue(PendingReport report, Instant now);
   void serve_queue(const Pace& pace, Now now);
-  void serve_or_relay(PendingReport report, Now now);
+  void serve_or_relay(PendingReport report, bool is_behind, Now now);
   void release_kept(RegionId region, NodeId leader, Instant now);
   void release_to_known_leader(RegionId region, Instant now);
   void refuse(RegionId region, Refusal cause);
@@ -120,6 +126,8 @@ class Host : private replica::Environment {
   std::map<RegionId, std::unique_ptr<Leadership>> leaderships_;
   AccessLog accesses_{leaderships_, registers_};
   std::map<RegionId, std::string> unservable_;  // Why regions that were won here could not start.
+  std::vector<Leadership*> deferring_;          // Within one slice of the queue.
+  Duration processor_time_{};                   // At the last sweep.
   std::uint64_t sweeps_ = 0;
   Instant next_sweep_;
   Instant alarmed_until_;

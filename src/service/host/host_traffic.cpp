@@ -134,24 +134,33 @@ void Host::serve_queue(const Pace& pace, Now now) {
       refuse(report.region, cause);
   };
   queue_.expire(now.mono, std::ref(drop));
-  for (int served = 0; served < pace.slice && !queue_.empty();) {
+  const bool is_behind = context_.spare_cores > 0 && queue_.is_behind(now.mono);
+  const std::size_t slice =
+      pace.slice * (1 + std::max<std::size_t>(context_.counters.clerks, is_behind ? 1 : 0));
+  for (std::size_t served = 0; served < slice && !queue_.empty();) {
     auto [report, dropped] = queue_.take(now.mono);
     if (dropped) {
       drop(report, *dropped);
     } else {
       ++served;
       report.caller.hurried = now.mono - report.queued >= pace.hurry_after;
-      serve_or_relay(std::move(report), now);
+      serve_or_relay(std::move(report), is_behind, now);
     }
   }
+  if (!deferring_.empty()) conclude_deferred();
 }
 
-void Host::serve_or_relay(PendingReport report, Now now) {
+void Host::serve_or_relay(PendingReport report, bool is_behind, Now now) {
   auto& [request, region, caller, queued] = report;
   while (caller.hops <= kMostRelays) {
     Leadership* leadership = leadership_of(region);
     std::optional<RegionId> elsewhere;
     if (leadership != nullptr && leadership->takes_reports(now.mono)) {
+      if (region::Region& led = leadership->region();
+          !led.defers() && (is_behind || led.panel().size() > 1)) {
+        led.defer();
+        deferring_.push_back(leadership);
+      }
       elsewhere = leadership->serve(request, caller, now);
       if (queue_.is_overloaded())
         queue_.set_suspect(request.sender.vehicle, is_suspect(leadership->region(), request.sender.vehicle));
@@ -262,6 +271,8 @@ void Host::on_region_message(NodeId from, RegionId region, peer::Message& messag
     case peer::Message::kDeclined:
       if (balancer_.note_declined(from, region, now.mono)) follow_placement(now.mono);
       return;
+    case peer::Message::kBid:
+      return on_bid(from, region, message.bid(), now.mono);
     default:
       ++context_.counters.malformed_messages;
   }
@@ -285,6 +296,7 @@ void Host::take_mail(NodeId from, RegionId region, peer::Message& message, Now n
   if (from_leader) router_.heard(origin, Epoch{mail.epoch()}, from);
   if (Leadership* leadership = leadership_of(region)) {
     if ((origin == kNoRegion || mail.passes_inquiry()) && !may_inquire(context_, mail)) return;
+    const Meter::Running running(leadership->meter(), context_.driver);
     // An operator's inquiry comes from no region, and starts as the receiver's own.
     const region::Departure departure = leadership->region().receive(origin == kNoRegion ? region : origin,
                                                                      schema::bytes_in(mail.body()), now);

@@ -1,5 +1,6 @@
 #include "host/leadership.h"
 
+#include "host/balancer.h"
 #include "region/rhythm.h"
 #include "replica/timing.h"
 
@@ -32,13 +33,20 @@ void attest_time(const FleetClock& clock, Now now, Message& message) {
 
 }  // namespace
 
-Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now)
+Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, float cost, Now now)
     : services_(services),
       id_(id),
       epoch_(epoch),
       city_(services.context.cluster->city),
       model_(services.context.cluster->sensor_model),
-      region_({*city_, model_, id, epoch, round_phase, services.registers.latest_restart(id)},
+      meter_(cost, now.mono),
+      region_({.city = *city_,
+               .model = model_,
+               .id = id,
+               .epoch = epoch,
+               .round_phase = round_phase,
+               .restart = services.registers.latest_restart(id),
+               .engines = std::min(meter_.engines(), services.context.spare_cores)},
               services.registers.state(id), services.registers.last_commit_started(id), *this,
               services.context.counters.regions, now),
       answerer_(services, id, *city_),
@@ -46,6 +54,12 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
   if (const auto past = region_.inherited_past()) services.clock.note_past(*past, now.mono);
   region_.expect_range(services.context.cluster->longest_range_m());
   answerer_.arrange(region_, now.mono);
+}
+
+// A small machine runs out of packets first, at about twice as many vehicles as make a crowd.
+float Leadership::cost() const {
+  const auto room = 2 * static_cast<float>(services_.context.driver.crowd_limit());
+  return std::max(meter_.cost(), Balancer::kFull * static_cast<float>(answerer_.vehicles()) / room);
 }
 
 void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now now) {
@@ -124,6 +138,7 @@ void Leadership::follow_register(Now now) {
 }
 
 Instant Leadership::work(Now now) {
+  const Meter::Running running(meter_, services_.context.driver);
   replica::Registers& registers = services_.registers;
   if (had_rival_) watch_predecessors(now.mono);
   if (region_.asleep()) {
@@ -150,12 +165,13 @@ void Leadership::publish_stored_flags(std::optional<SessionId> only) {
   services_.feed.publish_stored(id_, region_.archive(), only);
 }
 
-void Leadership::send_bulletin(std::optional<Now> now) {
+void Leadership::send_bulletin(std::optional<Now> now, float load_to_shed) {
   peer::Message message;
   peer::Bulletin& bulletin = *message.mutable_bulletin();
   bulletin.set_epoch(raw(epoch_));
   if (now) attest_time(services_.clock, *now, bulletin);
-  bulletin.set_vehicles(vehicles());
+  bulletin.set_cost(cost());
+  bulletin.set_load_to_shed(load_to_shed);
   bulletin.set_has_crowd(has_crowd());
   const Route route = services_.registers.route(id_).value_or(Route{});
   for (const NodeId member : route.members) {

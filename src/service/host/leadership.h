@@ -1,6 +1,7 @@
 #pragma once
 
 #include "host/answerer.h"
+#include "host/meter.h"
 #include "host/uptake.h"
 
 namespace harborline::host {
@@ -9,13 +10,14 @@ namespace harborline::host {
 // world.
 class Leadership : private region::Outlet {
  public:
-  // Throws Error if the region's state can't be read.
-  Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, Now now);
+  // Throws Error if the region's state can't be read. `cost` is by the last leader's word.
+  Leadership(Services services, RegionId id, Epoch epoch, Duration round_phase, float cost, Now now);
 
   // False once it has been without a quorum for too long. One that slept may answer when it has woken.
   bool takes_reports(Instant now) const { return has_lease(now) || region_.has_majority(now); }
   // Returns the region that the request is for, if it is not this one.
   std::optional<RegionId> serve(const wire::Request& request, const Caller& caller, Now now) {
+    const Meter::Running running(meter_, services_.context.driver);
     const std::optional<RegionId> elsewhere = answerer_.serve(region_, request, caller, now);
     if (!elsewhere) uptake_.heard(request.acknowledged, now.mono);
     return elsewhere;
@@ -28,8 +30,9 @@ class Leadership : private region::Outlet {
   void publish_stored_flags(std::optional<SessionId> only);
 
   // With `now`, it attests the time of day if it can.
-  void send_bulletin(std::optional<Now> now);
-  std::size_t vehicles() const { return answerer_.vehicles(); }
+  void send_bulletin(std::optional<Now> now, float load_to_shed = 0);
+  Meter& meter() { return meter_; }
+  float cost() const;
   bool has_crowd() const { return answerer_.has_crowd(); }
   void on_enlisted(NodeId spare, bool has_room, Instant now) { answerer_.on_enlisted(spare, has_room, now); }
   void on_check_in(NodeId from, const peer::CheckIn& check_in, Now now);
@@ -52,6 +55,9 @@ class Leadership : private region::Outlet {
   std::optional<WallTime> surely_past(Now now) const override { return services_.clock.surely_past(now); }
   void publish(const Record& record) override { services_.feed.publish(id_, record); }
   void settle(region::Finding finding) override;
+  void side_by_side(std::size_t count, absl::FunctionRef<void(std::size_t)> part) override {
+    services_.context.driver.side_by_side(count, part);
+  }
   custody::Shelf shelf() override {
     return [this](const Key& key) { return services_.registers.fetch(id_, key); };
   }
@@ -65,6 +71,7 @@ class Leadership : private region::Outlet {
   Epoch epoch_;
   std::shared_ptr<const City> city_;
   trust::SensorModel model_;
+  Meter meter_;
   region::Region region_;
   Answerer answerer_;
   Uptake uptake_;

@@ -72,6 +72,11 @@ ReportQueue::Turn ReportQueue::take(Instant now) {
   return turn;
 }
 
+bool ReportQueue::is_behind(Instant now) const {
+  return overloaded_ ||
+         (waiting_.size() > kUsualPace.slice && now - waiting_.front().caller.arrived > kBehindAfter);
+}
+
 void ReportQueue::end_overload_if_calm(Instant now) {
   overloaded_ &= has_others() || now - last_shed_ < kCalmAfter;
 }

@@ -10,7 +10,8 @@ namespace harborline::host {
 
 // How a lane works through its queue.
 struct Pace {
-  int slice = 0;  // Reports served in one turn. More spend less on turns, and keep followers' probes waiting.
+  // Reports served in one turn, by each core. More spend less on turns, and keep followers' probes waiting.
+  std::size_t slice = 0;
   Duration hurry_after{};  // A report that has been queued this long may be shown and not judged.
   Duration frames_wait{};  // For the queue to empty. Longer sends fewer frames, and later ones.
 };
@@ -37,6 +38,7 @@ class ReportQueue {
   // Removes the reports that have waited too long for a turn.
   void expire(Instant now, const std::function<void(const PendingReport&)>& on_drop);
 
+  bool is_behind(Instant now) const;
   bool is_overloaded() const { return overloaded_; }
   // Whether to drop a datagram unopened, for its age or because of the vehicle that it claims to be from.
   bool refuses(std::optional<VehicleId> claimed, RegionId region, Duration waited, Instant now);

@@ -101,7 +101,7 @@ Held* Holdings::take_in(const custody::Received& received, bool synced, Instant 
   return held;
 }
 
-std::size_t Holdings::send_off(fusion::Engine& engine, custody::Custody& custody, Instant now) {
+std::size_t Holdings::send_off(Panel& panel, custody::Custody& custody, Instant now) {
   std::size_t handed_off = 0;
   for (auto item = held_.begin(); item != held_.end();) {
     auto& [vehicle, held] = *item;
@@ -111,9 +111,9 @@ std::size_t Holdings::send_off(fusion::Engine& engine, custody::Custody& custody
       ++item;
       continue;
     }
-    engine.close(vehicle);
+    panel.close(vehicle);
     // This region may not hear of its next flag, nor have used one that this very sync raises.
-    engine.expire_by(vehicle, now + kForeignLease);
+    panel.expire_by(vehicle, now + kForeignLease);
     if (held.leaving) {
       custody.release(vehicle, trust::stored(held.dossier), held.leaving->to, now);
       ++handed_off;

@@ -5,7 +5,7 @@
 #include <map>
 
 #include "custody/custody.h"
-#include "fusion/engine.h"
+#include "region/panel.h"
 #include "region/region.pb.h"
 
 namespace harborline::region {
@@ -37,6 +37,7 @@ struct Held {
   // The dossier leaves with the next commit, and is judged here until then. So a handoff leaves the vehicle
   // unjudged only while that one is being synced.
   std::optional<Leaving> leaving;
+  std::size_t desk = 0;   // Of the engine that had its last report.
   bool doubted = false;   // It comes from a state that may lack commits. It has no weight, and stays here.
   bool unsynced = false;  // The record lacks a change.
   bool recorded = false;  // The record has some copy.
@@ -60,7 +61,7 @@ class Holdings {
   void allow_for_loss(trust::Dossier& dossier) const;
   bool shows_closed(const FlagRecord& flag) const;
   // Hands over the dossiers that are leaving, silent or superseded. Returns how many went to another holder.
-  std::size_t send_off(fusion::Engine& engine, custody::Custody& custody, Instant now);
+  std::size_t send_off(Panel& panel, custody::Custody& custody, Instant now);
   void prepare_sync(custody::Custody& custody, Changes& out);
   void synced();
 

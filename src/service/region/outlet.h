@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <span>
 
 #include "base/bytes.h"
@@ -48,6 +50,10 @@ class Outlet {
   // one.
   virtual std::optional<float> range_in_stopped(RegionId /*region*/, Instant /*now*/) const {
     return std::nullopt;
+  }
+  // Calls `part` with each index below `count`, on any threads, and returns when all have ended.
+  virtual void side_by_side(std::size_t count, absl::FunctionRef<void(std::size_t)> part) {
+    for (std::size_t index = 0; index < count; ++index) part(index);
   }
   virtual custody::Shelf shelf() { return {}; }
   virtual void publish(const Record& record) = 0;

@@ -37,7 +37,8 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
     : setup_(setup),
       outlet_(outlet),
       counters_(counters),
-      engine_(setup.city, setup.id, setup.model, setup.make_observer ? setup.make_observer() : nullptr),
+      panel_(setup.city, setup.id, setup.model, setup.make_observer ? setup.make_observer() : nullptr,
+             setup.engines, outlet),
       custody_(setup.id, setup.city.region_count(), merge_copies, outlet.shelf()),
       holdings_(setup.durable),
       post_(setup.epoch, outlet),
@@ -69,7 +70,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
     expect_members(now);
     coverage_.note_takeover(now.mono);
   }
-  coverage_.lack_beyond(neighbours_.without_votes(coverage_.ranges(), now.mono));
+  panel_.lack_beyond(neighbours_.without_votes(coverage_.ranges(), now.mono));
 }
 
 // Working state can be made again, so whatever of it can't be read is left out.
@@ -91,7 +92,8 @@ void Region::restore(const State& committed, Now now) {
   const ByteView saved = value_of(committed, kTracksKey);
   const auto tracks = schema::parse<pb::SavedTracks>(saved);
   // Each takeover commits its epoch, so the ids that a leader skips to are its own before it shows one.
-  engine_.skip_ids_of(std::max(raw(setup_.epoch) - (tracks ? tracks->epoch() : 0), 1U) - 1);
+  const std::uint32_t leaders = std::max(raw(setup_.epoch) - (tracks ? tracks->epoch() : 0), 1U) - 1;
+  panel_.each([=](fusion::Engine& engine) { engine.skip_ids_of(leaders); });
   if (saved.empty() || !tracks) {
     // A power cut has taken the knowledge of how slow its vehicles are.
     if (!holdings_.all().empty()) coverage_.inherit_listing(fusion::kSightingStands);
@@ -107,7 +109,7 @@ void Region::restore(const State& committed, Now now) {
 void Region::restore_tracks(const pb::SavedTracks& saved, Now now) {
   const ByteView tracks = schema::bytes_in(saved.tracks());
   const Duration age = now.wall - schema::time_of(saved.time_of_day_us());
-  engine_.restore(tracks, age, now.mono, saved.time_confirmed());
+  panel_.restore(tracks, age, now.mono, saved.time_confirmed());
   time_line_.follow(now.wall, now.mono);
   time_line_.inherit_error(now.mono + schema::duration_of(saved.misplaced_for_us()));
   if (!outlet_.time_confirmed(now.mono)) restored_by_ = now;
@@ -116,7 +118,7 @@ void Region::restore_tracks(const pb::SavedTracks& saved, Now now) {
   if (restored_by_) {
     doubted_tracks_.assign(tracks.begin(), tracks.end());
   } else {
-    engine_.restore(tracker::without_tracks(tracks), {}, now.mono, true);
+    panel_.restore(tracker::without_tracks(tracks), {}, now.mono, true);
   }
 }
 
@@ -125,7 +127,7 @@ void Region::restore_tracks(const pb::SavedTracks& saved, Now now) {
 void Region::check_restored_age(WallTime date, Instant now) {
   check_clock_that_restored(date, now);
   const Bytes doubted = std::exchange(doubted_tracks_, {});
-  if (!doubted.empty() && restored_by_) engine_.restore(tracker::without_tracks(doubted), {}, now, true);
+  if (!doubted.empty() && restored_by_) panel_.restore(tracker::without_tracks(doubted), {}, now, true);
 }
 
 // A clock that is wrong by enough to matter shows that in the first date that it meets.
@@ -134,22 +136,22 @@ void Region::check_clock_that_restored(WallTime date, Instant now) {
   const Duration age = restored_by_->wall + (now - restored_by_->mono) - date;
   if (age >= -2 * kMostMisdating && age <= kClockTolerance) return;
   restored_by_.reset();
-  engine_.doubt_restored_age();
+  panel_.each([](fusion::Engine& engine) { engine.doubt_restored_age(); });
 }
 
 void Region::note_rival(Instant now) {
   coverage_.note_rival(now);
-  if (setup_.durable) engine_.note_outage(now);
+  if (setup_.durable) panel_.each([=](fusion::Engine& engine) { engine.note_outage(now); });
 }
 
 void Region::note_cut(Instant now) {
   coverage_.note_cut(now);
-  engine_.note_outage(now);
+  panel_.each([=](fusion::Engine& engine) { engine.note_outage(now); });
 }
 
 void Region::note_unheard_member(Instant now) {
   coverage_.note_takeover(now);
-  engine_.note_outage(now);
+  panel_.each([=](fusion::Engine& engine) { engine.note_outage(now); });
 }
 
 // Those that were judged long before the rest had stopped by themselves.
@@ -179,7 +181,7 @@ void Region::stop_leading(bool had_no_rival, Now now) {
 }
 
 Attestation Region::attest(Instant now) {
-  shedding_.heed_drops(engine_, now);
+  shedding_.heed_drops(panel_, now);
   attested_ = std::max(attested_, std::min(now, std::max(led_at_, led_until_) + kAttestFor));
   return {.through = coverage_.has_no_gap(now) ? std::optional(attested_) : std::nullopt,
           .lease_from = lease_from_,
@@ -244,7 +246,7 @@ Instant Region::work(Now now) {
   retry_unfetched(now);
   Instant next = Instant::max();
   if (neighbours_.listen(!is_idle(now.mono) && setup_.durable)) neighbours_due_ = now.mono + kWakeWithin;
-  coverage_.lack_beyond(neighbours_.without_votes(coverage_.ranges(), now.mono));
+  panel_.lack_beyond(neighbours_.without_votes(coverage_.ranges(), now.mono));
   // A successor may be answering vehicles that this leader doesn't hear.
   if (!has_majority(now.mono) && now.mono - led_at_ >= kTrustLease) note_rival(now.mono);
   if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
@@ -273,7 +275,7 @@ Instant Region::work(Now now) {
 
 void Region::end_round(Now now) {
   next_round_ = next_beat(now.mono, kRound, setup_.round_phase);
-  load_ = engine_.end_round(now.mono);
+  load_ = panel_.end_round(now.mono);
   admission_.forget_absent(now.mono);
   custody_.tick(now.mono);
   continue_cross_check(now);
@@ -323,7 +325,7 @@ void Region::save_record(Changes& changes, Now now) {
     if (const Held* held = holdings_.find(vehicle)) finding.dossier = trust::stored(held->dossier);
     proposal_.findings.push_back(std::move(finding));
   }
-  counters_.handoffs += holdings_.send_off(engine_, custody_, now.mono);
+  counters_.handoffs += holdings_.send_off(panel_, custody_, now.mono);
   holdings_.prepare_sync(custody_, changes);
   archive_.prepare_sync([this](const FlagRecord& flag) { return holdings_.shows_closed(flag); }, changes);
   custody_.prepare_sync(changes);
@@ -346,7 +348,9 @@ void Region::save_round(Changes& changes, Now now) {
   // The clock may have been corrected before any vehicle was heard.
   check_clock_that_restored(now.wall, now.mono);
   Bytes packed;
-  engine_.prepare_commit(now.mono, setup_.durable ? &packed : nullptr);
+  panel_.together([&](fusion::Engine& engine) {
+    engine.prepare_commit(now.mono, setup_.durable && &engine == &engine_ ? &packed : nullptr);
+  });
   if (!setup_.durable) return;
   if (stamps_changed) changes.push_back({kStampsKey, stamps_.save()});
   pb::SavedTracks tracks;
@@ -370,8 +374,11 @@ void Region::committed(Now now) {
   proposal_.is_urgent = false;
   counters_.commit_time.add(now.mono - proposal_.sent);
   if (proposal_.has_round) {
-    engine_.committed();
-    for (const auto& [vehicle, stamp] : stamps_.committed()) engine_.restamp(vehicle, stamp);
+    const auto& stamps = stamps_.committed();
+    panel_.together([&](fusion::Engine& engine) {
+      engine.committed();
+      for (const auto& [vehicle, stamp] : stamps) engine.restamp(vehicle, stamp);
+    });
   }
   use_record(now);
   take_over_votes(now.mono);

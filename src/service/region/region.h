@@ -22,6 +22,7 @@ struct Setup {
   Restart restart;
   bool durable = true;  // False where nothing can crash or be lost: no saved rounds, and no listening.
   trust::ObserverMaker make_observer;  // For calibration, which blames nobody.
+  std::size_t engines = 1;
 };
 
 // The report's frame will come through the outlet. The vehicle should send its next report to `next`.
@@ -49,6 +50,12 @@ class Region {
 
   // A well-formed report from an authenticated vehicle. With no waiter, no frame is cut for it.
   Reception accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter, Now now);
+  // From now until conclude(), the reports that are accepted only become chores of the panel, which any
+  // threads may then do. Nothing else may come between, but for refusals.
+  void defer() { defers_ = true; }
+  bool defers() const { return defers_; }
+  void conclude();
+  Panel& panel() { return panel_; }
   // A report for this region that was refused before it got here.
   // If `located`, another of its vehicle's has been given to locate() within kLocatedFor.
   void count_refusal(Refusal cause, bool located = false);
@@ -111,9 +118,33 @@ class Region {
   std::size_t dossiers_behind() const;
 
  private:
-  struct Outcome {
-    std::optional<Refusal> refusal;
-    bool weighed = false;
+  // A report that has been admitted.
+  struct Case {
+    enum class Treatment : std::uint8_t { kJudge, kOnlyShow, kShowOvertaken, kFuseUnjudged };
+
+    // It touches only the engine, the dossier and this.
+    void put_to(fusion::Engine& engine, const fusion::Arrival& arrival);
+
+    Treatment treatment{};
+    ReportName name;
+    Held* held = nullptr;
+    Stamp weight;
+    std::optional<SegmentId> segment;  // Whose frame answers it. None for a stray.
+    Now now;
+    fusion::Judgement judgement;
+    bool is_first_flag = false;
+    bool has_unvoted = false;
+  };
+  struct Deferred {
+    Deferred(Case admitted, const fusion::Arrival& lent, std::size_t its_desk);
+
+    Case one;
+    Identity sender;
+    Report report;
+    fusion::Arrival arrival;  // Of those two.
+    std::size_t desk;
+    tracker::View view;
+    Bytes packed;  // For the other engines.
   };
 
   // An inquiry that the next commit will answer.
@@ -135,8 +166,12 @@ class Region {
   Reception accept_unbound(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
                            Now now);
   bool lacks_dossier(VehicleId vehicle, const Held* held) const;
-  Outcome fuse(const fusion::Arrival& arrival, Held* held, bool hurried, Now now);
-  std::optional<Stamp> judge(const fusion::Arrival& arrival, const Stamp& weight, Held& held, Now now);
+  std::optional<Refusal> fuse(fusion::Arrival arrival, Held* held, std::optional<SegmentId> segment,
+                              bool hurried, Now now);
+  void assign(Case one, const fusion::Arrival& arrival, std::size_t desk);
+  void conclude(Case& one, const fusion::Arrival& arrival);
+  std::optional<Stamp> record_judgement(Case& one, VehicleId vehicle);
+  void note_member(const fusion::Arrival& arrival, Held* held, SegmentId segment, Instant now);
   void fuse_views(RegionId from, const pb::ViewBatch& batch, const Departure& departure, Now now);
   void fuse_view(RegionId from, const pb::View& view, Instant measured, Instant weight_until, Now now);
   std::optional<Stamp> standing_stamp(VehicleId vehicle, Instant now);
@@ -145,6 +180,7 @@ class Region {
   void renew_vote(RegionId from, const pb::Renewal& renewal, Instant weight_until, Now now);
   std::optional<Stamp> take_stamp(RegionId from, VehicleId vehicle, const Stamp& stamp, Now now);
   void follow_time_line(WallTime date, Instant measured, bool age_is_guessed, Now now);
+  void retime(Duration later);
   void note_rumours(Instant measured, Instant now);
   void note_input(Instant measured, Instant now);
 
@@ -188,7 +224,8 @@ class Region {
   Setup setup_;
   Outlet& outlet_;
   Counters& counters_;
-  fusion::Engine engine_;
+  Panel panel_;
+  fusion::Engine& engine_ = panel_.chief();  // What changes tracks or votes must reach the whole panel.
   fusion::Coverage& coverage_ = engine_.coverage();
   custody::Custody custody_;
   Holdings holdings_;
@@ -201,6 +238,8 @@ class Region {
   Neighbours neighbours_;
   Framer framer_;
   Shedding shedding_;
+  std::deque<Deferred> deferred_;
+  bool defers_ = false;
 
   Changes upgrade_;             // From the format that this leader found. Its first commit makes them.
   bool lacks_commits_ = false;  // So none of the dossiers that this leader found can be believed.

@@ -16,7 +16,7 @@ WallTime date_of(const pb::View& view) {
 Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
                          Now now) {
   wake(now.mono);
-  shedding_.heed_drops(engine_, now.mono);
+  shedding_.heed_drops(panel_, now.mono);
   if (is_unbound(sender.vehicle)) return accept_unbound(sender, report, waiter, now);
   // All of this has left the cache since the vehicle's last report. Asked for together, the waits overlap.
   Held* held = holdings_.find(sender.vehicle);
@@ -45,36 +45,20 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   const bool confirmed = outlet_.time_confirmed(now.mono);
   fusion::Arrival arrival{sender, report, position, now.mono - std::max(age, Duration{}), !confirmed};
   if (confirmed && held != nullptr) engine_.date(arrival, held->dossier, now);
-  if (const Outcome outcome = fuse(arrival, held, waiter && waiter->hurried, now); outcome.refusal) {
-    count_refusal(*outcome.refusal);
+  const SegmentId segment = is_here ? *serving : *left;
+  if (const auto refusal = fuse(arrival, held, segment, waiter && waiter->hurried, now)) {
+    count_refusal(*refusal);
     // A sender that is always late shows no stall.
-    if (outcome.refusal == Refusal::kLate && engine_.knows(sender.vehicle) &&
+    if (refusal == Refusal::kLate && engine_.knows(sender.vehicle) &&
         admission_.is_late_with_others(sender.group, now.mono))
-      engine_.note_drop(now.mono);
+      panel_.each([=](fusion::Engine& engine) { engine.note_drop(now.mono); });
     // A resend adds nothing, but its vehicle still wants the scene.
-    if (outcome.refusal != Refusal::kRepeated) return *outcome.refusal;
+    if (refusal != Refusal::kRepeated) return *refusal;
   } else {
     time_line_.note(report.measured, arrival.measured, age < 0s, now.mono);
     ++counters_.reports;
     ++second_.reports;
-    counters_.null_trust_reports += outcome.weighed ? 0 : 1;
     counters_.wrong_clock_reports += -age > kClockTolerance ? 1 : 0;
-    const float range_m = std::max(report.range_m, engine_.last_reach_m());
-    neighbours_.note_range(range_m, position, now.mono);
-    if (held != nullptr) {
-      held->range_m = std::max(held->range_m.value_or(0), std::ceil(range_m));
-      held->dossier.bearings.range_m = held->range_m;
-    }
-    const bool lacking = lacks_dossier(sender.vehicle, held);
-    if (!sender.on_trial && (lacking || (held != nullptr && !held->dossier.stamp().down_weighted()))) {
-      const float speed_mps =
-          held != nullptr ? held->dossier.bearings.speed_mps : std::abs(report.speed().value_or(0));
-      coverage_.hear({sender.vehicle, position, speed_mps, range_m, {}, lacking}, now.mono);
-    } else {
-      coverage_.dismiss(sender.vehicle);
-    }
-    if (engine_.last_lists_off_map())
-      framer_.note_lack(is_here ? *serving : *left, now.mono + incomplete_for(engine_.last_interval()));
     if (is_here) visitor.presence = {position, report.measured, now.mono};
     if (held == nullptr) {
       send_stray(arrival, likely_holder, now);
@@ -88,7 +72,7 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
     count_refusal(Refusal::kUnserved);
     return Refusal::kUnserved;
   }
-  if (waiter) framer_.await(is_here ? *serving : *left, *waiter);
+  if (waiter) framer_.await(segment, *waiter);
   const auto stamp = held != nullptr && held->is_believed() ? held->synced : std::nullopt;
   return Accepted{next, stamp ? std::optional(stamp->held) : std::nullopt};
 }
@@ -132,7 +116,8 @@ void Region::count_refusal(Refusal cause, bool located) {
   if (cause == Refusal::kOverloaded) shedding_.note_drop(located);
 }
 
-Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hurried, Now now) {
+std::optional<Refusal> Region::fuse(fusion::Arrival arrival, Held* held, std::optional<SegmentId> segment,
+                                    bool hurried, Now now) {
   const VehicleId vehicle = arrival.sender.vehicle;
   const bool judging = held != nullptr && held->is_believed() && held->synced && trusted(now.mono);
   const auto weight = judging ? stamps_.usable(vehicle) : std::nullopt;
@@ -143,43 +128,144 @@ Region::Outcome Region::fuse(const fusion::Arrival& arrival, Held* held, bool hu
                             held != nullptr ? std::optional(held->dossier.judged) : std::nullopt};
   check_restored_age(arrival.report.measured, now.mono);
   const Verdict verdict = admission_.visitor(vehicle).admit(candidate, now.mono);
-  if (const auto* refusal = std::get_if<Refusal>(&verdict)) return {*refusal};
+  if (const auto* refusal = std::get_if<Refusal>(&verdict)) return *refusal;
   const Duration waited = held != nullptr ? now.mono - std::exchange(held->last_report, now.mono) : 0s;
   note_input(arrival.measured, now.mono);
   follow_time_line(arrival.report.measured, arrival.measured, arrival.age_is_guessed, now);
 
-  std::optional<Stamp> stamp;
   const bool may_judge = held != nullptr && weight && verdict != Verdict{Novelty::kShowOnly};
   // What a thinned list has, its next will not.
   const bool only_shown = may_judge && hurried && !arrival.sender.thinned &&
                           now.mono < held->judge_by + shedding_.respite(waited, now.mono) &&
                           std::ranges::none_of(held->dossier.pairs, &trust::Pair::second_tier);
+  Case one{Case::Treatment::kFuseUnjudged, name, held, weight.value_or(Stamp{}), segment, now};
   if (only_shown) {
     ++counters_.unjudged_reports;
-    engine_.show(arrival, now.mono);
+    one.treatment = Case::Treatment::kOnlyShow;
   } else if (may_judge) {
+    one.treatment = Case::Treatment::kJudge;
     held->judge_by = now.mono + kJudgeWithin;
-    fusion::Arrival judged = arrival;
-    judged.time_of_day = now.wall;
-    judged.time_confirmed = outlet_.time_confirmed(now.mono);
-    judged.weightless = verdict == Verdict{Novelty::kWeightless};
-    const bool was_flagged = held->dossier.stamp().flags > 0;
-    stamp = judge(judged, *weight, *held, now);
-    Driving& driving = counters_.driving[arrival.sender.make];
-    driving.judged += std::min<Duration>(waited, tracker::kLongestInterval);
-    driving.flagged += !was_flagged && held->dossier.stamp().flags > 0 ? 1 : 0;
-  } else if (admission_.visitor(vehicle).has_later_than(candidate.name)) {
-    if (engine_.show(arrival, now.mono)) admission_.visitor(vehicle).note_backdating(now.mono);
-  } else {
-    engine_.fuse_unjudged(arrival, now.mono);
+    arrival.time_of_day = now.wall;
+    arrival.time_confirmed = outlet_.time_confirmed(now.mono);
+    arrival.weightless = verdict == Verdict{Novelty::kWeightless};
+    counters_.driving[arrival.sender.make].judged += std::min<Duration>(waited, tracker::kLongestInterval);
+  } else if (admission_.visitor(vehicle).has_later_than(name)) {
+    one.treatment = Case::Treatment::kShowOvertaken;
   }
-  if (!only_shown || !shedding_.withholds(arrival.report, now.mono))
-    neighbours_.share(engine_, arrival, candidate.name, stamp, only_shown);
-  return {.weighed = stamp || only_shown};
+  const std::size_t desk = panel_.desk_of(vehicle, now.mono);
+  if (held != nullptr && std::exchange(held->desk, desk) != desk) panel_.close(vehicle);
+  if (defers_ || panel_.size() > 1) {
+    assign(std::move(one), arrival, desk);
+    if (!defers_) conclude();
+  } else {
+    one.put_to(engine_, arrival);
+    conclude(one, arrival);
+  }
+  return std::nullopt;
 }
 
-std::optional<Stamp> Region::judge(const fusion::Arrival& arrival, const Stamp& weight, Held& held, Now now) {
-  fusion::Judgement judgement = engine_.judge(arrival, weight, held.amend(), now.mono);
+void Region::Case::put_to(fusion::Engine& engine, const fusion::Arrival& arrival) {
+  if (treatment == Treatment::kJudge) {
+    const bool was_flagged = held->dossier.stamp().flags > 0;
+    judgement = engine.judge(arrival, weight, held->amend(), now.mono);
+    is_first_flag = !was_flagged && held->dossier.stamp().flags > 0;
+  } else if (treatment == Treatment::kFuseUnjudged) {
+    engine.fuse_unjudged(arrival, now.mono);
+  } else {
+    has_unvoted = engine.show(arrival, now.mono);
+  }
+}
+
+Region::Deferred::Deferred(Case admitted, const fusion::Arrival& lent, std::size_t its_desk)
+    : one(std::move(admitted)),
+      sender(lent.sender),
+      report(lent.report),
+      arrival{sender,
+              report,
+              lent.position,
+              lent.measured,
+              lent.age_is_guessed,
+              lent.time_of_day,
+              lent.time_confirmed,
+              lent.weightless},
+      desk(its_desk) {}
+
+void Region::assign(Case one, const fusion::Arrival& arrival, std::size_t desk) {
+  Deferred& deferred = deferred_.emplace_back(std::move(one), arrival, desk);
+  panel_.assign(desk, [this, &deferred](fusion::Engine& engine) {
+    engine.expect(deferred.sender.vehicle);
+    deferred.one.put_to(engine, deferred.arrival);
+    deferred.view = engine.last_view();
+    if (panel_.size() > 1) engine.write_last_view(setup_.city.tracked_area(setup_.id), deferred.packed);
+  });
+}
+
+void Region::conclude() {
+  defers_ = false;
+  if (deferred_.empty()) return;
+  for (const Deferred& deferred : deferred_) panel_.catch_up(deferred.desk);
+  for (Deferred& deferred : deferred_) {
+    Case& one = deferred.one;
+    const bool votes =
+        one.treatment == Case::Treatment::kJudge || one.treatment == Case::Treatment::kFuseUnjudged;
+    if (!deferred.packed.empty()) {
+      panel_.assign_to_all_but(deferred.desk,
+                               [votes, vehicle = deferred.sender.vehicle, group = deferred.sender.group,
+                                view = std::move(deferred.packed), measured = deferred.arrival.measured,
+                                stamp = one.judgement.stamp, now = one.now.mono](fusion::Engine& engine) {
+                                 if (!votes) return engine.show_view(vehicle, group, view, measured, now);
+                                 if (engine.fuse_view(vehicle, group, view, measured, stamp, now))
+                                   engine.count_as_own(vehicle);
+                               });
+    }
+    std::swap(engine_.last_view(), deferred.view);
+    conclude(one, deferred.arrival);
+  }
+  deferred_.clear();
+  panel_.together([](fusion::Engine&) {});
+}
+
+// The chief's last view is the report's.
+void Region::conclude(Case& one, const fusion::Arrival& arrival) {
+  const VehicleId vehicle = arrival.sender.vehicle;
+  const Instant now = one.now.mono;
+  const bool only_shown = one.treatment == Case::Treatment::kOnlyShow;
+  const auto stamp = one.treatment == Case::Treatment::kJudge ? record_judgement(one, vehicle) : std::nullopt;
+  if (one.is_first_flag) ++counters_.driving[arrival.sender.make].flagged;
+  if (one.has_unvoted && !only_shown) admission_.visitor(vehicle).note_backdating(now);
+  if (!only_shown || !shedding_.withholds(arrival.report, now))
+    neighbours_.share(engine_, arrival, one.name, stamp, only_shown);
+  if (!one.segment) return;
+  counters_.null_trust_reports += stamp || only_shown ? 0 : 1;
+  // Its dossier may have come since it was admitted.
+  note_member(arrival, one.held != nullptr ? one.held : holdings_.find(vehicle), *one.segment, now);
+}
+
+void Region::note_member(const fusion::Arrival& arrival, Held* held, SegmentId segment, Instant now) {
+  const Identity& sender = arrival.sender;
+  const Report& report = arrival.report;
+  const float range_m = std::max(report.range_m, engine_.last_reach_m());
+  neighbours_.note_range(range_m, arrival.position, now);
+  if (held != nullptr) {
+    held->range_m = std::max(held->range_m.value_or(0), std::ceil(range_m));
+    held->dossier.bearings.range_m = held->range_m;
+  }
+  const bool lacking = lacks_dossier(sender.vehicle, held);
+  if (!sender.on_trial && (lacking || (held != nullptr && !held->dossier.stamp().down_weighted()))) {
+    const float speed_mps =
+        held != nullptr ? held->dossier.bearings.speed_mps : std::abs(report.speed().value_or(0));
+    coverage_.hear({sender.vehicle, arrival.position, speed_mps, range_m, {}, lacking}, now);
+  } else {
+    panel_.each([vehicle = sender.vehicle](fusion::Engine& engine) { engine.coverage().dismiss(vehicle); });
+  }
+  if (engine_.last_lists_off_map()) framer_.note_lack(segment, now + incomplete_for(engine_.last_interval()));
+}
+
+std::optional<Stamp> Region::record_judgement(Case& one, VehicleId vehicle) {
+  fusion::Judgement& judgement = one.judgement;
+  Held& held = *one.held;
+  const Stamp& weight = one.weight;
+  const Now now = one.now;
   sync_now_ |= !judgement.flags.empty() || !judgement.events.empty();
   for (FlagEvidence& evidence : judgement.flags) {
     evidence.flag.time = now.wall;
@@ -190,7 +276,7 @@ std::optional<Stamp> Region::judge(const fusion::Arrival& arrival, const Stamp& 
     archive_.add(std::move(evidence));
   }
   for (FlagEvent& event : judgement.events) {
-    event.vehicle = arrival.sender.vehicle;
+    event.vehicle = vehicle;
     event.time = now.wall;
     archive_.add(std::move(event));
   }
@@ -200,14 +286,15 @@ std::optional<Stamp> Region::judge(const fusion::Arrival& arrival, const Stamp& 
   // The new stamp can't be used yet, and the old one must not travel further.
   sync_now_ |= held.dossier.stamp() != held.proposed;
   // Nor may it outlast this lease here. No commit replaces it if the dossier is handed off meanwhile.
-  engine_.expire_by(arrival.sender.vehicle, lease_from_ + kTrustLease);
+  panel_.expire_by(vehicle, lease_from_ + kTrustLease);
   return std::nullopt;
 }
 
 void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departure& departure, Now now) {
   const bool too_old = now.mono - departure.likeliest > kOldestReport;
   neighbours_.account_for(from, batch, departure, too_old, now.mono);
-  if (neighbours_.just_lost_views(from, now.mono)) coverage_.note_lost_views(now.mono);
+  if (neighbours_.just_lost_views(from, now.mono))
+    panel_.each([=](fusion::Engine& engine) { engine.coverage().note_lost_views(now.mono); });
   for (const SegmentId segment : setup_.city.segments_of(setup_.id)) {
     if (contains(batch.lacking_segments(), raw(segment)))
       framer_.note_lack(segment, now.mono + kIncompleteFor);
@@ -230,8 +317,11 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
   }
   if (now.mono >= until) return;
   for (const pb::Renewal& renewal : batch.renewals()) renew_vote(from, renewal, until, now);
-  for (const pb::Denial& denial : batch.denials())
-    engine_.hear_denial(VehicleId{denial.vehicle()}, schema::bytes_in(denial.packed()), now.mono);
+  for (const pb::Denial& denial : batch.denials()) {
+    panel_.each([=](fusion::Engine& engine) {
+      engine.hear_denial(VehicleId{denial.vehicle()}, schema::bytes_in(denial.packed()), now.mono);
+    });
+  }
 }
 
 void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, Instant weight_until, Now now) {
@@ -244,22 +334,28 @@ void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, In
     weight = take_stamp(from, vehicle, schema::from_message(view.stamp()), now);
     visitor.holder = from;
   }
-  const ByteView sightings = schema::bytes_in(view.sightings());
   const ReportName name{date_of(view), view.fingerprint()};
   check_restored_age(name.measured, now.mono);
   const Verdict verdict = visitor.admit({name, now.mono - measured, view.has_stamp()}, now.mono);
   // The neighbour accepted the report, so its objects must show.
-  if (view.only_shown() || verdict != Verdict{Novelty::kNew})
-    return engine_.show_view(vehicle, GroupId{view.group()}, sightings, measured, now.mono);
+  const bool votes = !view.only_shown() && verdict == Verdict{Novelty::kNew};
   const bool may_weigh = view.has_stamp() && trusted(now.mono) && now.mono < weight_until;
   if (!may_weigh) weight.reset();
   const bool late = view.has_stamp() && !weight && !is_down_weighted(vehicle);
-  const bool fused =
-      engine_.fuse_view(vehicle, GroupId{view.group()}, sightings, measured, weight, now.mono,
-                        view.has_stamp() && trusted(now.mono) ? std::optional(from) : std::nullopt, late);
+  const auto fuse_in = [=, newest = may_weigh && !weight ? stamps_.highest(vehicle) : std::nullopt](
+                           fusion::Engine& engine, const pb::View& same, std::optional<RegionId> holder) {
+    const ByteView sightings = schema::bytes_in(same.sightings());
+    if (!votes) return engine.show_view(vehicle, GroupId{same.group()}, sightings, measured, now.mono);
+    const bool fused =
+        engine.fuse_view(vehicle, GroupId{same.group()}, sightings, measured, weight, now.mono, holder, late);
+    if (weight) engine.expire_by(vehicle, weight_until);
+    if (fused && may_weigh && !weight) engine.await_stamp(vehicle, newest);
+  };
+  fuse_in(engine_, view, view.has_stamp() && trusted(now.mono) ? std::optional(from) : std::nullopt);
+  if (panel_.size() > 1)
+    panel_.assign_to_all_but(0, [=](fusion::Engine& clerk) { fuse_in(clerk, view, std::nullopt); });
+  if (!votes) return;
   neighbours_.answer(engine_, from, vehicle);
-  if (weight) engine_.expire_by(vehicle, weight_until);
-  if (fused && may_weigh && !weight) engine_.await_stamp(vehicle, stamps_.highest(vehicle));
   ++counters_.views;
 }
 
@@ -284,8 +380,7 @@ void Region::take_over_votes(Instant now) {
     const auto outlook = engine_.foreign_vote(vehicle, kSlowInterval, now);
     // The dossier's own stamp may be newer than the one that its next report will be weighed by.
     const auto stamp = outlook && own_stamp(vehicle, now) ? stamps_.usable(vehicle) : std::nullopt;
-    if (stamp && engine_.renew(vehicle, *stamp, Instant::max(), now))
-      neighbours_.renew_for(vehicle, *outlook);
+    if (stamp && panel_.renew(vehicle, *stamp, Instant::max(), now)) neighbours_.renew_for(vehicle, *outlook);
   }
 }
 
@@ -293,7 +388,7 @@ void Region::renew_vote(RegionId from, const pb::Renewal& renewal, Instant weigh
   const VehicleId vehicle{renewal.vehicle()};
   const Stamp stamp = schema::from_message(renewal.stamp());
   const std::optional<Stamp> weight = take_stamp(from, vehicle, stamp, now);
-  const bool counts = weight && trusted(now.mono) && engine_.renew(vehicle, *weight, weight_until, now.mono);
+  const bool counts = weight && trusted(now.mono) && panel_.renew(vehicle, *weight, weight_until, now.mono);
   if (!counts && !stamp.down_weighted()) neighbours_.note_missing_vote(from, now.mono);
 }
 
@@ -323,12 +418,19 @@ void Region::follow_time_line(WallTime date, Instant measured, bool age_is_guess
   if (confirmed && !age_is_guessed) {
     // Its age is right, though two confirmed clocks may differ for good.
     const Duration later = time_line_.follow(now.wall, now.mono);
-    if (later != 0s && !time_line_.agrees_with(now)) engine_.retime(later);
+    if (later != 0s && !time_line_.agrees_with(now)) retime(later);
   } else if (const Duration later = time_line_.follow(date, measured); later != 0s) {
     // If this time line proves wrong, scenes must be marked and the tracks brought back.
     time_line_.note(date, measured, false, now.mono);
-    engine_.retime(later);
+    retime(later);
   }
+}
+
+void Region::retime(Duration later) {
+  const bool defers = defers_;
+  conclude();
+  defers_ = defers;
+  panel_.each([=](fusion::Engine& engine) { engine.retime(later); });
 }
 
 void Region::note_rumours(Instant measured, Instant now) {

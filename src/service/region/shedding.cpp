@@ -35,10 +35,10 @@ void Shedding::locate(const Report& report, Instant now) {
   }
 }
 
-void Shedding::heed_drops(fusion::Engine& engine, Instant now) {
+void Shedding::heed_drops(Panel& panel, Instant now) {
   if (!has_dropped_ && !has_dropped_blindly_) return;
-  fusion::Coverage& coverage = engine.coverage();
-  engine.note_drop(now);
+  fusion::Coverage& coverage = panel.chief().coverage();
+  panel.each([now](fusion::Engine& engine) { engine.note_drop(now); });
   on_until_ = now + kRound;
   lacks_until_ = coverage.note_missed_turn(now);
   if (has_dropped_blindly_ || now < knows_all_from_) coverage.note_loss(now);

@@ -2,7 +2,7 @@
 
 #include <absl/container/btree_map.h>
 
-#include "fusion/engine.h"
+#include "region/panel.h"
 
 namespace harborline::region {
 
@@ -20,8 +20,8 @@ class Shedding {
   void locate(const Report& report, Instant now);
   // Any neighbour may lack the report of a vehicle that was not located.
   void note_drop(bool located) { (located ? has_dropped_ : has_dropped_blindly_) = true; }
-  // Tells the engine of the drops since the last call.
-  void heed_drops(fusion::Engine& engine, Instant now);
+  // Tells the engines of the drops since the last call.
+  void heed_drops(Panel& panel, Instant now);
   // How much longer than usual a vehicle may go unjudged, that has waited so long for this turn.
   Duration respite(Duration waited, Instant now) const;
   // Whether a report that is only shown is kept from the neighbours, as if it had been dropped.

@@ -1,0 +1,125 @@
+// Spreading a Host's work: over its machine's cores, and over the other nodes.
+#include "base/contains.h"
+#include "host/host.h"
+
+namespace harborline::host {
+namespace {
+
+// A lane's other work, such as datagrams and links, is laid on its regions up to this many times their own.
+constexpr float kMostOverhead = 1.5F;
+// A lane that neither has this load nor could inherit it does not ask what is idle.
+constexpr float kLight = 0.3F;
+// Of a core, for a clerk. The lane waits for its clerks, so one that waits for a core is worse than none.
+constexpr float kIdleEnough = 0.7F;
+
+}  // namespace
+
+// The regions' engines work side by side, so a lane that is behind borrows the cores that are idle.
+void Host::conclude_deferred() {
+  struct Part {
+    Leadership* leadership;
+    std::size_t desk;
+    Duration took;
+  };
+  std::vector<Part> parts;
+  for (Leadership* leadership : deferring_) {
+    region::Panel& panel = leadership->region().panel();
+    for (std::size_t desk = 0; desk < panel.size(); ++desk) {
+      if (panel.has_chores(desk)) parts.push_back({leadership, desk, {}});
+    }
+  }
+  Driver& driver = context_.driver;
+  driver.side_by_side(parts.size(), [&](std::size_t index) {
+    Part& part = parts[index];
+    const Duration began = driver.stopwatch();
+    part.leadership->region().panel().catch_up(part.desk);
+    part.took = driver.stopwatch() - began;
+  });
+  for (const Part& part : parts) part.leadership->meter().charge(part.took);
+  for (Leadership* leadership : std::exchange(deferring_, {})) {
+    const Meter::Running running(leadership->meter(), driver);
+    leadership->region().conclude();
+  }
+}
+
+// A stopwatch runs on while a thread waits for a core, so it only shares out the processor time.
+void Host::read_meters(Instant now) {
+  Duration charged{1};
+  for (const auto& [id, leadership] : leaderships_) charged += leadership->meter().charged();
+  const Duration used = context_.driver.processor_time();
+  const auto scale =
+      static_cast<float>(seconds(used - std::exchange(processor_time_, used)) / seconds(charged));
+  const bool may_need_cores =
+      context_.counters.load > kLight || scale * seconds(charged) > kLight ||
+      std::ranges::any_of(bulletins_, [](const auto& each) { return each.second.cost() > kLight; });
+  context_.spare_cores =
+      may_need_cores ? static_cast<std::size_t>(context_.driver.idle_cores() + 1 - kIdleEnough) : 0;
+  std::size_t spare = context_.spare_cores;
+  context_.counters.clerks = 0;
+  for (const auto& [id, leadership] : leaderships_) {
+    leadership->meter().read(std::min(scale, kMostOverhead), now);
+    region::Panel& panel = leadership->region().panel();
+    const std::size_t engines =
+        std::min({leadership->meter().engines(), panel.size() + spare, region::Panel::kMostEngines});
+    if (engines != panel.size()) {
+      spare = spare + panel.size() - engines;
+      note(id, fmt::format("costs {:.2f} cores, and is judged on {}", leadership->meter().cost(), engines));
+      panel.resize(engines, now);
+    }
+    context_.counters.clerks += panel.size() - 1;
+  }
+}
+
+void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now) {
+  read_meters(now);
+  std::vector<Balancer::Seat> seats;
+  const std::vector<RegionId> fronted = relay_.crowds(now);
+  seats.reserve(fronted.size() + replicas.size());
+  for (const RegionId region : fronted) seats.push_back({.region = region, .serves_crowd = true});
+  for (const replica::ReplicaStatus& status : replicas) {
+    const RegionId region = status.route.region;
+    if (!context_.has_region(region) || contains(fronted, region)) continue;
+    const Leadership* led = leadership_of(region);
+    peer::Bulletin& bulletin = bulletins_[region];
+    // It is also what this lane remembers of a region, once it has handed it over.
+    if (led != nullptr) bulletin.set_cost(led->cost());
+    const bool is_heir = contains(without_standbys(status.route).members, context_.self);
+    const std::size_t rank = replica::rank_of(context_.self, context_.cluster->preferred_nodes(region));
+    const bool may_bid = led == nullptr && status.route.leader && !bulletin.has_crowd() &&
+                         rank < context_.cluster->members_of(region).size();
+    seats.push_back({.region = region,
+                     .cost = bulletin.cost(),
+                     .leads = led != nullptr,
+                     .is_home = rank == 0,
+                     .serves_crowd = led != nullptr ? led->has_crowd() : is_heir && bulletin.has_crowd(),
+                     .leader = status.route.leader.value_or(context_.self),
+                     .leaders_load = may_bid ? bulletin.load_to_shed() : 0});
+    bulletin.clear_load_to_shed();
+  }
+  const Balancer::Decision decision = balancer_.decide(std::move(seats));
+  context_.counters.load = balancer_.load();
+  for (const RegionId region : decision.declined) decline(region);
+  for (const Balancer::Bid& bid : decision.bids) {
+    peer::Message message;
+    message.mutable_bid()->set_load(bid.load);
+    context_.send(bid.leader, bid.region, message, Delivery::kFleeting);
+  }
+  if (balancer_.refresh(now)) follow_placement(now);
+}
+
+void Host::decline(RegionId region) {
+  peer::Message declined;
+  declined.mutable_declined();
+  for (const NodeId member : context_.cluster->members_of(region))
+    context_.send(member, region, declined, Delivery::kFleeting);
+}
+
+void Host::on_bid(NodeId bidder, RegionId region, const peer::Bid& bid, Instant now) {
+  const float load = balancer_.load();
+  if (!leaderships_.contains(region) || !balancer_.grant(region, bidder, bid.load())) return;
+  note(region, fmt::format("goes to {}, since its lane here needs {:.2f} cores", node_name(bidder), load));
+  decline(region);
+  follow_placement(now);
+}
+
+}  // namespace harborline::host
