@@ -13,7 +13,8 @@ constexpr int kIntervalsToShed = 2;
 // It takes one back once it has had a quarter of its room to spare for this many. Fewer follow a crowd more
 // closely, and flap.
 constexpr int kIntervalsToTakeBack = 10;
-constexpr int kIntervalsToHandOver = 2;
+// Time for a second try, since a standby may take too long to catch up for the first.
+constexpr int kIntervalsToHandOver = 4;
 // A move must lower the greater of two loads by this much, and is not worth its handover for a region that
 // costs less than the second.
 constexpr float kLeastGain = 0.08F;

@@ -56,6 +56,8 @@ class Driver {
 
   // How many of the cores that the node may use have been idle since the last call.
   virtual float idle_cores() { return 0; }
+  // The lane has a costly region, or could inherit one.
+  virtual void expect_crowd() {}
   // Calls `part` with each index below `count`, on any threads, and returns when all have ended.
   virtual void side_by_side(std::size_t count, absl::FunctionRef<void(std::size_t)> part) {
     for (std::size_t index = 0; index < count; ++index) part(index);

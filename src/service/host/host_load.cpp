@@ -8,7 +8,7 @@ namespace {
 // A lane's other work, such as datagrams and links, is laid on its regions up to this many times their own.
 constexpr float kMostOverhead = 1.5F;
 // A lane that neither has this load nor could inherit it does not ask what is idle.
-constexpr float kLight = 0.3F;
+constexpr float kLight = 0.25F;
 // Of a core, for a clerk. The lane waits for its clerks, so one that waits for a core is worse than none.
 constexpr float kIdleEnough = 0.7F;
 
@@ -49,9 +49,10 @@ void Host::read_meters(Instant now) {
   const Duration used = context_.driver.processor_time();
   const auto scale =
       static_cast<float>(seconds(used - std::exchange(processor_time_, used)) / seconds(charged));
-  const bool may_need_cores =
-      context_.counters.load > kLight || scale * seconds(charged) > kLight ||
+  const bool has_crowd =
       std::ranges::any_of(bulletins_, [](const auto& each) { return each.second.cost() > kLight; });
+  if (has_crowd) context_.driver.expect_crowd();
+  const bool may_need_cores = has_crowd || scale * seconds(charged) > kLight;
   context_.spare_cores =
       may_need_cores ? static_cast<std::size_t>(context_.driver.idle_cores() + 1 - kIdleEnough) : 0;
   std::size_t spare = context_.spare_cores;
