@@ -8,6 +8,7 @@ namespace harborline::faults {
 namespace {
 
 constexpr host::SessionId kSession{1};
+constexpr Duration kCostlyReport = 65ms;
 
 }  // namespace
 
@@ -32,6 +33,12 @@ class Machine::Lane final : public host::Driver {
   void read(const replica::DiskRead& read) override { machine_.read(*this, read); }
   std::uint64_t random() override { return ties_.world.random(); }
   std::size_t crowd_limit() const override { return ties_.world.crowd_limit; }
+  float idle_cores() override { return region::Panel::kMostEngines; }
+  Duration processor_time() const override {
+    return ties_.world.costly && host
+               ? static_cast<std::int64_t>(host->counters().regions.reports) * kCostlyReport
+               : Duration{};
+  }
   void log(std::string_view event) override { ties_.world.trace("n{} says {}", machine_.number_, event); }
 
   std::unique_ptr<host::Host> host;

@@ -62,6 +62,8 @@ class Engine {
   bool fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,
                  const std::optional<Stamp>& committed, Instant now, std::optional<RegionId> holder = {},
                  bool late = false);
+  // That view came from another of this region's engines.
+  void count_as_own(VehicleId vehicle) { tracker_.voters().find(vehicle)->judged_here = true; }
   // What witnesses here deny in that view, where its holder has no votes. Each is for the holder's
   // hear_denial.
   std::span<const Bytes> last_denials() const { return last_denials_; }
@@ -88,6 +90,8 @@ class Engine {
   void close(VehicleId vehicle);
 
   Coverage& coverage() { return coverage_; }
+  tracker::IdSource& ids() { return tracker_.tracks().ids(); }
+  tracker::View& last_view() { return last_view_; }
   bool has_vote(VehicleId vehicle, Instant now) {
     const tracker::Voter* voter = tracker_.voters().find(vehicle);
     return voter != nullptr && now <= voter->expires;

@@ -11,6 +11,8 @@
 #include "node/disk_thread.h"
 #include "node/metrics.h"
 #include "node/sessions.h"
+#include "node/spare_cores.h"
+#include "node/spare_memory.h"
 #include "node/vehicle_socket.h"
 
 namespace harborline::node {
@@ -87,6 +89,15 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   bool is_ready_to_lead() const override { return shared_.has_drawn; }
   bool awaits_cluster_file() const override { return mesh_.is_behind(); }
   std::size_t crowd_limit() const override { return shared_.crowd_limit; }
+  void expect_crowd() override { SpareMemory::expect_crowd(); }
+  float idle_cores() override { return node::idle_cores(); }
+  void side_by_side(std::size_t count, absl::FunctionRef<void(std::size_t)> part) override {
+    use_spare_cores(count, part);
+  }
+  Duration stopwatch() const override {
+    return std::chrono::duration_cast<Duration>(std::chrono::steady_clock::now().time_since_epoch());
+  }
+  Duration processor_time() const override { return node::processor_time(); }
 
   void on_message(NodeId from, RegionId region, ByteView message) override;
   void on_link_lost(NodeId peer, const std::string& cause, bool news) override;

@@ -65,6 +65,8 @@ constexpr std::array kLaneMetrics{
     LaneMetric{"dossiers_held", "Vehicles being judged here.", FIELD(host.dossiers_held)},
     LaneMetric{"second_tier_pairs", "Vehicle-object pairs in the second tier.",
                FIELD(host.second_tier_pairs)},
+    LaneMetric{"load_cores", "What the regions that are led here cost.", FIELD(host.load)},
+    LaneMetric{"clerks", "Further engines that judge crowded regions.", FIELD(host.clerks)},
     LaneMetric{"datagrams_received_total", "Datagrams read.", FIELD(host.datagrams)},
     LaneMetric{"datagrams_sent_total", "Datagrams sent.", FIELD(socket.datagrams_sent)},
     LaneMetric{"datagram_received_bytes_total", "Payload of datagrams read.", FIELD(socket.bytes_received)},

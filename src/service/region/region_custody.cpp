@@ -156,7 +156,7 @@ void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& h
       report->measured < held.dossier.judged && is_overtaken(report->measured, held.dossier.judged);
   if (within_sight && arrival.age_is_guessed)
     time_line_.note(report->measured, arrival.measured, false, now.mono);
-  if (within_sight) fuse(arrival, &held, false, now);
+  if (within_sight) fuse(arrival, &held, std::nullopt, false, now);
 
   if (origin == setup_.id || !is_prompt || is_also_here(arrival, within_sight, held, now.mono)) return;
   if (outdated || city.segment(*serving).region != origin) return;
@@ -206,7 +206,7 @@ std::string Region::carry_out(const pb::Inquiry& inquiry, Held& held) {
   if (!ruling.carried_out) return std::move(ruling.refusal);
   order.flags = std::move(ruling.flags);
   if (order.closes()) {
-    engine_.close(order.vehicle);
+    panel_.close(order.vehicle);
   } else {
     order.hold = HoldCause::kOperator;
   }

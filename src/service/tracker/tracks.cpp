@@ -129,7 +129,7 @@ IdSource::IdSource(RegionId region, std::size_t regions)
 
 ObjectId IdSource::next() {
   last_ += step_;
-  return last_ == 0 ? next() : ObjectId{last_};
+  return last_ == 0 || last_ / step_ % shares_ != share_ ? next() : ObjectId{last_};
 }
 
 void IdSource::resume_after(ObjectId saved) {

@@ -26,6 +26,10 @@ class IdSource {
   void resume_after(ObjectId saved);
   // And those of so many later leaders, which saved nothing.
   void skip_leaders(std::uint32_t leaders);
+  // Gives only the counts with this remainder, since the region's other engines give the rest.
+  void take_share(std::uint32_t share, std::uint32_t shares) {
+    std::tie(share_, shares_) = std::pair(share, shares);
+  }
   // Counts wrap.
   static bool is_older(ObjectId one, ObjectId other) {
     return static_cast<std::int32_t>(raw(one) - raw(other)) < 0;
@@ -34,6 +38,8 @@ class IdSource {
  private:
   std::uint32_t step_;
   std::uint32_t last_;
+  std::uint32_t share_ = 0;
+  std::uint32_t shares_ = 1;
 };
 
 class Tracks {
