@@ -78,3 +78,20 @@ arithmetic and don't depend on g++ choosing to vectorise a loop.
 
 **My main wrong guess** was that fewer instructions would mean as much less time. Weighing sixteen votes is now a thousand instructions, and three quarters of its time is the loop that fetches their inputs.
 No function takes more than a tenth of the whole, so there is no top left to fix.
+
+## A second design: an agreeing sighting costs no search
+
+"Search for no sighting that stays on its well-witnessed track" (committed and reverted) gives a claim the track of its id's last sighting, if three witnesses see that within 1.1 m.
+
+| us a report | with a search for all | with none for those |
+| --- | --- | --- |
+| streets | 25.3 | 23.2 |
+| the junction | 19.2 | 16.5 |
+| the yard | 134 | 130 |
+
+On the four generators it accused the same 19 of 3,214, caught within one liar of as many in each cell, and left the scenes' error as it was. **Yet it loses people.** The search is also how a report
+shows that two close tracks are two objects. Without it nobody tells them apart, and the first vehicle that lists only one merges them. tests/fusion/companions_test.cpp has two people
+0.5 m apart, whom four vehicles list, and the scene showed one. No unit test of fusion or of the tracker had noticed. So it is not used, and the test stays.
+
+Not built: leaving an agreeing vote standing would save at most the 8 us of votes, and the judge would then compare a vehicle with a track that holds its own last word.
+Reaching 15 us would take that, this and fewer frames together.

@@ -327,21 +327,8 @@ void Associator::match(View& view, float slack_m) {
   unmatched_.clear();
   candidates_.clear();
   options_.clear();
-  // A sighting that is still right on the well-witnessed track of its id's last one needs no search.
-  std::array<Slot, 256> by_senders_id;
-  by_senders_id.fill(kNoSlot);
-  for (const SeenVote& last : voter_->sightings)
-    by_senders_id[last.claim.senders_id.value_or(0) % 256] = last.slot;
-  const auto continued = [&](const Claim& claim) {
-    const Slot slot = claim.senders_id ? by_senders_id[*claim.senders_id % 256] : kNoSlot;
-    return slot != kNoSlot && (tracks_[slot].tally.ballot.seen >= 3) &
-                                  (norm_squared(claim.position - tracks_.position(slot, instant_)) <
-                                   square(kUnlikeGateM))
-               ? slot
-               : kNoSlot;
-  };
   for (Claim& claim : view.claims) {
-    claim.slot = claim.object == ObjectId{} ? continued(claim) : tracks_.find(claim.object);
+    claim.slot = claim.object == ObjectId{} ? kNoSlot : tracks_.find(claim.object);
     claim.by_extent = false;
     if (claim.slot != kNoSlot) tracks_[claim.slot].hint_sums();
   }
