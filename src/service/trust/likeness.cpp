@@ -5,8 +5,6 @@ namespace {
 
 // No hearsay makes an object longer than this, to excuse an error.
 constexpr float kLongestHearsayM = 19;
-// Two sightings move alike if their velocities are this close.
-constexpr float kInStepMps = 4;
 // A box this near an object's ground may be a poor sighting of it.
 constexpr float kAsideM = 2;
 
@@ -77,10 +75,6 @@ bool overlap(const Figure& claim, const Figure& reference) {
   if (reference.axis == Vec2{}) return norm(apart) < kCrowdM;
   return std::abs(dot(apart, reference.axis)) < std::max(0.75F * length_m, kCrowdM) &&
          std::abs(cross(apart, reference.axis)) < kCrowdM;
-}
-
-bool in_step(const Figure& one, const Figure& other) {
-  return !one.has_velocity || !other.has_velocity || norm(one.velocity - other.velocity) < kInStepMps;
 }
 
 bool suits_another(const LookList& looks, const Figure& claim, const Look& look) {

@@ -35,7 +35,11 @@ float shortfall(const Figure& claim, Family family);
 // Whether the two are boxes of one sort that share so much ground that they can't be two objects.
 bool overlap(const Figure& claim, const Figure& reference);
 
-bool in_step(const Figure& one, const Figure& other);
+inline bool in_step(const Figure& one, const Figure& other) {
+  constexpr float kInStepMps = 4;
+  return !one.has_velocity | !other.has_velocity |
+         (norm_squared(one.velocity - other.velocity) < square(kInStepMps));
+}
 
 // Whether a sighting that is unlike the object is like a neighbour of it that others see and the report
 // lacks.

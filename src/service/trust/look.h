@@ -14,11 +14,12 @@
 #include "city/levels.h"
 #include "model/account.h"
 #include "model/report.h"
+#include "sight/shadows.h"
 #include "trust/kinds.h"
 
 namespace harborline::trust {
 
-// The judge needs a look at each track this near the vehicle, and at each that the vehicle listed.
+// Each track this near the vehicle gets a look or is scenery, and each that it listed gets a look.
 inline constexpr float kLookRangeM = 56;
 // A vehicle whose centre is this near a sensor stands over it.
 inline constexpr float kOverSensorM = 2.3F;
@@ -102,6 +103,7 @@ struct Look {
   bool may_stand = false;
   bool on_its_spot =
       false;             // Another connected vehicle says that it is this object, which touches the sensor.
+  bool remote = false;   // Had the report not listed it, it would be scenery. So it is no fair sample.
   float confidence = 1;  // As the vehicle gave it.
 
   // The judge fills these in, for an object that the vehicle didn't list. They are its vote.
@@ -131,6 +133,19 @@ inline bool lists(const Look& look) {
   return look.listing == Listing::kListed ||
          (look.listing == Listing::kExcused && look.claim.position != Vec2{});
 }
+
+// An object in a crowd, as it was at the end of the last round.
+struct Prop {
+  sight::Box likeliest;  // With no axis, it lies along each vehicle's own road.
+  std::optional<sight::Box> largest;
+  Look look;
+};
+
+// What many nearer witnesses answer for, and this report says nothing of. It still casts its shadow.
+struct Scenery {
+  Vec2 position;
+  const Prop* prop = nullptr;
+};
 
 // A report's looks, with their places in columns, so that a rule about an object's neighbours reads no
 // others.
@@ -186,6 +201,8 @@ class LookList : public std::span<Look> {
   std::span<Look> claimed() const { return first(claimed_); }
   // The look's reference has changed, or it has gained a claim.
   void note(const Look& look);
+
+  std::span<const Scenery> scenery;
 
  private:
   absl::FixedArray<Block, 10> blocks_;

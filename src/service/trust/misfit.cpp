@@ -25,8 +25,10 @@ constexpr float kLeastMoveM = 1;
 constexpr std::size_t kMostSightings = 48;
 constexpr std::size_t kAnchors = 3;
 constexpr std::size_t kProbes = 8;
-constexpr std::size_t kMostFitted =
-    100;  // It bounds the cost in a crowd, where any move puts probes on somebody.
+// It must also lay them nearly as closely as they lie now, and only the closest few moves are fitted. More of
+// either costs more in a crowd, where any move puts probes on somebody.
+constexpr float kProbeSlack = 1;
+constexpr std::size_t kMostFitted = 8;
 // The share of the sightings that a move must lay on objects. More overlooks an error where few are
 // witnessed.
 constexpr float kLaidShare = 0.7F;
@@ -62,63 +64,104 @@ float belief_in(const Ballot& others) {
   return (others.seen + 1.0F) / (others.seen + 1.0F + missed);
 }
 
+// A bit for each half metre square, which is set if an object may be within kReachM of it. It repeats every
+// 128 m.
+class Raster {
+ public:
+  // A place in fixed point, so that one addition moves it.
+  static std::uint32_t code_of(Vec2 place) {
+    return (static_cast<std::uint32_t>(static_cast<int>(place.x * 512)) << 16) +
+           static_cast<int>(place.y * 512);
+  }
+  void add(Vec2 place) {
+    const std::uint32_t corner = code_of(place - Vec2{kHalfStampM, kHalfStampM});
+    const unsigned stamp = 0xFFU << (corner >> 8) % 8;
+    for (std::uint32_t row = 0; row < 8; ++row) {
+      auto& bytes = rows_[((corner >> 24) + row) % 256];
+      bytes[(corner >> 11) % 32] |= stamp;
+      bytes[((corner >> 11) + 1) % 32] |= stamp >> 8;
+    }
+  }
+  int at(std::uint32_t code) const { return rows_[code >> 24][(code >> 11) % 32] >> (code >> 8) % 8 & 1; }
+
+ private:
+  static constexpr float kHalfStampM = 1.75F;
+  static_assert(kReachM < kHalfStampM);
+
+  std::array<std::array<std::uint8_t, 32>, 256> rows_{};
+};
+
 // The objects that witnesses see, in square cells. Each is in every cell from which it could be reached.
 class Targets {
  public:
   struct Hit {
     const Look* look = nullptr;
+    Vec2 place;
     float closeness = 0;  // From 0 at kReachM to 1.
   };
 
-  explicit Targets(const Examination& examination) : origin_(examination.position) {
-    for (const Look& look : examination.looks) {
-      const Vec2 place = place_of(look);
-      if (look.others.seen == 0 || norm_squared(place) > square(kLookRangeM + kReachM)) continue;
-      all_.push_back(&look);
-      for (const Vec2 corner : {Vec2{-1, -1}, Vec2{-1, 1}, Vec2{1, -1}, Vec2{1, 1}}) {
-        int& first = first_[cell_of(place + corner * kReachM)];
-        links_.push_back({place, &look, std::exchange(first, static_cast<int>(links_.size()))});
-      }
-    }
+  explicit Targets(const Examination& examination) {
+    const LookList& looks = examination.looks;
+    all_.reserve(looks.size() + looks.scenery.size());
+    next_.resize(kCorners.size() * all_.capacity());
+    first_.fill(-1);
+    for (const Look& look : looks) add(look, look.reference.position - examination.position);
+    for (const auto& [position, prop] : looks.scenery) add(prop->look, position - examination.position);
   }
 
-  std::span<const Look* const> all() const { return all_; }
-  Vec2 place_of(const Look& look) const { return look.reference.position - origin_; }
+  std::span<const Hit> all() const { return all_; }
+  // It has at least those that the sighting could be of.
+  const Raster& raster_for(const Look& sighting) const {
+    const bool any = sighting.listing == Listing::kOwnBody || sighting.claim.kind == ObjectClass::kUnknown;
+    return any || is_small(sighting.claim) ? everything_ : vehicles_;
+  }
 
   // The nearest that the sighting could be of, if it were at this place.
   Hit under(const Look& sighting, Vec2 place) const {
     Hit hit;
     if (norm_squared(place) > square(kLookRangeM)) return hit;
-    for (int link = first_[cell_of(place)]; link != 0; link = links_[link].next) {
-      const float closeness = 1 - norm_squared(links_[link].place - place) / square(kReachM);
-      if (closeness > hit.closeness && may_be_of(sighting, *links_[link].look))
-        hit = {links_[link].look, closeness};
+    for (int link = first_[cell_of(place)]; link >= 0; link = next_[link]) {
+      const Hit& target = all_[link / kCorners.size()];
+      const float closeness = 1 - norm_squared(target.place - place) / square(kReachM);
+      if (closeness > hit.closeness && may_be_of(sighting, *target.look))
+        hit = {target.look, target.place, closeness};
     }
     return hit;
   }
+
+ private:
+  static constexpr int kCells = static_cast<int>(kLookRangeM / kReachM) + 4;  // Along each side.
+  static constexpr std::array kCorners{0, 1, kCells, kCells + 1};
 
   static bool may_be_of(const Look& sighting, const Look& object) {
     return (sighting.listing == Listing::kOwnBody || confusable(sighting.claim, object.reference)) &&
            in_step(sighting.claim, object.reference);
   }
-
- private:
-  struct Link {
-    Vec2 place;
-    const Look* look = nullptr;
-    int next = 0;
-  };
-  static constexpr int kCells = static_cast<int>(kLookRangeM / kReachM) + 4;  // Along each side.
-
   static int cell_of(Vec2 place) {
     const Vec2 cell = place * (1 / (2 * kReachM)) + Vec2{kCells, kCells} * 0.5F;
     return static_cast<int>(cell.x) * kCells + static_cast<int>(cell.y);
   }
+  void add(const Look& look, Vec2 place) {
+    if (look.others.seen == 0 || norm_squared(place) > square(kLookRangeM + kReachM)) return;
+    const int cell = cell_of(place - Vec2{kReachM, kReachM});
+    for (std::size_t link = kCorners.size() * all_.size(); const int corner : kCorners) {
+      next_[link] = std::exchange(first_[cell + corner], link);
+      ++link;
+    }
+    all_.push_back({&look, place});
+    everything_.add(place);
+    if (look.reference.kind == ObjectClass::kUnknown || !is_small(look.reference)) vehicles_.add(place);
+  }
 
-  Vec2 origin_;
-  std::vector<const Look*> all_;
-  std::vector<Link> links_{1};
-  std::array<int, std::size_t{kCells} * kCells> first_{};
+  std::vector<Hit> all_;
+  std::vector<int> next_;
+  std::array<int, std::size_t{kCells} * kCells> first_;
+  Raster everything_, vehicles_;
+};
+
+struct Candidate {
+  Move move;
+  float closeness;  // Of the probes together.
 };
 
 struct Sighting {
@@ -147,7 +190,7 @@ class Search {
         effort_(effort),
         among_decks_(examination.among_decks) {
     if (owns_to_a_poor_position(examination)) owned_m_ = kOwnedSigmas * examination.report.sigma_m;
-    for (const Look& look : examination.looks) {
+    for (const Look& look : examination.looks.claimed()) {
       const Vec2 place = look.claim.position - examination.position;
       if ((claims(look) || lists(look)) && norm_squared(place) < square(kLookRangeM))
         sightings_.push_back({&look, place, targets_.under(look, place)});
@@ -157,12 +200,13 @@ class Search {
   }
 
   std::optional<Misfit> run() {
-    for (const float turn_deg : std::span(kTurnsDeg).first(effort_.thorough ? kTurnsDeg.size() : 1)) {
-      const Vec2 turn = direction_of(turn_deg);
-      for (const Sighting& anchor : first(kAnchors)) {
-        for (const Look* object : targets_.all())
-          consider({targets_.place_of(*object) - turned(anchor.place, turn), turn});
-      }
+    float least = -kProbeSlack;
+    for (const Sighting& probe : first(kProbes)) least += worth_of(probe.as_it_is);
+    for (const float turn_deg : std::span(kTurnsDeg).first(effort_.thorough ? kTurnsDeg.size() : 1))
+      try_shifts(direction_of(turn_deg), least);
+    std::ranges::stable_sort(candidates_, std::greater{}, &Candidate::closeness);
+    for (const Candidate& candidate : candidates_) {
+      if (fitted_.size() < kMostFitted) fit(candidate.move);
     }
     return best_gain_ > 0 ? std::optional(describe(best_)) : std::nullopt;
   }
@@ -172,15 +216,46 @@ class Search {
     return std::span(sightings_).first(std::min(most, sightings_.size()));
   }
 
-  void consider(Move move) {
-    if (norm_squared(move.shift) >
-            square(effort_.thorough && move.turn.x == 0 ? kLookRangeM : kUsualShiftM) ||
-        fitted_.size() == kMostFitted)
-      return;
-    auto spare = std::ssize(first(kProbes)) * 2 / 5;
-    for (const Sighting& probe : first(kProbes)) {
-      if (targets_.under(*probe.look, move(probe.place)).look == nullptr && --spare < 0) return;
+  // Finds the moves that lay the probes on objects with at least this closeness together.
+  void try_shifts(Vec2 turn, float least) {
+    const std::span<const Sighting> probes = first(kProbes);
+    const int count = static_cast<int>(probes.size());
+    const int needed = std::max(count - count * 2 / 5, static_cast<int>(std::ceil(least)));
+    const float most_m = effort_.thorough && turn.x == 0 ? kLookRangeM : kUsualShiftM;
+    for (const Sighting& anchor : first(kAnchors)) {
+      absl::InlinedVector<std::pair<const Raster*, std::uint32_t>, kProbes> offsets;
+      for (const Sighting& probe : probes)
+        offsets.emplace_back(&targets_.raster_for(*probe.look),
+                             Raster::code_of(turned(probe.place - anchor.place, turn)));
+      for (const Targets::Hit& object : targets_.all()) {
+        const Move move{object.place - turned(anchor.place, turn), turn};
+        if (norm_squared(move.shift) > square(most_m)) continue;
+        int laid = 0;
+        for (const auto& [raster, offset] : offsets)
+          laid += raster->at(Raster::code_of(object.place) + offset);
+        if (laid >= needed) consider(move, count - needed, least);
+      }
     }
+  }
+
+  void consider(const Move& move, int spare, float least) {
+    float closeness = 0;
+    float laid = 0;
+    Vec2 errors;
+    for (const Sighting& probe : first(kProbes)) {
+      const Targets::Hit hit = targets_.under(*probe.look, move(probe.place));
+      if (hit.look == nullptr && --spare < 0) return;
+      if (hit.look == nullptr) continue;
+      closeness += hit.closeness;
+      laid += 1;
+      errors += hit.place - move(probe.place);
+    }
+    // What the errors share is the anchor's own, which a fit takes out.
+    closeness += norm_squared(errors) / (laid * square(kReachM));
+    if (closeness >= least) candidates_.push_back({move, closeness});
+  }
+
+  void fit(Move move) {
     const auto is_the_same = [&](const Move& other) {
       return norm_squared(other.shift - move.shift) < square(kReachM / 2) &&
              std::abs(cross(other.turn, move.turn)) < kTurnsDeg[1] / 2 * kRadiansPerDegree;
@@ -197,9 +272,8 @@ class Search {
     float weight = 0;
     Vec2 from, to, turn;
     for (const Sighting& sighting : sightings_) {
-      const auto [object, closeness] = targets_.under(*sighting.look, move(sighting.place));
+      const auto [object, place, closeness] = targets_.under(*sighting.look, move(sighting.place));
       if (object == nullptr) continue;
-      const Vec2 place = targets_.place_of(*object);
       weight += closeness;
       from += sighting.place * closeness;
       to += place * closeness;
@@ -284,9 +358,10 @@ class Search {
   Vec2 origin_;
   Effort effort_;
   bool among_decks_;
-  std::vector<Sighting> sightings_;  // Nearest first.
-  float owned_m_ = 0;                // The error of position that the report owns to.
-  std::vector<Move> fitted_;
+  absl::InlinedVector<Sighting, 2 * kMostSightings> sightings_;  // Nearest first.
+  float owned_m_ = 0;  // The error of position that the report owns to.
+  std::vector<Candidate> candidates_;
+  absl::InlinedVector<Move, kMostFitted> fitted_;
   Move best_;
   float best_gain_ = 0;
 };
