@@ -1,1 +1,1 @@
-harborline_library(sight hl_model)
+harborline_library(sight hl_model PkgConfig::hwy)

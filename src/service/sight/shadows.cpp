@@ -6,8 +6,42 @@
 
 #include "base/vectorised.h"
 
+#undef HWY_TARGET_INCLUDE
+#define HWY_TARGET_INCLUDE "sight/shadows.cpp"
+#include <hwy/foreach_target.h>
+#include <hwy/highway.h>
+
+HWY_BEFORE_NAMESPACE();
+namespace harborline::sight::HWY_NAMESPACE {
+
+// Sets a bit for each box whose shadow meets these bearings, and begins no farther off than `far`.
+void find_in_the_way(std::span<const Shadows::Sectors> all, std::uint16_t first, std::uint16_t span,
+                     std::uint16_t far, std::uint64_t* found) {
+  namespace hn = hwy::HWY_NAMESPACE;
+  const hn::CappedTag<std::uint16_t, 32> tag;
+  for (const Shadows::Sectors& sectors : all) {
+    std::uint64_t clear = 0;
+    for (std::size_t lane = 0; lane < sectors.first.size(); lane += hn::Lanes(tag)) {
+      const auto apart = hn::Set(tag, first) - hn::Load(tag, &sectors.first[lane]);
+      const auto aside =
+          hn::And(apart > hn::Load(tag, &sectors.span[lane]), hn::Zero(tag) - apart > hn::Set(tag, span));
+      std::uint64_t bits = 0;
+      hn::StoreMaskBits(tag, hn::Or(aside, hn::Load(tag, &sectors.near[lane]) > hn::Set(tag, far)),
+                        reinterpret_cast<std::uint8_t*>(&bits));
+      clear |= bits << lane;
+    }
+    *found++ = ~clear;
+  }
+}
+
+}  // namespace harborline::sight::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
 namespace harborline::sight {
 namespace {
+
+HWY_EXPORT(find_in_the_way);
 
 // Margins for the errors in the places of a box and of the sensor.
 constexpr float kWideM = 0.3F;
@@ -47,8 +81,11 @@ constexpr std::size_t kLanes = Shadows::kLanes;
 // From -32768 to 32767.
 constexpr int wrapped(int bearings) { return static_cast<int>(static_cast<unsigned>(bearings) << 16) >> 16; }
 
-HARBORLINE_VECTORISED void project_all(std::span<Block> blocks) {
-  for (Block& __restrict block : blocks) {
+int steps_of(float range_m) { return static_cast<int>(std::min(float{UINT16_MAX}, range_m * 512)); }
+
+HARBORLINE_VECTORISED void project_all(std::span<Block> blocks, Shadows::Sectors* all) {
+  for (std::size_t box = 0; Block& __restrict block : blocks) {
+    Shadows::Lanes<int> firsts, spans, nears;
     for (std::size_t lane = 0; lane < kLanes; ++lane) {
       const Vec2 centre{block.x[lane], block.y[lane]};
       const Vec2 axis{block.axis_x[lane], block.axis_y[lane]};
@@ -89,9 +126,15 @@ HARBORLINE_VECTORISED void project_all(std::span<Block> blocks) {
       block.wide[lane] = static_cast<int>(std::min(wide_m * bearings_per_m, kMostWidening));
       block.wider[lane] = wider;
       block.round[lane] = round;
-      block.shadow_first[lane] = first + from;
-      block.shadow_span[lane] = std::max(span + wider, middle + round) - from;
+      firsts[lane] = first + from;
+      spans[lane] = std::max(span + wider, middle + round) - from;
+      nears[lane] = steps_of(block.near_m[lane]);
     }
+    Shadows::Sectors& sectors = all[box / 64];
+    std::ranges::copy(firsts, &sectors.first[box % 64]);
+    std::ranges::copy(spans, &sectors.span[box % 64]);
+    std::ranges::copy(nears, &sectors.near[box % 64]);
+    box += kLanes;
   }
 }
 
@@ -113,35 +156,6 @@ enum InnerRule : std::uint8_t {
   kInnerRuleCount
 };
 using Hidden = std::array<Rays, kInnerRuleCount>;
-
-// A word has a bit for each box of four blocks.
-constexpr std::size_t kBlocksAWord = 64 / kLanes;
-
-// The boxes that may be in the way.
-std::uint64_t candidates(std::span<const Block> blocks, const Target& target) {
-  static constexpr auto kBits = [] {
-    Shadows::Lanes<std::uint32_t> bits{};
-    for (std::size_t lane = 0; lane < kLanes; ++lane) bits[lane] = 1U << lane;
-    return bits;
-  }();
-  const auto of_two = [&](std::size_t index) {
-    const Block& one = blocks[std::min(index, blocks.size() - 1)];
-    const Block& other = blocks[std::min(index + 1, blocks.size() - 1)];
-    std::uint32_t found = 0;
-#pragma GCC unroll 1
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      const auto bit = [&](const Block& block) {
-        const int apart = target.first - block.shadow_first[lane];
-        const bool meets = ((apart & 0xFFFF) <= block.shadow_span[lane]) | ((-apart & 0xFFFF) <= target.span);
-        return kBits[lane] & -static_cast<std::uint32_t>(meets & (block.near_m[lane] < target.far_m));
-      };
-      found |= bit(one) | bit(other) << kLanes;
-    }
-    return std::uint64_t{found};
-  };
-  const std::uint64_t found = of_two(0) | (blocks.size() > 2 ? of_two(2) << 2 * kLanes : 0);
-  return found & ~std::uint64_t{0} >> (kBlocksAWord - blocks.size()) * kLanes;
-}
 
 // Copies what `shade` reads of a box.
 void copy_box(const Block& from, std::size_t lane, Block& to, std::size_t place) {
@@ -235,8 +249,8 @@ float shade(const Block& block, int count, const Target target, float sensor_hei
   return std::bit_cast<float>(tallest);
 }
 
-HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t box, std::size_t twin,
-                                      float sensor_height_m, const Optics& optics, std::uint64_t* found,
+HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t box, float sensor_height_m,
+                                      const Optics& optics, std::span<const std::uint64_t> found,
                                       Block& in_the_way, Exposure& exposure) {
   const Block& own = blocks[box / kLanes];
   const std::size_t lane = box % kLanes;
@@ -250,26 +264,24 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
                       own.first[lane],
                       own.span[lane]};
   Hidden hidden{};
-  // Every word comes first, so that a mispredicted loop below never waits for one.
-  const std::size_t words = (blocks.size() + kBlocksAWord - 1) / kBlocksAWord;
-  for (std::size_t word = 0; word < words; ++word) {
-    const std::size_t first = word * kBlocksAWord;
-    found[word] = candidates(blocks.subspan(first, std::min(kBlocksAWord, blocks.size() - first)), target);
-  }
-  for (const std::size_t same : {box, twin}) found[same / 64] &= ~(std::uint64_t{1} << same % 64);
+  const auto is_hidden = [&] {
+    return std::popcount(hidden[kTall] & hidden[kTop]) > kRayCount - kLeastOpenRays;
+  };
   int count = 0;
   float tallest_m = 0;
-  for (std::size_t word = 0; word < words; ++word) {
+  for (std::size_t word = 0; word < found.size(); ++word) {
     for (std::uint64_t bits = found[word]; bits != 0; bits &= bits - 1) {
-      if (count == kLanes)
+      if (count == kLanes) {
         tallest_m =
             std::max(tallest_m, shade(in_the_way, std::exchange(count, 0), target, sensor_height_m, hidden));
+        if (is_hidden()) return false;
+      }
       const std::size_t other = 64 * word + std::countr_zero(bits);
       copy_box(blocks[other / kLanes], other % kLanes, in_the_way, count++);
     }
   }
   if (count > 0) tallest_m = std::max(tallest_m, shade(in_the_way, count, target, sensor_height_m, hidden));
-  if (std::popcount(hidden[kTall] & hidden[kTop]) > kRayCount - kLeastOpenRays) return false;
+  if (is_hidden()) return false;
   // People whom nobody else sees hide a taller thing only if together they cover most of it.
   if (std::popcount(hidden[kLoneCover]) >= kRayCount - kLeastOpenRays) {
     hidden[kPeopleAlone] |= hidden[kLoneWide];
@@ -324,13 +336,21 @@ void Shadows::add_wall(Vec2 from, Vec2 to, float height_m) {
 void Shadows::project() {
   for (; count_ % kLanes != 0; ++count_) remove_matter(count_);
   candidates_.resize(count_ / 64 + 1);
-  project_all(std::span(blocks_).first(count_ / kLanes));
+  sectors_.resize(candidates_.size());
+  project_all(std::span(blocks_).first(count_ / kLanes), sectors_.data());
 }
 
 bool Shadows::expose(std::size_t box, const Optics& optics, Exposure& exposure,
                      std::optional<std::size_t> twin) {
-  return expose_one(std::span(blocks_).first(count_ / kLanes), box, twin.value_or(box), sensor_height_m_,
-                    optics, candidates_.data(), in_the_way_, exposure);
+  const Block& own = blocks_[box / kLanes];
+  const std::size_t lane = box % kLanes;
+  HWY_DYNAMIC_DISPATCH(find_in_the_way)
+  (sectors_, own.first[lane], own.span[lane], steps_of(own.far_m[lane]), candidates_.data());
+  candidates_.back() &= (std::uint64_t{1} << count_ % 64) - 1;
+  for (const std::size_t same : {box, twin.value_or(box)})
+    candidates_[same / 64] &= ~(std::uint64_t{1} << same % 64);
+  return expose_one(blocks_, box, sensor_height_m_, optics, candidates_, in_the_way_, exposure);
 }
 
 }  // namespace harborline::sight
+#endif

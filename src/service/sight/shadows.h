@@ -79,7 +79,10 @@ class Shadows {
     Lanes<float> right_x, right_y, left_x, left_y, near_m, far_m;
     Lanes<std::int32_t> first, span, centre;  // Bearings. The last is counted from the first.
     Lanes<std::int32_t> wide, wider, round;   // How far it is widened on each side, and its disc's half span.
-    Lanes<std::int32_t> shadow_first, shadow_span;  // By the widest rule.
+  };
+  // The shadows of four blocks by the widest rule, in few enough bits that a search takes 32 at once.
+  struct alignas(64) Sectors {
+    std::array<std::uint16_t, 64> first, span, near;
   };
 
   // Starts again, with no boxes.
@@ -114,6 +117,7 @@ class Shadows {
   float sensor_height_m_ = 0;
   std::size_t count_ = 0;
   std::vector<Block> blocks_;
+  std::vector<Sectors> sectors_;
   // Room for the boxes that may be in the way of one: a bit for each, and their copies.
   std::vector<std::uint64_t> candidates_;
   Block in_the_way_{};
