@@ -107,21 +107,23 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   source.take(view, tracker_, upsets_, now, elapsed_s);
   held.denials.begin(view, now);
   coverage_.take_back(vehicle, source, now);
+  const bool lacks_witnesses =
+      coverage_.could_see(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()), 1);
+  const Focus focus{&backdrop_, !lacks_witnesses && trust::is_due_a_sample(dossier, elapsed_s), dossier.pairs,
+                    elapsed_s};
   trust::Examination examination{.sender = arrival.sender,
                                  .report = arrival.report,
                                  .position = view.standpoint,
                                  .ahead = arrival.report.heading() ? kDirections[view.ahead] : Vec2{},
                                  .elapsed_s = elapsed_s,
-                                 .looks = looks.fill(tracker_, view, area_, held.denials, now),
+                                 .looks = looks.fill(tracker_, view, area_, held.denials, now, focus),
                                  .standing = &held.standing,
                                  .walls = &held.walls,
                                  .unheard = coverage_};
   source.examine(examination, view, tracker_.tracks(), dossier, upsets_, now);
   trust::follow_body(examination, held.body);
   examination.fit = trust::fit_of(examination.looks);
-  examination.in_doubt =
-      coverage_.could_see(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()), 1) ||
-      std::ranges::any_of(examination.looks, is_denied_unheard);
+  examination.in_doubt = lacks_witnesses || std::ranges::any_of(examination.looks, is_denied_unheard);
   examination.listers = [&](const trust::Look& look) { return listers_of(tracker_, look, view.instant()); };
   examination.among_decks = trust::is_among_decks(city_.levels(), examination);
   examination.layouts = [this] { return layouts_near(tracker_, last_view_); };
@@ -309,6 +311,7 @@ void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributo
 
 Load Engine::end_round(Instant now) {
   tracker_.end_round(now);
+  backdrop_.end_round(tracker_, city_.levels(), now);
   upsets_.note_round(now);
   judge_.end_round();
   Duration slowest{};
@@ -348,6 +351,7 @@ void Engine::retime(Duration later) {
 
 bool Engine::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   if (!tracker_.restore(saved, age, now, is_sure)) return false;
+  backdrop_ = {};
   held_.clear();
   sources_.clear();
   coverage_.forget_tracks();

@@ -149,6 +149,7 @@ class Engine {
   const Area& area_;
   Coverage coverage_;
   tracker::Tracker tracker_;
+  Backdrop backdrop_;
   trust::Judge judge_;
   absl::flat_hash_map<VehicleId, Source> sources_;
   Upsets upsets_;

@@ -27,10 +27,11 @@ constexpr int kRoundsOfHearing = 15;
 // A far sighting may be off by this share of its range, up to the second, besides its object's gate.
 constexpr float kMisplacedShare = 0.06F;
 constexpr float kMostMisplacedM = 10;
+constexpr float kMoveSlackM = 1;  // By which the centres of a moved box and its object may be farther apart.
 
 // What the looks of one view share.
 struct Onlooker {
-  tracker::Tracker& tracker;
+  const tracker::Tracker& tracker;
   Instant instant;
   Instant now;
   Vec2 standpoint;
@@ -136,10 +137,10 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
 }
 
 // Leaves out the vehicle's group, and lets vehicles on trial witness each other.
-[[gnu::noinline]] void mend_ballot(const Onlooker& onlooker, Slot slot, Look& look) {
+[[gnu::noinline]] void mend_ballot(const Onlooker& onlooker, tracker::Voters& voters, Slot slot, Look& look) {
   const tracker::Voter& voter = onlooker.tracker.voter();
   const Track& track = onlooker.tracker.tracks()[slot];
-  const tracker::Tally& others = onlooker.tracker.voters().others(voter, slot);
+  const tracker::Tally& others = voters.others(voter, slot);
   tracker::Ballot ballot = others.ballot;
   if (voter.sender.on_trial) {
     for (const auto count : {&tracker::Ballot::seen, &tracker::Ballot::sure, &tracker::Ballot::missed,
@@ -211,8 +212,65 @@ bool may_have_moved_on(const Track& track, const Look& look) {
 
 }  // namespace
 
+Look look_from_afar(const tracker::Tracker& tracker, Slot slot, Instant now) {
+  const Track& track = tracker.tracks()[slot];
+  Look look;
+  look_at({tracker, now, now, {INFINITY, 0}, tracker.tracks().forecast(now)}, slot, false, look);
+  set_hearsay_apart(track, track.tally.ballot, look);
+  return look;
+}
+
+// Besides the tracks in whose audience it is, a vehicle answers for what it has just dropped, and for all
+// that one of its doubtful sightings or its pairs could be about.
+inline void Looks::set_scenery_apart(const tracker::Tracker& tracker, const tracker::View& view,
+                                     const Focus& focus) {
+  const tracker::Tracks::Forecast forecast = tracker.tracks().forecast(view.instant());
+  const tracker::Associator& matches = tracker.matches();
+  const std::size_t count = slots_.size();
+  x_.resize(count);
+  y_.resize(count);
+  in_focus_.resize(count);
+  Mask all = mask_if(true);
+  for (std::size_t index = 0; const Slot slot : slots_) {
+    const Vec2 place = forecast[slot];
+    x_[index] = place.x;
+    y_[index] = place.y;
+    all &= in_focus_[index++] = mask_if(
+        (norm_squared(place - view.standpoint) <= square(focus.backdrop->audience_m(slot, focus.sampled))) |
+        matches.was_listed(slot) | matches.is_excused(slot));
+  }
+  if (all != 0) return;
+  const auto focus_on = [&](Vec2 place, float within_m) {
+    for (std::size_t index = 0; index < count; ++index)
+      in_focus_[index] |= mask_if(norm_squared(Vec2{x_[index], y_[index]} - place) < square(within_m));
+  };
+  for (const Claim& claim : view.claims) {
+    if (claim.slot != tracker::kNoSlot &&
+        (forecast.tracks[claim.slot].tally.ballot.seen < 2 ||
+         norm_squared(claim.position - forecast[claim.slot]) > square(trust::kJumpM)))
+      focus_on(claim.position, trust::kFarthestMoveM + kMoveSlackM);
+    else if (claim.slot != tracker::kNoSlot && claim.family() != forecast.tracks[claim.slot].family)
+      focus_on(claim.position, trust::kFarthestMoveM / 2);
+  }
+  for (const trust::Pair& pair : focus.pairs) {
+    const float strayed_m =
+        (norm(pair.velocity) + trust::kManoeuvreMps2 * focus.elapsed_s / 2) * focus.elapsed_s;
+    focus_on(pair.position, trust::kFarthestMoveM + pair.adrift_m + strayed_m);
+  }
+  scenery_.resize(count);
+  std::size_t kept = 0;
+  for (std::size_t index = 0; index < count; ++index) {
+    scenery_[index - kept] = {{x_[index], y_[index]}, focus.backdrop->prop(slots_[index])};
+    slots_[kept] = slots_[index];
+    kept += in_focus_[index] & 1;
+  }
+  slots_.resize(kept);
+  scenery_.resize(count - kept);
+}
+
 HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, const tracker::View& view,
-                                                  const Area& area, const Denials& denials, Instant now) {
+                                                  const Area& area, const Denials& denials, Instant now,
+                                                  const Focus& focus) {
   const tracker::Voter& voter = tracker.voter();
   tracker::Tracks& tracks = tracker.tracks();
   const bool has_last = view.measured - voter.measured < 2 * tracker::kLongestInterval;
@@ -223,10 +281,14 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
   const tracker::Associator& matches = tracker.matches();
   room_.resize(std::max(room_.size(), view.claims.size() + slots_.size()));
   Look* end = room_.data();
+  const bool crowded = focus.backdrop != nullptr && focus.backdrop->has_props();
   const bool plain = !voter.grouped && !voter.sender.on_trial;
   const auto settle = [&](Slot slot, Look& look) {
     const Track& track = onlooker.forecast.tracks[slot];
-    return plain ? set_hearsay_apart(track, track.tally.ballot, look) : mend_ballot(onlooker, slot, look);
+    look.remote = crowded && focus.sampled &&
+                  norm(look.reference.position - view.standpoint) > focus.backdrop->audience_m(slot, true);
+    return plain ? set_hearsay_apart(track, track.tally.ballot, look)
+                 : mend_ballot(onlooker, tracker.voters(), slot, look);
   };
 
   // The other tracks are fetched a few at a time, while the claims are looked at.
@@ -262,6 +324,8 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
            track.restored | (track.seen_by_two > now - kWitnessedGoneAfter) | matches.was_listed(slot);
   });
 
+  scenery_.clear();
+  if (crowded) set_scenery_apart(tracker, view, focus);
   unlisted_ = {end, slots_.size()};
   for (const Slot slot : slots_) {
     Look& look = *end++;
@@ -276,6 +340,7 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
     look.was_own_body = matches.was_listed(slot) && matches.last_vote(slot)->claim.own_body;
   }
   trust::LookList looks(room_.data(), end - room_.data());
+  looks.scenery = scenery_;
   match_bodies(looks, view.standpoint);
   return looks;
 }

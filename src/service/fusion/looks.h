@@ -1,9 +1,10 @@
 // Sets a located view beside what the other vehicles say, track by track, in the judge's terms.
 #pragma once
 
+#include "fusion/backdrop.h"
 #include "fusion/denials.h"
 #include "tracker/tracker.h"
-#include "trust/look.h"
+#include "trust/pair.h"
 
 namespace harborline::fusion {
 
@@ -13,16 +14,32 @@ inline trust::Figure figure_of(const tracker::Claim& claim) {
           claim.has_height};
 }
 
+// The look of a vehicle that has never listed the track.
+trust::Look look_from_afar(const tracker::Tracker& tracker, tracker::Slot slot, Instant now);
+
+// What decides which of a crowd are scenery for one report.
+struct Focus {
+  const Backdrop* backdrop = nullptr;
+  bool sampled = false;
+  std::span<const trust::Pair> pairs;
+  float elapsed_s = 0;  // Since those were placed.
+};
+
 class Looks {
  public:
   // Votes on a claim outside `area` may not have come here, so it gets a look only if another region has
   // denied it. Valid until the next call.
   trust::LookList fill(tracker::Tracker& tracker, const tracker::View& view, const Area& area,
-                       const Denials& denials, Instant now);
+                       const Denials& denials, Instant now, const Focus& focus = {});
   // The votes that the judge has written into the looks.
   void list_misses(std::vector<tracker::Miss>& out) const;
 
  private:
+  void set_scenery_apart(const tracker::Tracker& tracker, const tracker::View& view, const Focus& focus);
+
+  std::vector<trust::Scenery> scenery_;
+  std::vector<float> x_, y_;
+  std::vector<Mask> in_focus_;
   std::vector<trust::Look> room_;  // It never shrinks, which saves clearing each look.
   std::span<trust::Look> unlisted_;
   std::vector<tracker::Slot> slots_;  // Of those.

@@ -74,6 +74,12 @@ void update_trust(float agreed_s, Method method, Dossier& dossier) {
 
 }  // namespace
 
+bool is_due_a_sample(const Dossier& dossier, float more_s) {
+  const bool newcomer = dossier.broad.agreed + dossier.broad.disagreed < kNewcomerReports;
+  return !dossier.bearings.lost() &&
+         dossier.unsampled_s + more_s >= (newcomer ? kNewcomerSampleS : kSampleEveryS) - 0.01F;
+}
+
 Judge::Judge(const City& city, const SensorModel& model, std::unique_ptr<Observer> observer)
     : model_(model), observer_(std::move(observer)), finder_(city, observer_.get()) {}
 
@@ -97,9 +103,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     hold_flags_by_rule(sender.vehicle, examination.elapsed_s, model_.hold_all_flags, dossier, verdict.events);
     limit_creep(examination.moved_s, dossier.pairs);
     dossier.unsampled_s += scales.step_s;
-    const bool newcomer = dossier.broad.agreed + dossier.broad.disagreed < kNewcomerReports;
-    const bool sampled = !examination.in_doubt && !dossier.bearings.lost() &&
-                         dossier.unsampled_s >= (newcomer ? kNewcomerSampleS : kSampleEveryS) - 0.01F;
+    const bool sampled = !examination.in_doubt && is_due_a_sample(dossier);
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
     update_bearings(examination, findings.against, scales, dossier);

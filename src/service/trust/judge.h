@@ -25,6 +25,9 @@ struct Verdict {
   sight::Reach reach;  // What the vehicle was taken to answer for.
 };
 
+// Whether the vehicle's views are due to be tallied, once it has reported for so much longer.
+bool is_due_a_sample(const Dossier& dossier, float more_s = 0);
+
 using ObserverMaker = std::function<std::unique_ptr<Observer>()>;
 
 // Both tiers of trust, for the vehicles that one region holds. All that it knows of a vehicle is in the

@@ -189,4 +189,13 @@ Occluder likeliest_box(const Examination& examination, const Look& look) {
           holds_sensor && matter == Matter::kVehicle && look.others.seen > 0};
 }
 
+bool make_prop(const Look& look, Prop& prop) {
+  static const Identity kSender;
+  static const Report kReport;
+  const Examination afar{kSender, kReport, look.reference.position + Vec2{kLookRangeM, 0}};
+  prop = {likeliest_box(afar, look).box, largest_box(afar, look, kVanHeightM[1]), look};
+  prop.likeliest.axis = look.likeliest().axis;
+  return prop.likeliest.size.length < kLongestCarM && (!prop.largest || look.reference.axis != Vec2{});
+}
+
 }  // namespace harborline::trust

@@ -22,4 +22,7 @@ float van_height_m(const Rates& learnt);
 // vehicle must not write its own excuse.
 std::optional<sight::Box> largest_box(const Examination& examination, const Look& look, float van_m);
 
+// False if its shadow depends on who looks, or may be that of a long vehicle.
+bool make_prop(const Look& look, Prop& prop);
+
 }  // namespace harborline::trust

@@ -85,10 +85,6 @@ bool is_its_own_word(const Look& look) {
   return lists(look) && look.others.seen == 0 && look.since_seconded_s > kSecondedS;
 }
 
-bool is_settled(const Look& look) {
-  return look.others.seen - look.others.missed - look.yet_to_speak >= kManyWitnesses;
-}
-
 // A vote on what many see changes nothing, so such a view is worked out only where it may be evidence.
 bool matters(const Look& missed, bool near_a_pair) {
   const bool lingers = (missed.age_s < kVotedOnForS) | missed.awaited | (missed.reporters > 0);
@@ -142,6 +138,14 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
     }
     const std::size_t first = shadows_.add(box);
     boxes_.push_back({first, largest ? shadows_.add(*largest) : first});
+  }
+  const Vec2 road = examination.ahead != Vec2{} ? examination.ahead : Vec2{1, 0};
+  for (const auto& [position, prop] : examination.looks.scenery) {
+    const auto add = [&, centre = position - examination.position](const sight::Box& box) {
+      shadows_.add({centre, box.axis != Vec2{} ? box.axis : road, box.size, box.slack_m, box.matter});
+    };
+    add(prop->likeliest);
+    if (prop->largest) add(*prop->largest);
   }
   StandingWalls unkept;
   StandingWalls& walls = examination.walls != nullptr ? *examination.walls : unkept;
@@ -232,9 +236,15 @@ void Survey::choose_looks(const Examination& examination, bool sampling, const D
     const bool sure = look.others.sure >= 2;
     beyond_the_list += in_range & missed & sure & (range_m > reach_.listed_m);
     chosen_[count] = index;
-    count += in_range & ((sampling & sure) | (missed & matters(look, near_a_pair_[index] != 0)));
+    count +=
+        in_range & ((sampling & sure & !look.remote) | (missed & matters(look, near_a_pair_[index] != 0)));
   }
   chosen_.resize(count);
+  for (const auto& [position, prop] : looks.scenery) {
+    const float range_m = norm(position - examination.position);
+    beyond_the_list += (range_m <= most_m) & (prop->look.others.sure >= 2) & (range_m > reach_.listed_m);
+    if (beyond_the_list > reach_.room) break;
+  }
   // A sensor that lacks much of what lies beyond its list may never have seen so far.
   const int listed = static_cast<int>(listed_.size());
   const bool uncut = reach_.room > 0 && beyond_the_list <= std::min(reach_.room, listed / 2);
@@ -261,7 +271,7 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
                       const Rates& rates, bool sampling, std::span<const Pair> pairs) {
   Look& look = examination.looks[index];
   const bool missed = look.listing == Listing::kNone;
-  const bool sampled = sampling && look.others.sure >= 2;
+  const bool sampled = sampling && look.others.sure >= 2 && !look.remote;
   // A box on the sensor that excuses nothing may still be in the way, so this vehicle refutes nothing.
   if (missed && !holders_.empty() && !is_witnessed(look.others)) return;
   // No make is bound to list clutter. But what has no size either may be a car that this vehicle has

@@ -27,6 +27,10 @@ inline bool is_refuted(const Ballot& others) {
          (others.missed_weight >= kMajority * (others.seen_weight + others.missed_weight));
 }
 
+inline bool is_settled(const Look& look) {
+  return look.others.seen - look.others.missed - look.yet_to_speak >= kManyWitnesses;
+}
+
 // Of the two surest misses together. There must be a miss.
 inline float two_surest_nats(const Ballot& others) {
   return std::max(others.surest_nats, 2 * others.miss_nats / others.missed);
