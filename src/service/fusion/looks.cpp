@@ -102,7 +102,7 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   const Floats motion = onlooker.forecast.motion(slot);
   const float since_s = in_seconds(onlooker.instant - track.seen);
   look.object = track.id;
-  look.accounts = onlooker.tracker.accounts().of(slot, track);
+  look.slot = slot;
   look.before = listed_before ? trust::Before::kListed : onlooker.unlisted;
   look.reference.position = low_of(motion);
   look.reference.velocity = high_of(motion);
@@ -282,6 +282,8 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
   room_.resize(std::max(room_.size(), view.claims.size() + slots_.size()));
   Look* end = room_.data();
   const bool crowded = focus.backdrop != nullptr && focus.backdrop->has_props();
+  scenery_.clear();
+  if (crowded) set_scenery_apart(tracker, view, focus);
   const bool plain = !voter.grouped && !voter.sender.on_trial;
   const auto settle = [&](Slot slot, Look& look) {
     const Track& track = onlooker.forecast.tracks[slot];
@@ -324,8 +326,6 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
            track.restored | (track.seen_by_two > now - kWitnessedGoneAfter) | matches.was_listed(slot);
   });
 
-  scenery_.clear();
-  if (crowded) set_scenery_apart(tracker, view, focus);
   unlisted_ = {end, slots_.size()};
   for (const Slot slot : slots_) {
     Look& look = *end++;
@@ -341,6 +341,9 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
   }
   trust::LookList looks(room_.data(), end - room_.data());
   looks.scenery = scenery_;
+  looks.accounts = [&tracker](const Look& look) {
+    return tracker.accounts().of(look.slot, tracker.tracks()[look.slot]);
+  };
   match_bodies(looks, view.standpoint);
   return looks;
 }

@@ -31,20 +31,22 @@ bool is_independent(const Voter& voter, const tracker::Sender& of) {
 }
 
 const Vote* vote_on(Slot slot, const Voter& voter, const tracker::Tracks& tracks) {
-  const auto is_on_it = [&](const Vote& vote) {
-    return vote.slot == slot && tracks.holds(slot, vote.generation);
+  const auto wanted = std::bit_cast<std::uint32_t>(tracker::Subject{slot, tracks[slot].generation});
+  const auto is_it = [&](tracker::Subject subject) {
+    return std::bit_cast<std::uint32_t>(subject) == wanted;
   };
-  if (const auto seen = std::ranges::find_if(voter.sightings, is_on_it); seen != voter.sightings.end())
-    return &*seen;
-  const auto missed = std::ranges::find_if(voter.misses, is_on_it);
-  return missed != voter.misses.end() ? &*missed : nullptr;
+  const std::size_t index =
+      std::find_if(voter.subjects.begin(), voter.subjects.end(), is_it) - voter.subjects.begin();
+  if (index == voter.subjects.size()) return nullptr;
+  return index < voter.sightings.size() ? &voter.sightings[index]
+                                        : &voter.misses[index - voter.sightings.size()];
 }
 
 }  // namespace
 
 std::vector<trust::Lister> listers_of(const Tracker& tracker, const trust::Look& look, Instant instant) {
   const tracker::Tracks& tracks = tracker.tracks();
-  const Slot slot = tracks.find(look.object);
+  const Slot slot = look.slot;
   std::vector<trust::Lister> listers;
   for (const Voter* voter : others_within(kTrackingMarginM, look.reference.position, tracker)) {
     const Vote* vote = vote_on(slot, *voter, tracks);
@@ -84,7 +86,7 @@ std::vector<trust::Layout> layouts_near(const Tracker& tracker, const tracker::V
 }
 
 trust::Regard regard_of(Tracker& tracker, const tracker::View& view, const trust::Look& look, Instant now) {
-  const tracker::Track& track = tracker.tracks()[tracker.tracks().find(look.object)];
+  const tracker::Track& track = tracker.tracks()[look.slot];
   if (!track.is_occupied_by_another(view.sender.vehicle, now)) return trust::Regard::kNone;
   const auto body = std::ranges::find_if(view.claims, &tracker::Claim::own_body);
   const Voter* other = tracker.voters().find(track.occupant);
@@ -96,7 +98,7 @@ trust::Regard regard_of(Tracker& tracker, const tracker::View& view, const trust
 }
 
 std::vector<Testimony> testimonies(const Tracker& tracker, const trust::Look& look, FlagKind kind) {
-  const Slot slot = tracker.tracks().find(look.object);
+  const Slot slot = look.slot;
   std::vector<Testimony> all;
   std::ptrdiff_t against = 0;
   for (const Voter* voter : others_within(kFarthestWitnessM, look.reference.position, tracker)) {

@@ -403,7 +403,7 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
     if (strength <= kDrift) return;
     strongest = std::max(strongest, strength);
     if (survey_.decks().may_be_stacked(examination, listed, look)) return;
-    const int margin = margin_against(examination.sender, lie, look, listed);
+    const int margin = margin_against(examination, lie, look, listed);
     Finding& finding = findings_.against.emplace_back(finding_on(look, lie, {strength}));
     finding.margin = margin;
     finding.sudden = jumped && lie == Lie::kMoved && strength >= kWeakestJump;

@@ -71,15 +71,15 @@ struct Look {
   ObjectId object{};
   Listing listing{};
   Before before{};
+  std::uint16_t slot = 0;  // Of its track.
   Ballot others;
   // From the others' sightings. Where they have none, it is the track as it stands. Of an object that two
   // witnesses see, it has only what two of them give.
   Figure reference;
   Hearsay hearsay;
-  std::span<const Account> accounts;  // Of all its witnesses, at the end of the last round.
-  float sigma_m = 0;                  // Of the reference's position, on each axis.
-  float age_s = 0;                    // Since any vehicle listed it.
-  float tracked_s = 0;                // Since its track began, up to 25 s.
+  float sigma_m = 0;     // Of the reference's position, on each axis.
+  float age_s = 0;       // Since any vehicle listed it.
+  float tracked_s = 0;   // Since its track began, up to 25 s.
   float examined_s = 0;  // Since two witnesses first saw it, or missed it in a good view, likewise.
   bool awaited =
       false;  // Its sender has fallen silent, and its next report will be judged by the votes on it.
@@ -135,10 +135,11 @@ inline bool lists(const Look& look) {
 }
 
 // An object in a crowd, as it was at the end of the last round.
-struct Prop {
+struct alignas(64) Prop {
   sight::Box likeliest;  // With no axis, it lies along each vehicle's own road.
-  std::optional<sight::Box> largest;
+  bool has_largest = false;
   Look look;
+  sight::Box largest;
 };
 
 // What many nearer witnesses answer for, and this report says nothing of. It still casts its shadow.
@@ -203,6 +204,10 @@ class LookList : public std::span<Look> {
   void note(const Look& look);
 
   std::span<const Scenery> scenery;
+  // Of all of an object's witnesses, at the end of the last round.
+  std::function<std::span<const Account>(const Look&)> accounts = [](const Look& /*look*/) {
+    return std::span<const Account>{};
+  };
 
  private:
   absl::FixedArray<Block, 10> blocks_;

@@ -159,6 +159,13 @@ class Targets {
   Raster everything_, vehicles_;
 };
 
+// An object on which an anchor is being tried.
+struct Trial {
+  std::uint32_t code;
+  std::uint16_t object;
+  std::int16_t spare;  // So many more probes may find nothing.
+};
+
 struct Candidate {
   Move move;
   float closeness;  // Of the probes together.
@@ -222,19 +229,28 @@ class Search {
     const int count = static_cast<int>(probes.size());
     const int needed = std::max(count - count * 2 / 5, static_cast<int>(std::ceil(least)));
     const float most_m = effort_.thorough && turn.x == 0 ? kLookRangeM : kUsualShiftM;
-    for (const Sighting& anchor : first(kAnchors)) {
-      absl::InlinedVector<std::pair<const Raster*, std::uint32_t>, kProbes> offsets;
-      for (const Sighting& probe : probes)
-        offsets.emplace_back(&targets_.raster_for(*probe.look),
-                             Raster::code_of(turned(probe.place - anchor.place, turn)));
-      for (const Targets::Hit& object : targets_.all()) {
-        const Move move{object.place - turned(anchor.place, turn), turn};
-        if (norm_squared(move.shift) > square(most_m)) continue;
-        int laid = 0;
-        for (const auto& [raster, offset] : offsets)
-          laid += raster->at(Raster::code_of(object.place) + offset);
-        if (laid >= needed) consider(move, count - needed, least);
+    // Of so many anchors, one at least is laid on its object.
+    for (const Sighting& anchor : first(std::min<std::size_t>(kAnchors, count - needed + 1))) {
+      const Vec2 from = turned(anchor.place, turn);
+      // With no branches, since no processor could predict which are left after each probe.
+      Trial* end = trials_.data();
+      for (std::uint16_t index = 0; const Targets::Hit& object : targets_.all()) {
+        *end = {Raster::code_of(object.place), index++, static_cast<std::int16_t>(count - needed)};
+        end += norm_squared(object.place - from) <= square(most_m);
       }
+      for (const Sighting& probe : probes) {
+        if (&probe == &anchor) continue;
+        const Raster& raster = targets_.raster_for(*probe.look);
+        const std::uint32_t offset = Raster::code_of(turned(probe.place - anchor.place, turn));
+        for (const auto [code, object, spare] :
+             std::span(trials_.data(), std::exchange(end, trials_.data()))) {
+          const int left = spare - 1 + raster.at(code + offset);
+          *end = {code, object, static_cast<std::int16_t>(left)};
+          end += left >= 0;
+        }
+      }
+      for (const Trial& trial : std::span(trials_.data(), end))
+        consider({targets_.all()[trial.object].place - from, turn}, count - needed, least);
     }
   }
 
@@ -360,6 +376,7 @@ class Search {
   bool among_decks_;
   absl::InlinedVector<Sighting, 2 * kMostSightings> sightings_;  // Nearest first.
   float owned_m_ = 0;  // The error of position that the report owns to.
+  absl::FixedArray<Trial, 1024> trials_{targets_.all().size()};
   std::vector<Candidate> candidates_;
   absl::InlinedVector<Move, kMostFitted> fitted_;
   Move best_;

@@ -193,9 +193,10 @@ bool make_prop(const Look& look, Prop& prop) {
   static const Identity kSender;
   static const Report kReport;
   const Examination afar{kSender, kReport, look.reference.position + Vec2{kLookRangeM, 0}};
-  prop = {likeliest_box(afar, look).box, largest_box(afar, look, kVanHeightM[1]), look};
+  const std::optional<sight::Box> largest = largest_box(afar, look, kVanHeightM[1]);
+  prop = {likeliest_box(afar, look).box, largest.has_value(), look, largest.value_or(sight::Box{})};
   prop.likeliest.axis = look.likeliest().axis;
-  return prop.likeliest.size.length < kLongestCarM && (!prop.largest || look.reference.axis != Vec2{});
+  return prop.likeliest.size.length < kLongestCarM && (!largest || look.reference.axis != Vec2{});
 }
 
 }  // namespace harborline::trust

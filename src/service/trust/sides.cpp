@@ -29,21 +29,23 @@ std::optional<float> departure(Lie lie, const Figure& figure, const Look& look) 
   }
 }
 
-auto lists_too(const Look& look) {
-  return [&](const Account& witness) { return contains(look.accounts, witness.group, &Account::group); };
+auto is_among(std::span<const Account> accounts) {
+  return [=](const Account& witness) { return contains(accounts, witness.group, &Account::group); };
 }
 
 // The witnesses of `listed` that don't list `look` as well.
-int seconders(const Look& listed, const Look& look) {
-  return std::max<int>(listed.others.seen - std::ranges::count_if(listed.accounts, lists_too(look)), 0);
+int seconders(const LookList& looks, const Look& listed, const Look& look) {
+  return std::max<int>(
+      listed.others.seen - std::ranges::count_if(looks.accounts(listed), is_among(looks.accounts(look))), 0);
 }
 
 }  // namespace
 
-int margin_against(const Identity& sender, Lie lie, const Look& look, const Look& listed) {
+int margin_against(const Examination& examination, Lie lie, const Look& look, const Look& listed) {
+  const Identity& sender = examination.sender;
   const float upholding = kUpholdingShare * departure(lie, listed.claim, look).value_or(0);
-  int margin = look.others.seen - 1 - (&listed == &look ? 0 : seconders(listed, look));
-  for (const Account& account : look.accounts) {
+  int margin = look.others.seen - 1 - (&listed == &look ? 0 : seconders(examination.looks, listed, look));
+  for (const Account& account : examination.looks.accounts(look)) {
     if (account.group == sender.group || (account.on_trial && !sender.on_trial)) continue;
     const Figure figure{look.reference.position + account.offset,
                         account.velocity,
@@ -66,7 +68,7 @@ int margin_against_miss(const LookList& looks, const Look& missed) {
   for (const Look& look : looks.near(missed.reference.position, kFarthestMoveM)) {
     if (look.listing == Listing::kListed && look.others.seen > allies &&
         family_of(look.reference) == family_of(missed.reference) &&
-        std::ranges::none_of(look.accounts, lists_too(missed)))
+        std::ranges::none_of(looks.accounts(look), is_among(looks.accounts(missed))))
       allies = look.others.seen;
   }
   return missed.others.seen - allies - 1;

@@ -9,7 +9,7 @@ namespace harborline::trust {
 // By how many heads the witnesses that bear out the reference of `look` outnumber the vehicle and all the
 // others who give that field. The sighting is that of `listed`. Only a margin above zero is a strict
 // majority.
-int margin_against(const Identity& sender, Lie lie, const Look& look, const Look& listed);
+int margin_against(const Examination& examination, Lie lie, const Look& look, const Look& listed);
 
 // The same for the witnesses of an object that the vehicle misses, against it and all that miss the object
 // too or put it where the vehicle does.

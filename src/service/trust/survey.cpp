@@ -145,7 +145,7 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
       shadows_.add({centre, box.axis != Vec2{} ? box.axis : road, box.size, box.slack_m, box.matter});
     };
     add(prop->likeliest);
-    if (prop->largest) add(*prop->largest);
+    if (prop->has_largest) add(prop->largest);
   }
   StandingWalls unkept;
   StandingWalls& walls = examination.walls != nullptr ? *examination.walls : unkept;
