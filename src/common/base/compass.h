@@ -6,6 +6,7 @@
 #include <cstdint>
 
 #include "base/geometry.h"
+#include "base/masks.h"
 
 namespace harborline {
 
@@ -42,8 +43,8 @@ inline float turns_of(float east, float north) {
   const float ahead = std::abs(north);
   const float ratio = std::min(across, ahead) / (std::max(across, ahead) + 1e-12F);
   const float octant = ratio * (0.125F + (1 - ratio) * (0.03895F + 0.01055F * ratio));
-  const float quadrant = across > ahead ? 0.25F - octant : octant;
-  return std::copysign(north < 0 ? 0.5F - quadrant : quadrant, east);
+  const float quadrant = choose(mask_if(across > ahead), 0.25F - octant, octant);
+  return std::copysign(choose(mask_if(north < 0), 0.5F - quadrant, quadrant), east);
 }
 
 inline Heading heading_from_turns(float turns) {

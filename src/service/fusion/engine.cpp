@@ -84,12 +84,15 @@ void Engine::date(Arrival& arrival, const trust::Dossier& dossier, Now now) {
 Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier,
                         Instant now) {
   const VehicleId vehicle = arrival.sender.vehicle;
+  hint(dossier);
   Held& held = held_[vehicle];
   Source& source = sources_[vehicle];
   const float elapsed_s = source.count(arrival, dossier, now);
   held.measured = arrival.measured;
   held.standing.expect();
   held.walls.expect();
+  hint_items(dossier.pairs);
+  judge_.expect(arrival.sender);
   area_.expect();
 
   tracker::View& view = last_view_;

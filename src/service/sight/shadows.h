@@ -89,9 +89,13 @@ class Shadows {
   void stand(float sensor_height_m);
   // Boxes are numbered from zero as they are added.
   std::size_t add(const Box& box) {
-    const std::size_t lane = count_ % kLanes;
-    if (count_ == blocks_.size() * kLanes) blocks_.emplace_back();
-    Block& block = blocks_[count_ / kLanes];
+    if (blocks_.begin() + count_ / kLanes == blocks_.end()) blocks_.emplace_back();
+    set(count_, box);
+    return count_++;
+  }
+  void set(std::size_t number, const Box& box) {
+    const std::size_t lane = number % kLanes;
+    Block& block = blocks_[number / kLanes];
     block.x[lane] = box.centre.x;
     block.y[lane] = box.centre.y;
     block.axis_x[lane] = box.axis.x;
@@ -101,7 +105,6 @@ class Shadows {
     block.height_m[lane] = box.size.height;
     block.slack_m[lane] = box.slack_m;
     block.matter[lane] = static_cast<std::int32_t>(box.matter);
-    return count_++;
   }
   // The box casts no shadow.
   void remove_matter(std::size_t box) { blocks_[box / kLanes].matter[box % kLanes] = 0; }

@@ -1,5 +1,7 @@
 #include "trust/census.h"
 
+#include "base/prefetch.h"
+
 namespace harborline::trust {
 namespace {
 
@@ -95,6 +97,11 @@ void Census::Make::count() {
 const Census::Count& Census::Make::without(GroupId group) const {
   const auto voice = groups.find(group);
   return voice == groups.end() ? all : voice->second.others;
+}
+
+void Census::expect(const Identity& sender) const {
+  if (const auto make = makes_.find(sender.make); make != makes_.end())
+    hint(make->second.without(sender.group));
 }
 
 Rates Census::rates_for(const Identity& sender, const MakeModel& model, Dossier& dossier) const {

@@ -17,6 +17,7 @@ class Census {
   // open stay as they were last noted.
   void note(const Identity& sender, const Tallies& tallies, bool awaits_verdict = false);
   void end_round();
+  void expect(const Identity& sender) const;
 
   // The rates to judge the vehicle by, never below its model's. Its own group has no voice in them. Its
   // dossier remembers them for emptier streets.

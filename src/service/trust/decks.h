@@ -15,13 +15,14 @@ class Decks {
   Decks() = default;
   Decks(const LevelIndex& map, const Examination& examination);
 
+  bool are_near() const { return map_ != nullptr; }
   Levels own() const { return own_; }
   // Whether the object is surely on the vehicle's own surface, so that it can be missed or denied.
   bool shares_a_level(const Examination& examination, const Look& look) const {
     return map_ == nullptr || is_on_its_surface(examination, look);
   }
-  // Whether it is surely above or below, so that it hides nothing.
-  bool is_out_of_the_way(const Look& look) const { return map_ != nullptr && is_elsewhere(look.likeliest()); }
+  // Whether it is surely above or below, so that it hides nothing. Decks must be near.
+  bool is_elsewhere(const Figure& figure) const;
   // Whether the sighting of `listed` and the reference of `look` may be of two objects, one above the other.
   bool may_be_stacked(const Examination& examination, const Look& listed, const Look& look) const;
 
@@ -30,7 +31,6 @@ class Decks {
   Levels levels_of(const Figure& figure) const;
   bool is_on_its_surface(const Examination& examination, const Look& look) const;
   bool keeps_company(const Examination& examination, const Lister& lister) const;
-  bool is_elsewhere(const Figure& figure) const;
 
   const LevelIndex* map_ = nullptr;  // Only where a way off the ground is near.
   Standpoint standpoint_;

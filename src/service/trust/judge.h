@@ -37,6 +37,8 @@ class Judge {
   // The city and the model must outlive it. With an observer, it blames nobody.
   Judge(const City& city, const SensorModel& model, std::unique_ptr<Observer> observer = nullptr);
 
+  // Starts to fetch what judging the vehicle will read.
+  void expect(const Identity& sender) const { census_.expect(sender); }
   // Fills in the looks' votes, and updates the dossier and its version, but not its alignment or time.
   Verdict judge(const Examination& examination, Dossier& dossier);
   // Call it about every 100 ms.

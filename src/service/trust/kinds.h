@@ -13,9 +13,20 @@ template <class T>
 using ByFamily = std::array<T, kFamilyCount>;
 
 // An object of unknown class goes by its length. A short one is clutter, which no make is bound to list.
-constexpr std::optional<Family> family_of(ObjectClass kind, float length_m) {
-  const ObjectClass apparent = apparent_class(kind, length_m);
-  return apparent == ObjectClass::kUnknown ? std::nullopt : std::optional(harborline::family_of(apparent));
+inline std::optional<Family> family_of(ObjectClass kind, float length_m) {
+  // A table, since every rule asks this of every look, and no processor could predict the answer.
+  static constexpr auto kByLength = [] {
+    std::array<std::array<std::optional<Family>, 4>, kObjectClassCount> families{};
+    for (std::size_t named = 0; named < kObjectClassCount; ++named) {
+      for (std::size_t step = 0; const float least_m : {0.0F, kShortestCarM, kLongestCarM}) {
+        const ObjectClass apparent = apparent_class(static_cast<ObjectClass>(named), least_m);
+        families[named][step++] =
+            apparent == ObjectClass::kUnknown ? std::nullopt : std::optional(harborline::family_of(apparent));
+      }
+    }
+    return families;
+  }();
+  return kByLength[raw(kind)][(length_m >= kShortestCarM) + (length_m >= kLongestCarM)];
 }
 
 // These numbers are stored.

@@ -401,7 +401,9 @@ Fit fit_of(std::span<const Look> looks) {
   absl::InlinedVector<const Figure*, kMostSightings> lone;
   for (const Look& look : looks) {
     if (!claims(look)) continue;
-    fit.close += look.others.seen >= 2 && norm_squared(error_of(look.claim, look)) < square(kCloseM) ? 1 : 0;
+    const auto is_close = [](Vec2 error) { return norm_squared(error) < square(kCloseM); };
+    fit.close += (look.others.seen >= 2) & (is_close(look.claim.position - look.reference.position) ||
+                                            is_close(error_of(look.claim, look)));
     // What it has kept listing since another witness saw it too has not gone astray.
     if (look.others.seen == 0 && (look.before != Before::kListed || look.since_seconded_s > kStillSeenS))
       lone.push_back(&look.claim);

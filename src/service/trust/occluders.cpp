@@ -2,6 +2,7 @@
 
 #include "base/lanes.h"
 #include "base/ramp.h"
+#include "base/vectorised.h"
 #include "trust/survey.h"
 
 namespace harborline::trust {
@@ -158,6 +159,30 @@ std::optional<sight::Box> largest_box(const Examination& examination, const Look
     return sight::Box{centre, axis, {length_m, size.width, size.height}, 0, matter};
   }
   return screen_for(centre, size, is_small(family) ? matter : Matter::kSweep, examination);
+}
+
+HARBORLINE_VECTORISED void add_plain_boxes(const Examination& examination, sight::Shadows& shadows,
+                                           std::vector<std::uint32_t>& rest) {
+  rest.resize(examination.looks.size());
+  std::uint32_t* end = rest.data();
+  const Vec2 sensor = examination.position;
+  for (const Look& look : examination.looks) {
+    const auto& [position, velocity, agreed_axis, size, kind, has_velocity, has_height] = look.reference;
+    const Vec2 axis = agreed_axis + look.hearsay.axis;  // One of them is zero.
+    const Vec2 centre = position - sensor;
+    const bool small = is_small(harborline::family_of(kind));
+    const bool agreed = (look.others.seen >= 2) & (look.others.sized >= 2) & !is_refuted(look.others) &
+                        (kind != ObjectClass::kUnknown) & (look.hearsay.kind == ObjectClass::kUnknown) &
+                        (look.listing != Listing::kOwnBody);
+    const bool whole = (std::min(size.length, size.width) > 0) & !is_too_low(size, kind) &
+                       (norm_squared(axis) > 0) &
+                       ((size.length < kShortestCarM) | (has_height & (norm_squared(agreed_axis) > 0)));
+    const bool clear = (std::abs(cross(centre, axis)) >= size.width / 2 + kOverlapM) |
+                       (std::abs(dot(centre, axis)) > size.length / 2 + kOwnHalfLengthM + 1);
+    *end = shadows.add({centre, axis, size, 0, small ? Matter::kPerson : Matter::kVehicle});
+    end += !(agreed & whole & clear);
+  }
+  rest.resize(end - rest.data());
 }
 
 Occluder likeliest_box(const Examination& examination, const Look& look) {

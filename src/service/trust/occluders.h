@@ -12,6 +12,11 @@ struct Occluder {
   bool holds_sensor = false;  // And is a vehicle that a witness sees.
 };
 
+// Adds the likeliest box of each look, in order, if two witnesses agree on all of it and it is clear of the
+// sensor. Lists the rest, whose boxes must be set one by one.
+void add_plain_boxes(const Examination& examination, sight::Shadows& shadows,
+                     std::vector<std::uint32_t>& rest);
+
 Occluder likeliest_box(const Examination& examination, const Look& look);
 
 // How high a car may be whose height no two witnesses give, for a make with these learnt rates.

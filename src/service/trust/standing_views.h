@@ -44,11 +44,11 @@ class StandingViews {
   // Drops those that have stood for long enough. It comes before the other calls for each report.
   void age(float by_s) {
     first_ = {};
-    std::uint16_t kept = 0;
-    for (StandingView view : views_) {
-      view.left_s -= by_s;
-      views_[kept] = view;
-      kept += view.left_s > 0 ? 1 : 0;
+    std::size_t kept = 0;
+    for (const StandingView& view : views_) {
+      const float left_s = view.left_s - by_s;
+      (views_[kept] = view).left_s = left_s;
+      kept += left_s > 0;
     }
     views_.resize(kept);
     for (StandingView& view : views_) enter(view);

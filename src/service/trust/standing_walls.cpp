@@ -21,8 +21,8 @@ constexpr std::size_t kMostOpenings = 8;
 // From the sensor, like all below.
 bool hides(const Wall& wall, Vec2 place) {
   const Vec2 along = wall.to - wall.from;
-  return cross(place, wall.from) * cross(place, wall.to) < 0 &&
-         cross(along, wall.from) * cross(along, wall.from - place) < 0;
+  return (cross(place, wall.from) * cross(place, wall.to) < 0) &
+         (cross(along, wall.from) * cross(along, wall.from - place) < 0);
 }
 
 // Takes out what lies between two rays, and before their ends.

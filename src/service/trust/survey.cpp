@@ -1,5 +1,7 @@
 #include "trust/survey.h"
 
+#include <numeric>
+
 #include "base/ramp.h"
 #include "trust/likeness.h"
 #include "trust/occluders.h"
@@ -124,20 +126,24 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   const bool people_hide = optics_.people_hide && dossier.make_rates[kMissBehindPeople] > 0;
   const float van_m = van_height_m(dossier.make_rates);
   holders_.clear();
-  boxes_.clear();
-  for (const Look& look : examination.looks) {
+  twins_.resize(examination.looks.size());
+  std::iota(twins_.begin(), twins_.end(), 0);
+  add_plain_boxes(examination, shadows_, chosen_);
+  for (const std::uint32_t index : decks_.are_near() ? twins_ : chosen_) {
+    const Look& look = examination.looks[index];
     auto [box, holds_sensor] = likeliest_box(examination, look);
-    if (holds_sensor) holders_.push_back(boxes_.size());
+    if (holds_sensor) holders_.push_back(index);
     std::optional<sight::Box> largest;
-    if (decks_.is_out_of_the_way(look) || is_impossible(look, body) || is_new_clutter(look)) {
+    if ((decks_.are_near() && decks_.is_elsewhere(look.likeliest())) || is_impossible(look, body) ||
+        is_new_clutter(look)) {
       box.matter = sight::Matter::kNone;
     } else if (people_hide || !is_its_own_word(look)) {
       largest = largest_box(examination, look, van_m);
     } else if (box.matter == sight::Matter::kPerson) {
       box.matter = sight::Matter::kLonePerson;
     }
-    const std::size_t first = shadows_.add(box);
-    boxes_.push_back({first, largest ? shadows_.add(*largest) : first});
+    shadows_.set(index, box);
+    if (largest) twins_[index] = shadows_.add(*largest);
   }
   const Vec2 road = examination.ahead != Vec2{} ? examination.ahead : Vec2{1, 0};
   for (const auto& [position, prop] : examination.looks.scenery) {
@@ -167,7 +173,7 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   if (inside_deg > kFieldMarginDeg ? !reach_.is_shown(offset, listed_) : blind_deg > kWidestSpannedDeg)
     return false;
   Exposure& exposure = exposure_;
-  if (!shadows_.expose(boxes_[index][0], optics_, exposure, boxes_[index][1])) {
+  if (!shadows_.expose(index, optics_, exposure, twins_[index])) {
     let_stand(examination.looks[index], family, {.hidden = true});
     return false;
   }
@@ -372,7 +378,8 @@ void Survey::vote_past_denied_boxes(const Examination& examination, const MakeMo
   for (const std::size_t index : chosen_) {
     looks[index].contested = is_doubted_box(index);
     if (!looks[index].contested) continue;
-    for (const std::size_t box : boxes_[index]) shadows_.remove_matter(box);
+    shadows_.remove_matter(index);
+    shadows_.remove_matter(twins_[index]);
   }
   for (const std::size_t index : chosen_) {
     Look& look = looks[index];

@@ -92,8 +92,8 @@ class Survey {
   std::uint32_t in_view_ = 0;
   std::vector<sight::Listed> listed_;
   StandingViews* standing_ = nullptr;
-  StandingViews unkept_;                           // For a report that comes with none.
-  std::vector<std::array<std::size_t, 2>> boxes_;  // By look: its likeliest and its largest.
+  StandingViews unkept_;              // For a report that comes with none.
+  std::vector<std::uint32_t> twins_;  // Each look's largest box. Its likeliest has its own number.
   std::vector<Miss> misses_;
   std::vector<std::uint8_t> near_a_pair_;
   std::vector<std::tuple<const Look*, Rate, bool>>
