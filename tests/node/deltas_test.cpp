@@ -1,19 +1,23 @@
-#include "node/deltas.h"
+#include "deltas/deltas.h"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
 #include "base/codec.h"
-#include "node/database.h"
+#include "deltas/rounds.h"
+#include "node/store.h"
 #include "region/keys.h"
 #include "region/region.pb.h"
 #include "schema/message.h"
+#include "tests/base/scratch_folder.h"
 #include "tracker/saved_tracks.pb.h"
 #include "trust/dossier.h"
 
 namespace harborline::node {
 namespace {
+
+using deltas::Deltas;
 
 // Rounds of twenty vehicles and two hundred tracks, with a little noise.
 class DeltasTest : public testing::Test {
@@ -138,6 +142,81 @@ TEST_F(DeltasTest, BytesThatEndTooSoonAreRefused) {
     Changes changes;
     EXPECT_THROW(Deltas().decode(ByteView(coded).first(size), replica, header, changes), Corruption) << size;
   }
+}
+
+TEST_F(DeltasTest, AnyCodedRoundComesBackExactlyFromTheStateAlone) {
+  deltas::Rounds leader;
+  int coded_rounds = 0;
+  while (round < 300) {
+    if (round == 150) leader = {};
+    Changes changes = next_round();
+    for (auto& [key, value] : changes) {
+      if (random() % 10 == 0) damage(value.value());
+      if (random() % 50 == 0) value.reset();
+    }
+    if (const Bytes coded = leader.encode(replica.state, changes); !coded.empty()) {
+      ++coded_rounds;
+      Changes read;
+      deltas::Rounds().decode(coded, replica.state, read);
+      ASSERT_EQ(encode(read), encode(changes)) << "round " << round;
+    }
+    apply_changes(changes, replica.state);
+  }
+  EXPECT_GT(coded_rounds, 280);
+}
+
+TEST_F(DeltasTest, ACodedRoundOfSteadyTrafficTakesUnderAnEighthOfItsSize) {
+  deltas::Rounds leader;
+  replica.state[deltas::kCodebookKey] = {0xFF, 1, 2};
+  while (round < 60) {
+    Changes changes = next_round();
+    const Bytes coded = leader.encode(replica.state, changes);
+    ASSERT_TRUE(round < 40 || (!coded.empty() && coded.size() < encode(changes).size() / 8)) << coded.size();
+    apply_changes(changes, replica.state);
+  }
+}
+
+class CodedStoreTest : public DeltasTest {
+ protected:
+  void commit(const Changes& changes, const Bytes& coded) {
+    store->commit({{{.header = {1}, .changes = std::make_shared<Changes>(changes), .coded = coded}}});
+  }
+  State reopened() {
+    return store.emplace(scratch.path() / "data", wire::PublicKey{}).take_replicas().at(0).state;
+  }
+
+  ScratchFolder scratch;
+  std::optional<Store> store{std::in_place, scratch.path() / "data", wire::PublicKey{}};
+  deltas::Rounds leader;
+};
+
+TEST_F(CodedStoreTest, CodedRoundsAndTheChangesBesideThemAreReadBackThroughTurnsOfTheLog) {
+  while (round < 1100) {
+    Changes changes = next_round();
+    changes.push_back({{round % 2 == 0 ? Table::kHome : Table::kFlag, random() % 9}, encode(round)});
+    const Bytes coded = leader.encode(replica.state, changes);
+    commit(changes, round % 7 == 0 ? Bytes{} : coded);
+    apply_changes(changes, replica.state);
+    ASSERT_TRUE(round % 275 != 0 || reopened() == replica.state) << "round " << round;
+  }
+}
+
+TEST_F(CodedStoreTest, AStoreKeepsTheLeadersBytesOnlyIfTheyFitItsState) {
+  const auto pass_round = [&](const Changes& uncoded) {
+    Changes changes = next_round();
+    const Bytes coded = leader.encode(replica.state, changes);
+    apply_changes(changes, replica.state);
+    changes.insert(changes.end(), uncoded.begin(), uncoded.end());
+    commit(changes, coded);
+  };
+  while (round < 10) pass_round({});
+  const Changes stray{{{Table::kDossier, 5}, Bytes{1}}};
+  pass_round(stray);
+  EXPECT_TRUE(reopened() == replica.state);
+  commit(stray, {});
+  pass_round({});
+  apply_changes(stray, replica.state);
+  EXPECT_TRUE(reopened() == replica.state);
 }
 
 }  // namespace

@@ -7,15 +7,11 @@
 #include <memory>
 
 #include "base/bytes.h"
-#include "base/error.h"
+#include "deltas/corruption.h"
 
 namespace harborline::node {
 
-// The disk works, but what it holds is not what was written.
-class Corruption : public Error {
- public:
-  using Error::Error;
-};
+using deltas::Corruption;
 
 class Database {
  public:

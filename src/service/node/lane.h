@@ -79,6 +79,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   void pass_on(const MessageLabel& label, ByteView message, host::Delivery delivery);
 
   void send_datagrams(const Endpoint& to, ByteView datagrams) override;
+  void flush_datagrams() override { socket_.flush(); }
   void send_message(NodeId to, RegionId region, ByteView message, host::Delivery delivery) override;
   void send_reply(host::SessionId session, ByteView reply, host::Delivery delivery) override;
   void write(replica::DiskWrite write) override;

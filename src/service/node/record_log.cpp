@@ -78,22 +78,24 @@ RecordLog::RecordLog(const std::filesystem::path& folder, Format format) : Recor
     file_bytes_.at(file) = newest.entry.file_bytes(file);  // A crash may have left holes beyond that.
   }
   first_in_file_ = oldest_needed_ = newest.entry.oldest_needed();
+  std::map<std::uint32_t, deltas::Rounds> rounds;
   for (next_serial_ = oldest_needed_; next_serial_ <= newest.entry.serial(); ++next_serial_) {
     const auto next = found.find(next_serial_);
     if (next == found.end()) throw Corruption("entry {} of its log is damaged", next_serial_);
     if (next_serial_ == oldest_needed_) file_ = next->second.file;
     if (next->second.file != file_) turn();
-    for (const pb::LogWrite& write : next->second.entry.writes()) replay(write);
+    for (const pb::LogWrite& write : next->second.entry.writes()) replay(write, rounds[write.region()]);
   }
   end_ = newest.end;
 }
 
-void RecordLog::replay(const pb::LogWrite& write) {
-  Deltas* deltas = (write.is_of_last_turn() ? last_deltas_ : deltas_).get();
+void RecordLog::replay(const pb::LogWrite& write, deltas::Rounds& rounds) {
+  deltas::Deltas* deltas = (write.is_of_last_turn() ? last_deltas_ : deltas_).get();
   if (deltas == nullptr) return;
   Bytes header;
   Changes changes;
   deltas->decode(schema::bytes_in(write.deltas()), base_of(write), header, changes);
+  if (!write.round().empty()) rounds.decode(schema::bytes_in(write.round()), base_of(write).state, changes);
   apply(write, header, changes);
 }
 
@@ -104,6 +106,9 @@ void RecordLog::append(std::span<const replica::DiskWrite> writes) {
     const Changes& changes = write.changes ? *write.changes : none;
     pb::LogWrite& logged = *entry.add_writes();
     logged.set_wipe(write.wipe);
+    logged.set_region(raw(write.region));
+    if (deltas::fits(write.coded, base_of(logged).state))
+      logged.set_round(write.coded.data(), write.coded.size());
     encode(write.region, write.header, changes, logged);
     apply(logged, write.header, changes);
   }
@@ -121,7 +126,8 @@ void RecordLog::append(std::span<const replica::DiskWrite> writes) {
 void RecordLog::encode(RegionId region, ByteView header, const Changes& changes, pb::LogWrite& out) {
   out.set_region(raw(region));
   out.set_is_of_last_turn(!out.wipe() && to_copy_.contains(region));
-  const Bytes bytes = (out.is_of_last_turn() ? last_deltas_ : deltas_)->encode(base_of(out), header, changes);
+  const Bytes bytes = (out.is_of_last_turn() ? last_deltas_ : deltas_)
+                          ->encode(base_of(out), header, changes, out.round().empty());
   out.set_deltas(bytes.data(), bytes.size());
 }
 
@@ -158,7 +164,7 @@ void RecordLog::turn() {
   file_ = 1 - file_;
   end_ = copied_bytes_ = 0;
   first_in_file_ = next_serial_;
-  last_deltas_ = std::exchange(deltas_, std::make_unique<Deltas>());
+  last_deltas_ = std::exchange(deltas_, std::make_unique<deltas::Deltas>());
   for (const auto& [region, replica] : replicas_) to_copy_.insert(region);
 }
 

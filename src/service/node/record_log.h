@@ -4,8 +4,9 @@
 #include <set>
 #include <span>
 
+#include "deltas/deltas.h"
+#include "deltas/rounds.h"
 #include "node/data_file.h"
-#include "node/deltas.h"
 #include "node/entry_layout.h"
 
 namespace harborline::node {
@@ -52,7 +53,7 @@ class RecordLog {
   RecordLog(const std::filesystem::path& folder, Empty);
 
   std::map<std::uint64_t, Found> read_entries();
-  void replay(const pb::LogWrite& write);
+  void replay(const pb::LogWrite& write, deltas::Rounds& rounds);
   void turn();
   std::size_t full_bytes() const;
   void encode(RegionId region, ByteView header, const Changes& changes, pb::LogWrite& out);
@@ -72,11 +73,11 @@ class RecordLog {
   std::uint64_t next_serial_ = 0;
   std::uint64_t first_in_file_ = 0;
   std::uint64_t oldest_needed_ = 0;
-  std::unique_ptr<Deltas> deltas_ = std::make_unique<Deltas>();
+  std::unique_ptr<deltas::Deltas> deltas_ = std::make_unique<deltas::Deltas>();
   // These regions still need the other file. Their writes go on with what it had learnt, so that a reader
   // who begins with this file can pass them over.
   std::set<RegionId> to_copy_;
-  std::unique_ptr<Deltas> last_deltas_;
+  std::unique_ptr<deltas::Deltas> last_deltas_;
 };
 
 }  // namespace harborline::node

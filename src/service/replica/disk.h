@@ -25,6 +25,7 @@ struct DiskWrite {
   std::shared_ptr<const Changes> changes;  // May be null.
   // A whole copy that this write replaces, and that had more than its region has now. It is kept aside.
   std::shared_ptr<const DiskWrite> superseded;
+  Bytes coded;  // The leader's shorter form of the changes, if any, which a store may keep in their place.
 };
 
 // Asks for a region's parked dossiers, as they are after the writes before it.

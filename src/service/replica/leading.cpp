@@ -117,15 +117,17 @@ std::span<const Peer> Replica::peers() const {
 
 std::span<const Peer> Replica::all_peers() const { return std::get<Leading>(role_).peers; }
 
-void Replica::propose(Changes changes) {
+void Replica::propose(Changes changes, Bytes coded) {
   invariant(can_propose(), "a leader proposes only when it can");
   auto& leading = std::get<Leading>(role_);
   const bool to_confirm = !leading.peers.empty() && std::ranges::any_of(changes, needs_confirming);
-  if (touches_record(changes)) {
-    write_record(std::move(changes));
-  } else if (!changes.empty()) {
-    copy_.advance({promise_, copy_.version().sequence, copy_.version().round + 1}, changes);
-    store(std::move(changes));
+  if (!changes.empty()) {
+    const Version from = copy_.version();
+    const Version to = touches_record(changes) ? Version{promise_, from.sequence + 1, 1}
+                                               : Version{promise_, from.sequence, from.round + 1};
+    copy_.advance(to, changes);
+    store(std::move(changes), false, coded);
+    leading.coded = {from, to, std::move(coded)};
   }
   const bool ends_rest = is_idle(leading, context_.now);
   leading.last_proposed = context_.now;
@@ -244,6 +246,8 @@ void Replica::ask(Leading& leading, Peer& peer, bool with_changes) {
   pb::Message message;
   pb::Append& append = *message.mutable_append();
   offer_since(with_changes ? peer.version : version(), *append.mutable_patch());
+  if (with_changes && peer.version == leading.coded.from && version() == leading.coded.to)
+    append.mutable_patch()->set_coded(leading.coded.bytes.data(), leading.coded.bytes.size());
   describe(leading, peer.node, *append.mutable_alive());
   if (!peer.asked_at) {
     peer.told_standby = append.alive().pace() == pb::PACE_STANDBY && !append.alive().stalled();

@@ -156,8 +156,8 @@ bool Registers::can_propose(RegionId region) const {
   return replica && replica->can_propose();
 }
 
-void Registers::propose(RegionId region, Changes changes, Instant now) {
-  act(region, now, [&](Replica& replica) { replica.propose(std::move(changes)); });
+void Registers::propose(RegionId region, Changes changes, Instant now, Bytes coded) {
+  act(region, now, [&](Replica& replica) { replica.propose(std::move(changes), std::move(coded)); });
 }
 
 bool Registers::has_pending(RegionId region) const {

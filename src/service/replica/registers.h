@@ -73,7 +73,8 @@ class Registers {
   bool can_propose(RegionId region) const;
   // Starts a commit, which waits for a quorum to store it. Empty changes are a heartbeat: a
   // sole member commits one at once. A host with nothing to do need not propose at all.
-  void propose(RegionId region, Changes changes, Instant now);
+  // `coded` goes unread to the disks of those members that take this proposal by itself.
+  void propose(RegionId region, Changes changes, Instant now, Bytes coded = {});
   // While leading: the last proposal is not yet committed. If the epoch ends first, its fate is
   // unknown, so look at leading() before this.
   bool has_pending(RegionId region) const;

@@ -294,7 +294,7 @@ bool Replica::adopt(const pb::Patch& patch) {
   }
   promise_ = std::max(promise_, to.epoch);
   const bool first_copy = !std::exchange(has_copy_, true);
-  store(std::move(changes), first_copy);
+  store(std::move(changes), first_copy, schema::bytes_in(patch.coded()));
   return true;
 }
 
@@ -311,12 +311,13 @@ pb::Header Replica::header() const {
   return header;
 }
 
-void Replica::store(Changes changes, bool wipe) {
+void Replica::store(Changes changes, bool wipe, ByteView coded) {
   if (touches_record(changes)) unchanged_since_ = copy_.version().record();
   DiskWrite write{.region = region_,
                   .wipe = wipe,
                   .header = schema::serialize(header()),
-                  .superseded = std::exchange(superseded_, nullptr)};
+                  .superseded = std::exchange(superseded_, nullptr),
+                  .coded = {coded.begin(), coded.end()}};
   if (version_in(committed_) >= unmarked_) unmarked_.reset();
   if (std::ranges::any_of(changes, would_be_lost_unseen)) unmarked_ = copy_.version().record();
   if (!changes.empty()) write.changes = std::make_shared<const Changes>(std::move(changes));

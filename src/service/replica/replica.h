@@ -53,7 +53,7 @@ class Replica {
   std::optional<ByteView> fetch(const Key& key);
   const pb::Lineage& lineage() const { return lineage_; }
   bool can_propose() const;
-  void propose(Changes changes);
+  void propose(Changes changes, Bytes coded);
   bool has_pending() const;
   Instant last_commit_started() const;
   Instant last_confirmed() const;
@@ -110,7 +110,7 @@ class Replica {
   void offer_since(std::optional<Version> base, pb::Patch& patch) const;
   bool adopt(const pb::Patch& patch);
   pb::Header header() const;
-  void store(Changes changes = {}, bool wipe = false);
+  void store(Changes changes = {}, bool wipe = false, ByteView coded = {});
   void store_commit();
   bool is_synced() const { return context_.disk.is_synced(last_write_); }
   Bytes sign(pb::Message& message) const;

@@ -60,6 +60,11 @@ struct Leading {
     bool confirms = false;    // in which a quorum writes down that it was committed.
     bool ends_rest = false;   // The followers were last asked up to a pulse ago, so one may be gone.
   };
+  struct Coded {
+    Version from;
+    Version to;
+    Bytes bytes;
+  };
   struct Handing {
     NodeId to{};
     Instant until;
@@ -83,6 +88,7 @@ struct Leading {
   std::optional<Commit> pending;
   std::optional<Instant> last_commit_started;  // Empty until the epoch's first commit.
   Instant last_proposed;
+  Coded coded;  // Of the last proposal.
   Instant polled_at{-1h};
   Instant confirmed_at{-1h};      // When the latest poll or commit that a quorum has answered was sent.
   Instant far_confirmed_at{-1h};  // The same for one that said `far`.

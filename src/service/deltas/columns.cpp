@@ -1,11 +1,12 @@
-#include "node/columns.h"
+#include "deltas/columns.h"
 
 #include <tuple>
 #include <utility>
 
+#include "base/vectorised.h"
 #include "trust/stored_dossier.h"
 
-namespace harborline::node {
+namespace harborline::deltas {
 namespace {
 
 // A pair's row. One with no run is no longer than kShortPair.
@@ -28,7 +29,29 @@ enum TrackColumn : std::uint8_t {
 
 // A place of a last list moves by up to this many steps each way, or is gone.
 constexpr int kReach = 7;
+constexpr std::uint16_t kMostPlaces = 1024;
 constexpr std::uint32_t kGone = 2 * kReach + 1;
+
+constexpr Ids<3> kDriftIds;
+constexpr Ids<2> kPairSourceIds{kDriftIds.end()};  // By whether an old row is left.
+constexpr Ids<> kSkippedId{kPairSourceIds.end()};
+constexpr Ids<2> kOldSizeIds{kSkippedId.end()};  // By whether it has a run.
+constexpr Ids<3> kSizeIds{kOldSizeIds.end()};
+constexpr Ids<7, ColumnModel::kPairColumns> kPairIds{kSizeIds.end()};
+constexpr Ids<ColumnModel::kPairColumns, kLeadWidths> kLeadIds{kPairIds.end()};
+constexpr Ids<3, 16> kEastIds{kLeadIds.end()};
+constexpr Ids<3, 16> kNorthIds{kEastIds.end()};
+constexpr Ids<> kAddedId{kNorthIds.end()};
+constexpr Ids<> kGapId{kAddedId.end()};
+constexpr Ids<8> kBandIds{kGapId.end()};
+constexpr Ids<> kMsId{kBandIds.end()};
+constexpr Ids<> kCountId{kMsId.end()};
+constexpr Ids<> kTrackSourceId{kCountId.end()};
+constexpr Ids<4> kSeenIds{kTrackSourceId.end()};
+constexpr Ids<2, 3, 3> kBeliefIds{kSeenIds.end()};
+constexpr Ids<kTrackSize> kNewTrackIds{kBeliefIds.end()};
+constexpr Ids<2, 2, 2, kTrackSize> kTrackIds{kNewTrackIds.end()};
+static_assert(kTrackIds.end() <= kColumnContexts);
 
 Number distance(Number one, Number other) { return std::min(one - other, other - one); }
 
@@ -58,6 +81,27 @@ std::pair<std::size_t, std::size_t> find_pair(std::span<const Number> now, Drift
     at += row.size();
   }
   return {};
+}
+
+// It doesn't branch on how long each number is, which nothing foretells.
+bool unpack_signed(ByteView bytes, Numbers& out) {
+  out.resize(bytes.size());
+  Number* number = out.data();
+  std::uint64_t value = 0;
+  std::uint64_t faults = 0;
+  std::uint64_t shift = 0;
+  for (const std::uint64_t byte : bytes) {
+    value |= (byte & 0x7F) << shift % 64;
+    faults |= value >> 32 | ((byte - 1) >> 8 & shift) | (shift + 3) >> 5;
+    *number = static_cast<Number>(value);
+    const std::uint64_t goes_on = 0 - (byte >> 7);
+    number += goes_on + 1;
+    value &= goes_on;
+    shift = (shift + 7) & goes_on;
+  }
+  out.resize(number - out.data());
+  for (Number& each : out) each = unzigzag(each);
+  return (faults | shift) == 0;
 }
 
 // A row gives its id and place from the row before. Here they stand alone.
@@ -90,25 +134,81 @@ void pack_tracks(const Numbers& numbers, Bytes& out) {
   }
 }
 
-// Takes from `free` the place nearest to `likely` that `old` can have moved to, and returns the two symbols
-// for that.
-std::pair<std::uint32_t, std::uint32_t> take_move(Number old, Number likely, Numbers& free) {
-  auto best = free.end();
-  Number least = kReach - 1;
-  for (auto place = free.begin(); place != free.end(); ++place) {
-    const Number east = distance(*place >> 8, old >> 8);
-    const Number north = distance(*place & 255, old & 255);
-    if (std::max(east, north) > kReach) continue;
-    if (const Number off = distance(*place >> 8, likely >> 8) + distance(*place & 255, likely & 255);
-        off < least) {
-      least = off;
-      best = place;
+// The new places that no old one has yet taken. Each old one is compared with them all at once.
+class FreePlaces {
+ public:
+  explicit FreePlaces(const Numbers& places) : blocks_((places.size() + kLanes - 1) / kLanes) {
+    for (std::size_t index = 0; index < blocks_ * kLanes; ++index) {
+      const bool is_real = index < places.size();
+      east_[index] = static_cast<std::int16_t>(is_real ? places[index] >> 8 : kTaken);
+      north_[index] = static_cast<std::int16_t>(is_real ? places[index] & 255 : 0);
     }
   }
-  if (best == free.end()) return {kGone, 0};
-  const Number place = *best;
-  free.erase(best);
-  return {zigzag((place >> 8) - (old >> 8)), zigzag((place & 255) - (old & 255))};
+
+  // Takes the place that `old` has most likely moved to, and returns the two symbols for that.
+  std::pair<std::uint32_t, std::uint32_t> take(Number old) {
+    const auto old_east = static_cast<std::int16_t>(old >> 8);
+    const auto old_north = static_cast<std::int16_t>(old & 255);
+    std::uint16_t best = UINT16_MAX;
+    for (std::size_t first = 0; first < blocks_ * kLanes; first += kLanes) {
+#pragma GCC unroll 1
+      for (std::uint16_t lane = 0; lane < kLanes; ++lane) {
+        const auto off = static_cast<std::int16_t>(apart(east_[first + lane], old_east) +
+                                                   apart(north_[first + lane], old_north));
+        best = std::min<std::uint16_t>(best, std::min<std::int16_t>(off, kReach + 1) * kMostPlaces + lane +
+                                                 static_cast<std::uint16_t>(first));
+      }
+    }
+    if (best / kMostPlaces > kReach) return {kGone, 0};
+    const std::size_t index = best % kMostPlaces;
+    return {zigzag(std::exchange(east_[index], kTaken) - old_east), zigzag(north_[index] - old_north)};
+  }
+
+  bool is_free(std::size_t index) const { return east_[index] != kTaken; }
+
+ private:
+  static constexpr std::size_t kLanes = 32;
+  static constexpr std::int16_t kTaken = 1024;
+
+  static std::int16_t apart(std::int16_t one, std::int16_t other) {
+    return static_cast<std::int16_t>(std::max(one, other) - std::min(one, other));
+  }
+
+  std::size_t blocks_;
+  alignas(kCacheLineBytes) std::array<std::int16_t, kMostPlaces> east_;
+  std::array<std::int16_t, kMostPlaces> north_;
+};
+
+// For each old place, its move east and then north. What is left of `now` is new.
+HARBORLINE_VECTORISED void find_moves(const Numbers& old, Numbers& now, std::uint8_t* moves) {
+  std::array<std::uint16_t, kMostPlaces + 1> movers;
+  std::size_t mover_count = 0;
+  std::size_t kept = 0;
+  std::size_t next = 0;
+  now.push_back(UINT32_MAX);
+  // Most stay where they are. This merge doesn't branch on that.
+  for (std::uint16_t index = 0; index < old.size();) {
+    const Number from = old[index];
+    const Number to = now[next];
+    movers[mover_count] = index;
+    now[kept] = to;
+    mover_count += static_cast<std::size_t>(from < to);
+    kept += static_cast<std::size_t>(to < from);
+    index += static_cast<std::uint16_t>(from <= to);
+    next += static_cast<std::size_t>(to <= from);
+  }
+  now.pop_back();
+  now.erase(now.begin() + static_cast<std::ptrdiff_t>(kept), now.begin() + static_cast<std::ptrdiff_t>(next));
+  std::fill_n(moves, 2 * old.size(), 0);
+  FreePlaces free(now);
+  for (const std::size_t index : std::span(movers).first(mover_count))
+    std::tie(moves[2 * index], moves[2 * index + 1]) = free.take(old[index]);
+  std::size_t added = 0;
+  for (std::size_t index = 0; index < now.size(); ++index) {
+    now[added] = now[index];
+    added += free.is_free(index) ? 1 : 0;
+  }
+  now.resize(added);
 }
 
 }  // namespace
@@ -123,16 +223,9 @@ bool unpack(Column column, ByteView bytes, Numbers& out) {
     out.resize(bytes.size() / 2);
     for (std::size_t index = 0; index < out.size(); ++index)
       out[index] = bytes[2 * index] << 8 | bytes[2 * index + 1];
-    return bytes.size() % 2 == 0 && std::ranges::is_sorted(out);
+    return bytes.size() % 2 == 0 && out.size() <= kMostPlaces && std::ranges::is_sorted(out);
   }
-  out.resize(bytes.size());
-  auto number = out.begin();
-  for (const std::uint8_t *at = bytes.data(), *end = at + bytes.size(); at != end; ++number) {
-    if (!take_varint(at, end, *number)) return false;
-    *number = unzigzag(*number);
-  }
-  out.erase(number, out.end());
-  return true;
+  return unpack_signed(bytes, out);
 }
 
 void pack(Column column, const Numbers& numbers, Bytes& out) {
@@ -148,12 +241,12 @@ void pack(Column column, const Numbers& numbers, Bytes& out) {
 }
 
 template <class Coder>
-void ColumnModel::code_plain(Coder& coder, Context& size, Plain& contexts, const Numbers& old, Numbers& now) {
-  const Number count = code(coder, size, now.size(), old.size());
+void ColumnModel::code_plain(Coder& coder, std::size_t first_id, const Numbers& old, Numbers& now) {
+  const Number count = code(coder, first_id, now.size(), old.size());
   for (std::size_t index = 0; index < count; ++index) {
     if constexpr (!Coder::kEncodes) now.emplace_back();
-    now[index] =
-        code(coder, contexts[index % contexts.size()], now[index], index < old.size() ? old[index] : 0);
+    now[index] = code(coder, first_id + 1 + index % (kPlainContexts - 1), now[index],
+                      index < old.size() ? old[index] : 0);
   }
 }
 
@@ -161,8 +254,8 @@ void ColumnModel::code_plain(Coder& coder, Context& size, Plain& contexts, const
 template <class Coder>
 void ColumnModel::code_pairs(Coder& coder, Drift drift, const Numbers& old, Numbers& now) {
   enum Source : std::uint8_t { kNext, kLater, kNone, kEnd };
-  drift = {code(coder, pairs_.drift[0], drift.ms),
-           {code(coder, pairs_.drift[1], drift.moved[0]), code(coder, pairs_.drift[2], drift.moved[1])}};
+  drift = {code(coder, kDriftIds(0), drift.ms),
+           {code(coder, kDriftIds(1), drift.moved[0]), code(coder, kDriftIds(2), drift.moved[1])}};
   Row rest(old);
   for (std::size_t at = 0;;) {
     std::size_t size = 0;
@@ -173,16 +266,16 @@ void ColumnModel::code_pairs(Coder& coder, Drift drift, const Numbers& old, Numb
       std::tie(skipped, old_size) = find_pair(Row(now).subspan(at, size), drift, rest);
     }
     const Source found = size == 0 ? kEnd : old_size == 0 ? kNone : skipped > 0 ? kLater : kNext;
-    const Number source = code(coder, pairs_.source[rest.empty()], found);
+    const Number source = code(coder, kPairSourceIds(rest.empty()), found);
     if (source == kEnd) return;
-    if (source == kLater) skipped = code(coder, pairs_.skipped, skipped);
+    if (source == kLater) skipped = code(coder, kSkippedId(), skipped);
     if (source != kNone) {
       Decoder::require(skipped + kShortPair <= rest.size());
       const bool has_cues = rest[skipped + kLength] != 0 && rest[skipped + kKinds] % 8 == 0;
-      old_size = code(coder, pairs_.old_size[has_cues], old_size, kShortPair);
+      old_size = code(coder, kOldSizeIds(has_cues), old_size, kShortPair);
       Decoder::require(old_size >= kShortPair && skipped + old_size <= rest.size());
     }
-    size = code(coder, pairs_.size[std::min<std::size_t>(old_size / kShortPair, 2)], size, kShortPair);
+    size = code(coder, kSizeIds(std::min<std::size_t>(old_size / kShortPair, 2)), size, kShortPair);
     Decoder::require(size >= (old_size > 0 ? kShortPair : 1) && size <= kPairColumns);
     if constexpr (!Coder::kEncodes) now.resize(at + size);
     code_pair(coder, drift, rest.subspan(skipped, old_size), std::span(now).subspan(at, size));
@@ -204,70 +297,70 @@ void ColumnModel::code_pair(Coder& coder, Drift drift, Row old, std::span<Number
   }
   for (std::size_t column = 0; column < now.size(); ++column) {
     if (column == kPairPlace && !old.empty()) column = kPairVelocity;
-    Context& context = pairs_.columns[column >= old.size() ? 0 : kind][column];
+    Context& context = coder.book()[kPairIds(column >= old.size() ? 0 : kind, column)];
     Number& step = steps[column];
     // Several cues follow one thing, and the numbers before them go back to zero.
     // A new run is much like the vehicle's last.
-    const Number hint = column >= old.size() && context.twin == 0 ? pairs_.last_run[column]
-                        : column < kShortPair                     ? 0 - guesses[column]
-                                                                  : steps[context.twin];
+    const auto hint_by = [&](std::size_t twin) {
+      return column >= old.size() && twin == 0 ? last_run_[column]
+             : column < kShortPair             ? 0 - guesses[column]
+                                               : steps[std::min(twin, column)];
+    };
+    const Number hint = hint_by(context.likely.twin);
     step = now[column] - guesses[column];
-    code_step(coder, context, step, hint, column >= old.size() ? &pairs_.leads[column] : nullptr);
+    code_step(coder, context, step, hint, column >= old.size() ? kLeadIds(column, 0) : 0);
     now[column] = guesses[column] + step;
-    if (column <= kShortPair || zigzag(step) < kShortSteps) continue;
-    if (step == hint) {
+    if (coder.book().learning == Learning::kNone || column <= kShortPair || zigzag(step) < kShortSteps)
+      continue;
+    if (step == hint_by(context.leading.twin)) {
       context.twin_votes = std::min(context.twin_votes + 4, 16);
     } else if (context.twin_votes > 0) {
       --context.twin_votes;
     } else {
       const std::size_t twin = std::find(&steps[kShortPair], &step, step) - steps.data();
-      if (twin < column || step == pairs_.last_run[column]) context.twin = twin < column ? twin : 0;
+      if (twin < column || step == last_run_[column]) context.leading.twin = twin < column ? twin : 0;
     }
   }
   for (std::size_t axis = 0; axis < 2 && !old.empty(); ++axis) {
     Number& place = now[kPairPlace + axis];
-    place = code(coder, pairs_.columns[kind][kPairPlace + axis], place, pair_place(old, now, drift, axis));
+    place = code(coder, kPairIds(kind, kPairPlace + axis), place, pair_place(old, now, drift, axis));
   }
-  if (now.size() > 2 * std::size_t{kShortPair}) std::ranges::copy(now, pairs_.last_run.begin());
+  if (now.size() > 2 * std::size_t{kShortPair}) std::ranges::copy(now, last_run_.begin());
 }
 
-// Each old place stays, moves or goes, and then come the new ones. Several vehicles list one object, and
-// it keeps its pace, so the last move from or to a place foretells the next.
+// Each old place stays, moves or goes, and then come the new ones. Several vehicles list one object, each at
+// its own instant, so the last move along the same stretch of a lane foretells the next.
 template <class Coder>
 void ColumnModel::code_places(Coder& coder, const Numbers& old, Numbers& now) {
-  Numbers added;
-  if constexpr (Coder::kEncodes) {
-    added.resize(now.size());
-    added.erase(std::ranges::set_difference(now, old, added.begin()).out, added.end());
-  }
-  std::size_t next = 0;
+  std::array<std::uint8_t, 2 * std::size_t{kMostPlaces}> moves;
+  if constexpr (Coder::kEncodes) find_moves(old, now, moves.data());
+  const auto pace_of = [](std::uint32_t move) { return (move > 0 ? 1 : 0) + (move > 2 ? 1 : 0); };
+  const std::uint8_t* move = moves.data();
   for (const Number place : old) {
-    Move& known = places_.moves[place];
-    std::uint32_t east = 0;
-    std::uint32_t north = 0;
-    if constexpr (Coder::kEncodes) {
-      while (next < now.size() && now[next] < place) ++next;
-      const bool stays = next < now.size() && now[next] == place;
-      next += stays ? 1 : 0;
-      if (!stays)
-        std::tie(east, north) =
-            take_move(place, place + (unzigzag(known.east) << 8) + unzigzag(known.north), added);
-    }
-    coder.symbol(places_.east[known.ended_here][known.east], east);
-    if (east == kGone) continue;
-    coder.symbol(places_.north[known.ended_here][east == known.east][known.north], north);
-    const auto to = static_cast<std::uint16_t>(place + (unzigzag(east) << 8) + unzigzag(north));
-    const Move move{static_cast<std::uint8_t>(east % 16), static_cast<std::uint8_t>(north % 16)};
-    places_.moves[to] = {move.east, move.north, true};
-    known = move;
-    if constexpr (!Coder::kEncodes) now.push_back(to);
+    std::uint32_t east = Coder::kEncodes ? *move++ : 0;
+    std::uint32_t north = Coder::kEncodes ? *move++ : 0;
+    // Until a move is known, they read as kGone.
+    Move& eastward = moves_[0][(place & 0xFE) << 4 | place >> 11];
+    Move& northward = moves_[1][(place & 0xFE00) >> 4 | (place & 255) >> 3];
+    const std::uint32_t last_north = raw(northward) ^ kGone;
+    coder.symbol(kEastIds((last_north > 0 ? 1 : 0) + (last_north == kGone ? 1 : 0), raw(eastward) ^ kGone),
+                 east);
+    if (east >= kGone) continue;
+    coder.symbol(kNorthIds(pace_of(east), last_north), north);
+    eastward = static_cast<Move>(east ^ kGone);
+    northward = static_cast<Move>(north % 16 ^ kGone);
+    if constexpr (!Coder::kEncodes)
+      now.push_back((place + (unzigzag(east) << 8) + unzigzag(north)) & UINT16_MAX);
   }
-  const Number count = code(coder, places_.added, added.size());
+  const Number count = code(coder, kAddedId(), now.size());
   for (Number index = 0, east = 0; index < count; ++index) {
-    Number place = Coder::kEncodes ? added[index] : 0;
-    east = code(coder, places_.gap, place >> 8, east);
-    coder.bits(8, place);
-    if constexpr (!Coder::kEncodes) now.push_back(east << 8 | place);
+    Number place = Coder::kEncodes ? now[index] : 0;
+    east = code(coder, kGapId(), place >> 8, east);
+    // A region's streets stay where they are.
+    Number band = place % 256 / 8;
+    coder.symbol(kBandIds(east % 256 / 32), band);
+    coder.bits(3, place);
+    if constexpr (!Coder::kEncodes) now.push_back(east << 8 | band << 3 | place);
   }
   if constexpr (!Coder::kEncodes) std::ranges::sort(now);
 }
@@ -276,8 +369,8 @@ void ColumnModel::code_places(Coder& coder, const Numbers& old, Numbers& now) {
 template <class Coder>
 void ColumnModel::code_tracks(Coder& coder, Drift drift, const Numbers& old, Numbers& now) {
   constexpr Number kNew = UINT32_MAX;
-  const Number ms = code(coder, tracks_.ms, drift.ms);
-  const Number count = code(coder, tracks_.count, now.size() / kTrackSize, old.size() / kTrackSize);
+  const Number ms = code(coder, kMsId(), drift.ms);
+  const Number count = code(coder, kCountId(), now.size() / kTrackSize, old.size() / kTrackSize);
   Row rest(old);
   for (std::size_t at = 0; at < std::size_t{count} * kTrackSize; at += kTrackSize) {
     std::size_t ended = 0;
@@ -287,7 +380,7 @@ void ColumnModel::code_tracks(Coder& coder, Drift drift, const Numbers& old, Num
     } else {
       now.resize(at + kTrackSize);
     }
-    ended = code(coder, tracks_.source, ended);
+    ended = code(coder, kTrackSourceId(), ended);
     if (ended != kNew) {
       Decoder::require(ended < rest.size() / kTrackSize);
       code_track(coder, ms, rest.subspan(ended * kTrackSize), std::span(now).subspan(at));
@@ -296,7 +389,7 @@ void ColumnModel::code_tracks(Coder& coder, Drift drift, const Numbers& old, Num
     }
     for (std::size_t column = 0; column < kTrackSize; ++column) {
       const Number guess = at > 0 && column < kVelocity ? now[at - kTrackSize + column] : 0;
-      now[at + column] = code(coder, tracks_.fresh[column], now[at + column], guess);
+      now[at + column] = code(coder, kNewTrackIds(column), now[at + column], guess);
     }
   }
 }
@@ -306,15 +399,15 @@ void ColumnModel::code_track(Coder& coder, Number ms, Row old, std::span<Number>
   now[kId] = old[kId];
   // One that nobody has seen since has only coasted.
   const Number older = std::min<Number>(old[kAge] + (ms + 5) / 10, 255);
-  const bool seen = code(coder, tracks_.seen[std::min<Number>(old[kAge] / 5, 3)], now[kAge] + 1 < older) != 0;
+  const bool seen = code(coder, kSeenIds(std::min<Number>(old[kAge] / 5, 3)), now[kAge] + 1 < older) != 0;
   const bool is_fast = distance(old[kVelocity], 0) + distance(old[kVelocity + 1], 0) > 30;
-  auto& contexts = tracks_.known[(seen ? 4 : 0) + (is_fast ? 2 : 0) + (old[kSides] > 8 ? 1 : 0)];
-  now[kAge] = code(coder, contexts[kAge], now[kAge], seen ? old[kAge] % 10 : older);
+  const std::size_t ids = kTrackIds(seen, is_fast, old[kSides] > 8, 0);
+  now[kAge] = code(coder, ids + kAge, now[kAge], seen ? old[kAge] % 10 : older);
   for (std::size_t column = kVelocity; column <= kTraits; ++column)
-    now[column] = code(coder, contexts[column], now[column], old[column]);
+    now[column] = code(coder, ids + column, now[column], old[column]);
   for (const std::size_t axis : {0, 1}) {
     const Number guess = old[kPlace + axis] + travel(old[kVelocity + axis], now[kVelocity + axis], ms);
-    now[kPlace + axis] = code(coder, contexts[kPlace + axis], now[kPlace + axis], guess);
+    now[kPlace + axis] = code(coder, ids + kPlace + axis, now[kPlace + axis], guess);
   }
   // A round of votes takes the place of a tenth of the evidence.
   const bool affirms = old[kAffirmed] >= old[kDenied];
@@ -324,14 +417,12 @@ void ColumnModel::code_track(Coder& coder, Number ms, Row old, std::span<Number>
   const std::size_t amount = old[lesser] == 0 ? 0 : old[lesser] < 12 ? 1 : 2;
   const std::size_t state = evidence < 250 ? 2 : affirms ? 1 : 0;
   const Number faded = state == 1 && seen ? old[lesser] / 11 : 0;
-  now[lesser] =
-      code(coder, tracks_.belief[(seen ? 9 : 0) + 3 * state + amount], now[lesser], old[lesser] - faded);
-  now[greater] =
-      code(coder, contexts[state == 2 ? kDenied : kAffirmed], now[greater], evidence - now[lesser]);
+  now[lesser] = code(coder, kBeliefIds(seen, state, amount), now[lesser], old[lesser] - faded);
+  now[greater] = code(coder, ids + (state == 2 ? kDenied : kAffirmed), now[greater], evidence - now[lesser]);
 }
 
-template void ColumnModel::code_plain(Encoder&, Context&, Plain&, const Numbers&, Numbers&);
-template void ColumnModel::code_plain(Decoder&, Context&, Plain&, const Numbers&, Numbers&);
+template void ColumnModel::code_plain(Encoder&, std::size_t, const Numbers&, Numbers&);
+template void ColumnModel::code_plain(Decoder&, std::size_t, const Numbers&, Numbers&);
 template void ColumnModel::code_pairs(Encoder&, Drift, const Numbers&, Numbers&);
 template void ColumnModel::code_pairs(Decoder&, Drift, const Numbers&, Numbers&);
 template void ColumnModel::code_places(Encoder&, const Numbers&, Numbers&);
@@ -339,4 +430,4 @@ template void ColumnModel::code_places(Decoder&, const Numbers&, Numbers&);
 template void ColumnModel::code_tracks(Encoder&, Drift, const Numbers&, Numbers&);
 template void ColumnModel::code_tracks(Decoder&, Drift, const Numbers&, Numbers&);
 
-}  // namespace harborline::node
+}  // namespace harborline::deltas

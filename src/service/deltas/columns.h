@@ -2,9 +2,10 @@
 // makes its guesses better: any column comes back exactly, and the Decoder needs no layout but the ones here.
 #pragma once
 
-#include "node/range_coder.h"
+#include "base/ids.h"
+#include "deltas/range_coder.h"
 
-namespace harborline::node {
+namespace harborline::deltas {
 
 using Numbers = std::vector<Number>;
 
@@ -43,63 +44,38 @@ struct Drift {
   std::array<Number, 2> moved{};  // By the vehicle, from which its pairs are placed.
 };
 
+// Columns have the contexts below this id.
+inline constexpr std::size_t kColumnContexts = 1200;
+// A plain column's size and its first few numbers have a context each, and the rest share those by turns.
+inline constexpr std::size_t kPlainContexts = 7;
+
+// For one write, within which it learns how objects move.
 class ColumnModel {
  public:
-  // The first few numbers of a plain column have a context each, and the rest share them by turns.
-  using Plain = std::array<Context, 6>;
-
   template <class Coder>
-  void code_plain(Coder& coder, Context& size, Plain& contexts, const Numbers& old, Numbers& now);
+  static void code_plain(Coder& coder, std::size_t first_id, const Numbers& old, Numbers& now);
   template <class Coder>
   void code_pairs(Coder& coder, Drift drift, const Numbers& old, Numbers& now);
   template <class Coder>
   void code_places(Coder& coder, const Numbers& old, Numbers& now);
   template <class Coder>
-  void code_tracks(Coder& coder, Drift drift, const Numbers& old, Numbers& now);
+  static void code_tracks(Coder& coder, Drift drift, const Numbers& old, Numbers& now);
+
+  static constexpr std::size_t kPairColumns = 48;
 
  private:
-  static constexpr std::size_t kPairColumns = 48;
-  static constexpr std::size_t kTrackColumns = 13;
   using Row = std::span<const Number>;
 
-  struct Move {
-    std::uint8_t east : 4;
-    std::uint8_t north : 4;
-    bool ended_here;
-  };
+  enum class Move : std::uint8_t {};
 
   template <class Coder>
   void code_pair(Coder& coder, Drift drift, Row old, std::span<Number> now);
   template <class Coder>
-  void code_track(Coder& coder, Number ms, Row old, std::span<Number> now);
+  static void code_track(Coder& coder, Number ms, Row old, std::span<Number> now);
 
-  struct {
-    std::array<Context, 3> drift;
-    std::array<Context, 2> source;  // By whether an old row is left.
-    Context skipped;
-    std::array<Context, 2> old_size;  // By whether it has a run.
-    std::array<Context, 3> size;
-    std::array<std::array<Context, kPairColumns>, 7> columns;
-    std::array<Leads, kPairColumns> leads;
-    std::array<Number, kPairColumns> last_run{};
-  } pairs_;
-  struct {
-    std::array<Move, 1 << 16> moves{};
-    std::array<std::array<Odds, 16>, 2> east;
-    std::array<std::array<std::array<Odds, 16>, 2>, 2> north;
-    Context added;
-    Context gap;
-  } places_;
-  struct {
-    Context ms;
-    Context count;
-    Context source;
-    Context seen_age;
-    std::array<Context, 4> seen;
-    std::array<Context, 18> belief;
-    std::array<Context, kTrackColumns> fresh;
-    std::array<std::array<Context, kTrackColumns>, 8> known;
-  } tracks_;
+  std::array<Number, kPairColumns> last_run_{};
+  std::array<std::array<Move, 4096>, 2>
+      moves_{};  // By axis, in cells of eight steps along it and two across.
 };
 
-}  // namespace harborline::node
+}  // namespace harborline::deltas

@@ -1,14 +1,15 @@
-#include "node/deltas.h"
+#include "deltas/deltas.h"
 
 #include <absl/container/inlined_vector.h>
 
 #include <variant>
 
 #include "base/codec.h"
-#include "node/columns.h"
+#include "deltas/columns.h"
 #include "region/keys.h"
+#include "trust/stored_dossier.h"
 
-namespace harborline::node {
+namespace harborline::deltas {
 namespace {
 
 // The protobuf messages that are taken apart. A dossier's first two bytes pass for a field of its own.
@@ -153,10 +154,27 @@ Source source_of(std::span<const Field> now, std::span<const Field> old) {
   return comes_soon(now[0], old) ? kSkip : comes_soon(old[0], now) ? kNew : kChanged;
 }
 
-}  // namespace
+// A field's contexts. kSource is of what comes in its place.
+enum FieldContext : std::uint8_t { kSource, kIsPlain, kNumbers };
 
-// To an Encoder a value is a view of it, and to a Decoder an empty buffer.
-class Deltas::Model {
+constexpr Ids<raw(Shape::kCount), kFieldNumbers, kNumbers + kPlainContexts> kFieldIds{kColumnContexts};
+constexpr Ids<raw(Shape::kCount)> kAfterTheLastIds{kFieldIds.end()};
+constexpr Ids<kFieldNumbers> kTagIds{kAfterTheLastIds.end()};  // By the field before.
+constexpr Ids<> kPlainSizeId{kTagIds.end()};
+constexpr Ids<> kKeyStepsId{kPlainSizeId.end()};
+constexpr Ids<> kKeyTableId{kKeyStepsId.end()};
+constexpr Ids<4> kKeyHalfIds{kKeyTableId.end()};
+constexpr Ids<> kChangeId{kKeyHalfIds.end()};
+static_assert(kChangeId.end() <= Codebook::kMostContexts);
+
+std::size_t ids_of(Shape shape, std::uint32_t tag) {
+  return kFieldIds(raw(shape), (tag >> 3) % kFieldNumbers, 0);
+}
+
+enum ChangeKind : std::uint8_t { kSets, kErases, kNoMore };
+
+// For one write. To an Encoder a value is a view of it, and to a Decoder an empty buffer.
+class Model {
  public:
   template <class Coder>
   using Value = std::conditional_t<Coder::kEncodes, ByteView, Bytes&>;
@@ -176,13 +194,13 @@ class Deltas::Model {
       for (; entry != old.end() && entry->first < key && steps < kLookAhead; ++entry) ++steps;
       if (entry == old.end() || entry->first != key) steps = kElsewhere;
     }
-    steps = code(coder, key_steps_, steps);
+    steps = code(coder, kKeyStepsId(), steps);
     if (steps == kElsewhere) {
-      key.table = static_cast<Table>(code(coder, key_table_, raw(key.table)));
-      auto* context = key_halves_.begin();
+      key.table = static_cast<Table>(code(coder, kKeyTableId(), raw(key.table)));
+      std::size_t id = kKeyHalfIds(0);
       for (std::uint64_t* number : {&key.id, &key.part}) {
-        const std::uint64_t high = code(coder, *context++, *number >> 32);
-        *number = high << 32 | code(coder, *context++, *number);
+        const std::uint64_t high = code(coder, id++, *number >> 32);
+        *number = high << 32 | code(coder, id++, *number);
       }
       next = old.lower_bound(key);
       if (next == old.end() || next->first != key) return {};
@@ -194,34 +212,17 @@ class Deltas::Model {
     return next++->second;
   }
 
-  Context change_count;
-  Context erases;
-
  private:
-  struct FieldContexts {
-    Odds source;  // Of what comes in this field's place.
-    Odds is_plain;
-    Context size;
-    ColumnModel::Plain numbers;
-    std::array<Number, 64> steps_after{};  // By a hash of the old number, since a timer repeats its values.
-  };
-
-  FieldContexts& contexts_of(Shape shape, std::uint32_t tag) {
-    std::unique_ptr<FieldContexts>& contexts = fields_[raw(shape)][(tag >> 3) % kFieldNumbers];
-    if (!contexts) contexts = std::make_unique<FieldContexts>();
-    return *contexts;
-  }
-
   template <class Coder>
   void code_field(Coder& coder, Shape shape, Field old, Drift drift, Value<Coder> now) {
-    FieldContexts& contexts = contexts_of(shape, old.tag);
-    if (old.tag % 8 == kFixed32 || old.tag % 8 == kFixed64) return code_fixed(coder, contexts, old, now);
+    const std::size_t ids = ids_of(shape, old.tag);
+    if (old.tag % 8 == kFixed32 || old.tag % 8 == kFixed64) return code_fixed(coder, ids, old, now);
     const Content content = content_of(shape, old.tag >> 3);
     const auto* column = std::get_if<Column>(&content);
-    if (column != nullptr ? code_column(coder, contexts, *column, old.bytes, drift, now)
-                          : code_message(coder, contexts, std::get<Shape>(content), old.bytes, drift, now))
+    if (column != nullptr ? code_column(coder, ids, *column, old.bytes, drift, now)
+                          : code_message(coder, ids, std::get<Shape>(content), old.bytes, drift, now))
       return;
-    const Number size = code(coder, plain_size_, now.size());
+    const Number size = code(coder, kPlainSizeId(), now.size());
     if constexpr (Coder::kEncodes) {
       coder.plain(now);
     } else {
@@ -232,7 +233,7 @@ class Deltas::Model {
 
   // A float's bits change little when it does.
   template <class Coder>
-  void code_fixed(Coder& coder, FieldContexts& contexts, Field old, Value<Coder> now) {
+  void code_fixed(Coder& coder, std::size_t ids, Field old, Value<Coder> now) {
     const std::size_t words = old.tag % 8 == kFixed64 ? 2 : 1;
     if constexpr (!Coder::kEncodes) now.resize(words * sizeof(Number));
     for (std::size_t word = 0; word < words; ++word) {
@@ -240,22 +241,26 @@ class Deltas::Model {
       Number number = 0;
       if (!old.bytes.empty()) std::memcpy(&guess, &old.bytes[word * sizeof guess], sizeof guess);
       std::memcpy(&number, &now[word * sizeof number], sizeof number);
-      Number& last_step = contexts.steps_after[guess * 0x9E3779B1 >> 26];
-      Number step = number - guess;
-      code_step(coder, contexts.numbers[word], step, last_step);
+      // One that is stored with fewer bits ends in zeros.
+      Number is_short = (guess | number) % (1 << trust::kShortFloatZeros) == 0;
+      coder.symbol(ids + kIsPlain, is_short);
+      const int zeros = is_short != 0 ? trust::kShortFloatZeros : 0;
+      Number& last_step = steps_after_[guess * 0x9E3779B1 >> 24];
+      Number step = (number >> zeros) - (guess >> zeros);
+      code_step(coder, coder.book()[ids + kNumbers + word], step, last_step);
       last_step = step;
-      number = guess + step;
+      number = guess + (step << zeros);
       if constexpr (!Coder::kEncodes) std::memcpy(&now[word * sizeof number], &number, sizeof number);
     }
   }
 
   // This and the next return false if the bytes are not of that form.
   template <class Coder>
-  bool code_column(Coder& coder, FieldContexts& contexts, Column column, ByteView old, Drift drift,
+  bool code_column(Coder& coder, std::size_t ids, Column column, ByteView old, Drift drift,
                    Value<Coder> now) {
     std::uint32_t is_plain =
         (column == Column::kBytes && now.size() > kLongestPlainColumn) || !unpack(column, now, numbers_);
-    coder.symbol(contexts.is_plain, is_plain);
+    coder.symbol(ids + kIsPlain, is_plain);
     if (is_plain != 0) return false;
     if (!unpack(column, old, old_numbers_)) old_numbers_.clear();
     if (column == Column::kPairs) {
@@ -263,20 +268,20 @@ class Deltas::Model {
     } else if (column == Column::kPlaces) {
       columns_.code_places(coder, old_numbers_, numbers_);
     } else if (column == Column::kTracks) {
-      columns_.code_tracks(coder, drift, old_numbers_, numbers_);
+      ColumnModel::code_tracks(coder, drift, old_numbers_, numbers_);
     } else {
-      columns_.code_plain(coder, contexts.size, contexts.numbers, old_numbers_, numbers_);
+      ColumnModel::code_plain(coder, ids + kNumbers, old_numbers_, numbers_);
     }
     if constexpr (!Coder::kEncodes) pack(column, numbers_, now);
     return true;
   }
 
   template <class Coder>
-  bool code_message(Coder& coder, FieldContexts& contexts, Shape shape, ByteView old_bytes, Drift drift,
+  bool code_message(Coder& coder, std::size_t ids, Shape shape, ByteView old_bytes, Drift drift,
                     Value<Coder> now) {
     Fields fields;
     std::uint32_t is_plain = !split(now, fields);
-    coder.symbol(contexts.is_plain, is_plain);
+    coder.symbol(ids + kIsPlain, is_plain);
     if (is_plain != 0) return false;
     Fields old_fields;
     if (!split(old_bytes, old_fields)) old_fields.clear();
@@ -287,7 +292,7 @@ class Deltas::Model {
     Bytes decoded;
     for (std::span<const Field> rest(fields);;) {
       std::uint32_t source = source_of(rest, old);
-      coder.symbol(old.empty() ? after_the_last_[raw(shape)] : contexts_of(shape, old[0].tag).source, source);
+      coder.symbol(old.empty() ? kAfterTheLastIds(raw(shape)) : ids_of(shape, old[0].tag) + kSource, source);
       if (source == kEnd) return true;
       Decoder::require(source == kNew || !old.empty());
       Field field = source == kNew ? Field{code_tag(coder, rest.empty() ? 0 : rest[0].tag)} : old[0];
@@ -307,49 +312,68 @@ class Deltas::Model {
 
   template <class Coder>
   std::uint32_t code_tag(Coder& coder, std::uint32_t tag) {
-    return code(coder, tag_after_[(last_tag_ >> 3) % kFieldNumbers], tag);
+    return code(coder, kTagIds((last_tag_ >> 3) % kFieldNumbers), tag);
   }
 
-  std::array<std::array<std::unique_ptr<FieldContexts>, kFieldNumbers>, raw(Shape::kCount)> fields_;
-  std::array<Odds, raw(Shape::kCount)> after_the_last_;
-  std::array<Context, kFieldNumbers> tag_after_;
   std::uint32_t last_tag_ = 0;
-  Context plain_size_;
-  Context key_steps_;
-  Context key_table_;
-  std::array<Context, 4> key_halves_;
+  std::array<Number, 256> steps_after_{};  // By a hash of the old number, since timers repeat their values.
   ColumnModel columns_;
   Numbers old_numbers_;  // These two are kept for their memory.
   Numbers numbers_;
 };
 
-Deltas::Deltas() : model_(std::make_unique<Model>()) {}
-Deltas::~Deltas() = default;
-
-Bytes Deltas::encode(const replica::StoredReplica& old, ByteView header, const Changes& changes) {
-  Encoder encoder;
-  model_->code_value(encoder, kHeaderField, old.header, header);
-  code(encoder, model_->change_count, changes.size());
-  auto next = old.state.begin();
+void encode_changes(Encoder& encoder, Model& model, const State& old, State::const_iterator next,
+                    const Changes& changes, const auto& is_wanted) {
   for (const Change& change : changes) {
+    if (!is_wanted(change.key)) continue;
+    encoder.symbol(kChangeId(), change.value ? kSets : kErases);
     Key key = change.key;
-    const ByteView before = model_->code_key(encoder, old.state, next, key);
-    if (code(encoder, model_->erases, change.value ? 0 : 1); change.value)
-      model_->code_value(encoder, field_of(key), before, *change.value);
+    const ByteView before = model.code_key(encoder, old, next, key);
+    if (change.value) model.code_value(encoder, field_of(key), before, *change.value);
   }
+  encoder.symbol(kChangeId(), kNoMore);
+}
+
+void decode_changes(Decoder& decoder, Model& model, const State& old, State::const_iterator next,
+                    Changes& changes) {
+  for (std::uint32_t kind = 0; decoder.symbol(kChangeId(), kind), kind < kNoMore;) {
+    Change& change = changes.emplace_back();
+    const ByteView before = model.code_key(decoder, old, next, change.key);
+    if (kind == kSets)
+      model.code_value<Decoder>(decoder, field_of(change.key), before, change.value.emplace());
+  }
+}
+
+}  // namespace
+
+Bytes encode_round(Codebook& book, const State& old, const Changes& changes) {
+  Encoder encoder(book);
+  Model model;
+  encode_changes(encoder, model, old, old.lower_bound({kFirstOfRound}), changes, is_of_round);
+  return encoder.finish();
+}
+
+void decode_round(Codebook& book, ByteView bytes, const State& old, Changes& changes) {
+  Decoder decoder(book, bytes);
+  Model model;
+  decode_changes(decoder, model, old, old.lower_bound({kFirstOfRound}), changes);
+}
+
+Bytes Deltas::encode(const replica::StoredReplica& old, ByteView header, const Changes& changes,
+                     bool with_round) {
+  Encoder encoder(book_);
+  Model model;
+  model.code_value(encoder, kHeaderField, old.header, header);
+  encode_changes(encoder, model, old.state, old.state.begin(), changes,
+                 [with_round](const Key& key) { return with_round || !is_of_round(key); });
   return encoder.finish();
 }
 
 void Deltas::decode(ByteView bytes, const replica::StoredReplica& old, Bytes& header, Changes& changes) {
-  Decoder decoder(bytes);
-  model_->code_value<Decoder>(decoder, kHeaderField, old.header, header);
-  auto next = old.state.begin();
-  for (Number count = code(decoder, model_->change_count, 0); count > 0; --count) {
-    Change& change = changes.emplace_back();
-    const ByteView before = model_->code_key(decoder, old.state, next, change.key);
-    if (code(decoder, model_->erases, 0) == 0)
-      model_->code_value<Decoder>(decoder, field_of(change.key), before, change.value.emplace());
-  }
+  Decoder decoder(book_, bytes);
+  Model model;
+  model.code_value<Decoder>(decoder, kHeaderField, old.header, header);
+  decode_changes(decoder, model, old.state, old.state.begin(), changes);
 }
 
-}  // namespace harborline::node
+}  // namespace harborline::deltas

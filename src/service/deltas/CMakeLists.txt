@@ -1,0 +1,1 @@
+harborline_library(deltas hl_region hl_replica)
