@@ -80,7 +80,9 @@ Codebook::Codebook(ByteView saved) {
   if (saved.empty()) return;
   Codebook own;
   Decoder decoder(own, saved);
-  for (std::size_t next = 0; const Number gap = code(decoder, kGapId(), 0);) {
+  for (std::size_t next = 0;;) {
+    const Number gap = code(decoder, kGapId(), 0);
+    if (gap == 0) return;
     next += gap;
     Decoder::require(next <= kMostContexts);
     Context& context = (*this)[next - 1];
