@@ -255,5 +255,15 @@ TEST(Healing, APowerCutAtAnyStepOfAChangeOfFiveMembersHealsWithOneOfThemAbsentOr
   }
 }
 
+TEST(Healing, ASoleMemberThatProposesNothingStillTakesInNewNodes) {
+  Rig rig(3, 1, 1);
+  rig.prefer({0});
+  rig.asleep = true;
+  rig.run(5s);
+  rig.prefer({0, 1, 2});
+  rig.run(5s);
+  EXPECT_EQ(rig.at(0).route(kRegion).value().members.size(), 3);
+}
+
 }  // namespace
 }  // namespace harborline::replica

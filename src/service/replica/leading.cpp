@@ -156,7 +156,9 @@ void Replica::progress(Leading& leading) {
   count_acks(leading);
   if (leading.pending && needs_election(leading)) return stand(promise_, "too many members have restarted");
   if (!leading.pending) govern(leading);
-  count_acks(leading);  // A sole member's heartbeat.
+  // A sole member's heartbeat is done at once, and no answer will come to prompt the step that waited for it.
+  count_acks(leading);
+  if (!leading.pending && leading.accepted) govern(leading);
   replicate(leading);
   poll(leading);
 }
