@@ -17,6 +17,9 @@ constexpr std::size_t kMaxHandlers = 64;
 constexpr int kMaxRoundsOfOwnMail = 4;
 // A takeover is a chain of steps that each wait for the last, so after a sign of one the lane takes no naps.
 constexpr Duration kVigil = 100ms;
+// A busy lane goes on napping until it has had no input for this many beats. More wakes a quiet lane for
+// nothing, and fewer wakes a busy one between its beats.
+constexpr int kQuietBeats = 3;
 // A napping lane gathers scenes for the feed this long, since each batch wakes the thread that sends them.
 constexpr Duration kFeedBatchGap = 100ms;
 
@@ -67,9 +70,11 @@ void Lane::run(const std::stop_token& stop) {
                 static_cast<host::Driver&>(*this), clocks());
   if (shared_.crowd_limit < SIZE_MAX) touch_spare_memory();
   bool busy = false;
+  Instant last_input;
   while (!stop.stop_requested()) {
     const Instant began = clocks().mono;
     const Intake intake = take_input();
+    if (intake.count > 0) last_input = began;
     const bool heeds_links = host_->heeds_links(began);
     // A probe's answer, or a takeover's next step, must not wait for reports to be fused.
     if (heeds_links || began < awake_until_) mesh_.flush();
@@ -83,12 +88,13 @@ void Lane::run(const std::stop_token& stop) {
     const Duration beat = host_->beat(ended);
     if (heeds_links || mesh_.is_backed_up()) {
       io_.run_one_for(std::min(region::next_beat(began, beat), due) - ended);
-    } else if (busy && intake.count > 0 && ended >= awake_until_) {
+    } else if (busy && began - last_input < kQuietBeats * beat && ended >= awake_until_) {
       nap_until(std::min(region::next_beat(began, beat), due));
     } else {
       flush_replies(ended);
       wait_for_input(due);
-      busy = clocks().mono - ended < beat;
+      last_input = clocks().mono;
+      busy = last_input - ended < beat;
     }
   }
 }
