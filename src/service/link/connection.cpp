@@ -10,6 +10,9 @@ constexpr Duration kPartingGrace = 1s;
 // What the kernel has can be neither overtaken nor dropped. More keeps a fast link fuller while its lane is
 // busy.
 constexpr std::size_t kMostUnsentBytes = 16 << 10;
+// While the kernel was last found to have sent all that it had, this much goes in one write, which is most
+// regions' round. More holds others up for longer when the link narrows.
+constexpr std::size_t kMostAtOnceBytes = 40 << 10;
 
 }  // namespace
 
@@ -74,8 +77,9 @@ bool Connection::send(const Message& message, host::Delivery delivery) {
     return false;
   }
   used_ = true;
-  const bool has_room = !socket_full_ && outbox_.empty() &&
-                        sealer_.backlog_bytes() + message.body.size() <= Outbox::kPieceBytes;
+  const bool has_room =
+      !socket_full_ && outbox_.empty() &&
+      sealer_.backlog_bytes() + message.body.size() <= (keeps_up_ ? kMostAtOnceBytes : Outbox::kPieceBytes);
   if (tolerance_.ranks && may_wait(message.kind) && !has_room) {
     outbox_.add(message, delivery, read_clocks().mono);
   } else {
@@ -111,10 +115,12 @@ bool Connection::write() {
   const std::size_t bytes = socket_.write_some(asio::buffer(unsent.data(), unsent.size()), error);
   sealer_.sent(bytes);
   if (error && error != asio::error::would_block) abort(error.message());
+  keeps_up_ &= sealer_.backlog_bytes() == 0;
   if (sealer_.backlog_bytes() > 0) return false;
   // The kernel applies its limit only when it starts a new buffer, and one holds four times as much.
   if (!tolerance_.ranks || (maybe_unsent_bytes_ += bytes) < kMostUnsentBytes) return true;
   maybe_unsent_bytes_ = unsent_bytes(socket_);
+  keeps_up_ = maybe_unsent_bytes_ == 0;
   return maybe_unsent_bytes_ < kMostUnsentBytes;
 }
 

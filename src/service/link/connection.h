@@ -77,6 +77,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Handlers handlers_;
   std::uint64_t bytes_received_ = 0;
   std::size_t maybe_unsent_bytes_ = 0;  // The kernel holds no more than this.
+  bool keeps_up_ = false;
   bool socket_full_ = false;
   bool owes_goodbye_ = false;
   bool said_goodbye_ = false;
