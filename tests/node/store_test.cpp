@@ -207,8 +207,10 @@ TEST_F(StoreTest, PassesOverAWorkingFileThatIsNewerThanTheLog) {
     working.set_serial(serial);
     working.set_synced_header_hash(hash_of(synced_header));
     working.set_header(schema::field_of(Bytes{serial}));
-    const Bytes value{serial};
-    replica::write(kWorking, &value, *working.mutable_values());
+    replica::pb::Change& change = *working.add_values();
+    change.set_table(raw(kWorking.table));
+    change.set_id(kWorking.id);
+    change.set_value(schema::field_of(Bytes{serial}));
     DataFile(folder / name).write_at(0, wrap(working, kFirstFormat));
   };
   write_file("working-r1.0", 3, logged.header);

@@ -89,7 +89,8 @@ Loss Replica::accept(const pb::Append& append) {
   const pb::Patch& patch = append.patch();
   if (const Loss loss = loss_under(patch.lineage()); loss != Loss::kNone) {
     const bool is_owned =
-        loss == Loss::kForgiven || contains(patch.changes(), raw(Table::kLoss), &pb::Change::table);
+        loss == Loss::kForgiven ||
+        contains(unpack_changes(patch.changes()).value_or(Changes{}), Key{Table::kLoss}, &Change::key);
     if (patch.has_base() || !is_owned) return loss;
     give_up_copy(loss);
     committed_.Clear();

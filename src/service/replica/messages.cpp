@@ -1,9 +1,19 @@
 #include "replica/messages.h"
 
+#include "base/codec.h"
 #include "base/contains.h"
 
 namespace harborline::replica {
 namespace {
+
+// Its value follows it.
+struct PackedKey {
+  std::uint64_t id = 0;
+  std::uint64_t part = 0;
+  std::uint32_t table = 0;
+  std::uint32_t size = 0;
+};
+constexpr std::uint32_t kErased = UINT32_MAX;
 
 using NodeList = google::protobuf::RepeatedField<std::uint32_t>;
 
@@ -69,23 +79,37 @@ void write(const Membership& membership, pb::Membership& out) {
   write_nodes(membership.next, *out.mutable_next());
 }
 
-void write(const Bytes& value, pb::Change& out) {
-  out.mutable_value()->assign(reinterpret_cast<const char*>(value.data()), value.size());
-}
-
-void write(const Key& key, const Bytes* value, ChangeList& out) {
-  pb::Change& change = *out.Add();
-  change.set_table(raw(key.table));
-  change.set_id(key.id);
-  change.set_part(key.part);
-  if (value != nullptr) write(*value, change);
-}
-
-void write(const std::vector<Key>& keys, const State& state, ChangeList& out) {
+void pack_changes(const std::vector<Key>& keys, const State& state, std::string& out) {
+  std::vector<const Bytes*> values;
+  values.reserve(keys.size());
+  std::size_t bytes = keys.size() * sizeof(PackedKey);
   for (const Key& key : keys) {
     const auto entry = state.find(key);
-    write(key, entry != state.end() ? &entry->second : nullptr, out);
+    values.push_back(entry != state.end() ? &entry->second : nullptr);
+    bytes += entry != state.end() ? entry->second.size() : 0;
   }
+  out.reserve(bytes);
+  for (auto value = values.begin(); const Key& key : keys) {
+    const Bytes* present = *value++;
+    const PackedKey packed{key.id, key.part, raw(key.table),
+                           present != nullptr ? static_cast<std::uint32_t>(present->size()) : kErased};
+    out.append(reinterpret_cast<const char*>(&packed), sizeof packed);
+    if (present != nullptr) out.append(reinterpret_cast<const char*>(present->data()), present->size());
+  }
+}
+
+std::optional<Changes> unpack_changes(const std::string& packed) {
+  Changes changes;
+  Reader reader(schema::bytes_in(packed));
+  while (!reader.rest().empty()) {
+    PackedKey key;
+    reader(key.id, key.part, key.table, key.size);
+    Change& change = changes.emplace_back(Change{{static_cast<Table>(key.table), key.id, key.part}});
+    if (key.size == kErased) continue;
+    const ByteView value = reader.take(key.size);
+    change.value.emplace(value.begin(), value.end());
+  }
+  return reader.ok() ? std::optional(std::move(changes)) : std::nullopt;
 }
 
 void write(const VouchRecord& record, pb::Vouch& out) {

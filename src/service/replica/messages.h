@@ -20,11 +20,11 @@ VouchRecord read(const pb::Vouch& message);
 void write(Version version, pb::Version& out);
 void write(const Roster& roster, pb::Roster& out);
 void write(const Membership& membership, pb::Membership& out);
-void write(const Bytes& value, pb::Change& out);
-// A null value erases the key.
-void write(const Key& key, const Bytes* value, ChangeList& out);
-void write(const std::vector<Key>& keys, const State& state, ChangeList& out);
 void write(const VouchRecord& record, pb::Vouch& out);
+
+// A key that the state lacks is erased.
+void pack_changes(const std::vector<Key>& keys, const State& state, std::string& out);
+std::optional<Changes> unpack_changes(const std::string& packed);
 
 // The `version` field of a message.
 std::optional<Version> version_in(const auto& message) {

@@ -269,7 +269,7 @@ void Replica::offer_since(std::optional<Version> base, pb::Patch& patch) const {
   const std::optional<std::vector<Key>> keys = base ? copy_.keys_since(*base) : std::nullopt;
   if (base && keys) write(*base, *patch.mutable_base());
   write(copy_.version(), *patch.mutable_version());
-  write(keys ? *keys : copy_.all_keys(), copy_.state(), *patch.mutable_changes());
+  pack_changes(keys ? *keys : copy_.all_keys(), copy_.state(), *patch.mutable_changes());
   if (base && keys && base->record() == copy_.version().record()) return;
   write(membership_, *patch.mutable_membership());
   *patch.mutable_lineage() = lineage_;
@@ -280,9 +280,11 @@ bool Replica::adopt(const pb::Patch& patch) {
   const Version to = read(patch.version());
   if (version() >= to) return true;
   if (patch.has_base() && read(patch.base()) != version()) return false;
+  std::optional<Changes> unpacked = unpack_changes(patch.changes());
+  if (!unpacked) return false;
   if (const Loss loss = loss_under(patch.lineage()); loss != Loss::kNone && !patch.has_base())
     give_up_copy(loss);
-  Changes changes = read(patch.changes());
+  Changes changes = std::move(*unpacked);
   if (patch.has_base()) {
     copy_.advance(to, changes);
   } else {
