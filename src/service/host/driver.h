@@ -36,6 +36,8 @@ class Driver {
 
   // One or more datagrams, back to back. All but the last are wire::kMaxDatagramBytes long.
   virtual void send_datagrams(const Endpoint& to, ByteView datagrams) = 0;
+  // Long work follows, which those that have gathered should not wait for.
+  virtual void flush_datagrams() {}
   // To the lane that has `region` on that node, which may be this node and this lane.
   virtual void send_message(NodeId to, RegionId region, ByteView message, Delivery delivery) = 0;
   // An encoded OperatorReply.

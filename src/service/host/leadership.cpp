@@ -156,7 +156,10 @@ Instant Leadership::work(Now now) {
     return next;
   }
   commit_pending_ = true;
-  registers.propose(id_, region_.prepare_commit(now), now.mono);
+  services_.context.driver.flush_datagrams();
+  Changes changes = region_.prepare_commit(now);
+  Bytes coded = rounds_.encode(registers.state(id_), changes);
+  registers.propose(id_, std::move(changes), now.mono, std::move(coded));
   follow_register(now);  // A lone replica's heartbeat is committed at once.
   return next;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "deltas/rounds.h"
 #include "host/answerer.h"
 #include "host/meter.h"
 #include "host/uptake.h"
@@ -76,6 +77,7 @@ class Leadership : private region::Outlet {
   Answerer answerer_;
   Uptake uptake_;
   Instant started_;
+  deltas::Rounds rounds_;
   bool commit_pending_ = false;
   bool had_crowd_ = false;
   bool had_rival_ = true;  // At the last look, so it may have answered vehicles since.

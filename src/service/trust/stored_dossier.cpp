@@ -69,6 +69,12 @@ std::int32_t in_steps(float value, float steps, Rounding rounding = Rounding::kN
   return static_cast<std::int32_t>(std::floor(std::clamp(scaled, -1e9, 1e9) + 0.5));
 }
 
+float shortened(float value, Rounding rounding = Rounding::kNearest) {
+  constexpr std::uint32_t kDropped = (1 << kShortFloatZeros) - 1;
+  const std::uint32_t added = kDropped * (1 + static_cast<int>(rounding)) / 2;
+  return std::bit_cast<float>((std::bit_cast<std::uint32_t>(value) + added) & ~kDropped);
+}
+
 Vec2 position_in(const pb::Dossier& in) {
   if (in.position_size() != 2) return {};
   return Vec2{static_cast<float>(in.position(0)), static_cast<float>(in.position(1))} * (1 / kStepsPerM);
@@ -250,8 +256,8 @@ Bytes stored(const Dossier& dossier) {
   out.Clear();
   out.set_version(dossier.version);
   out.set_trust(dossier.trust);
-  out.set_agreed(dossier.broad.agreed);
-  out.set_disagreed(dossier.broad.disagreed);
+  out.set_agreed(shortened(dossier.broad.agreed, Rounding::kDown));
+  out.set_disagreed(shortened(dossier.broad.disagreed, Rounding::kUp));
   out.set_judged_us(schema::microseconds_of(dossier.judged));
   out.set_counted_beyond_us(dossier.counted_beyond.count());
   if (dossier.postdated) out.set_postdated_us(dossier.postdated->count());
@@ -283,7 +289,7 @@ Bytes stored(const Dossier& dossier) {
     out.add_slips(slips.sum);
     out.add_slips(slips.samples);
   }
-  out.set_unsampled_s(dossier.unsampled_s);
+  out.set_unsampled_s(shortened(dossier.unsampled_s));
   out.set_flags_raised(dossier.flags_raised);
   for (const Skipped& range : dossier.skipped) {
     out.add_skipped_after(range.after);
@@ -308,8 +314,8 @@ Bytes stored(const Dossier& dossier) {
   out.set_lied_s(dossier.lied_s);
   out.set_history(dossier.history);
   out.set_behind(dossier.behind);
-  out.set_confirmed_m(dossier.precedent.confirmed_m);
-  out.set_longest_list(dossier.precedent.longest);
+  out.set_confirmed_m(shortened(dossier.precedent.confirmed_m, Rounding::kUp));
+  out.set_longest_list(shortened(dossier.precedent.longest, Rounding::kUp));
   write_in_order(dossier.last_list.places, *out.mutable_last_list());
   out.set_last_list_age_s(dossier.last_list.age_s);
   out.set_last_list_is_whole(dossier.last_list.is_whole);
