@@ -47,7 +47,8 @@ class Cell {
                                           samples::as_certified, std::ref(random_));
   }
   void change_leader() {
-    std::ranges::rotate(steering_.contacts, steering_.contacts.begin() + 1);
+    auto& contacts = steering_.contacts;
+    std::rotate(contacts.begin(), contacts.begin() + 1, contacts.end());
     ++steering_.digest;
   }
 

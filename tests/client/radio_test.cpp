@@ -61,11 +61,13 @@ TEST(Radio, AFullCellIsSentFewSpares) {
 }
 
 TEST(Radio, ACellWithRoomForDeltasAloneClearsAfterAJam) {
-  Cell cell({0, 50ms, {}, {}, 30e3, 300ms}, 16, 200);
-  cell.run(10s);
-  cell.radio().cell_bytes_per_s = 150e3;
-  cell.run(10s);
-  EXPECT_GE(cell.run(10s).fresh, 0.999);
+  for (std::uint64_t seed = 1; seed <= 10; ++seed) {
+    Cell cell({0, 50ms, {}, {}, 30e3, 300ms}, 16, 200, {}, seed);
+    cell.run(10s);
+    cell.radio().cell_bytes_per_s = 150e3;
+    cell.run(10s);
+    EXPECT_GE(cell.run(10s).fresh, 0.999) << seed;
+  }
 }
 
 TEST(Radio, ANodeThatLostItsBasesCostsNoMoreThanOneThatLostItsTickets) {

@@ -284,7 +284,9 @@ void write_request_delta(ByteView base, ByteView request, Bytes& out) {
   const ByteView are_new = reader.take((count + 7) / 8);
   if (!reader.ok()) return false;
   const auto is_new = [are_new](std::size_t row) { return (are_new[row / 8] >> row % 8 & 1) != 0; };
-  Columns& table = scratch_table(count - std::ranges::count_if(std::views::iota(0, int{count}), is_new));
+  std::size_t all_kept = 0;
+  for (std::size_t row = 0; row < count; ++row) all_kept += is_new(row) ? 0 : 1;
+  Columns& table = scratch_table(all_kept);
   unpack_rice(reader, table);
 
   request.push_back(count);

@@ -1,5 +1,7 @@
 #include "wire/scene_codec.h"
 
+#include <utility>
+
 #include "base/error.h"
 #include "wire/crop.h"
 #include "wire/delta.h"
@@ -214,7 +216,8 @@ ByteView SceneEncoder::encode_head() {
   Frame bare;
   const FrameHead& head = frames_.back().head;
   quantise_scene({head.segment, head.number, head.time, head.degraded, true}, bare);
-  write_head(bare.head, setting_, nullptr, {}, head_);
+  const std::uint32_t digest = std::exchange(bare.head.digest, head.digest);
+  write_head(bare.head, setting_, nullptr, {.is_cropped = true, .cropped_digest = digest}, head_);
   write_delta(kEmptyFrame, bare, head_, SIZE_MAX);
   return head_;
 }

@@ -97,12 +97,9 @@ void Core::on_datagram(ByteView datagram, Instant now) {
   if (const auto notice = wire::parse_notice(datagram)) return on_notice(*notice);
   if (const auto dismissals = wire::parse_dismissals(datagram)) return on_dismissals(*dismissals);
   std::optional<Sealer::Opened> opened = sealer_.open(datagram);
-  if (const auto received = sealer_.take_receipt(contacts_.first().node))
-    radio_.note_datagram(contacts_.first().node, *received,
-                         opened && opened->node == contacts_.first().node
-                             ? std::optional(opened->cover.receipt)
-                             : std::nullopt,
-                         now);
+  if (const auto received = sealer_.take_receipt())
+    radio_.note_datagram(received->first, received->second,
+                         opened ? std::optional(opened->cover.receipt) : std::nullopt, now);
   if (!opened) return;
   const wire::Answer& answer = opened->answer;
   note_dismissals_mark(*opened, now);

@@ -27,12 +27,13 @@ constexpr Duration kPeriod = 40s;
 // back, up to the second. Shorter protects a vehicle sooner, and disturbs a full cell more often.
 constexpr Duration kShortestPause = 16s;
 constexpr Duration kLongestPause = 128s;
-// With so many reports in a row unanswered, nothing is measured, and spares are evidently no cure.
+// With so many reports unanswered, little is measured, and spares are evidently no cure. Each answer makes up
+// for its own report and one more.
 constexpr std::uint32_t kMostUnanswered = 5;
 
 // On a congested radio, a node that has been silent for longer is doubted all the same. Shorter finds a dead
 // one sooner, and sends more whole reports into a full cell.
-constexpr Duration kLongestSilence = 250ms;
+constexpr Duration kLongestSilence = 200ms;
 constexpr Duration kLongestChokedSilence = 2s;
 // The latest flights, so many in a row, that show a queue which makes them late.
 constexpr std::size_t kBloatedFlights = 5;
@@ -46,6 +47,8 @@ constexpr Duration kLongestSpread = 20ms;
 
 void RadioGauge::note_datagram(NodeId node, const wire::Receipt& down, const std::optional<wire::Receipt>& up,
                                Instant now) {
+  // Receipts are read in pairs, so it keeps to one node for as long as that answers.
+  if (node != source_ && now - heard_ <= kLongestSilence) return;
   if (std::exchange(source_, node) != node) {
     up_.change_source();
     down_.change_source();
@@ -70,13 +73,18 @@ bool RadioGauge::shows_congestion(const LossMeter& meter) const {
 }
 
 void RadioGauge::note_flight(Duration flight, Instant now) {
-  unanswered_ = 0;
+  unanswered_ = std::clamp(unanswered_, 2U, 3 * kMostUnanswered) - 2;
   if (now >= period_ends_) {
     period_ends_ = now + kPeriod;
     shortest_ = {Duration::max(), shortest_[0]};
   }
   shortest_[0] = std::min(shortest_[0], flight);
   flights_.at(flight_count_++ % flights_.size()) = flight;
+  // It may have started in a jam, and has too few flights to tell.
+  if (flight > kDeadline && flight_count_ < flights_.size()) {
+    up_.forget();
+    down_.forget();
+  }
   if (flight > shortest_flight() + kStandingQueue && has_standing_queue()) back_off(now);
 }
 
@@ -93,9 +101,11 @@ bool RadioGauge::has_standing_queue() const {
   return is_bloated() || sorted.front() > shortest_flight() + kStandingQueue + jitter;
 }
 
+bool RadioGauge::was_congested(Instant now) const { return now < paused_until_ + kLongestPause / 2; }
+
 // The pause is random, so that a cell's vehicles don't all try again together.
 void RadioGauge::back_off(Instant now) {
-  if (now >= paused_until_) pause_ = now < paused_until_ + kLongestPause / 2 ? 2 * pause_ : kShortestPause;
+  if (now >= paused_until_) pause_ = was_congested(now) ? 2 * pause_ : kShortestPause;
   pause_ = std::min(pause_, kLongestPause);
   congested_until_ = now + pause_ / 2;
   paused_until_ = congested_until_ + pause_ / 4 + Duration{random_() % (pause_ / 2).count()};
@@ -107,16 +117,17 @@ bool RadioGauge::explains_silence(Instant now) const {
 
 bool RadioGauge::is_only_slow(Instant now) const {
   if (flight_count_ < flights_.size() || now - heard_ > kLongestSilence) return false;
-  const Flights sorted = sorted_flights();
-  return sorted.front() > kDeadline || (now < congested_until_ && 2 * sorted[sorted.size() / 2] > kDeadline);
+  // A resend is several deltas long. In a cell that is nearly full, each would draw others after it.
+  if (was_congested(now) && std::max(up_.loss(0), down_.loss(0)) == 0) return true;
+  return std::ranges::min(flights_) > kDeadline;
 }
 
 bool RadioGauge::is_bloated() const {
   if (flight_count_ < kBloatedFlights) return false;
-  return std::ranges::all_of(
-      std::views::iota(flight_count_ - kBloatedFlights, flight_count_), [this](std::size_t each) {
-        return flights_.at(each % flights_.size()) > std::max(kDeadline, shortest_flight() + kBloat);
-      });
+  for (std::size_t each = flight_count_ - kBloatedFlights; each < flight_count_; ++each) {
+    if (flights_.at(each % flights_.size()) <= std::max(kDeadline, shortest_flight() + kBloat)) return false;
+  }
+  return true;
 }
 
 bool RadioGauge::is_choked(Instant now) const {

@@ -13,7 +13,7 @@ class RadioGauge {
   explicit RadioGauge(wire::Random random) : random_(std::move(random)) {}
 
   void note_report() { ++unanswered_; }
-  // From the leader: what has come from it, and if this completes an answer, what has come to it.
+  // What has come from a node, and if this completes an answer, what has come to it.
   void note_datagram(NodeId node, const wire::Receipt& down, const std::optional<wire::Receipt>& up,
                      Instant now);
   // A round trip, less its time at the node.
@@ -36,13 +36,14 @@ class RadioGauge {
   Flights sorted_flights() const;
   bool has_standing_queue() const;
   bool shows_congestion(const LossMeter& meter) const;
+  bool was_congested(Instant now) const;
   void back_off(Instant now);
 
   wire::Random random_;
   LossMeter up_;
   LossMeter down_;
   NodeId source_{};
-  Instant heard_;
+  Instant heard_;  // From that node.
   std::array<Instant, 2> next_readings_{Instant::min(), Instant::min()};
   std::uint32_t unanswered_ = 0;
 

@@ -75,7 +75,7 @@ std::optional<Sealer::Opened> Sealer::open(ByteView datagram) {
   if (!piece) return std::nullopt;
   if (!link->received) link->received.emplace().start_at(piece->counter);
   link->received->note(piece->counter);
-  link->has_news = true;
+  receipt_.emplace(link->node, *link->received);
   const auto message = reassembler_.add(raw(link->node), *piece, joined);
   if (!message) return std::nullopt;
 
@@ -107,11 +107,6 @@ void Sealer::drop_ticket(NodeId node) {
 bool Sealer::has_ticket(NodeId node, RegionId region) {
   const Link* link = find(node);
   return link != nullptr && link->ticket && link->ticket->region == region;
-}
-
-std::optional<wire::Receipt> Sealer::take_receipt(NodeId node) {
-  Link* link = find(node);
-  return link != nullptr && std::exchange(link->has_news, false) ? link->received : std::nullopt;
 }
 
 Sealer::Link* Sealer::find(NodeId node) {

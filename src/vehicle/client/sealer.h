@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <utility>
 
 #include "wire/cover.h"
 #include "wire/credentials.h"
@@ -35,8 +36,8 @@ class Sealer {
                     const Protections& protections = {}, Instant now = {});
   // An answer, once this datagram completes one. Its scene is valid until this thread's next call.
   std::optional<Opened> open(ByteView datagram);
-  // Of a node's datagrams, if one has come since the last call.
-  std::optional<wire::Receipt> take_receipt(NodeId node);
+  // The node whose datagram was opened since the last call, if any, and which of its others have come.
+  std::optional<std::pair<NodeId, wire::Receipt>> take_receipt() { return std::exchange(receipt_, {}); }
 
   // A ticket is good for one region, since a node's threads share nothing.
   void keep_ticket(NodeId node, RegionId region, wire::Ticket ticket);
@@ -61,7 +62,6 @@ class Sealer {
     std::uint32_t counter = 0;
     std::uint32_t last_used = 0;  // By the run's count of datagrams.
     std::optional<wire::Receipt> received;
-    bool has_news = false;
 
     void drop_ticket();
     std::optional<std::uint16_t> base_for(ByteView request, Instant now) const;
@@ -77,6 +77,7 @@ class Sealer {
   std::uint32_t datagrams_ = 0;
   std::vector<Link> links_;
   std::set<wire::PublicKey> revoked_;
+  std::optional<std::pair<NodeId, wire::Receipt>> receipt_;
   wire::Reassembler reassembler_;
 };
 
