@@ -34,7 +34,7 @@ class Sampler : public trust::Observer {
   Sampler(const Hiders& hiders, std::vector<RunSample>& samples) : hiders_(hiders), samples_(samples) {}
 
   void sample(const trust::Examination& /*examination*/, const trust::Look& /*look*/,
-              const sight::View& /*view*/) override {}
+              const sight::View& /*view*/, const sight::CloseView* /*close*/) override {}
 
   void judged(const trust::Examination& examination, const trust::Scales& scales,
               const trust::Dossier& dossier) override {

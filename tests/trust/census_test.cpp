@@ -78,8 +78,8 @@ TEST(Census, LetsThreeGroupsRaiseARateButNotLowerIt) {
 class SampleCounter : public Observer {
  public:
   explicit SampleCounter(int& reports) : reports_(reports) {}
-  void sample(const Examination& /*examination*/, const Look& /*look*/,
-              const sight::View& /*view*/) override {}
+  void sample(const Examination& /*examination*/, const Look& /*look*/, const sight::View& /*view*/,
+              const sight::CloseView* /*close*/) override {}
   void judged(const Examination& /*examination*/, const Scales& /*scales*/, const Dossier& dossier) override {
     reports_ += dossier.unsampled_s == 0 ? 1 : 0;
   }

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "sight/view.h"
+#include "sight/skyline.h"
 #include "trust/dossier.h"
 #include "trust/look.h"
 
@@ -13,8 +13,9 @@ class Observer {
  public:
   virtual ~Observer() = default;
 
-  // A sample of the views of objects that two others see, listed or not.
-  virtual void sample(const Examination& examination, const Look& look, const sight::View& view) = 0;
+  // A sample of the views of objects that two others see, listed or not. Only a truck or bus has a close one.
+  virtual void sample(const Examination& examination, const Look& look, const sight::View& view,
+                      const sight::CloseView* close) = 0;
   // Each report, once it is judged, with what it counted for and the dossier that it left.
   virtual void judged(const Examination& examination, const Scales& scales, const Dossier& dossier) = 0;
 };

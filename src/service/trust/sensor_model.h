@@ -15,11 +15,15 @@ struct MakeModel {
   std::string name;     // Empty for the default make.
   std::string version;  // A digest of the rest, or "built-in".
   sight::Forest forest;
+  sight::Forest truck_forest;  // The odds of seeing a truck or bus, from a closer look. It may be empty.
   // The odds of a lie at which a run of misses has a strength of 1. Higher asks for better views.
   ByFamily<float> bar_nats{};
   // The length of run that honest sensors almost never reach, and so the shortest that convicts. Longer means
   // fewer false flags and slower catches.
   std::array<ByFamily<float>, kLieCount> limits_s{};
+  // For a make that loses trucks in some plain views. In those, the rule for plain view waits for a run this
+  // long.
+  float plain_truck_limit_s = 0;
   Rates usual{};  // Assumed until a region has counted them.
   Rates least{};  // What a region counts can only raise these, and so only makes the judge more cautious.
   bool has_passed = false;  // `calibrate` has shown promise 5 for it. Only `admit` asks.

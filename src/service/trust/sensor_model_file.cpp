@@ -5,7 +5,7 @@
 #include "base/error.h"
 #include "base/wide_text.h"
 #include "released/sensor_model.h"
-#include "sight/view.h"
+#include "sight/skyline.h"
 #include "trust/model_fields.h"
 
 namespace harborline::trust {
@@ -70,12 +70,17 @@ std::string text_of(const MakeModel& model) {
   std::vector<std::string> limits;
   for (std::size_t lie = 0; lie < kLieCount; ++lie)
     limits.push_back(fmt::format(R"("{}": {})", kLieNames[lie], text_of(kFamilyNames, model.limits_s[lie])));
+  std::string optional = model.has_passed ? "\n\"passed\": true," : "";
+  if (model.plain_truck_limit_s > 0)
+    optional += fmt::format("\n\"plain_truck_limit_s\": {},", model.plain_truck_limit_s);
+  if (!model.truck_forest.empty())
+    optional += fmt::format("\n\"truck_trees\": {},", to_json(model.truck_forest, sight::kCloseFeatures));
   return fmt::format(
       "{{\n\"make\": {},{}\n\"limits_s\": {{\n  {}}},\n\"bar_nats\": {},\n\"usual\": {},\n\"least\": "
       "{},\n\"trees\": {}}}",
-      Json(model.name).dump(), model.has_passed ? "\n\"passed\": true," : "", fmt::join(limits, ",\n  "),
-      text_of(kFamilyNames, model.bar_nats), text_of(kRateNames, model.usual),
-      text_of(kRateNames, model.least), to_json(model.forest, sight::kFeatures));
+      Json(model.name).dump(), optional, fmt::join(limits, ",\n  "), text_of(kFamilyNames, model.bar_nats),
+      text_of(kRateNames, model.usual), text_of(kRateNames, model.least),
+      to_json(model.forest, sight::kFeatures));
 }
 
 MakeModel read_make(Fields fields, MakeModel model) {
@@ -95,6 +100,10 @@ MakeModel read_make(Fields fields, MakeModel model) {
   fields.numbers("usual", kRateNames, kRate, model.usual);
   fields.numbers("least", kRateNames, kRate, model.least);
   if (const Json* trees = fields.find("trees")) model.forest = read_forest(*trees, sight::kFeatures);
+  if (const Json* trees = fields.find("truck_trees"))
+    model.truck_forest = read_forest(*trees, sight::kCloseFeatures);
+  if (const Json* limit = fields.find("plain_truck_limit_s"))
+    model.plain_truck_limit_s = Fields::number_of(*limit, fields.path("plain_truck_limit_s"), kSeconds);
   fields.finish();
   return model;
 }

@@ -13,6 +13,8 @@ using trust::MakeModel;
 constexpr std::size_t kMostSamples = 1'000'000;
 // Within one make the live rates only say where and when a sample was taken, so its own trees don't use them.
 constexpr Boosting kBoosting{.trees = 24, .rate = 0.3F, .least_rare = 12};
+constexpr Boosting kTruckBoosting{.trees = 40, .rate = 0.3F, .least_rare = 8};
+constexpr double kLeastTruckViews = 10'000;  // Fewer can't show that any view is a sure one.
 // A vehicle's blindness in good views counts for at most this many times that of the vehicle at this
 // quantile,
 constexpr double kMostTimesBlinder = 2;
@@ -59,6 +61,20 @@ trust::Rates mean_rates(const MakeRecord& record) {
   return rates;
 }
 
+// These begin from nothing, since the built-in trees' mistakes about a make are slow to unlearn.
+sight::Forest fit_truck_views(std::span<const Sample> samples, int threads) {
+  Examples examples{sight::kCloseFeatures};
+  double views = 0;
+  for (const Sample& sample : samples) {
+    if (sample.close.empty()) continue;
+    examples.add(sample.close, !sample.blind, sample.weight, 0);
+    views += sample.weight;
+  }
+  Boosting boosting = kTruckBoosting;
+  boosting.threads = threads;
+  return views < kLeastTruckViews ? sight::Forest{} : boost(examples, boosting);
+}
+
 void fit_views(MakeRecord& record, int threads, MakeModel& model) {
   for (std::size_t family = 0; family < kFamilyCount; ++family)
     bound_influence(record.samples, static_cast<Family>(family), model.forest);
@@ -66,6 +82,7 @@ void fit_views(MakeRecord& record, int threads, MakeModel& model) {
   Boosting boosting = kBoosting;
   boosting.threads = threads;
   model.forest = boost_views(std::move(model.forest), record.samples, boosting, sight::kMissedLikeThis);
+  model.truck_forest = fit_truck_views(record.samples, threads);
 }
 
 }  // namespace

@@ -84,9 +84,10 @@ float limit_within_budget(std::span<const Reached> fleet, Lie lie, Family family
 
 // Only the length of its run tells a hider from a sensor that lapses in the open, so those whose runs were
 // too long to be honest are left out.
-float bar_within_budget(std::span<const Reached> fleet, Family family, double limit_step, float swept_nats) {
+float bar_within_budget(std::span<const Reached> fleet, Family family, double plain_step, double limit_step,
+                        float swept_nats) {
   const auto steps_of = [&](const Reached& vehicle) {
-    const bool hider = vehicle.limit[raw(Lie::kHidden)][raw(family)] > limit_step + 1;
+    const bool hider = vehicle.limit[raw(Lie::kHidden)][raw(family)] > plain_step + 1;
     return hider ? 0 : vehicle.bar[raw(family)][std::min<std::size_t>(limit_step, kSteps - 1)];
   };
   const double step = step_within(budget_of(Lie::kHidden, family), worst_runs(fleet, steps_of),
@@ -160,11 +161,13 @@ void fit_thresholds(std::span<const Reached> fleet, trust::MakeModel& model, boo
       const auto family = static_cast<Family>(index);
       float& limit_s = model.limits_s[lie][index];
       const float swept_s = limit_s;
-      if (!(spares_trucks && lie == raw(Lie::kHidden) && family == Family::kLarge))
-        limit_s = limit_within_budget(fleet, static_cast<Lie>(lie), family, swept_s);
-      if (lie == raw(Lie::kHidden))
-        model.bar_nats[index] =
-            bar_within_budget(fleet, family, step_of_limit(limit_s, swept_s), model.bar_nats[index]);
+      limit_s = limit_within_budget(fleet, static_cast<Lie>(lie), family, swept_s);
+      if (lie != raw(Lie::kHidden)) continue;
+      const double plain_step = step_of_limit(limit_s, swept_s);
+      if (spares_trucks && family == Family::kLarge)
+        model.plain_truck_limit_s = std::exchange(limit_s, swept_s);
+      model.bar_nats[index] = bar_within_budget(fleet, family, plain_step, step_of_limit(limit_s, swept_s),
+                                                model.bar_nats[index]);
     }
   }
 }

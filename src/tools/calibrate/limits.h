@@ -24,7 +24,7 @@ trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sig
 // Takes the recording's rates as the make's own. Lies that aren't promised keep the limits that the built-in
 // model would have given them at those rates.
 // The dimmest makes get a floor under their promised limits. One that `spares_trucks` keeps the built-in
-// limit for a hidden truck, here and below.
+// limit for a hidden truck, here and below, and its fitted limit binds only the rule for plain view.
 void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model, bool spares_trucks = false);
 
 // Sets each threshold so that honest vehicles pass it no more often than its share of the budget allows. The

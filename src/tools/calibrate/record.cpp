@@ -23,7 +23,7 @@ constexpr float kSameObjectM = 2 * trust::kCrowdM;
 // One in this many is kept of the samples that the model gives these odds.
 constexpr std::uint32_t kThinning = 8;
 constexpr float kUnsurprisingNats = 2;
-constexpr std::size_t kMostSamples = 400'000;  // For a make in one region. Each is 128 bytes.
+constexpr std::size_t kMostSamples = 400'000;  // For a make in one region. Each is 200 to 500 bytes.
 
 Pace median_of(const Paces& paces, std::size_t reports) {
   std::size_t quicker = 0;
@@ -39,8 +39,10 @@ class Recorder : public trust::Observer {
   Recorder(const trust::SensorModel& model, std::map<MakeId, MakeRecord>& makes)
       : model_(model), makes_(makes) {}
 
-  void sample(const trust::Examination& examination, const Look& look, const sight::View& view) override {
-    const Sample sample{view, examination.sender.vehicle};
+  void sample(const trust::Examination& examination, const Look& look, const sight::View& view,
+              const sight::CloseView* close) override {
+    Sample sample{view, examination.sender.vehicle};
+    if (close != nullptr) sample.close.assign(close->begin(), close->end());
     if (look.listing == Listing::kNone) {
       waiting_[sample.vehicle].push_back({sample, look.object, -examination.elapsed_s});
     } else {
@@ -109,8 +111,8 @@ class Sweeper : public trust::Observer {
  public:
   explicit Sweeper(Sweep& sweep) : sweep_(sweep) {}
 
-  void sample(const trust::Examination& /*examination*/, const Look& /*look*/,
-              const sight::View& /*view*/) override {}
+  void sample(const trust::Examination& /*examination*/, const Look& /*look*/, const sight::View& /*view*/,
+              const sight::CloseView* /*close*/) override {}
   void judged(const trust::Examination& examination, const trust::Scales& scales,
               const trust::Dossier& dossier) override {
     sweep_.note(examination.sender, scales, dossier);

@@ -19,8 +19,9 @@ using Source = std::function<void(const std::function<void(RecordedReport)>&)>;
 struct Sample {
   sight::View view;
   VehicleId vehicle{};
-  bool blind = false;  // It listed the object neither then nor in the next second.
-  float weight = 1;    // The samples that it stands for. Unsurprising ones are thinned out.
+  bool blind = false;        // It listed the object neither then nor in the next second.
+  float weight = 1;          // The samples that it stands for. Unsurprising ones are thinned out.
+  std::vector<float> close;  // The close view, of a truck or bus.
 };
 
 // How often a sender reports.

@@ -8,6 +8,10 @@ namespace {
 
 // With less than this, a half of the make could be too small to fit.
 constexpr double kLeastCheckedS = 3 * kLeastDrivenS;
+// Trees look surer than they are on the traffic that they were fitted to. So a spared make that is over its
+// budget is tried with a higher bar for trucks, up to so many times, before it loses their short limit.
+constexpr float kRaiseNats = 0.5F;
+constexpr int kMostRaises = 3;
 
 // Each make's groups are dealt into two halves, which pass for two makes. Each half is then judged by the
 // model of the other, so one replay tries all the traffic on models that never saw it.
@@ -34,6 +38,11 @@ class Halves {
         crossed_.put(std::move(others));
       }
     }
+  }
+
+  void raise_bar(MakeId make) {
+    for (auto& [half, model] : crossed_.makes)
+      model.bar_nats[raw(Family::kLarge)] += wholes_[half] == make ? kRaiseNats : 0;
   }
 
   auto accusations() { return count_accusations(city_, crossed_, dealt(), tallied(), pool_); }
@@ -87,9 +96,25 @@ Checked calibrate_and_check(const City& city, const Source& source, replay::Work
       accusations = halves.accusations();
     };
     try_sparing();
+    std::map<MakeId, float> raised_nats;
+    for (int raises = 0; raises < kMostRaises; ++raises) {
+      std::set<MakeId> over = spared;
+      std::erase_if(over, [&](MakeId make) {
+        return accusations[make].is_within_budget() ||
+               !Accusations{accusations[make].driven_s}.is_within_budget();
+      });
+      if (over.empty()) break;
+      for (const MakeId make : over) {
+        halves.raise_bar(make);
+        raised_nats[make] += kRaiseNats;
+      }
+      accusations = halves.accusations();
+    }
     if (std::erase_if(spared, [&](MakeId make) { return !accusations[make].is_within_budget(); }) > 0)
       try_sparing();
     if (!spared.empty()) whole = calibrate(city, source, pool, spared);
+    for (auto& [make, model] : whole.model.makes)
+      model.bar_nats[raw(Family::kLarge)] += spared.contains(make) ? raised_nats[make] : 0;
     // No fit has seen these lies, so they try the very model that is written.
     catches = plant_lies(city, whole.model, source, pool);
   }

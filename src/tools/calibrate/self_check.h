@@ -11,7 +11,7 @@ struct Checked {
   std::map<MakeId, Findings> findings;  // For each make that has a model.
 };
 
-// It reads the source up to eleven times, and throws as calibrate() does.
+// It reads the source up to fourteen times, and throws as calibrate() does.
 Checked calibrate_and_check(const City& city, const Source& source, replay::WorkerPool* pool = nullptr);
 
 }  // namespace harborline::calibrate

@@ -1,0 +1,38 @@
+#include "trust/close_view.h"
+
+#include "trust/occluders.h"
+
+namespace harborline::trust {
+namespace {
+
+// The error of a height: of a vehicle's own word, and of its witnesses' in place of that, in metres,
+constexpr float kStatedRoofSigmaM = 0.03F;
+constexpr float kWitnessedRoofSigmaM = 0.08F;
+// and of one sighting's, and of a class's usual one, as shares.
+constexpr float kMeasuredSigma = 0.05F;
+constexpr float kGuessedSigma = 0.13F;
+constexpr float kLongestHalfM = 10;  // What is longer still has its shadow in the view itself.
+
+}  // namespace
+
+sight::CloseView close_view_of(const Examination& examination, const Look& truck, const sight::View& view,
+                               float roof_m, absl::FunctionRef<sight::Matter(std::size_t)> matter_of) {
+  sight::Skyline skyline(likeliest_box(examination, truck).box, roof_m,
+                         examination.report.size.height > 0 ? kStatedRoofSigmaM : kWitnessedRoofSigmaM);
+  for (std::size_t index = 0; index < examination.looks.size(); ++index) {
+    const Look& look = examination.looks[index];
+    if (!skyline.may_meet(look.reference.position - examination.position, kLongestHalfM) || &look == &truck)
+      continue;
+    const sight::Matter matter = matter_of(index);
+    if (matter == sight::Matter::kNone || matter == sight::Matter::kLonePerson) continue;
+    const sight::Box box = likeliest_box(examination, look).box;
+    if (!skyline.may_meet(box.centre, box.size.length / 2)) continue;
+    const bool measured = look.reference.has_height && look.reference.size.height > 0;
+    const float sigma =
+        measured ? kMeasuredSigma / std::sqrt(std::max<float>(look.others.sized, 1)) : kGuessedSigma;
+    skyline.add(box, look.sigma_m, sigma * box.size.height);
+  }
+  return skyline.beside(view);
+}
+
+}  // namespace harborline::trust

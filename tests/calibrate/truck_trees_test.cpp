@@ -1,0 +1,51 @@
+#include <gtest/gtest.h>
+
+#include "calibrate/calibrate.h"
+#include "sim/world.h"
+
+namespace harborline::calibrate {
+namespace {
+
+sim::Scenario town_for(std::uint64_t seed, double duration_s, float truck_share) {
+  sim::Scenario scenario{.duration_s = duration_s,
+                         .grid = {.spacing_m = 520, .segment_m = 130, .lanes = 3},
+                         .traffic = {.connected = 70, .unconnected = 25}};
+  scenario.seed = seed;
+  scenario.traffic.truck_share = truck_share;
+  return scenario;
+}
+
+Source traffic_of(const sim::Scenario& scenario) {
+  return [scenario](const auto& take) {
+    sim::World world(scenario);
+    for (sim::Step step; world.advance(step);) std::ranges::for_each(step.reports, take);
+  };
+}
+
+sight::Forest truck_trees_for(const sim::Scenario& scenario) {
+  return calibrate(sim::World(scenario).city(), traffic_of(scenario)).model.makes.at(0).second.truck_forest;
+}
+
+TEST(TruckTrees, AreNotFittedToAFewViews) { EXPECT_TRUE(truck_trees_for(town_for(1, 12, 0.1F)).empty()); }
+
+TEST(TruckTrees, ForetellMissesInOtherTrafficBetterThanTheBuiltInOnes) {
+  const sight::Forest trees = truck_trees_for(town_for(1, 70, 0.3F));
+  ASSERT_FALSE(trees.empty());
+  const sim::Scenario other = town_for(2, 20, 0.3F);
+  double own_loss = 0;
+  double built_in_loss = 0;
+  for (const auto& [make, record] : record_makes(sim::World(other).city(), {}, traffic_of(other), nullptr)) {
+    for (const Sample& sample : record.samples) {
+      if (sample.close.empty()) continue;
+      const auto loss = [&](float nats) {
+        return sample.weight * std::log1p(std::exp(sample.blind ? nats : -nats));
+      };
+      own_loss += loss(sight::odds_nats(trees, sample.close));
+      built_in_loss += loss(sight::odds_nats(trust::built_in_model().forest, sample.view));
+    }
+  }
+  EXPECT_LT(own_loss, 0.8 * built_in_loss);
+}
+
+}  // namespace
+}  // namespace harborline::calibrate
