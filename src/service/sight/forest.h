@@ -8,7 +8,7 @@
 
 namespace harborline::sight {
 
-inline constexpr std::size_t kMaxFeatures = 40;
+inline constexpr std::size_t kMaxFeatures = 72;
 
 struct FeatureTraits {
   std::string_view name;  // As a file of trees has it.

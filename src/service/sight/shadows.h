@@ -106,6 +106,9 @@ class Shadows {
     block.slack_m[lane] = box.slack_m;
     block.matter[lane] = static_cast<std::int32_t>(box.matter);
   }
+  Matter matter_of(std::size_t box) const {
+    return static_cast<Matter>(blocks_[box / kLanes].matter[box % kLanes]);
+  }
   // The box casts no shadow.
   void remove_matter(std::size_t box) { blocks_[box / kLanes].matter[box % kLanes] = 0; }
   void add_wall(Vec2 from, Vec2 to, float height_m);

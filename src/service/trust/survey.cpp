@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/ramp.h"
+#include "trust/close_view.h"
 #include "trust/likeness.h"
 #include "trust/occluders.h"
 #include "trust/pose.h"
@@ -81,6 +82,16 @@ bool may_be_flicker(const Look& look, std::span<const Pair> pairs) {
            return pair.lie == Lie::kHidden && pair.sudden && pair.length_s < kFlickerS &&
                   norm_squared(pair.position - look.reference.position) < square(2 * kPairGateM);
          });
+}
+
+// Whether the miss of a truck could begin a run, or lengthen one.
+bool may_count(const Look& look, float nats, std::span<const Pair> pairs) {
+  return look.others.sure >= 2 &&
+         (look.before != Before::kUnlisted || nats >= opening_nats(Family::kLarge, false) ||
+          std::ranges::any_of(pairs, [&](const Pair& pair) {
+            return pair.lie == Lie::kHidden && pair.family == Family::kLarge && pair.length_s > 0 &&
+                   norm_squared(pair.position - look.reference.position) < square(kFarthestMoveM);
+          }));
 }
 
 bool is_its_own_word(const Look& look) {
@@ -206,6 +217,13 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
   return true;
 }
 
+sight::CloseView Survey::close_view(const Examination& examination, const Look& truck,
+                                    const sight::View& view) const {
+  return close_view_of(examination, truck, view,
+                       examination.report.size.height > 0 ? sensor_m_ - kMastM : body_m_,
+                       [&](std::size_t look) { return shadows_.matter_of(boxes_[look][0]); });
+}
+
 // A miss that may be evidence is worked out for every report.
 void Survey::let_stand(const Look& look, Family family, StandingView view) {
   const bool evidence = look.others.sure >= 2 && view.miss.nats >= kCoveredNats;
@@ -308,18 +326,30 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
   const bool undecided = look.yet_to_speak > 0 && look.others.seen <= look.others.missed + look.yet_to_speak;
   if (sampled && pure && !look.may_stand && !undecided && !is_refuted(look.others))
     samples_.push_back({&look, rate, counts});
-  if (sampled && observer_ != nullptr) observer_->sample(examination, look, view);
+  if (sampled && observer_ != nullptr) {
+    const auto close =
+        family == Family::kLarge ? std::optional(close_view(examination, look, view)) : std::nullopt;
+    observer_->sample(examination, look, view, close ? &*close : nullptr);
+  }
   if (!missed) return;
   const float nats = std::min(sight::odds_nats(model.forest, view), kMostNats);
   const bool open = std::min(view[sight::kExpected], view[sight::kDoubtful]) >= 0.9F;
   if (open) visibility_.note_lack(examination, look);
-  if (nats < kLeastVoteNats) {
+  // What it answers for may rest on a closer look. Its vote against others never does.
+  const bool closer = family == Family::kLarge && !model.truck_forest.empty() &&
+                      nats + kMostCloserNats >= kLeastVoteNats && may_count(look, nats, pairs);
+  const float own_nats =
+      closer ? std::min({sight::odds_nats(model.truck_forest, close_view(examination, look, view)),
+                         nats + kMostCloserNats, kMostNats})
+             : nats;
+  if (std::max(nats, own_nats) < kLeastVoteNats) {
     let_stand(look, family, {.open = open});
     return;
   }
-  const Miss miss = miss_of(view, exposure_.tallest_m, nats);
+  const Miss miss = miss_of(view, exposure_.tallest_m, own_nats < kLeastVoteNats ? 0 : own_nats);
   const float unknown_nats = lone && nats >= kCoveredNats ? kClutterNats : 0;
-  const StandingView seen{.open = open, .vote_nats = known ? nats : unknown_nats, .miss = miss};
+  const StandingView seen{
+      .open = open, .vote_nats = known && nats >= kLeastVoteNats ? nats : unknown_nats, .miss = miss};
   let_stand(look, family, seen);
   vote(look, index, seen);
 }

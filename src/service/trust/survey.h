@@ -67,6 +67,8 @@ class Survey {
   void choose_looks(const Examination& examination, bool sampling, const Dossier& dossier);
   void look_for(const Examination& examination, std::size_t index, const MakeModel& model, const Rates& rates,
                 bool sampling, std::span<const Pair> pairs);
+  sight::CloseView close_view(const Examination& examination, const Look& truck,
+                              const sight::View& view) const;
   void weigh_cover(const Examination& examination);
   void let_stand(const Look& look, Family family, StandingView view);
   void vote(Look& look, std::size_t index, const StandingView& view);
