@@ -221,7 +221,7 @@ sight::CloseView Survey::close_view(const Examination& examination, const Look& 
                                     const sight::View& view) const {
   return close_view_of(examination, truck, view,
                        examination.report.size.height > 0 ? sensor_m_ - kMastM : body_m_,
-                       [&](std::size_t look) { return shadows_.matter_of(boxes_[look][0]); });
+                       [&](std::size_t look) { return shadows_.matter_of(look); });
 }
 
 // A miss that may be evidence is worked out for every report.
