@@ -13,7 +13,7 @@ int patches_to_standbys(Rig& rig, Duration span) {
   int patches = 0;
   rig.on_send = [&](int from, int to, const Bytes& bytes) {
     const auto message = schema::parse<pb::Message>(bytes).value();
-    patches += from == 0 && to >= 3 && message.append().patch().changes().size() > 0 ? 1 : 0;
+    patches += from == 0 && to >= 3 && !message.append().patch().changes().empty() ? 1 : 0;
   };
   rig.run(span);
   rig.on_send = nullptr;

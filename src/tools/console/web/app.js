@@ -111,7 +111,8 @@ async function refresh() {
 function sceneNote(answers, regionsInView, time, holes) {
   if (!map.showsScenes) return ["Zoom in for the live scene"];
   // Their roads look empty, whatever is on them.
-  const unserved = regionsInView.filter((index) => time === null && state.overview?.regions[index].health === "down");
+  const unserved =
+    regionsInView.filter((index) => time === null && state.overview?.regions[index].health === "down");
   const missing = `Traffic unknown in ${unserved.map((index) => `r${index}`).join(" ")}`;
   const marks = ["stale", "degraded", "truncated"].filter((mark) => answers.some(({scene}) => scene[mark]));
   const tallied = ([status, total]) =>
@@ -120,11 +121,13 @@ function sceneNote(answers, regionsInView, time, holes) {
     ...Object.entries(scenes.tally()).map(tallied),
     ...marks.map((mark) => html("b", {class: "warning"}, `${capitalised(mark)} scenes`)),
     ...(unserved.length > 0 ? [html("b", {class: "bad"}, missing)] : []),
-    ...[...new Set(holes.map(({cause}) => cause))].map((cause) => html("b", {class: "bad"}, `A hole: ${cause}`)),
+    ...[...new Set(holes.map(({cause}) => cause))].map(
+      (cause) => html("b", {class: "bad"}, `A hole: ${cause}`)),
   ];
   // Or the roads that were left out would look empty.
   const title = time === null ? "Live" : `Archive, ${when(time)}`;
-  const extent = regionsInView.length > MOST_REGIONS ? `${title} in the middle ${MOST_REGIONS} regions` : title;
+  const extent =
+    regionsInView.length > MOST_REGIONS ? `${title} in the middle ${MOST_REGIONS} regions` : title;
   return [extent, ...parts.flatMap((part) => [" · ", part])];
 }
 
