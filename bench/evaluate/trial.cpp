@@ -69,7 +69,8 @@ class Trial {
   }
 
   // Scores each lie alone, under its liar's name.
-  void tell_lies_apart(const check::Summary& summary) {
+  void tell_lies_apart(const check::Summary& whole) {
+    check::Summary summary = whole;
     std::map<std::string, std::string> scripts;
     for (auto& [liar, lie] : summary.lies)
       scripts[summary.name_of(liar)] = std::exchange(lie.script, summary.name_of(liar));
