@@ -33,9 +33,9 @@ std::size_t round_bytes_in(const Changes& changes) {
 
 std::uint64_t hash_of_base(const State& state) {
   std::uint64_t hash = 0;
-  for (auto entry = state.lower_bound({kFirstOfRound}); entry != state.end() && is_of_round(entry->first);
-       ++entry) {
-    const auto& [key, value] = *entry;
+  const TableEntries entries{entries_of(state, kFirstOfRound).first, entries_of(state, kLastOfRound).last};
+  for (const auto& [key, value] : entries) hint_items(value);
+  for (const auto& [key, value] : entries) {
     const std::array<std::uint64_t, 5> words{hash, raw(key.table), key.id, key.part,
                                              XXH3_64bits(value.data(), value.size())};
     hash = XXH3_64bits(words.data(), sizeof words);

@@ -78,8 +78,9 @@ void Lane::run(const std::stop_token& stop) {
     const bool heeds_links = host_->heeds_links(began);
     // A probe's answer, or a takeover's next step, must not wait for reports to be fused.
     if (heeds_links || began < awake_until_) mesh_.flush();
-    const Instant due = work();
+    const Instant work_due = work();
     flush();
+    const Instant due = std::min(work_due, sync_due_);
     if (began >= feed_due_) flush_replies(began);
     const Instant ended = clocks().mono;
     counters_.turn_time.add(ended - began);
@@ -127,7 +128,10 @@ Instant Lane::work() {
 
 void Lane::flush() {
   socket_.flush();
-  if (!writes_.empty()) shared_.disk.submit(lane_.index, std::exchange(writes_, {}));
+  if (!writes_.empty() || sync_due_ != Instant::max()) {
+    sync_due_ = shared_.disk.gather(lane_.index, std::exchange(writes_, {}));
+    if (sync_due_ != Instant::max()) sync_due_ += phase_;
+  }
   mesh_.flush();
   for (std::size_t other = 0; other < to_lanes_.size(); ++other) {
     if (other != lane_.index) to_lanes_[other].flush();

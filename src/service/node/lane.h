@@ -118,6 +118,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   bool roused_ = false;
   Instant awake_until_;
   Instant feed_due_;
+  Instant sync_due_ = Instant::max();  // Of writes that wait for others.
   VehicleSocket socket_;
   link::Mesh mesh_;
   Mailbox<MessageLabel> mailbox_;
