@@ -29,6 +29,9 @@ enum TrackColumn : std::uint8_t {
 
 // A place of a last list moves by up to this many steps each way, or is gone.
 constexpr int kReach = 7;
+constexpr std::int64_t kNoMove = 32;
+constexpr std::int64_t kTrackStepsPerPlace = 5;
+constexpr int kCourseBits = 14;
 constexpr std::uint16_t kMostPlaces = 1024;
 constexpr std::uint32_t kGone = 2 * kReach + 1;
 
@@ -39,8 +42,8 @@ constexpr Ids<2> kOldSizeIds{kSkippedId.end()};  // By whether it has a run.
 constexpr Ids<3> kSizeIds{kOldSizeIds.end()};
 constexpr Ids<7, ColumnModel::kPairColumns> kPairIds{kSizeIds.end()};
 constexpr Ids<ColumnModel::kPairColumns, kLeadWidths> kLeadIds{kPairIds.end()};
-constexpr Ids<3, 16> kEastIds{kLeadIds.end()};
-constexpr Ids<3, 16> kNorthIds{kEastIds.end()};
+constexpr Ids<2 * kNoMove> kEastIds{kLeadIds.end()};
+constexpr Ids<2 * kNoMove> kNorthIds{kEastIds.end()};
 constexpr Ids<> kAddedId{kNorthIds.end()};
 constexpr Ids<> kGapId{kAddedId.end()};
 constexpr Ids<8> kBandIds{kGapId.end()};
@@ -52,6 +55,11 @@ constexpr Ids<2, 3, 3> kBeliefIds{kSeenIds.end()};
 constexpr Ids<kTrackSize> kNewTrackIds{kBeliefIds.end()};
 constexpr Ids<2, 2, 2, kTrackSize> kTrackIds{kNewTrackIds.end()};
 static_assert(kTrackIds.end() <= kColumnContexts);
+
+// An index, and then four bits to check it by.
+Number hash_of_place(Number east, Number north) {
+  return (east * 0x9E3779B1 + north * 0x85EBCA77) >> (28 - kCourseBits);
+}
 
 Number distance(Number one, Number other) { return std::min(one - other, other - one); }
 
@@ -328,27 +336,56 @@ void ColumnModel::code_pair(Coder& coder, Drift drift, Row old, std::span<Number
   if (now.size() > 2 * std::size_t{kShortPair}) std::ranges::copy(now, last_run_.begin());
 }
 
-// Each old place stays, moves or goes, and then come the new ones. Several vehicles list one object, each at
-// its own instant, so the last move along the same stretch of a lane foretells the next.
+void ColumnModel::chart_courses(const Numbers& tracks) {
+  constexpr std::int64_t kVelocityStepsPerStep = 5;  // In a round.
+  constexpr std::int64_t kMargin = 2;
+  constexpr std::int64_t kOrigin = kTrackStepsPerPlace << 32;  // So that division rounds down.
+  // Where a track was during its last round, on one axis.
+  struct Way {
+    Way(Number place, Number velocity)
+        : length(std::clamp(signed_of(velocity) / kVelocityStepsPerStep, 1 - kNoMove, kNoMove - 1)),
+          least(kOrigin + signed_of(place) - std::max<std::int64_t>(length, 0)),
+          most(least + std::abs(length)),
+          first((least - kMargin + kTrackStepsPerPlace / 2) / kTrackStepsPerPlace),
+          last((most + kMargin + kTrackStepsPerPlace / 2) / kTrackStepsPerPlace) {}
+    std::uint16_t move_from(std::int64_t place) const {
+      const std::int64_t centre = place * kTrackStepsPerPlace;
+      return kNoMove +
+             std::clamp(std::clamp(centre, least, most) + length - centre, 1 - kNoMove, kNoMove - 1);
+    }
+
+    std::int64_t length, least, most, first, last;
+  };
+  courses_.resize(1 << kCourseBits);
+  for (Row rest(tracks); !rest.empty(); rest = rest.subspan(kTrackSize)) {
+    const Way eastward(rest[kPlace], rest[kVelocity]);
+    const Way northward(rest[kPlace + 1], rest[kVelocity + 1]);
+    for (std::int64_t east = eastward.first; east <= eastward.last; ++east) {
+      for (std::int64_t north = northward.first; north <= northward.last; ++north) {
+        const Number hash = hash_of_place(east, north);
+        courses_[hash / 16] = {eastward.move_from(east), northward.move_from(north),
+                               static_cast<std::uint16_t>(hash % 16)};
+      }
+    }
+  }
+}
+
+// Each old place stays, moves or goes, and then come the new ones.
 template <class Coder>
-void ColumnModel::code_places(Coder& coder, const Numbers& old, Numbers& now) {
+void ColumnModel::code_places(Coder& coder, std::array<Number, 2> vehicle, const Numbers& old, Numbers& now) {
   std::array<std::uint8_t, 2 * std::size_t{kMostPlaces}> moves;
   if constexpr (Coder::kEncodes) find_moves(old, now, moves.data());
-  const auto pace_of = [](std::uint32_t move) { return (move > 0 ? 1 : 0) + (move > 2 ? 1 : 0); };
   const std::uint8_t* move = moves.data();
   for (const Number place : old) {
     std::uint32_t east = Coder::kEncodes ? *move++ : 0;
     std::uint32_t north = Coder::kEncodes ? *move++ : 0;
-    // Until a move is known, they read as kGone.
-    Move& eastward = moves_[0][(place & 0xFE) << 4 | place >> 11];
-    Move& northward = moves_[1][(place & 0xFE00) >> 4 | (place & 255) >> 3];
-    const std::uint32_t last_north = raw(northward) ^ kGone;
-    coder.symbol(kEastIds((last_north > 0 ? 1 : 0) + (last_north == kGone ? 1 : 0), raw(eastward) ^ kGone),
-                 east);
+    const Number hash = hash_of_place(vehicle[0] + static_cast<std::int8_t>((place >> 8) - vehicle[0]),
+                                      vehicle[1] + static_cast<std::int8_t>(place - vehicle[1]));
+    const Course course = courses_[hash / 16];
+    const auto is_known = static_cast<Number>(course.check == hash % 16);
+    coder.symbol(kEastIds(is_known * course.east), east);
     if (east >= kGone) continue;
-    coder.symbol(kNorthIds(pace_of(east), last_north), north);
-    eastward = static_cast<Move>(east ^ kGone);
-    northward = static_cast<Move>(north % 16 ^ kGone);
+    coder.symbol(kNorthIds(is_known * course.north), north);
     if constexpr (!Coder::kEncodes)
       now.push_back((place + (unzigzag(east) << 8) + unzigzag(north)) & UINT16_MAX);
   }
@@ -425,8 +462,8 @@ template void ColumnModel::code_plain(Encoder&, std::size_t, const Numbers&, Num
 template void ColumnModel::code_plain(Decoder&, std::size_t, const Numbers&, Numbers&);
 template void ColumnModel::code_pairs(Encoder&, Drift, const Numbers&, Numbers&);
 template void ColumnModel::code_pairs(Decoder&, Drift, const Numbers&, Numbers&);
-template void ColumnModel::code_places(Encoder&, const Numbers&, Numbers&);
-template void ColumnModel::code_places(Decoder&, const Numbers&, Numbers&);
+template void ColumnModel::code_places(Encoder&, std::array<Number, 2>, const Numbers&, Numbers&);
+template void ColumnModel::code_places(Decoder&, std::array<Number, 2>, const Numbers&, Numbers&);
 template void ColumnModel::code_tracks(Encoder&, Drift, const Numbers&, Numbers&);
 template void ColumnModel::code_tracks(Decoder&, Drift, const Numbers&, Numbers&);
 

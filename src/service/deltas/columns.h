@@ -45,19 +45,23 @@ struct Drift {
 };
 
 // Columns have the contexts below this id.
-inline constexpr std::size_t kColumnContexts = 1200;
+inline constexpr std::size_t kColumnContexts = 1400;
 // A plain column's size and its first few numbers have a context each, and the rest share those by turns.
 inline constexpr std::size_t kPlainContexts = 7;
 
-// For one write, within which it learns how objects move.
+// For one write.
 class ColumnModel {
  public:
   template <class Coder>
   static void code_plain(Coder& coder, std::size_t first_id, const Numbers& old, Numbers& now);
   template <class Coder>
   void code_pairs(Coder& coder, Drift drift, const Numbers& old, Numbers& now);
+  // A last list has the places of tracks, so the old tracks foretell its moves. It must be called first.
+  void chart_courses(const Numbers& tracks);
+  bool has_courses() const { return !courses_.empty(); }
+  // Places wrap, and are taken to be near `vehicle`, which is in their steps.
   template <class Coder>
-  void code_places(Coder& coder, const Numbers& old, Numbers& now);
+  void code_places(Coder& coder, std::array<Number, 2> vehicle, const Numbers& old, Numbers& now);
   template <class Coder>
   static void code_tracks(Coder& coder, Drift drift, const Numbers& old, Numbers& now);
 
@@ -66,7 +70,12 @@ class ColumnModel {
  private:
   using Row = std::span<const Number>;
 
-  enum class Move : std::uint8_t {};
+  // How far a place is likely to move on each axis, in a track's steps and from kNoMove. Zeros if unknown.
+  struct Course {
+    std::uint16_t east : 6;
+    std::uint16_t north : 6;
+    std::uint16_t check : 4;
+  };
 
   template <class Coder>
   void code_pair(Coder& coder, Drift drift, Row old, std::span<Number> now);
@@ -74,8 +83,7 @@ class ColumnModel {
   static void code_track(Coder& coder, Number ms, Row old, std::span<Number> now);
 
   std::array<Number, kPairColumns> last_run_{};
-  std::array<std::array<Move, 4096>, 2>
-      moves_{};  // By axis, in cells of eight steps along it and two across.
+  std::vector<Course> courses_;  // By a hash of the place.
 };
 
 }  // namespace harborline::deltas

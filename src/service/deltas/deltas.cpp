@@ -23,6 +23,7 @@ constexpr std::uint32_t kRoundField = 101;
 constexpr std::uint32_t kJudgedField = 5;
 constexpr std::uint32_t kPositionField = 90;
 constexpr std::uint32_t kRoundTimeField = 1;
+constexpr std::uint32_t kTracksField = 2;  // Of a round, and again of what that field holds.
 // Higher numbers share their contexts with lower ones.
 constexpr std::size_t kFieldNumbers = 128;
 // A longer field of no known layout is written as it is.
@@ -44,9 +45,9 @@ Content content_of(Shape shape, std::uint32_t number) {
       return Shape::kHeader;
     case kOf(Shape::kValue, kRoundField):
       return Shape::kRound;
-    case kOf(Shape::kRound, 2):
+    case kOf(Shape::kRound, kTracksField):
       return Shape::kTracks;
-    case kOf(Shape::kTracks, 2):
+    case kOf(Shape::kTracks, kTracksField):
       return Column::kTracks;
     case kOf(Shape::kDossier, 8):
       return Column::kPairs;
@@ -136,6 +137,25 @@ Drift drift_of_dossier(const Fields& old, const Fields& now) {
   return drift;
 }
 
+// In the steps of a last list.
+std::array<Number, 2> place_of_vehicle(const Fields& dossier) {
+  Reader position = reader_of(dossier, kPositionField);
+  std::array<Number, 2> place{};
+  for (Number& axis : place) axis = signed_of(unzigzag(position.varint())) >> 4;
+  return place;
+}
+
+Numbers tracks_in(const State& state) {
+  Fields round;
+  Fields saved;
+  Numbers tracks;
+  const bool is_sound = split(region::value_of(state, region::kTracksKey), round) &&
+                        split(reader_of(round, kTracksField).rest(), saved) &&
+                        unpack(Column::kTracks, reader_of(saved, kTracksField).rest(), tracks);
+  if (!is_sound) tracks.clear();
+  return tracks;
+}
+
 // How a field follows from the old ones that are left.
 enum Source : std::uint8_t { kSame, kChanged, kSkip, kNew, kEnd };
 
@@ -176,6 +196,8 @@ enum ChangeKind : std::uint8_t { kSets, kErases, kNoMore };
 // For one write. To an Encoder a value is a view of it, and to a Decoder an empty buffer.
 class Model {
  public:
+  explicit Model(const State& old) : old_state_(old) {}
+
   template <class Coder>
   using Value = std::conditional_t<Coder::kEncodes, ByteView, Bytes&>;
 
@@ -266,7 +288,8 @@ class Model {
     if (column == Column::kPairs) {
       columns_.code_pairs(coder, drift, old_numbers_, numbers_);
     } else if (column == Column::kPlaces) {
-      columns_.code_places(coder, old_numbers_, numbers_);
+      if (!columns_.has_courses()) columns_.chart_courses(tracks_in(old_state_));
+      columns_.code_places(coder, vehicle_, old_numbers_, numbers_);
     } else if (column == Column::kTracks) {
       ColumnModel::code_tracks(coder, drift, old_numbers_, numbers_);
     } else {
@@ -288,6 +311,7 @@ class Model {
     if (Coder::kEncodes && shape == Shape::kRound) drift = drift_of_round(old_fields, fields);
     if (Coder::kEncodes && shape == Shape::kDossier && !old_fields.empty())
       drift = drift_of_dossier(old_fields, fields);
+    if (shape == Shape::kDossier) vehicle_ = place_of_vehicle(old_fields);
     std::span<const Field> old(old_fields);
     Bytes decoded;
     for (std::span<const Field> rest(fields);;) {
@@ -315,6 +339,8 @@ class Model {
     return code(coder, kTagIds((last_tag_ >> 3) % kFieldNumbers), tag);
   }
 
+  const State& old_state_;
+  std::array<Number, 2> vehicle_{};
   std::uint32_t last_tag_ = 0;
   std::array<Number, 256> steps_after_{};  // By a hash of the old number, since timers repeat their values.
   ColumnModel columns_;
@@ -348,21 +374,21 @@ void decode_changes(Decoder& decoder, Model& model, const State& old, State::con
 
 Bytes encode_round(Codebook& book, const State& old, const Changes& changes) {
   Encoder encoder(book);
-  Model model;
+  Model model(old);
   encode_changes(encoder, model, old, old.lower_bound({kFirstOfRound}), changes, is_of_round);
   return encoder.finish();
 }
 
 void decode_round(Codebook& book, ByteView bytes, const State& old, Changes& changes) {
   Decoder decoder(book, bytes);
-  Model model;
+  Model model(old);
   decode_changes(decoder, model, old, old.lower_bound({kFirstOfRound}), changes);
 }
 
 Bytes Deltas::encode(const replica::StoredReplica& old, ByteView header, const Changes& changes,
                      bool with_round) {
   Encoder encoder(book_);
-  Model model;
+  Model model(old.state);
   model.code_value(encoder, kHeaderField, old.header, header);
   encode_changes(encoder, model, old.state, old.state.begin(), changes,
                  [with_round](const Key& key) { return with_round || !is_of_round(key); });
@@ -371,7 +397,7 @@ Bytes Deltas::encode(const replica::StoredReplica& old, ByteView header, const C
 
 void Deltas::decode(ByteView bytes, const replica::StoredReplica& old, Bytes& header, Changes& changes) {
   Decoder decoder(book_, bytes);
-  Model model;
+  Model model(old.state);
   model.code_value<Decoder>(decoder, kHeaderField, old.header, header);
   decode_changes(decoder, model, old.state, old.state.begin(), changes);
 }
