@@ -396,6 +396,21 @@ TEST_F(StoreTest, TellsEachLaneOfItsOwnWritesOnceTheyAreStored) {
   EXPECT_EQ(contents_of(scratch.path() / "copy").size(), 2);
 }
 
+TEST_F(StoreTest, AWriteThatWaitsForARegionWhichHasStoppedIsSyncedWhenItsLaneCallsAgain) {
+  std::array<std::promise<void>, 2> synced;
+  DiskThread disk(folder, kOwner);
+  disk.start({.on_synced = [&](std::size_t lane, replica::WriteId) { synced.at(lane).set_value(); }});
+  const auto began = std::chrono::steady_clock::now();
+  for (const int region : {0, 1}) {
+    std::this_thread::sleep_until(began + region * 90ms);
+    for (Instant due = disk.gather(region, {write_of(region, {1}, {})}); due != Instant::max();) {
+      std::this_thread::sleep_for(due - read_clocks().mono);
+      due = disk.gather(region, {});
+    }
+    EXPECT_EQ(synced.at(region).get_future().wait_for(30s), std::future_status::ready);
+  }
+}
+
 TEST_F(StoreTest, GivesUpOnADiskThatFallsTooFarBehind) {
   std::string cause;
   DiskThread disk(folder, kOwner);
