@@ -36,7 +36,7 @@ cut or coded. Only a longer beat or a weaker promise of wholeness lowers that.
 | **Fixed odds, kept as a value of the region's state** | A coded round then depends only on the state before it. Standbys, copies and new leaders get the odds as they get any value |
 | Sending only the coded bytes, with followers decoding at a takeover | Not built. By the profile it saves 8 µs more, and most of the backhaul. A replica would no longer hold the state that its version names |
 
-Followers still get the plain changes, so the register and its model are as they were. The coded bytes ride beside them, which makes a round 13% longer on a link. They end with a hash of the
+Followers still get the plain changes, so the register and its model are as they were. The coded bytes ride beside them, which makes a round 13% longer on a link. The manual's figures for the backhaul rose by a tenth for that, by calculation. The bytes end with a hash of the
 state that they were coded against, and a store that has another state codes the round itself.
 
 The leader counts symbols as it codes, and saves 3.7 KB of odds after 2, 4, 8 and so on rounds, and then every 1,024. Offline, on four nodes' captured writes, each row adding to the one above:

@@ -183,8 +183,8 @@ constexpr Ids<kFieldNumbers> kTagIds{kAfterTheLastIds.end()};  // By the field b
 constexpr Ids<> kPlainSizeId{kTagIds.end()};
 constexpr Ids<> kKeyStepsId{kPlainSizeId.end()};
 constexpr Ids<> kKeyTableId{kKeyStepsId.end()};
-constexpr Ids<4> kKeyHalfIds{kKeyTableId.end()};
-constexpr Ids<> kChangeId{kKeyHalfIds.end()};
+constexpr Ids<4> kKeyNumberIds{kKeyTableId.end()};
+constexpr Ids<> kChangeId{kKeyNumberIds.end()};
 static_assert(kChangeId.end() <= Codebook::kMostContexts);
 
 std::size_t ids_of(Shape shape, std::uint32_t tag) {
@@ -219,10 +219,10 @@ class Model {
     steps = code(coder, kKeyStepsId(), steps);
     if (steps == kElsewhere) {
       key.table = static_cast<Table>(code(coder, kKeyTableId(), raw(key.table)));
-      std::size_t id = kKeyHalfIds(0);
+      std::size_t id = kKeyNumberIds(0);
       for (std::uint64_t* number : {&key.id, &key.part}) {
-        const std::uint64_t high = code(coder, id++, *number >> 32);
-        *number = high << 32 | code(coder, id++, *number);
+        code_key_number(coder, id, *number);
+        id += 2;
       }
       next = old.lower_bound(key);
       if (next == old.end() || next->first != key) return {};
@@ -235,6 +235,20 @@ class Model {
   }
 
  private:
+  // A long one names a vehicle. No codebook learns it, since a codebook outlasts a vehicle's erasure.
+  template <class Coder>
+  static void code_key_number(Coder& coder, std::size_t id, std::uint64_t& number) {
+    auto high = static_cast<Number>(number >> 32);
+    auto low = static_cast<Number>(number);
+    if (code(coder, id, high != 0) == 0) {
+      low = code(coder, id + 1, low);
+    } else {
+      coder.bits(32, high);
+      coder.bits(32, low);
+    }
+    number = std::uint64_t{high} << 32 | low;
+  }
+
   template <class Coder>
   void code_field(Coder& coder, Shape shape, Field old, Drift drift, Value<Coder> now) {
     const std::size_t ids = ids_of(shape, old.tag);
