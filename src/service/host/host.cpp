@@ -4,6 +4,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "cluster/revocations.h"
+#include "host/replica_envelope.h"
 #include "region/rhythm.h"
 
 namespace harborline::host {
@@ -59,9 +60,7 @@ Host::Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const w
       vitals_(now.mono) {}
 
 void Host::send(NodeId to, RegionId region, Bytes message) {
-  peer::Message wrapped;
-  wrapped.set_replica(message.data(), message.size());
-  context_.send(to, region, wrapped, Delivery::kOrdered);
+  context_.driver.send_message(to, region, replica_envelope(message), Delivery::kOrdered);
 }
 
 void Host::write(replica::DiskWrite write) { context_.driver.write(std::move(write)); }

@@ -1,6 +1,7 @@
 // Getting each datagram and message to the region that it is for.
 #include "base/contains.h"
 #include "host/host.h"
+#include "host/replica_envelope.h"
 #include "model/unbound.h"
 #include "replica/timing.h"
 #include "schema/message.h"
@@ -218,6 +219,10 @@ RegionId Host::region_to_charge(RegionId named) const {
 void Host::on_message(NodeId from, RegionId region, ByteView bytes, Now now) {
   now = clock_.correct(now);
   vitals_.heard_from(from, now.mono);
+  if (const auto for_replica = replica_message_in(bytes); for_replica && context_.has_region(region)) {
+    registers_.receive(from, region, *for_replica, now.mono);
+    return follow_registers(now);
+  }
   auto message = schema::parse<peer::Message>(bytes);
   if (!message) {
     ++context_.counters.malformed_messages;

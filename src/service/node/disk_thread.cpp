@@ -75,10 +75,13 @@ void DiskThread::start(Handlers handlers) {
 }
 
 void DiskThread::submit(std::size_t lane, std::vector<replica::DiskWrite> writes) {
+  if (gather(lane, std::move(writes)) != Instant::max()) changed_.notify_one();
+}
+
+Instant DiskThread::gather(std::size_t lane, std::vector<replica::DiskWrite> writes) {
   std::unique_lock lock(mutex_);
-  if (!counters_.failure.empty()) return;
+  if (!counters_.failure.empty() || (writes.empty() && pending_.writes.empty())) return Instant::max();
   const Instant now = read_clocks().mono;
-  const bool is_first = pending_.writes.empty();
   for (replica::DiskWrite& write : writes) {
     gathering_.add(write, now);
     pending_.bytes += bytes_in(write);
@@ -86,10 +89,12 @@ void DiskThread::submit(std::size_t lane, std::vector<replica::DiskWrite> writes
     pending_.writes.push_back(std::move(write));
   }
   const bool overflowed = pending_.bytes > kMaxPendingBytes;
-  const bool wakes = is_first || gathering_.ends() <= now;
+  const Instant ends = gathering_.ends();
   lock.unlock();
   if (overflowed) fail(fmt::format("too slow: over {} MiB is waiting to be written", kMaxPendingBytes >> 20));
-  if (wakes) changed_.notify_one();
+  if (ends > now) return ends;
+  changed_.notify_one();
+  return Instant::max();
 }
 
 void DiskThread::read(std::size_t lane, const replica::DiskRead& read) {

@@ -38,6 +38,9 @@ class DiskThread {
   std::vector<replica::StoredReplica> take_replicas();
   void start(Handlers handlers);
   void submit(std::size_t lane, std::vector<replica::DiskWrite> writes);
+  // The same, but it wakes the thread only to sync. The caller must call again, with writes or none, at the
+  // instant returned.
+  Instant gather(std::size_t lane, std::vector<replica::DiskWrite> writes);
   void read(std::size_t lane, const replica::DiskRead& read);
   // Calls back, on its own thread, once no file has what the writes so far have replaced, or with why one
   // may.

@@ -4,6 +4,7 @@
 #include <span>
 #include <utility>
 
+#include "base/vectorised.h"
 #include "schema/message.h"
 #include "schema/unknown_fields.h"
 #include "trust/dossier.h"
@@ -80,7 +81,7 @@ Vec2 position_in(const pb::Dossier& in) {
   return Vec2{static_cast<float>(in.position(0)), static_cast<float>(in.position(1))} * (1 / kStepsPerM);
 }
 
-void write(const Pair& pair, Vec2 vehicle, Column& out) {
+HARBORLINE_VECTORISED void write(const Pair& pair, Vec2 vehicle, Column& out) {
   const auto put = [&](auto... number) { out.Add(in_steps(number...)); };
   const bool in_doubt = pair.doubted_s > 0 || pair.adrift_m > 0;
   out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 | (pair.sudden ? 1 : 0) << 9 |
@@ -102,16 +103,24 @@ void write(const Pair& pair, Vec2 vehicle, Column& out) {
 }
 
 // The order of a last list means nothing, and changes with each report. Sorted, most of it stays the same.
-void write_in_order(const std::string& places, std::string& out) {
-  thread_local std::vector<std::uint16_t> sorted;
-  sorted.clear();
-  for (std::size_t at = 0; at + 1 < places.size(); at += 2)
-    sorted.push_back(static_cast<std::uint8_t>(places[at]) << 8 | static_cast<std::uint8_t>(places[at + 1]));
-  std::ranges::sort(sorted);
-  out.resize(2 * sorted.size());
-  for (std::size_t index = 0; index < sorted.size(); ++index) {
-    out[2 * index] = static_cast<char>(sorted[index] >> 8);
-    out[2 * index + 1] = static_cast<char>(sorted[index]);
+// Counting the lesser places is quicker than sorting so few, whose order no branch can foretell.
+HARBORLINE_VECTORISED void write_in_order(const std::string& places, std::string& out) {
+  constexpr std::size_t kLanes = 16;
+  const std::size_t count = places.size() / 2;
+  thread_local std::vector<std::int32_t> kept;
+  kept.assign((count + kLanes - 1) / kLanes * kLanes, INT32_MAX);
+  const std::span keys(kept);
+  for (std::size_t index = 0; index < count; ++index) {
+    keys[index] = static_cast<std::uint8_t>(places[2 * index]) << 23 |
+                  static_cast<std::uint8_t>(places[2 * index + 1]) << 15 |
+                  static_cast<int>(index % (1 << 15));
+  }
+  out.resize(2 * count);
+  for (const std::int32_t key : keys.first(count)) {
+    std::uint32_t lesser = 0;
+    for (const std::int32_t other : keys) lesser += other < key ? 2 : 0;
+    out[lesser] = static_cast<char>(key >> 23);
+    out[lesser + 1] = static_cast<char>(key >> 15);
   }
 }
 
