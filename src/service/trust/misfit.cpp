@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <cstring>
+
 #include "base/contains.h"
 #include "trust/likeness.h"
 
@@ -18,6 +20,9 @@ constexpr float kAstrayWithinM = 10;
 // The largest shift of a quick search, or with a turn, and the turns of a thorough one. More costs more.
 constexpr float kUsualShiftM = 32;
 constexpr std::array<float, 11> kTurnsDeg{0, 4, -4, 8, -8, 12, -12, 16, -16, 20, -20};
+// A shift may lay a queue on itself, but no turn does. So none is tried for a report that fits as well as
+// this, where each clear miss counts for half a sighting that doesn't.
+constexpr float kUnturnedShare = 0.7F;
 // A move that takes the sightings less far than this is alignment's business.
 constexpr float kLeastMoveM = 1;
 // The nearest sightings are searched with. Each of the first few is laid on every object in turn, and a move
@@ -64,31 +69,40 @@ float belief_in(const Ballot& others) {
   return (others.seen + 1.0F) / (others.seen + 1.0F + missed);
 }
 
-// A bit for each half metre square, which is set if an object may be within kReachM of it. It repeats every
-// 128 m.
+// Two bits for each half metre square: whether a person or rider, and whether a vehicle, may be within
+// kReachM.
 class Raster {
  public:
-  // A place in fixed point, so that one addition moves it.
+  static unsigned sorts_of(const Figure& figure) {
+    return figure.kind == ObjectClass::kUnknown ? 3 : 2 - is_small(figure);
+  }
+  // A place in fixed point, so that one addition moves it. Places repeat every 128 m.
   static std::uint32_t code_of(Vec2 place) {
     return (static_cast<std::uint32_t>(static_cast<int>(place.x * 512)) << 16) +
            static_cast<int>(place.y * 512);
   }
-  void add(Vec2 place) {
-    const std::uint32_t corner = code_of(place - Vec2{kHalfStampM, kHalfStampM});
-    const unsigned stamp = 0xFFU << (corner >> 8) % 8;
+  // It must be in the looks' range.
+  void add(Vec2 place, unsigned sorts) {
+    const std::uint32_t cell = cell_of(code_of(place - Vec2{kHalfStampM, kHalfStampM}));
     for (std::uint32_t row = 0; row < 8; ++row) {
-      auto& bytes = rows_[((corner >> 24) + row) % 256];
-      bytes[(corner >> 11) % 32] |= stamp;
-      bytes[((corner >> 11) + 1) % 32] |= stamp >> 8;
+      std::uint32_t bits = 0;
+      std::memcpy(&bits, &bytes_[cell / 4 + 64 * row], sizeof bits);
+      bits |= 0x5555 * sorts << 2 * (cell % 4);
+      std::memcpy(&bytes_[cell / 4 + 64 * row], &bits, sizeof bits);
     }
   }
-  int at(std::uint32_t code) const { return rows_[code >> 24][(code >> 11) % 32] >> (code >> 8) % 8 & 1; }
+  bool has(std::uint32_t code, unsigned sorts) const {
+    return (bytes_[cell_of(code) / 4] >> 2 * (cell_of(code) % 4) & sorts) != 0;
+  }
 
  private:
   static constexpr float kHalfStampM = 1.75F;
-  static_assert(kReachM < kHalfStampM);
+  static_assert(kReachM < kHalfStampM && kLookRangeM + kReachM < 60);
+  static std::uint32_t cell_of(std::uint32_t code) {
+    return ((code >> 16 & 0xFF00) | (code >> 8 & 0xFF)) ^ 0x8080;
+  }
 
-  std::array<std::array<std::uint8_t, 32>, 256> rows_{};
+  std::array<std::uint8_t, 256 * 64> bytes_{};
 };
 
 // The objects that witnesses see, in square cells. Each is in every cell from which it could be reached.
@@ -110,11 +124,7 @@ class Targets {
   }
 
   std::span<const Hit> all() const { return all_; }
-  // It has at least those that the sighting could be of.
-  const Raster& raster_for(const Look& sighting) const {
-    const bool any = sighting.listing == Listing::kOwnBody || sighting.claim.kind == ObjectClass::kUnknown;
-    return any || is_small(sighting.claim) ? everything_ : vehicles_;
-  }
+  const Raster& raster() const { return raster_; }
 
   // The nearest that the sighting could be of, if it were at this place.
   Hit under(const Look& sighting, Vec2 place) const {
@@ -149,14 +159,13 @@ class Targets {
       ++link;
     }
     all_.push_back({&look, place});
-    everything_.add(place);
-    if (look.reference.kind == ObjectClass::kUnknown || !is_small(look.reference)) vehicles_.add(place);
+    raster_.add(place, Raster::sorts_of(look.reference));
   }
 
   std::vector<Hit> all_;
   std::vector<int> next_;
   std::array<int, std::size_t{kCells} * kCells> first_;
-  Raster everything_, vehicles_;
+  Raster raster_;
 };
 
 // An object on which an anchor is being tried.
@@ -176,6 +185,8 @@ struct Sighting {
   Vec2 place;
   Targets::Hit as_it_is;
 };
+
+float missed_share(const Look& look) { return std::min(look.miss_nats / kCoveredNats, 1.0F); }
 
 float worth_of(const Targets::Hit& hit) {
   return hit.look == nullptr ? 0 : hit.closeness * belief_in(hit.look->others);
@@ -209,7 +220,8 @@ class Search {
   std::optional<Misfit> run() {
     float least = -kProbeSlack;
     for (const Sighting& probe : first(kProbes)) least += worth_of(probe.as_it_is);
-    for (const float turn_deg : std::span(kTurnsDeg).first(effort_.thorough ? kTurnsDeg.size() : 1))
+    for (const float turn_deg :
+         std::span(kTurnsDeg).first(effort_.thorough && may_be_turned() ? kTurnsDeg.size() : 1))
       try_shifts(direction_of(turn_deg), least);
     std::ranges::stable_sort(candidates_, std::greater{}, &Candidate::closeness);
     for (const Candidate& candidate : candidates_) {
@@ -223,11 +235,21 @@ class Search {
     return std::span(sightings_).first(std::min(most, sightings_.size()));
   }
 
+  int fewest_laid() const { return static_cast<int>(first(kProbes).size() - first(kProbes).size() * 2 / 5); }
+
+  bool may_be_turned() const {
+    float worth = 0;
+    auto most = static_cast<float>(sightings_.size());
+    for (const Sighting& sighting : sightings_) worth += worth_of(sighting.as_it_is);
+    for (const Targets::Hit& object : targets_.all()) most += missed_share(*object.look) / 2;
+    return among_decks_ || worth < kUnturnedShare * most;
+  }
+
   // Finds the moves that lay the probes on objects with at least this closeness together.
   void try_shifts(Vec2 turn, float least) {
     const std::span<const Sighting> probes = first(kProbes);
     const int count = static_cast<int>(probes.size());
-    const int needed = std::max(count - count * 2 / 5, static_cast<int>(std::ceil(least)));
+    const int needed = std::max(fewest_laid(), static_cast<int>(std::ceil(least)));
     const float most_m = effort_.thorough && turn.x == 0 ? kLookRangeM : kUsualShiftM;
     // Of so many anchors, one at least is laid on its object.
     for (const Sighting& anchor : first(std::min<std::size_t>(kAnchors, count - needed + 1))) {
@@ -240,35 +262,37 @@ class Search {
       }
       for (const Sighting& probe : probes) {
         if (&probe == &anchor) continue;
-        const Raster& raster = targets_.raster_for(*probe.look);
+        const unsigned sorts =
+            probe.look->listing == Listing::kOwnBody ? 3 : Raster::sorts_of(probe.look->claim);
         const std::uint32_t offset = Raster::code_of(turned(probe.place - anchor.place, turn));
         for (const auto [code, object, spare] :
              std::span(trials_.data(), std::exchange(end, trials_.data()))) {
-          const int left = spare - 1 + raster.at(code + offset);
+          const int left = spare - 1 + targets_.raster().has(code + offset, sorts);
           *end = {code, object, static_cast<std::int16_t>(left)};
           end += left >= 0;
         }
       }
       for (const Trial& trial : std::span(trials_.data(), end))
-        consider({targets_.all()[trial.object].place - from, turn}, count - needed, least);
+        consider({targets_.all()[trial.object].place - from, turn}, least);
     }
   }
 
-  void consider(const Move& move, int spare, float least) {
-    float closeness = 0;
+  void consider(const Move& move, float least) {
+    auto most = static_cast<float>(first(kProbes).size());
+    float shared = 0;
     float laid = 0;
     Vec2 errors;
     for (const Sighting& probe : first(kProbes)) {
       const Targets::Hit hit = targets_.under(*probe.look, move(probe.place));
-      if (hit.look == nullptr && --spare < 0) return;
-      if (hit.look == nullptr) continue;
-      closeness += hit.closeness;
-      laid += 1;
-      errors += hit.place - move(probe.place);
+      most -= 1 - hit.closeness;
+      if (hit.look != nullptr) {
+        // What the errors share is the anchor's own, which a fit takes out.
+        errors += hit.place - move(probe.place);
+        shared = norm_squared(errors) / (++laid * square(kReachM));
+      }
+      if (most + shared < least) return;
     }
-    // What the errors share is the anchor's own, which a fit takes out.
-    closeness += norm_squared(errors) / (laid * square(kReachM));
-    if (closeness >= least) candidates_.push_back({move, closeness});
+    if (laid >= static_cast<float>(fewest_laid())) candidates_.push_back({move, most + shared});
   }
 
   void fit(Move move) {
@@ -323,7 +347,7 @@ class Search {
     const float share = owned_m_ == 0 && others.seen == 0 && sighting.as_it_is.look == nullptr
                             ? std::lerp(1.0F, kUndeniedShare, belief_in(others))
                             : 1;
-    const float missed = hit.look != nullptr ? std::min(hit.look->miss_nats / kCoveredNats, 1.0F) : 0;
+    const float missed = hit.look != nullptr ? missed_share(*hit.look) : 0;
     return (worth_of(hit) * (1 + missed) - worth_of(sighting.as_it_is)) * share;
   }
 
