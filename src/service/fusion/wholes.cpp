@@ -235,7 +235,11 @@ void match_whole(Look& look, LookList& looks) {
   const bool own = look.listing == Listing::kOwnBody && look.others.seen > 0;
   Part body = seen;
   body.ground.axis = seen.ground.axis * std::copysign(1.0F, dot(seen.ground.axis, whole.ground.axis));
-  const auto as_others_see = [&](const Look& other) {
+  const float aside_m =
+      own || whole.is_group() || whole.is_train() ? INFINITY : whole.ground.size.width / 2 + kEmptyM / 2;
+  const auto as_others_see = [&](const Look& other) -> std::optional<Figure> {
+    if (std::abs(cross(other.reference.position - whole.ground.centre, whole.ground.axis)) > aside_m)
+      return std::nullopt;
     const bool counts = !is_listed(other) || (other.others.seen > 0 && (&other == &look || whole.is_group()));
     return counts ? std::optional(other.likeliest()) : std::nullopt;
   };
@@ -294,8 +298,8 @@ void match_parts(Look& look, LookList& looks) {
                                                                          : std::nullopt;
   };
   const float reach_m = whole.ground.size.length / 2 + kEmptyM + (whole.is_train() ? trust::kLookRangeM : 0);
-  Parts parts = gather(whole, reach_m, looks.reaching(whole.ground.centre, reach_m), as_listed,
-                       [&](const Part& part) { return holds(whole, part); });
+  Parts parts = gather(whole, reach_m, looks.reaching(whole.ground.centre, reach_m, !whole.is_group()),
+                       as_listed, [&](const Part& part) { return holds(whole, part); });
   const auto any = [&](auto test) { return std::ranges::any_of(parts, test); };
   if (!any([](const Part& part) { return is_listed(*part.look); })) return;
   const auto all = [](const Look& /*look*/) { return true; };

@@ -1,6 +1,5 @@
 #include "trust/blinding.h"
 
-#include "base/contains.h"
 #include "trust/likeness.h"
 #include "trust/parameters.h"
 #include "trust/pose.h"
@@ -58,17 +57,19 @@ Cover cover_of(const Examination& examination, std::span<const std::uint32_t> ho
   const bool has_size = body != nullptr && examination.report.size.length > 0;
   bool claimed = has_size && outsizes(body->claim);
   bool told = has_size && is_another(*body);
-  for (const Look& box : examination.looks) {
-    const bool holds = contains(holders, &box - examination.looks.data());
-    const bool is_near = norm_squared(box.reference.position - examination.position) < square(kOverSensorM);
-    if (!(holds || is_near || &box == body) || is_small(box.likeliest()) || is_underneath(box, examination))
-      continue;
+  bool witnessed = false;
+  const auto weigh = [&](const Look& box, bool holds) {
+    if (is_small(box.likeliest()) || is_underneath(box, examination)) return;
     // Otherwise the box that witnesses see may be this vehicle's own, listed again.
     const bool second = holds && (body == nullptr || is_known_to_others(*body) || is_another(box));
-    if (second && is_agreed(box)) return Cover::kWitnessed;
+    witnessed |= second && is_agreed(box);
     claimed |= lists(box);
     told |= second || box.on_its_spot || (&box != body && box.reporters > box.others.seen);
-  }
+  };
+  for (const std::uint32_t holder : holders) weigh(examination.looks[holder], true);
+  for (const Look& box : examination.looks.near(examination.position, kOverSensorM)) weigh(box, false);
+  if (body != nullptr) weigh(*body, false);
+  if (witnessed) return Cover::kWitnessed;
   return told      ? (claimed ? Cover::kWitnessed : Cover::kAnothersWord)
          : claimed ? Cover::kOwnWord
                    : Cover::kNone;

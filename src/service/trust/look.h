@@ -168,7 +168,9 @@ class LookList : public std::span<Look> {
     using value_type = Look;
     using difference_type = std::ptrdiff_t;
 
-    Near(const LookList& looks, Disc disc) : looks_(&looks), disc_(disc) { search_on(); }
+    Near(const LookList& looks, Disc disc, std::size_t among) : looks_(&looks), disc_(disc), among_(among) {
+      search_on();
+    }
     Near begin() const { return *this; }
     static std::default_sentinel_t end() { return {}; }
     bool operator==(std::default_sentinel_t /*end*/) const { return bits_ == 0; }
@@ -185,6 +187,7 @@ class LookList : public std::span<Look> {
 
     const LookList* looks_;
     Disc disc_;
+    std::size_t among_;         // The first so many.
     std::size_t searched_ = 0;  // Blocks.
     std::uint64_t bits_ = 0;    // What is left of the last of them.
   };
@@ -195,9 +198,11 @@ class LookList : public std::span<Look> {
       : LookList(looks.data(), looks.size()) {}
 
   // Those whose references are within so far of the place.
-  Near near(Vec2 place, float radius_m) const { return {*this, {place, radius_m, 0}}; }
+  Near near(Vec2 place, float radius_m) const { return {*this, {place, radius_m, 0}, size()}; }
   // At least those whose boxes come so near.
-  Near reaching(Vec2 place, float radius_m) const { return {*this, {place, radius_m, 1}}; }
+  Near reaching(Vec2 place, float radius_m, bool claimed_only = false) const {
+    return {*this, {place, radius_m, 1}, claimed_only ? claimed_ : size()};
+  }
   // At least those that have a claim.
   std::span<Look> claimed() const { return first(claimed_); }
   // The look's reference has changed, or it has gained a claim.

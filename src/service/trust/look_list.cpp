@@ -34,8 +34,7 @@ HWY_EXPORT(near_in);
 
 LookList::LookList(Look* first, std::size_t count)
     : span(first, count), blocks_((count + kLanes - 1) / kLanes) {
-  if (count > 0) blocks_.back().x.fill(NAN);
-  if (count > 0) blocks_.back().y = blocks_.back().extent_m = {};
+  if (count > 0) blocks_.back() = {};
   for (const Look& look : *this) note(look);
 }
 
@@ -55,8 +54,10 @@ void LookList::note(const Look& look) {
 }
 
 void LookList::Near::search_on() {
-  for (; bits_ == 0 && searched_ < looks_->blocks_.size(); ++searched_)
-    bits_ = HWY_DYNAMIC_DISPATCH(near_in)(looks_->blocks_[searched_], disc_);
+  for (; bits_ == 0 && searched_ * kLanes < among_; ++searched_) {
+    const std::size_t beyond = kLanes - std::min(among_ - searched_ * kLanes, kLanes);
+    bits_ = HWY_DYNAMIC_DISPATCH(near_in)(looks_->blocks_[searched_], disc_) << beyond >> beyond;
+  }
 }
 
 }  // namespace harborline::trust

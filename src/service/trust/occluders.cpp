@@ -101,7 +101,7 @@ std::optional<sight::Box> screen_for(Vec2 centre, Size size, Matter matter, cons
   std::array<float, 2> tangents{};  // Of the shadow's edges, against `side` and along it.
   tangents.fill(sine / std::sqrt(1 - square(sine)));
   const float lower_m = std::min(size.height, kLargest[raw(Family::kPedestrian)].height);
-  for (const Look& look : examination.looks) {
+  for (const Look& look : examination.looks.claimed()) {
     if (look.listing != Listing::kListed || look.others.seen < 2) continue;
     const Figure seen = look.likeliest();
     const Size box = size_or_typical(seen.size, seen.kind);

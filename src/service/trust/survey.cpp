@@ -249,14 +249,15 @@ void Survey::choose_looks(const Examination& examination, bool sampling, const D
   for (const Pair& pair : dossier.pairs) {
     for (const Look& look : looks.near(pair.position, kFarthestMoveM)) near_a_pair_[&look - looks.data()] = 1;
   }
-  // With no branches, since no processor could predict them from look to look.
+  // With few branches, since no processor could predict them from look to look.
   chosen_.resize(looks.size());
   std::size_t count = 0;
   for (std::uint32_t index = 0; index < looks.size(); ++index) {
     const Look& look = looks[index];
+    const bool missed = look.listing == Listing::kNone;
+    if (!missed && !sampling) continue;
     const float range_m = norm(look.reference.position - examination.position);
     const bool in_range = (range_m <= most_m) & (look.listing != Listing::kOwnBody);
-    const bool missed = look.listing == Listing::kNone;
     const bool sure = look.others.sure >= 2;
     beyond_the_list += in_range & missed & sure & (range_m > reach_.listed_m);
     chosen_[count] = index;
@@ -264,14 +265,15 @@ void Survey::choose_looks(const Examination& examination, bool sampling, const D
         in_range & ((sampling & sure & !look.remote) | (missed & matters(look, near_a_pair_[index] != 0)));
   }
   chosen_.resize(count);
+  const int listed = static_cast<int>(listed_.size());
+  const int most_beyond = std::min(reach_.room, listed / 2);
   for (const auto& [position, prop] : looks.scenery) {
+    if (beyond_the_list > most_beyond) break;
     const float range_m = norm(position - examination.position);
     beyond_the_list += (range_m <= most_m) & (prop->look.others.sure >= 2) & (range_m > reach_.listed_m);
-    if (beyond_the_list > reach_.room) break;
   }
   // A sensor that lacks much of what lies beyond its list may never have seen so far.
-  const int listed = static_cast<int>(listed_.size());
-  const bool uncut = reach_.room > 0 && beyond_the_list <= std::min(reach_.room, listed / 2);
+  const bool uncut = reach_.room > 0 && beyond_the_list <= most_beyond;
   const bool shrunk = reach_.room >= listed && dossier.precedent.confirmed_m > kShrunkTimes * reach_.listed_m;
   uncut_ = uncut || shrunk;
 }
