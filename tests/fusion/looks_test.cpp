@@ -31,5 +31,41 @@ TEST(Looks, ACarsBoxThatOneVehicleCallsATruckIsLookedForAsACar) {
   EXPECT_EQ(looked_for_as(typical_size(ObjectClass::kTruck)), ObjectClass::kTruck);
 }
 
+TEST(Looks, AnObjectStaysInPlaceWhereOnlyTheVehiclesOwnGroupHasAFreshSighting) {
+  const City city{{53.54, 9.97}, {{.name = "road", .line = {{-200, 0}, {200, 0}}}}};
+  const Vec2 place{150, 0};
+  Instant now{1h};
+  tracker::RollCall roll;
+  tracker::Tracker tracker(RegionId{0}, 1, roll);
+  const auto locate = [&](std::uint64_t vehicle, std::uint64_t group) {
+    tracker::View view{.sender = {VehicleId{vehicle}, GroupId{group}},
+                       .measured = now,
+                       .standpoint = place,
+                       .claims = {{.position = place,
+                                   .variance = 0.3F,
+                                   .kind = ObjectClass::kCar,
+                                   .has_heading = true,
+                                   .own_body = vehicle == 1}}};
+    view.next_within = 1s;
+    tracker.locate(view, false, now, [](const tracker::Voter& /*overdue*/) { return true; });
+    return view;
+  };
+  const auto report = [&](std::uint64_t vehicle, std::uint64_t group) {
+    tracker::View view = locate(vehicle, group);
+    tracker.update(view, Stamp{1, 0.9F}, now);
+  };
+  report(1, 1);
+  report(3, 3);
+  // The witness is overdue, and its votes are recalled for a report that was held up.
+  now += 600ms;
+  report(2, 1);
+  const tracker::View own = locate(1, 1);
+  Looks looks;
+  const trust::LookList all = looks.fill(tracker, own, city.tracked_area(RegionId{0}), {}, now);
+  ASSERT_EQ(all.size(), 1);
+  EXPECT_EQ(all[0].others.seen, 1);
+  EXPECT_LT(norm(all[0].reference.position - place), 0.1F);
+}
+
 }  // namespace
 }  // namespace harborline::fusion

@@ -156,8 +156,9 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   take_ballot(ballot, look.others);
   if (&others != &track.tally || ballot.seen >= 2)
     look.since_witnessed_s = ballot.seen >= 2 ? 0 : in_seconds(onlooker.now - track.seen_by_two_more());
-  if (&others != &track.tally && ballot.seen > 0) {
-    take_shape(others, look);
+  if (&others != &track.tally && ballot.seen > 0) take_shape(others, look);
+  // Overdue sightings place nothing.
+  if (&others != &track.tally && ballot.seen > 0 && others.has(tracker::kPlace)) {
     const Floats motion = others.motion_at(onlooker.instant);
     look.reference.position = low_of(motion);
     look.reference.velocity = high_of(motion);

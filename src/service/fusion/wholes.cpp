@@ -264,6 +264,7 @@ void match_whole(Look& look, LookList& looks) {
   // It may tow a whole train, but only if something touches it.
   const auto is_towed = [&](const Part& part) { return part.look != &look && are_linked(body, part); };
   if (own && std::ranges::any_of(parts, is_towed)) parts = within(reach_m);
+  if (parts.empty()) return;
   if (own) parts.front() = body;
   // Each may see another stretch of a train, and denies none that its own box covers.
   for (const Part& part : parts) {
