@@ -10,6 +10,7 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 PILOT = ROOT / "scenarios" / "harborline.toml"
 REPEATS = 3
+MINUTE_S = 60
 
 
 def loopback_bytes() -> int:
