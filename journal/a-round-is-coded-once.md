@@ -61,6 +61,16 @@ Matching all of a list's places by distance, without first taking those that sta
 | the disk's thread wakes only to sync, two copies of a round go, and a last list is sorted by counting | 0.98 and 0.95 together, in two runs |
 | code on shared huge pages, with libsodium, protobuf and jemalloc linked in. Not kept | 1.01 and 0.99 |
 
+These ran on the whole program afterwards, so they have the same day's changes to the judge and the radio too:
+
+| against 0.5.0, at a load of 70 to 90 | CPU before | after | GB a day before | after |
+| --- | --- | --- | --- | --- |
+| 16 nodes, seed 4411 | 1.30 | 1.13 | 9.3 | 9.1 |
+| 16 nodes, seed 902 | 1.22 | 1.01 | 9.5 | 9.4 |
+| 3 nodes, seed 902 | 1.37 | 1.13 | 54 | 57 |
+
+The last row's extra writes were not traced. Each copy of a region now has its codebook. Two thirds of a node's CPU are still outside fusion and trust.
+
 Link-time optimisation has gained nothing in four earlier tries, and was not tried again.
 
 **Wrong guesses.** I took the polls for a fifth of all messages, and they are a fourteenth. Half of all reads of a link find nothing, since Asio tries one before it waits, but a warm call costs too little to be worth
