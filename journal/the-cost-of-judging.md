@@ -74,4 +74,4 @@ and it can't see a cache miss.
 | --- | --- | --- |
 | 0.5.0 | 340,000 | 596,000 |
 | before | 462,000 | 768,000 |
-| after | 382,000 | 517,000 |
+| after | 379,000 | 513,000 |
