@@ -14,7 +14,6 @@ class Postponed {
   // kMaxDatagramBytes long.
   void send(const Endpoint& to, ByteView datagrams, const Volley& volley, Instant now, const auto& send) {
     if (datagrams.empty()) return;
-    if (is_trying("twice")) send(to, datagrams);
     if (volley.split.spares == 0) return send(to, datagrams);
     for (std::size_t index = 0; index < volley.split.count + volley.split.spares; ++index) {
       const ByteView datagram = datagrams.subspan(index * volley.datagram_bytes, volley.datagram_bytes);

@@ -1,8 +1,6 @@
 #include "wire/protection.h"
 
 #include <algorithm>
-#include <cstdlib>
-#include <cstring>
 
 #include "wire/parity.h"
 
@@ -37,26 +35,17 @@ std::pair<std::size_t, bool> fewest_spares(std::size_t count, float loss, float 
 
 }  // namespace
 
-bool is_trying(const char* kind) {
-  static const char* const kTried = std::getenv("HARBORLINE_SPARES");
-  return kTried != nullptr && std::strcmp(kTried, kind) == 0;
-}
-
 Split split_for(std::size_t message_bytes, std::size_t room, const Protection& protection) {
   const std::size_t fewest = std::max<std::size_t>(1, (message_bytes + room - 1) / room);
   if (protection.loss_steps == 0 || fewest > kMostProtectedPieces) return {fewest};
-  if (is_trying("none") || is_trying("twice")) return {fewest};
-  if (is_trying("xor")) return {std::max<std::size_t>(fewest, 2), 1};
-  if (is_trying("spread")) return {fewest, std::clamp<std::size_t>(fewest, 2, kMostSpares), 15ms};
-  if (protection.spread_ms > 0 && !is_trying("together")) {
+  if (protection.spread_ms > 0) {
     return {fewest, std::clamp<std::size_t>(fewest, 2, kMostSpares),
             std::chrono::milliseconds{protection.spread_ms}};
   }
   const float loss = static_cast<float>(protection.loss_steps) * Protection::kLossStep;
   Split best{fewest, most_spares(fewest)};
   std::size_t least_cost = SIZE_MAX;
-  for (std::size_t count = fewest;
-       count <= std::min(fewest + (is_trying("uncut") ? 0 : kMostFurtherCuts), kMostProtectedPieces);
+  for (std::size_t count = fewest; count <= std::min(fewest + kMostFurtherCuts, kMostProtectedPieces);
        ++count) {
     const auto [spares, suffices] =
         fewest_spares(count, loss, protection.is_only_try ? kMayFailOnOnlyTry : kMayFail);

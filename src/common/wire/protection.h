@@ -33,9 +33,6 @@ struct Split {
   }
 };
 
-// For comparing kinds of redundancy: HARBORLINE_SPARES is none, twice, xor, uncut, together or spread.
-bool is_trying(const char* kind);
-
 // The cheapest that seldom enough loses the message, in pieces of at most `room` bytes.
 Split split_for(std::size_t message_bytes, std::size_t room, const Protection& protection);
 
