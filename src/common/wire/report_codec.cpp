@@ -104,6 +104,10 @@ void read_object(Reader& reader, Detection& object) {
   object.confidence = read<std::uint8_t>(reader) / kConfidenceSteps;
   std::uint32_t id = form & kHasIdLow ? read<std::uint16_t>(reader) : 0;
   if (form & kHasIdHigh) id |= std::uint32_t{read<std::uint16_t>(reader)} << 16;
+  object.id.reset();
+  object.velocity.reset();
+  object.heading_deg.reset();
+  object.size = {};
   if (form & (kHasIdLow | kHasIdHigh)) object.id.emplace(id);
   if (form & kHasVelocity) object.velocity.emplace(read_pair(reader, kHundredths));
   if (form & kHasHeading) object.heading_deg.emplace(read_heading<std::uint8_t>(reader));
@@ -145,7 +149,7 @@ void write_report(const Report& report, Bytes& out) {
   report.size = read_size(reader);
   report.range_m = read<std::uint16_t>(reader) / kRangeStepsPerM;
   report.fov_deg = read_hundredths(reader);
-  report.objects.assign(read<std::uint8_t>(reader), {});
+  report.objects.resize(read<std::uint8_t>(reader));
   for (Detection& object : report.objects) read_object(reader, object);
   report.follows_loss = false;
   if (!reader.rest().empty()) {

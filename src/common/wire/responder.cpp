@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "base/prefetch.h"
 #include "model/unbound.h"
 #include "wire/reassembler.h"
 #include "wire/report_codec.h"
@@ -152,9 +153,11 @@ Responder::Opened Responder::open_ticketed(const TicketedHeader& header, const S
   if (known == tickets_.end()) return Refusal::kUnauthenticated;
   Sender& sender = *known->second;
   if (sender.is_spent(now)) return Refusal::kTooFrequent;
+  Run& run = *std::ranges::find(sender.runs, header.ticket, &Run::ticket);
+  // The likely base has left the cache, and comes back while the cipher runs.
+  if (const Run::Recent* last = run.find(run.last_sequence.value_or(0))) hint_items(last->request);
   const std::optional<Piece> piece = open_piece(sealed, sender.keys.receive, buffer_);
   if (!piece) return Refusal::kUnauthenticated;
-  Run& run = *std::ranges::find(sender.runs, header.ticket, &Run::ticket);
   if (!run.window.accept(piece->counter)) return Refusal::kRepeated;
   run.last_ticketed = now;
   return accept(sender, run, sealed, *piece, header.region, now);

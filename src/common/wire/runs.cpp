@@ -11,6 +11,8 @@ namespace {
 // Numbers are under 2^16, and a code's order is under 16.
 constexpr unsigned kWidestNumber = 16;
 constexpr std::size_t kLongestCodeBytes = 5;
+constexpr std::size_t kLongestCodeBits = 8 * kLongestCodeBytes;
+constexpr std::size_t kWordBits = 56;  // That follow any bit of its first byte.
 constexpr std::size_t kHeadCodes = 3;
 
 // A code of order k sorts numbers into buckets, and is the bucket's number in zeros, a one, and the place in
@@ -77,7 +79,6 @@ class CodeWriter {
   }
   // Four codes nearly always fit one word.
   void put_all(std::span<const std::uint16_t> numbers, unsigned order) {
-    constexpr unsigned kMostBits = 56;
     for (; numbers.size() >= 4; numbers = numbers.subspan(4)) {
       std::uint64_t bits = 0;
       unsigned length = 0;
@@ -88,7 +89,7 @@ class CodeWriter {
         length += static_cast<std::uint8_t>(code);
         any |= number;
       }
-      if (any < kSmallNumbers && length <= kMostBits) [[likely]] {
+      if (any < kSmallNumbers && length <= kWordBits) [[likely]] {
         append(bits, length);
       } else {
         for (const std::uint16_t number : numbers.first<4>()) put(number, order);
@@ -120,21 +121,42 @@ class CodeReader {
   explicit CodeReader(ByteView in) : in_(in) {}
 
   std::uint32_t get(unsigned order) {
-    const std::uint64_t bits = window();
-    const unsigned zeros = std::countr_zero(bits);
-    const auto bucket = Bucket<kFamily>::numbered(zeros);
-    const unsigned width = bucket.doublings + order;
-    if (width > kWidestNumber) [[unlikely]] {
-      used_bits_ = 8 * in_.size() + 1;
-      return 0;
+    std::uint64_t bits = window();
+    std::size_t length = 0;
+    const std::uint32_t number = order <= kWidestNumber ? take(bits, length, order) : 0;
+    used_bits_ = length > 0 && length <= kLongestCodeBits ? used_bits_ + length : 8 * in_.size() + 1;
+    return number;
+  }
+  // Four codes nearly always lie in one word.
+  void get_all(std::span<std::uint16_t> numbers, unsigned order) {
+    for (; numbers.size() >= 4 && order <= kWidestNumber; numbers = numbers.subspan(4)) {
+      std::uint64_t bits = window();
+      std::size_t length = 0;
+      for (std::uint16_t& number : numbers.first<4>()) number = take(bits, length, order);
+      if (length <= kWordBits) [[likely]] {
+        used_bits_ += length;
+      } else {
+        for (std::uint16_t& number : numbers.first<4>()) number = get(order);
+      }
     }
-    used_bits_ += zeros + 1 + width;
-    return bucket.first(order) + (bits >> (zeros + 1) & ((1U << width) - 1));
+    for (std::uint16_t& number : numbers) number = get(order);
   }
   bool ok() const { return used_bytes() <= in_.size(); }
   std::size_t used_bytes() const { return (used_bits_ + 7) / 8; }
 
  private:
+  // Shifts a code out of `bits`, and adds to `length`. A string of zeros gives one that is longer than a
+  // word.
+  static std::uint32_t take(std::uint64_t& bits, std::size_t& length, unsigned order) {
+    const unsigned zeros = std::countr_zero(bits | 1U << 31);
+    const auto bucket = Bucket<kFamily>::numbered(zeros);
+    const unsigned width = bucket.doublings + order;
+    const std::uint64_t rest = bits >> (zeros + 1);
+    bits = rest >> width;
+    length += zeros + 1 + width;
+    return bucket.first(order) + (rest & ((std::uint64_t{1} << width) - 1));
+  }
+
   std::uint64_t window() const {
     const std::size_t first = used_bits_ / 8;
     std::uint64_t bits = 0;
@@ -229,7 +251,8 @@ bool unpack_column(CodeReader<kFamily>& reader, std::span<std::uint16_t> column)
   std::uint32_t count = reader.get(0);
   if (kFamily.has_dense_columns && count-- == 0) {
     const unsigned order = reader.get(0);
-    for (std::uint16_t& value : column) value = unzigzag(reader.get(order));
+    reader.get_all(column, order);
+    for (std::uint16_t& value : column) value = unzigzag(value);
     return reader.ok();
   }
   if (count == 0) return reader.ok();
