@@ -43,7 +43,7 @@ void measure_all(std::uint64_t seed) {
   for (const double loss : {0.0, 0.1, 0.2}) measure({loss, 50ms, {}, 10ms});
   measure({0.04, 50ms, 10ms, 10ms});
   for (const double loss : {0.0, 0.04}) {
-    for (const double rate : {220e3, 280e3, 400e3}) {
+    for (const double rate : {180e3, 220e3, 280e3, 400e3}) {
       for (const Duration queue : {15ms, 60ms, 300ms}) measure({loss, 50ms, {}, {}, rate, queue});
     }
   }

@@ -149,12 +149,12 @@ Instant Core::next_deadline() const {
 }
 
 // A whole scene is several deltas long. In a full cell, it would make the next base late too, and the
-// cell would stay full with room for every delta. So there scenes are asked for one at a time, until it
+// cell would stay full with room for every delta. So there scenes are asked for seldom, until it
 // clears.
 Core::Wish Core::wish_at(Instant due) {
   if (due + kSceneLeeway < next_scene_at_) return Wish::kNoSceneYet;
   const bool comes_whole = !base_.held || due - base_.asked > wire::kOldestBase;
-  if (due < scene_asked_ + wire::kOldestBase && !options_.declines_objects &&
+  if (due < scene_asked_ + wire::kOldestBase / (comes_whole ? 1 : 2) && !options_.declines_objects &&
       (radio_.is_bloated() || (comes_whole && radio_.is_choked(due))))
     return Wish::kNoRoom;
   scene_asked_ = due;

@@ -34,10 +34,13 @@ constexpr std::uint32_t kMostUnanswered = 5;
 // On a congested radio, a node that has been silent for longer is doubted all the same. Shorter finds a dead
 // one sooner, and sends more whole reports into a full cell.
 constexpr Duration kLongestSilence = 200ms;
+// The same where scenes are late anyway, and for asking less of them.
+constexpr Duration kLongestBloatedSilence = 600ms;
 constexpr Duration kLongestChokedSilence = 2s;
 // The latest flights, so many in a row, that show a queue which makes them late.
 constexpr std::size_t kBloatedFlights = 5;
 constexpr Duration kBloat = 70ms;
+constexpr Duration kLateFlight = kDeadline - 20ms;
 
 // The last spares leave three times this late. More outlasts longer bursts, and delays what it mends.
 constexpr Duration kShortestSpread = 5ms;
@@ -116,6 +119,7 @@ bool RadioGauge::explains_silence(Instant now) const {
 }
 
 bool RadioGauge::is_only_slow(Instant now) const {
+  if (is_bloated() && now - heard_ <= kLongestBloatedSilence) return true;
   if (flight_count_ < flights_.size() || now - heard_ > kLongestSilence) return false;
   // A resend is several deltas long. In a cell that is nearly full, each would draw others after it.
   if (was_congested(now) && std::max(up_.loss(0), down_.loss(0)) == 0) return true;
@@ -124,8 +128,11 @@ bool RadioGauge::is_only_slow(Instant now) const {
 
 bool RadioGauge::is_bloated() const {
   if (flight_count_ < kBloatedFlights) return false;
+  // One that started in a full cell has seen no short flight.
+  const bool overflows = std::max(up_.recent_loss(), down_.recent_loss()) > kSuspectLoss;
+  const Duration late = overflows ? kLateFlight : std::max(kLateFlight, shortest_flight() + kBloat);
   for (std::size_t each = flight_count_ - kBloatedFlights; each < flight_count_; ++each) {
-    if (flights_.at(each % flights_.size()) <= std::max(kDeadline, shortest_flight() + kBloat)) return false;
+    if (flights_.at(each % flights_.size()) <= late) return false;
   }
   return true;
 }
