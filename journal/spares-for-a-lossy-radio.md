@@ -35,10 +35,11 @@ This took far longer than the code did. In order:
 5. **A queue by the median of 12 flights.** Jitter of ±20 ms set it off, and left 98.95% fresh. With 16, and the upper quartile as the allowance, it is 99.9%.
 6. **Resend as before once the jam is over.** A resend is two whole reports, seven deltas' worth. In a small cell at 63% load, each delayed enough others to draw more, and 86 to 95% were fresh. Resends are now held after a jam while nothing is being lost, and ten seeds gave 100%.
    The price is up to 100 ms more before a dead node is doubted, for about 80 s after a jam.
+7. **Hold them in every jam.** Noise of 10% with jitter passes for one, and was 85% fresh, where resends alone gave 91%. They now go on through heavy loss that has no long queue, which gives 96%.
+   Full cells with a queue of 15 ms lose up to 9 points for it, and one with 300 ms went from 73 to 42%, on different seeds. Those with 60 ms, which were measured live before this, did not move.
 
 **Still open.**
 
-- With a queue of only 15 ms, congestion looks like noise. A cell that would be 100% fresh without spares settles at 88%, with part of the fleet sending them.
+- With a queue of only 15 ms, congestion looks like noise. A cell that would be 100% fresh without spares settles at 86%, with part of the fleet sending them.
 - A vehicle that is lucky in a full cell tries spares again after each pause. Our first test asked for under 0.05 spare a report, which this design can't give. It asks for under 0.15, where the loss alone calls for two.
-- Noise of 10% with jitter is taken for congestion, and is 85% fresh, where resends alone gave 91%.
 - A cell at half of what its vehicles need is 10% fresh, against 0.5.0's 18%, though a quarter less is offered. Both queues fill, where 0.5.0 loses its reports before they can draw scenes.

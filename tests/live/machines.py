@@ -7,6 +7,7 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import convoy
 from rig import BASE_PORT, ROOT, Cluster
@@ -85,6 +86,15 @@ class Machines(Cluster):
         self.start(node, environment=os.environ | {"LD_PRELOAD": str(library), "HANG": str(switch)})
         self.settle()
         return switch
+
+
+def is_served_with_library_of(program, key, reports=20):
+    """In a process of its own, since one can load only one release's."""
+    package = Path(program).parent / "python"
+    check = f"import harborline, machines; print(machines.is_served({str(key)!r}, {reports}))"
+    said = subprocess.run([sys.executable, "-B", "-c", check], check=True, stdout=subprocess.PIPE, text=True,
+                          env=os.environ | {"PYTHONPATH": f"{package}:{ROOT / 'tests' / 'live'}"})
+    return said.stdout.strip() == "True"
 
 
 def is_served(key, reports=20):

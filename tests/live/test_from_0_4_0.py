@@ -8,7 +8,7 @@ import signal
 import convoy
 import pytest
 from liars import states
-from machines import Machines, is_served
+from machines import Machines, is_served, is_served_with_library_of
 from rig import BASE_PORT, PROGRAM, Cluster, eventually, harborline
 from test_sole_members import is_all_served
 
@@ -84,7 +84,7 @@ def test_vehicles_are_served_after_going_back(tmp_path, city):
             cluster.stop(*cluster.names, how=signal.SIGTERM)
             cluster.start(*cluster.names)
             cluster.settle()
-        assert is_served(key, reports=100)
+        assert is_served_with_library_of(RELEASED.get("0.5.0", cluster.program), key, reports=100)
 
 
 def test_the_founding_command_restarts_an_upgraded_cluster(tmp_path, city):

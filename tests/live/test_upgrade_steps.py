@@ -6,7 +6,7 @@ import shutil
 import convoy
 import pytest
 from liars import states
-from machines import is_served
+from machines import is_served, is_served_with_library_of
 from rig import PROGRAM, Cluster
 from test_from_0_4_0 import RELEASED
 
@@ -69,4 +69,4 @@ def test_an_upgraded_vehicle_is_served_after_going_back_to_0_4_0(tmp_path, city)
         cluster.run("up")
         for kept in tmp_path.glob("car.key.frames*"):
             kept.unlink()
-        assert is_served(tmp_path / "car.key")
+        assert is_served_with_library_of(released("0.5.0"), tmp_path / "car.key")

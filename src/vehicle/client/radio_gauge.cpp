@@ -37,6 +37,9 @@ constexpr Duration kLongestSilence = 200ms;
 // The same where scenes are late anyway, and for asking less of them.
 constexpr Duration kLongestBloatedSilence = 600ms;
 constexpr Duration kLongestChokedSilence = 2s;
+// Resends go on through loss above the first, unless most flights wait for the second.
+constexpr float kHeavyNoise = 0.07F;
+constexpr Duration kLongQueue = 30ms;
 // The latest flights, so many in a row, that show a queue which makes them late.
 constexpr std::size_t kBloatedFlights = 5;
 constexpr Duration kBloat = 70ms;
@@ -121,9 +124,13 @@ bool RadioGauge::explains_silence(Instant now) const {
 bool RadioGauge::is_only_slow(Instant now) const {
   if (is_bloated() && now - heard_ <= kLongestBloatedSilence) return true;
   if (flight_count_ < flights_.size() || now - heard_ > kLongestSilence) return false;
-  // A resend is several deltas long. In a cell that is nearly full, each would draw others after it.
-  if (was_congested(now) && std::max(up_.loss(0), down_.loss(0)) == 0) return true;
-  return std::ranges::min(flights_) > kDeadline;
+  // A resend is several deltas long. In a cell that is nearly full, each would draw others after it. But
+  // heavy loss with no long queue may be noise, which resends do mend.
+  const Flights sorted = sorted_flights();
+  const bool may_be_noise = std::max(up_.lasting_loss(), down_.lasting_loss()) > kHeavyNoise &&
+                            sorted[sorted.size() / 2] < shortest_flight() + kLongQueue;
+  return sorted.front() > kDeadline ||
+         (was_congested(now) && std::max(up_.loss(0), down_.loss(0)) == 0 && !may_be_noise);
 }
 
 bool RadioGauge::is_bloated() const {
