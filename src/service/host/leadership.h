@@ -20,7 +20,7 @@ class Leadership : private region::Outlet {
   std::optional<RegionId> serve(const wire::Request& request, const Caller& caller, Now now) {
     const Meter::Running running(meter_, services_.context.driver);
     const std::optional<RegionId> elsewhere = answerer_.serve(region_, request, caller, now);
-    if (!elsewhere) uptake_.heard(request.acknowledged, now.mono);
+    if (!elsewhere) uptake_.heard(request, now.mono);
     return elsewhere;
   }
   // Acts on a commit that has completed.

@@ -16,7 +16,8 @@ class Uptake {
     sent_.try_emplace(segment, Frames{frame}).first->second.last = frame;
   }
 
-  void heard(const std::optional<wire::Acknowledged>& taken, Instant now) {
+  void heard(const wire::Request& request, Instant now) {
+    const auto& taken = request.acknowledged;
     const auto sent = taken ? sent_.find(taken->segment) : sent_.end();
     const bool is_news =
         sent != sent_.end() && sent->second.untaken <= taken->frame && taken->frame <= sent->second.last;
@@ -24,13 +25,19 @@ class Uptake {
     if (is_news || now - last_heard_ >= kPatience) {
       in_vain_ = 0;
       in_vain_since_ = now;
+      first_ = {request.sender.vehicle, request.sequence};
     }
+    has_served_ |= is_news;
+    if (request.sender.vehicle == first_.vehicle) first_.further_reports = request.sequence - first_.sequence;
     ++in_vain_;
     last_heard_ = now;
   }
 
   bool serves_nobody(Instant now) const {
-    return in_vain_ >= kFewestReports && last_heard_ - in_vain_since_ >= kPatience &&
+    // A change of leader must not make a region look served for the whole patience again.
+    const bool is_evident = !has_served_ && first_.further_reports >= kFewestOfOne;
+    return in_vain_ >= kFewestReports &&
+           last_heard_ - in_vain_since_ >= (is_evident ? kPatience / 4 : kPatience) &&
            now - last_heard_ < kPatience;
   }
 
@@ -39,6 +46,14 @@ class Uptake {
   static constexpr Duration kPatience = 2s;
   // A vehicle's first report names no frame, so a few passing ones show nothing.
   static constexpr std::uint64_t kFewestReports = 10;
+  static constexpr std::uint32_t kFewestOfOne = 5;
+
+  // The first of those that have reported in vain.
+  struct Reporter {
+    VehicleId vehicle{};
+    std::uint32_t sequence = 0;
+    std::uint32_t further_reports = 0;
+  };
 
   struct Frames {
     FrameNumber untaken{};  // No vehicle has named this one, or a later one.
@@ -47,6 +62,8 @@ class Uptake {
 
   std::map<SegmentId, Frames> sent_;
   std::uint64_t in_vain_ = 0;
+  Reporter first_;
+  bool has_served_ = false;
   Instant in_vain_since_;
   Instant last_heard_;
 };
