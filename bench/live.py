@@ -64,11 +64,18 @@ class Bench:
 
     def usages(self) -> list[Usage]:
         """A node's account ends where it was killed."""
-        return [self.killed.get(node) or usage_of(self.pid_of(node)) for node in self.nodes]
+        return [self.killed.get(node) or self.usage(node) for node in self.nodes]
+
+    def usage(self, node: str) -> Usage:
+        try:
+            return usage_of(self.pid_of(node))
+        except (OSError, IndexError):
+            log = (self.folder / "cluster" / "nodes" / node / "log").read_text()
+            sys.exit(f"{node} has stopped by itself. Its log ends:\n{log[-1000:]}")
 
     def kill(self, nodes: list[str]) -> None:
         for node in nodes:
-            self.killed[node] = usage_of(self.pid_of(node))
+            self.killed[node] = self.usage(node)
             os.kill(self.pid_of(node), signal.SIGKILL)
         print("killed", *nodes, file=sys.stderr)
 
@@ -148,12 +155,12 @@ class Bench:
 
     def drive(self) -> Json:
         options = self.options
-        threads = (len(self.fleet_cores) + 1) // 2
+        cores = len(self.fleet_cores)
         command = self.command(
             *("fleet", *self.cluster, *self.scenario, *options.fleet_options),
             *("--duration", options.warm_up + options.duration, "--warm-up", options.warm_up),
             *("--summary", self.folder / "summary", "--effort", self.folder / "effort.json"),
-            *("--threads", threads, "--sensor-threads", threads),
+            *("--threads", max(3 * cores // 4, 1), "--sensor-threads", (cores + 1) // 2),
         )
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as fleet:
             assert fleet.stderr
