@@ -37,7 +37,7 @@ class Meter {
         scale * static_cast<float>(seconds(std::exchange(charged_, {})) / seconds(now - read_));
     read_ = now;
     cost_ = std::max(latest, (latest + cost_) / 2);
-    readings_with_spare_ = engines_for(cost_ * kMarginToDismiss) < engines_ ? readings_with_spare_ + 1 : 0;
+    readings_with_spare_ = engines_for(cost_) < engines_ ? readings_with_spare_ + 1 : 0;
     engines_ =
         readings_with_spare_ < kReadingsToDismiss ? std::max(engines_, engines_for(cost_)) : engines_ - 1;
   }
@@ -50,8 +50,7 @@ class Meter {
   // The costs from which it has one clerk, two and three. Lower answer a crowd sooner, and fuse its views
   // more times over.
   static constexpr std::array kCostsForClerks{0.6F, 1.0F, 1.4F};
-  // A clerk goes once the rest could have done so much more, for so many readings.
-  static constexpr float kMarginToDismiss = 1.2F;
+  // A clerk goes once it has not been needed for so many. Its own cost keeps it from coming and going.
   static constexpr int kReadingsToDismiss = 10;
 
   static std::size_t engines_for(float cost) {
