@@ -73,6 +73,8 @@ Letting them run on would need dossiers to be lent out across commits and handof
 - With one engine, `replay` wrote the same log as before, byte for byte, for scenarios/mixed-makes.toml.
 - The yard as one region, replayed with one engine and with three (seed 4242, 25 s), caught the same 21 of 22 liars in 3 s, and accused 34 and 35 of 940. As six regions it accused 26. Those are all over the promised 2%, which is the judge's doing.
 - With three engines forced on every region, 639 of the 640 tests of `region` passed. The other has a takeover every second among thinned witnesses. Heard as a view, such a witness denies nothing for its first 1.15 s at a new leader, as across any boundary.
+- A second reader forced clerks on the tests of `replay`, and six failed. Three liars were **never caught**, since each engine's census and polls of visibility heard only its own vehicles. The yard had hidden that, with hundreds at each desk.
+  The engines now exchange those voices each round, which mended four. In the other two, a lone fast car with no velocity changes its id once. By the code, that is because only the engine that judges a sender joins its first two sightings.
 - `fault-simulator --costly` makes regions take clerks and change hands under its faults.
 
 ### Wrong guesses

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "tests/region/street.h"
+#include "tests/region/cast.h"
 
 namespace harborline::region {
 namespace {
@@ -46,6 +46,25 @@ TEST_F(PanelTest, NoTwoEnginesGiveOneId) {
   panel_.chief().prepare_commit(now_, &saved);
   panel_.restore(saved, {}, now_, true);
   expect_new_ids();
+}
+
+// It takes the census of several groups to show that this make never misses.
+TEST(Clerks, JudgeByWhatAllTheRegionsVehiclesShowOfTheirMake) {
+  for (std::size_t engines = 1; engines <= Panel::kMostEngines; ++engines) {
+    Cast street;
+    street.sites[0].engines = engines;
+    street.fail_over(0);
+    street.cars = {{"liar", {-269, -6}}, {"a", {-232, 0}},   {"b", {-244, 17}},
+                   {"c", {-265, 11}},    {"d", {-260, -15}}, {"e", {-244, -17}}};
+    street.things = {{ObjectClass::kTruck, {-250, 0}, {}, Size{10, 2.5F, 3.5F}}};
+    street.play(6s);
+    street.cars[0].tamper = [&](std::vector<Cast::Thing>& seen) {
+      if (street.round % 10 == 0) seen.erase(seen.begin());
+    };
+    street.play(3s);
+    ASSERT_EQ(street.sites[0].flags.size(), 1) << engines;
+    EXPECT_EQ(street.sites[0].flags[0].vehicle, vehicle_id("liar"));
+  }
 }
 
 }  // namespace

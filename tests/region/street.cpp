@@ -20,9 +20,16 @@ void Street::fail_over(std::size_t index) {
   Site& site = sites[index];
   site.pending.reset();
   site.stalled = false;
-  site.region = std::make_unique<Region>(
-      Setup{site.city ? *site.city : city_, model_, ids_[index], Epoch{++site.epoch}, {}, site.restart},
-      site.committed, now.mono, site, site.counters, now_at(site));
+  site.region = std::make_unique<Region>(Setup{site.city ? *site.city : city_,
+                                               model_,
+                                               ids_[index],
+                                               Epoch{++site.epoch},
+                                               {},
+                                               site.restart,
+                                               true,
+                                               {},
+                                               site.engines},
+                                         site.committed, now.mono, site, site.counters, now_at(site));
 }
 
 void Street::add_road(std::size_t site, const Segment& road) {

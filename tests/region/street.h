@@ -42,8 +42,9 @@ class Street {
     std::unique_ptr<Region> region;
     std::uint32_t epoch = 0;
     Restart restart;
-    bool stalled = false;  // Its commits wait.
-    bool cut_off = false;  // Its mail is lost.
+    std::size_t engines = 1;  // Of its next leader.
+    bool stalled = false;     // Its commits wait.
+    bool cut_off = false;     // Its mail is lost.
     bool reads_stalled = false;
     Duration mail_delay{};
     std::deque<std::tuple<Instant, RegionId, Bytes>> in_flight;

@@ -71,6 +71,9 @@ void Panel::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
 }
 
 fusion::Load Panel::end_round(Instant now) {
+  // A rare make, or the few vehicles in a bank of fog, may be spread over all the desks.
+  for (const Desk& clerk : clerks_) chief().hear_judge_of(clerk.engine);
+  for (Desk& clerk : clerks_) clerk.engine.hear_judge_of(chief());
   std::array<fusion::Load, kMostEngines> loads{};
   outlet_.side_by_side(size(), [&](std::size_t desk) {
     catch_up(desk);
