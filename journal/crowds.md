@@ -61,6 +61,8 @@ Custody, frame numbers and replicas know nothing of it, there are no locks, and 
 | with its leader killed | 63% | 99% | 1,008 ms | 2.2 |
 | 6 regions on **4 cores**, with a leader killed; no core was idle, so there were no clerks | 99.6% | 18% | 635 ms | 3.8 |
 
+A later run with seed 7306 gave the same on 8 cores: 100% fresh, nothing truncated when calm, and a gap of 203 ms for the kill. On 4 cores it gave 97.7% when calm, and 97.2% with a gap of 927 ms for the kill.
+
 With two regions and no kill, every miss came in the first 15 s, while clerks were being taken on and two leaders were deposed.
 
 **What limits one region** is what its lane does alone: opening reports, fusing the clerks' views, frames, answers and commits. By a profile that is about 55 µs a report, or over half a core. The lane and its clerks take turns, so the clerks wait meanwhile.
@@ -96,4 +98,13 @@ Weighing the old rule by that cost would not have been enough. A full lane decli
 And when many lanes are full, all choose the same empty one at once. Both were seen on paper, and are now tests of the balancer.
 
 So the lighter lane bids, with the load that it would then have, and the full one grants what lowers the greater of the two. Each counts what it has promised. It needs one new message, since the leader's bulletin already reaches every member each second.
-Its gain was not measured alone.
+[The port](the-ports-first-run.md) has its gain alone.
+
+## One core
+
+The district of [the overload runs](shown-turns-and-located-drops.md), made into one region, served 900 vehicles on one core, all fresh, at 107 µs a report. It served 71% of the reports of 1,100, and 51% of 1,500. **The aim of 1,500 is missed.**
+The engine is 41% of that cost, frames and answers 17%, commits and the store 12%, and reading reports 10%.
+
+**Z11 is missed too.** As 13 regions, 2,800 vehicles got 2,500 and 2,060 fresh scenes a second in two runs, against a peak of 10,100. The longest gaps were 3.0 and 3.4 s, and 10 and 5 of 10 liars were caught in 10 s.
+Judging is now a quarter of the core there. What does not fall with the reports served is about half, in small pieces: reading and refusing 14%, rounds 11%, commits and the store 14%, renewals 5%, and the feed's contributors 2%.
+Saving the tracks in only one round of three would give back 4%, by those shares, and was not built. Clients that were told to send less would spare most of the first piece.
