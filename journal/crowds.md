@@ -100,6 +100,11 @@ And when many lanes are full, all choose the same empty one at once. Both were s
 So the lighter lane bids, with the load that it would then have, and the full one grants what lowers the greater of the two. Each counts what it has promised. It needs one new message, since the leader's bulletin already reaches every member each second.
 [The port](the-ports-first-run.md) has its gain alone.
 
+## Hurrying with time to spare
+
+A leader with fronts left a report unjudged once it had waited 3 ms. When a change in the clients gave a test's cars other phases, one batch in each round had over 40 reports, and its last was hurried on a core that was under a quarter busy.
+Such a leader now hurries only within a second of a wait of 10 ms. That was not measured on small machines, whose hosts stop them for longer than that several times a second.
+
 ## One core
 
 The district of [the overload runs](shown-turns-and-located-drops.md), made into one region, served 900 vehicles on one core, all fresh, at 107 µs a report. It served 71% of the reports of 1,100, and 51% of 1,500. **The aim of 1,500 is missed.**

@@ -144,7 +144,7 @@ void Host::serve_queue(const Pace& pace, Now now) {
       drop(report, *dropped);
     } else {
       ++served;
-      report.caller.hurried = now.mono - report.queued >= pace.hurry_after;
+      report.caller.hurried = queue_.hurries(report, pace, now.mono);
       serve_or_relay(std::move(report), is_behind, now);
     }
   }

@@ -13,7 +13,9 @@ constexpr Duration kLongestWait = kDeadline - 20ms;
 // A lane is overloaded once no report has waited less than kShortWait for this long.
 constexpr Duration kOverloadAfter = 300ms;
 constexpr Duration kShortWait = 10ms;
-// It ends when the queue is empty, and no report has been shed for this long.
+// One such wait presses it for this long.
+constexpr Duration kPressedFor = 1s;
+// Overload ends when the queue is empty, and no report has been shed for this long.
 constexpr Duration kCalmAfter = 30ms;
 // A deadline's worth of reports for a lane that is at its limit, at about 3 KB each.
 constexpr std::size_t kMostWaiting = 4096;
@@ -77,6 +79,11 @@ bool ReportQueue::is_behind(Instant now) const {
          (waiting_.size() > kUsualPace.slice && now - waiting_.front().caller.arrived > kBehindAfter);
 }
 
+// A large batch is no sign that time is short, unless one has lately outlasted the gap to the next.
+bool ReportQueue::hurries(const PendingReport& report, const Pace& pace, Instant now) const {
+  return now - report.queued >= pace.hurry_after && (overloaded_ || now < pressed_until_);
+}
+
 void ReportQueue::end_overload_if_calm(Instant now) {
   overloaded_ &= has_others() || now - last_shed_ < kCalmAfter;
 }
@@ -112,6 +119,7 @@ bool ReportQueue::crossed_its_answer(const PendingReport& report) const {
 void ReportQueue::note_wait(Duration waited, Instant now) {
   if (waited < kShortWait || now - last_wait_noted_ > region::kRound) standing_since_ = now;
   last_wait_noted_ = now;
+  if (waited >= kShortWait) pressed_until_ = now + kPressedFor;
   overloaded_ |= now - standing_since_ > kOverloadAfter;
 }
 

@@ -39,6 +39,8 @@ class ReportQueue {
   void expire(Instant now, const std::function<void(const PendingReport&)>& on_drop);
 
   bool is_behind(Instant now) const;
+  // Whether a report that has just been taken may be shown and not judged.
+  bool hurries(const PendingReport& report, const Pace& pace, Instant now) const;
   bool is_overloaded() const { return overloaded_; }
   // Whether to drop a datagram unopened, for its age or because of the vehicle that it claims to be from.
   bool refuses(std::optional<VehicleId> claimed, RegionId region, Duration waited, Instant now);
@@ -71,6 +73,7 @@ class ReportQueue {
   absl::flat_hash_map<VehicleId, Served> served_;
   Instant standing_since_;  // Every wait has been long since then.
   Instant last_wait_noted_;
+  Instant pressed_until_ = Instant::min();
 };
 
 }  // namespace harborline::host
