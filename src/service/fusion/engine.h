@@ -103,6 +103,7 @@ class Engine {
   // The vehicles whose current reports bear on the segment's scene.
   void contributors(SegmentId segment, Instant now, std::vector<Contributor>& out);
 
+  void hear_judge_of(const Engine& other) { judge_.hear(other.judge_); }
   // Housekeeping, about every 100 ms, whether or not commits succeed.
   Load end_round(Instant now);
   // The vehicles may be reporting to another node, so their silence says nothing of the tracks.

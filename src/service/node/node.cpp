@@ -390,7 +390,10 @@ std::size_t default_lanes(const cluster::Cluster& cluster, NodeId node, std::siz
   const std::size_t led = std::ranges::count_if(
       cluster.placement, [node](const auto& preferred) { return preferred.front() == node; });
   const std::size_t least = led * kLargeShare > cluster.placement.size() ? 2 : 1;
-  const std::size_t wanted = std::max(least, (led + kRegionsPerLane - 1) / kRegionsPerLane);
+  // Its lanes must have room for its share of a lost zone too.
+  const std::size_t zones = cluster.zones().size();
+  const std::size_t most_led = zones < 3 ? led : led * zones / (zones - 1);
+  const std::size_t wanted = std::max(least, (most_led + kRegionsPerLane - 1) / kRegionsPerLane);
   return std::clamp<std::size_t>(std::min({wanted, led, cores}), 1, kMaxLanes);
 }
 

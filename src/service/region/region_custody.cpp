@@ -188,7 +188,7 @@ void Region::open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Held* h
   if (held != nullptr) held->last_report = now;
   if (held != nullptr && inquiry.strips()) {
     strip(held->amend());
-    engine_.close(vehicle);
+    panel_.close(vehicle);
   }
   if (inquiry.has_order()) {
     finding.refusal = held != nullptr ? carry_out(inquiry, *held) : "the vehicle has no open flag";

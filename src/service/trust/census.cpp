@@ -68,6 +68,17 @@ void Census::note(const Identity& sender, const Tallies& tallies, bool awaits_ve
   voice->second.round = round_;
 }
 
+void Census::hear(const Census& other) {
+  round_ = std::max(round_, other.round_);
+  for (const auto& [id, theirs] : other.makes_) {
+    Make& make = makes_.try_emplace(id, Make{.all = theirs.all}).first->second;
+    for (const auto& [group, voice] : theirs.groups) {
+      if (Voice& own = make.groups.try_emplace(group, voice).first->second; own.round < voice.round)
+        own = voice;
+    }
+  }
+}
+
 void Census::end_round() {
   if (++round_ % kCountEveryRounds != 0) return;
   for (auto& [id, make] : makes_) {

@@ -16,6 +16,8 @@ class Census {
   // A vehicle that is not in good standing has empty tallies. While it awaits a verdict, its misses in the
   // open stay as they were last noted.
   void note(const Identity& sender, const Tallies& tallies, bool awaits_verdict = false);
+  // Takes the voices that are newer there.
+  void hear(const Census& other);
   void end_round();
   void expect(const Identity& sender) const;
 

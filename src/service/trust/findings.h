@@ -48,6 +48,7 @@ class Finder {
   const Findings& find(const Examination& examination, const MakeModel& model, const Rates& rates,
                        bool sampling, Dossier& dossier);
   const Survey& survey() const { return survey_; }
+  void hear(const Finder& other) { survey_.hear(other.survey_); }
   void end_round() { survey_.end_round(); }
 
  private:

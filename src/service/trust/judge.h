@@ -41,6 +41,11 @@ class Judge {
   void expect(const Identity& sender) const { census_.expect(sender); }
   // Fills in the looks' votes, and updates the dossier and its version, but not its alignment or time.
   Verdict judge(const Examination& examination, Dossier& dossier);
+  // Learns what the vehicles of another of the region's judges have shown of their makes and the weather.
+  void hear(const Judge& other) {
+    census_.hear(other.census_);
+    finder_.hear(other.finder_);
+  }
   // Call it about every 100 ms.
   void end_round() {
     census_.end_round();

@@ -20,6 +20,10 @@ class Poll {
     seen_[seat] = step_of(seen_m) + 1;
     blind_[seat] = kSteps - step_of(lost_m + kStepM);
   }
+  void set(std::size_t seat, const Poll& other, std::size_t its_seat) {
+    seen_[seat] = other.seen_[its_seat];
+    blind_[seat] = other.blind_[its_seat];
+  }
   // The range that two of them show.
   float shown_m(const Asked& asked) const;
   // The least range from which so many are blind, and at most so many times as many see. It may be infinite.

@@ -50,6 +50,7 @@ class Survey {
   void vote_past_denied_boxes(const Examination& examination, const MakeModel& model, const Rates& rates,
                               std::span<const Pair> pairs);
   void weigh_votes(const Examination& examination) const { visibility_.weigh_votes(examination.looks); }
+  void hear(const Survey& other) { visibility_.hear(other.visibility_); }
   void end_round() { visibility_.end_round(); }
 
   const sight::Reach& reach() const { return reach_; }

@@ -208,6 +208,7 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
   voice.make = sender.make;
   voice.on_trial = sender.on_trial;
   voice.heard_until = dossier.stamp().down_weighted() ? 0 : round_ + kVoiceRounds;
+  voice.spoke_before = round_ + 1;
   voice.claimed_m = examination.report.range_m;
   voice.people_m = seen_m_[raw(Family::kPedestrian)];
   for (std::size_t kind = 0; kind < nearest_m.size(); ++kind) {
@@ -320,6 +321,20 @@ void Visibility::weigh_votes(std::span<Look> looks) const {
     // but no scene refutes her on it.
     look.covered &= look.miss_nats >= kCoveredNats &&
                     (mark.family != Family::kPedestrian || kShownShare * mark.range_m < own_->people_m);
+  }
+}
+
+void Visibility::hear(const Visibility& other) {
+  round_ = std::max(round_, other.round_);
+  for (const auto& [group, theirs] : other.outlooks_) {
+    const Voice& voice = other.voices_[theirs.seat];
+    seat(group);
+    if (voice.spoke_before <= voices_[own_->seat].spoke_before) continue;
+    voices_[own_->seat] = voice;
+    own_->polled_until = std::max(own_->polled_until, voice.spoke_before - 1);
+    own_->glare = theirs.glare;
+    for (std::size_t kind = 0; kind < polls_.size(); ++kind)
+      polls_[kind].set(own_->seat, other.polls_[kind], theirs.seat);
   }
 }
 

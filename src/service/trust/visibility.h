@@ -27,6 +27,8 @@ class Visibility {
   // Leaves each vote only as much say as the vehicle can be believed to have.
   void weigh_votes(std::span<Look> looks) const;
 
+  // Between reports, takes the voices that are newer there.
+  void hear(const Visibility& other);
   void end_round();
 
  private:
@@ -55,7 +57,8 @@ class Visibility {
   struct Voice {
     Vec2 place;
     MakeId make{};
-    std::uint64_t heard_until = 0;  // A round.
+    std::uint64_t heard_until = 0;   // A round.
+    std::uint64_t spoke_before = 0;  // Another.
     float claimed_m = 0;
     float people_m = 0;
     bool on_trial = false;
