@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "calibrate/calibrate.h"
+#include "calibrate/self_check.h"
 #include "sim/world.h"
 
 namespace harborline::calibrate {
@@ -24,6 +24,35 @@ Source traffic_of(const sim::Scenario& scenario) {
 
 sight::Forest truck_trees_for(const sim::Scenario& scenario) {
   return calibrate(sim::World(scenario).city(), traffic_of(scenario)).model.makes.at(0).second.truck_forest;
+}
+
+// The bar that is kept, if a vehicle is accused at any bar below its worst run's odds.
+std::pair<float, int> lowered(float bar_nats, double hours, const std::vector<float>& worst_nats) {
+  const BarTrial trial = [&](const std::map<MakeId, float>& bars_nats) {
+    const auto count =
+        std::ranges::count_if(worst_nats, [&](float nats) { return nats > bars_nats.at(kDefaultMake); });
+    return std::map<MakeId, Accusations>{{kDefaultMake, {hours * 3600, static_cast<int>(count)}}};
+  };
+  trust::MakeModel make = trust::built_in_model();
+  make.truck_forest.resize(1);
+  make.bar_nats.back() = bar_nats;
+  trust::SensorModel model;
+  model.put(make);
+  auto accusations = trial({{kDefaultMake, bar_nats}});
+  lower_truck_bars(model, accusations, trial);
+  return {model.of(kDefaultMake).bar_nats.back(), accusations[kDefaultMake].count};
+}
+
+TEST(TruckBar, ComesDownOnlyAsFarAsHeldOutTrafficBears) {
+  EXPECT_EQ(lowered(4.5F, 32, {}), std::pair(3.0F, 0));
+  EXPECT_EQ(lowered(4.5F, 32, {4.2F, 3.2F}), std::pair(3.5F, 1));
+  EXPECT_EQ(lowered(4.5F, 32, {9, 9, 3.7F}), std::pair(4.0F, 2));
+}
+
+TEST(TruckBar, StaysIfItIsLowOrTheMakeIsOverBudgetOrHasDrivenLittle) {
+  EXPECT_EQ(lowered(2.5F, 32, {}), std::pair(2.5F, 0));
+  EXPECT_EQ(lowered(4.5F, 32, {9, 9, 9, 9}), std::pair(4.5F, 4));
+  EXPECT_EQ(lowered(4.5F, 4, {}), std::pair(4.5F, 0));
 }
 
 TEST(TruckTrees, AreNotFittedToAFewViews) { EXPECT_TRUE(truck_trees_for(town_for(1, 12, 0.1F)).empty()); }

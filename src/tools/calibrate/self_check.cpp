@@ -8,10 +8,13 @@ namespace {
 
 // With less than this, a half of the make could be too small to fit.
 constexpr double kLeastCheckedS = 3 * kLeastDrivenS;
-// Trees look surer than they are on the traffic that they were fitted to. So a spared make that is over its
-// budget is tried with a higher bar for trucks, up to so many times, before it loses their short limit.
-constexpr float kRaiseNats = 0.5F;
-constexpr int kMostRaises = 3;
+// What a make's other errors leave of its budget goes to hidden trucks, which do most harm. Their bar comes
+// down in steps for as long as that accuses nobody more, or no more than this share in all.
+constexpr double kSpendableShare = 0.01;
+constexpr float kBarStepNats = 0.5F;
+constexpr int kMostBarSteps = 3;  // Each costs a replay.
+// Other streets bring views that no recording has. Below this bar, those alone accuse over 1%.
+constexpr float kLeastBarNats = 3;
 
 // Each make's groups are dealt into two halves, which pass for two makes. Each half is then judged by the
 // model of the other, so one replay tries all the traffic on models that never saw it.
@@ -40,9 +43,10 @@ class Halves {
     }
   }
 
-  void raise_bar(MakeId make) {
-    for (auto& [half, model] : crossed_.makes)
-      model.bar_nats[raw(Family::kLarge)] += wholes_[half] == make ? kRaiseNats : 0;
+  void set_truck_bar(MakeId make, float nats) {
+    for (auto& [half, model] : crossed_.makes) {
+      if (wholes_[half] == make) model.bar_nats[raw(Family::kLarge)] = nats;
+    }
   }
 
   auto accusations() { return count_accusations(city_, crossed_, dealt(), tallied(), pool_); }
@@ -79,6 +83,31 @@ class Halves {
 
 }  // namespace
 
+void lower_truck_bars(trust::SensorModel& model, std::map<MakeId, Accusations>& accusations,
+                      const BarTrial& trial) {
+  std::set<MakeId> settled;
+  for (int step = 0; step < kMostBarSteps; ++step) {
+    std::map<MakeId, float> bars_nats;
+    for (const auto& [make, own] : model.makes) {
+      const float nats = own.bar_nats[raw(Family::kLarge)];
+      if (!settled.contains(make) && nats > kLeastBarNats && !own.truck_forest.empty() &&
+          !is_slow_on_trucks(own) && accusations[make].is_within_budget())
+        bars_nats[make] = std::max(nats - kBarStepNats, kLeastBarNats);
+    }
+    if (bars_nats.empty()) return;
+    std::map<MakeId, Accusations> tried = trial(bars_nats);
+    for (auto& [make, own] : model.makes) {
+      if (bars_nats.contains(make) &&
+          (tried[make].count <= accusations[make].count || tried[make].in_ten_minutes() <= kSpendableShare)) {
+        own.bar_nats[raw(Family::kLarge)] = bars_nats[make];
+        accusations[make] = tried[make];
+      } else {
+        settled.insert(make);
+      }
+    }
+  }
+}
+
 Checked calibrate_and_check(const City& city, const Source& source, replay::WorkerPool* pool) {
   Checked checked{calibrate(city, source, pool)};
   Calibration& whole = checked.calibration;
@@ -96,25 +125,13 @@ Checked calibrate_and_check(const City& city, const Source& source, replay::Work
       accusations = halves.accusations();
     };
     try_sparing();
-    std::map<MakeId, float> raised_nats;
-    for (int raises = 0; raises < kMostRaises; ++raises) {
-      std::set<MakeId> over = spared;
-      std::erase_if(over, [&](MakeId make) {
-        return accusations[make].is_within_budget() ||
-               !Accusations{accusations[make].driven_s}.is_within_budget();
-      });
-      if (over.empty()) break;
-      for (const MakeId make : over) {
-        halves.raise_bar(make);
-        raised_nats[make] += kRaiseNats;
-      }
-      accusations = halves.accusations();
-    }
     if (std::erase_if(spared, [&](MakeId make) { return !accusations[make].is_within_budget(); }) > 0)
       try_sparing();
     if (!spared.empty()) whole = calibrate(city, source, pool, spared);
-    for (auto& [make, model] : whole.model.makes)
-      model.bar_nats[raw(Family::kLarge)] += spared.contains(make) ? raised_nats[make] : 0;
+    lower_truck_bars(whole.model, accusations, [&](const std::map<MakeId, float>& bars_nats) {
+      for (const auto& [make, nats] : bars_nats) halves.set_truck_bar(make, nats);
+      return halves.accusations();
+    });
     // No fit has seen these lies, so they try the very model that is written.
     catches = plant_lies(city, whole.model, source, pool);
   }
