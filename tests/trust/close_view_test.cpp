@@ -1,7 +1,10 @@
+#include "trust/close_view.h"
+
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include "bench.h"
+#include "trust/occluders.h"
 #include "trust/sensor_model_file.h"
 
 namespace harborline::trust {
@@ -39,6 +42,22 @@ TEST(CloseView, ConvictsTheHiderOfATruckThatShowsOverACar) {
 
 TEST(CloseView, ExcusesTheMissOfATruckBehindAVan) {
   EXPECT_EQ(seconds_to_catch(model_with(kSeesOverCars), truck(), {car_in_the_way(1.9F)}), INFINITY);
+}
+
+TEST(CloseView, AVanThatIsSceneryInACrowdHidesAsMuchAsAnyOther) {
+  const Identity sender;
+  const Report report;
+  const auto view_among = [&](std::vector<Look> looks, std::vector<Scenery> scenery) {
+    Examination examination{sender, report, {}, {1, 0}, kReportS, {}, looks};
+    examination.looks.scenery = scenery;
+    return close_view_of(examination, looks.front(), {}, 1.5F,
+                         [](std::size_t /*look*/) { return sight::Matter::kVehicle; });
+  };
+  const Look van = hidden(car_in_the_way(2.4F));
+  Prop prop;
+  ASSERT_TRUE(make_prop(van, prop));
+  EXPECT_EQ(view_among({hidden()}, {{van.reference.position, &prop}}), view_among({hidden(), van}, {}));
+  EXPECT_NE(view_among({hidden()}, {}), view_among({hidden(), van}, {}));
 }
 
 TEST(CloseView, AHiderGainsNothingByCallingTheCarAVanOrInventingOne) {

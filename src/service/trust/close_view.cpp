@@ -19,18 +19,28 @@ sight::CloseView close_view_of(const Examination& examination, const Look& truck
                                float roof_m, absl::FunctionRef<sight::Matter(std::size_t)> matter_of) {
   sight::Skyline skyline(likeliest_box(examination, truck).box, roof_m,
                          examination.report.size.height > 0 ? kStatedRoofSigmaM : kWitnessedRoofSigmaM);
-  for (std::size_t index = 0; index < examination.looks.size(); ++index) {
-    const Look& look = examination.looks[index];
-    if (!skyline.may_meet(look.reference.position - examination.position, kLongestHalfM) || &look == &truck)
-      continue;
-    const sight::Matter matter = matter_of(index);
-    if (matter == sight::Matter::kNone || matter == sight::Matter::kLonePerson) continue;
-    const sight::Box box = likeliest_box(examination, look).box;
-    if (!skyline.may_meet(box.centre, box.size.length / 2)) continue;
+  const auto add = [&](const Look& look, const sight::Box& box) {
+    if (box.matter == sight::Matter::kNone || box.matter == sight::Matter::kLonePerson ||
+        !skyline.may_meet(box.centre, box.size.length / 2))
+      return;
     const bool measured = look.reference.has_height && look.reference.size.height > 0;
     const float sigma =
         measured ? kMeasuredSigma / std::sqrt(std::max<float>(look.others.sized, 1)) : kGuessedSigma;
     skyline.add(box, look.sigma_m, sigma * box.size.height);
+  };
+  for (const Look& look : examination.looks) {
+    if (!skyline.may_meet(look.reference.position - examination.position, kLongestHalfM) || &look == &truck)
+      continue;
+    sight::Box box = likeliest_box(examination, look).box;
+    box.matter = matter_of(&look - examination.looks.data());
+    add(look, box);
+  }
+  const Vec2 road = examination.ahead != Vec2{} ? examination.ahead : Vec2{1, 0};
+  for (const auto& [position, prop] : examination.looks.scenery) {
+    sight::Box box = prop->likeliest;
+    box.centre = position - examination.position;
+    if (box.axis == Vec2{}) box.axis = road;
+    add(prop->look, box);
   }
   return skyline.beside(view);
 }
