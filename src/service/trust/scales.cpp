@@ -104,10 +104,7 @@ float Scales::fitted_strength(const Pair& pair) const {
   float odds_nats =
       sight::odds_nats(run_forest(pair.family), pair.features(rates)) + (pair.sudden ? 0 : kUnlistedNats);
   if (pair.family == Family::kLarge && !model.truck_forest.empty())
-    odds_nats = std::lerp(odds_nats,
-                          model.run_forest.empty() ? pair.cues[kEvidence]
-                                                   : sight::odds_nats(model.run_forest, pair.features(rates)),
-                          kOwnTreesShare);
+    odds_nats = std::lerp(odds_nats, pair.cues[kEvidence], kOwnTreesShare);
   return std::exp((odds_nats - late_nats - early_nats - model.bar_nats[raw(pair.family)]) / kNatsPerStrength);
 }
 

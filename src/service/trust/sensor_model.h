@@ -16,7 +16,6 @@ struct MakeModel {
   std::string version;  // A digest of the rest, or "built-in".
   sight::Forest forest;
   sight::Forest truck_forest;  // The odds of seeing a truck or bus, from a closer look. It may be empty.
-  sight::Forest run_forest;    // The odds that a run of a missed truck is a lie. It may be empty too.
   // The odds of a lie at which a run of misses has a strength of 1. Higher asks for better views.
   ByFamily<float> bar_nats{};
   // The length of run that honest sensors almost never reach, and so the shortest that convicts. Longer means

@@ -7,7 +7,6 @@
 #include "released/sensor_model.h"
 #include "sight/skyline.h"
 #include "trust/model_fields.h"
-#include "trust/run.h"
 
 namespace harborline::trust {
 namespace {
@@ -74,8 +73,6 @@ std::string text_of(const MakeModel& model) {
   std::string optional = model.has_passed ? "\n\"passed\": true," : "";
   if (model.plain_truck_limit_s > 0)
     optional += fmt::format("\n\"plain_truck_limit_s\": {},", model.plain_truck_limit_s);
-  if (!model.run_forest.empty())
-    optional += fmt::format("\n\"run_trees\": {},", to_json(model.run_forest, kRunFeatures));
   if (!model.truck_forest.empty())
     optional += fmt::format("\n\"truck_trees\": {},", to_json(model.truck_forest, sight::kCloseFeatures));
   return fmt::format(
@@ -105,7 +102,6 @@ MakeModel read_make(Fields fields, MakeModel model) {
   if (const Json* trees = fields.find("trees")) model.forest = read_forest(*trees, sight::kFeatures);
   if (const Json* trees = fields.find("truck_trees"))
     model.truck_forest = read_forest(*trees, sight::kCloseFeatures);
-  if (const Json* trees = fields.find("run_trees")) model.run_forest = read_forest(*trees, kRunFeatures);
   if (const Json* limit = fields.find("plain_truck_limit_s"))
     model.plain_truck_limit_s = Fields::number_of(*limit, fields.path("plain_truck_limit_s"), kSeconds);
   fields.finish();

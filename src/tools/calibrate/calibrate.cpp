@@ -3,7 +3,6 @@
 #include "base/error.h"
 #include "calibrate/boosting.h"
 #include "calibrate/limits.h"
-#include "calibrate/own_runs.h"
 #include "replay/replay.h"
 
 namespace harborline::calibrate {
@@ -110,7 +109,6 @@ Calibration calibrate(const City& city, const Source& source, replay::WorkerPool
         "no make has over {:.0f} s of driving on this city's roads among witnesses of two other groups, and "
         "a fit needs {:.0f} s",
         longest_s, kLeastDrivenS);
-  fit_own_runs(city, source, pool, calibration.model);
   Sweep sweep;
   sweep_thresholds(city, calibration.model, source, pool, sweep);
   for (auto& [make, model] : calibration.model.makes) {
