@@ -37,7 +37,7 @@ The last two rows planted their lies under the halves' models.
 The first design dropped only the floor for very dim makes. Fitted on twelve of KITTI's sequences, with 2% liars, that changed nothing: the make had no floor, and the fitted tail itself gave 6.6 s for a truck.
 So now any make whose limit is too slow for trucks is tried with the built-in one. On that make the trial flagged 28 of 125 held-out vehicles for hiding trucks, and was rightly refused.
 Its trucks stay at 0 of 44 in 3 s, with 1.2% accused on the other nine sequences. Fitted on those nine, the limit is the built-in one anyway, as in the table.
-**So no run here has shown a gain from sparing,** and the aim of 85% of trucks on KITTI's errors is not met on that split.
+**So no run here has shown a gain from sparing,** and the aim of 85% of trucks on KITTI's errors is not met on that split. [A closer look at trucks](a-closer-look-at-trucks.md) later made it work there.
 
 ## Real liars in the recording
 
