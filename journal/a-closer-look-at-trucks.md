@@ -64,6 +64,9 @@ The same models, with and without their trees for trucks. Nobody was blamed, so 
 The fitted tail puts the bar well above any run that was seen: at 3.9 for five of the six validation makes. At 3, they caught 80% and accused 1.2%, raycast 72% and 1.0%, and flatland 87% and 0.8%.
 So the check lowers the bar towards 3 while the held-out vehicles bear it. We first built the opposite, a bar that rose until a make was within its budget. No make needed it, and it is gone.
 
+**A wrong guess:** that the sweep could still set a low bar. It sees the traffic that the trees were fitted to. On a new seed, one flatland make then accused five honest vehicles of hiding trucks in other towns. So 3 is a floor too.
+On that seed the lowering never acted: all six makes were over their budget in the check, for all causes together, with the recording's brief liars among them.
+
 ## A real detector
 
 In KITTI's fitting sequences, every long loss of a truck in plain view was between 20 and 30 m: 55 in fourteen hours. One limit for all views had to be 4.9 s, and caught none in time.

@@ -55,6 +55,17 @@ TEST(TruckBar, StaysIfItIsLowOrTheMakeIsOverBudgetOrHasDrivenLittle) {
   EXPECT_EQ(lowered(4.5F, 4, {}), std::pair(4.5F, 0));
 }
 
+TEST(TruckBar, IsNotFittedLowOnTheTrafficThatTaughtTheTrees) {
+  const auto fitted_nats = [](std::size_t trees) {
+    trust::MakeModel model = trust::built_in_model();
+    model.truck_forest.resize(trees);
+    fit_thresholds(std::vector<Reached>(200, {.driven_s = 600}), model);
+    return model.bar_nats.back();
+  };
+  EXPECT_LT(fitted_nats(0), 3);
+  EXPECT_EQ(fitted_nats(1), 3);
+}
+
 TEST(TruckTrees, AreNotFittedToAFewViews) { EXPECT_TRUE(truck_trees_for(town_for(1, 12, 0.1F)).empty()); }
 
 TEST(TruckTrees, ForetellMissesInOtherTrafficBetterThanTheBuiltInOnes) {

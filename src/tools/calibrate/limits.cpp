@@ -170,6 +170,8 @@ void fit_thresholds(std::span<const Reached> fleet, trust::MakeModel& model, boo
                                                 model.bar_nats[index]);
     }
   }
+  float& bar_nats = model.bar_nats[raw(Family::kLarge)];
+  if (!model.truck_forest.empty()) bar_nats = std::max(bar_nats, kLeastBarNats);
 }
 
 bool is_slow_on_trucks(const trust::MakeModel& model) {

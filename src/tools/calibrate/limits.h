@@ -18,6 +18,9 @@ inline constexpr PromisedLie kPromisedLies[]{
     {trust::Lie::kPhantom, Family::kPedestrian, "a phantom pedestrian"},
     {trust::Lie::kMoved, Family::kCar, "a moved car"}};
 
+// A make's trees for trucks are surer of their own recording than of other streets, so their bar is no lower.
+inline constexpr float kLeastBarNats = 3;
+
 // The median odds of seeing in a make's open views.
 trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sight::Forest& forest);
 

@@ -13,8 +13,6 @@ constexpr double kLeastCheckedS = 3 * kLeastDrivenS;
 constexpr double kSpendableShare = 0.01;
 constexpr float kBarStepNats = 0.5F;
 constexpr int kMostBarSteps = 3;  // Each costs a replay.
-// Other streets bring views that no recording has. Below this bar, those alone accuse over 1%.
-constexpr float kLeastBarNats = 3;
 
 // Each make's groups are dealt into two halves, which pass for two makes. Each half is then judged by the
 // model of the other, so one replay tries all the traffic on models that never saw it.
