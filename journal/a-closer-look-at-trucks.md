@@ -3,7 +3,7 @@
 **The problem.** Nine in ten hidden trucks that are caught late are behind something that their hider sees over. [Earlier refits](two-judges-on-one-recording.md) of the built-in trees all lay on one curve of catches against accusations.
 
 **The outcome.** `calibrate` fits trees for trucks alone, on a second account of the view that allows for the errors of heights and places. That helps calibrated makes only. Nothing here moved the built-in model,
-and four fifths of trucks in 3 s is still not reached on every generator. [Detection](../docs/detection.md) has the figures on new seeds.
+and four fifths of trucks in 3 s is still not reached on every generator. On a new seed, the validation set paid for its gain in accusations.
 
 ## Method
 
@@ -72,6 +72,26 @@ On that seed the lowering never acted: all six makes were over their budget in t
 In KITTI's fitting sequences, every long loss of a truck in plain view was between 20 and 30 m: 55 in fourteen hours. One limit for all views had to be 4.9 s, and caught none in time.
 Now that limit binds only the rule for plain view, and only where the make's own odds are under 7 nats. On the other sequences that caught 66% of 160 at the fitted bar of 4.7, with nobody accused. A bar of 3 would give 84%, but the fitting sequences' honest runs reach 3.9.
 Six ways to handicap the trees in those views, and a blind spell of 2 s as the label, all lay on the same curve. A truck that is hidden while it stays in that band looks like this detector's everyday error.
+
+## On a new seed
+
+Seed 9300000, with two makes in a cell, each calibrated in full on 800 s. Each had eight honest drives of 100 s, about 20 hours, and 24 runs of lies, with about a hundred trucks. Rows without the trees keep the bars that were fitted with them.
+The floor was added after seeing the rows that lack it.
+
+| | trucks in 3 s | accused in the honest drives | of those, for a truck | honest accused for a truck in the runs of lies |
+| --- | --- | --- | --- | --- |
+| validation, without the trees for trucks | 64% | 0 | 0 | 1 |
+| validation | 72% | 2 (1.5%) | 2 | **6** |
+| flatland, before the floor | 96% | 4 | 2 | 3 |
+| flatland | 95% | 3 (2.5%) | 1 | 1 |
+| raycast, without the trees or the floor | not run | 10 | 2 | not run |
+| raycast, before the floor | 61% | 10 | 2 | 1 |
+| raycast | 60% | 8 (7.4%), all for phantoms | 0 | 1 |
+| KITTI's errors, at seed 8800000, with 49 trucks | 65% | 1 (0.8%) | 0 | 0 |
+
+**So the gain at equal accusations is not confirmed.** Over both seeds the validation set gains ten points, and ten vehicles are accused of hiding trucks where three were, in about a thousand drives.
+The bar should be fitted on streets that the trees have not seen, which neither the sweep nor the check has. Giving the make's odds no say on a run is about as good at equal accusations, and is safer at any given bar.
+The built-in model accused 4 on raycast's same drives, with a slightly earlier judge. Why `calibrate` doubles its phantoms is not traced.
 
 ## What is left
 
