@@ -53,10 +53,10 @@ def run(folder, nodes, vehicles, pairs):
     harborline("simulate", *scenario, "--duration", 1, "--city", city)
     with Cluster(folder, city, nodes) as cluster:
         park_many(cluster, DOSSIERS - vehicles)
-        runs = [(None, 25), (back_up_throughout, 25)] * pairs + [(lose_all_and_restore, 70)]
+        runs = [(None, 25), (back_up_throughout, 25)] * pairs + [(lose_all_and_restore, 50)]
         for number, (meanwhile, seconds) in enumerate(runs):
             command = [PROGRAM, "fleet", "--dir", cluster.dir, *scenario, "--duration", seconds]
-            command += ["--summary", summary, "--warm-up", WARM_UP_S, "--threads", 4, "--sensor-threads", 4]
+            command += ["--summary", summary, "--warm-up", WARM_UP_S, "--threads", 4, "--sensor-threads", 6]
             command += ["--name-prefix", f"run{number}-"]
             pids = [] if meanwhile is lose_all_and_restore else list(map(cluster.pid, cluster.names))
             used_s = sum(map(cpu_s, pids))

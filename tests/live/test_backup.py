@@ -182,6 +182,18 @@ def test_a_backup_has_each_dossier_once_though_they_move_and_leaders_fail(tmp_pa
         assert json.loads(cluster.run("dossier", "gone-4321", "--json").stdout)["pairs"]
 
 
+def test_a_leader_that_has_lost_its_members_gives_no_backup(tmp_path):
+    """It goes on answering, though they may have elected another."""
+    with Cluster(tmp_path, convoy.write_city(tmp_path / "city.geojson", road_count=1), nodes=3) as cluster:
+        park_many(cluster, 20_000)
+        command = [PROGRAM, "backup", "--dir", cluster.dir, "--out", tmp_path / "backup", "--timeout", "2"]
+        followers = cluster.status()["regions"][0]["replicas"][1:]
+        with subprocess.Popen(command) as backup:
+            time.sleep(0.5)
+            cluster.kill(*followers)
+        assert backup.returncode == 2 and not (tmp_path / "backup").exists()
+
+
 def test_vehicles_run_on_through_three_restores_of_one_backup(tmp_path, city):
     clock = {"LD_PRELOAD": str(preloadable(tmp_path, SHIFTED_CLOCK))}
     with (Machines(tmp_path, city, nodes=3) as cluster,

@@ -144,6 +144,7 @@ void restore(admin::Publication& next, const Backup& backup, std::vector<cluster
   if (std::filesystem::exists(mark)) {
     const cluster::ClusterFile earlier = opened(mark, draft.authority);
     cluster::take_revocations(draft, *earlier.cluster);
+    next.registry().adopt(draft);
     draft.version = std::max(draft.version, earlier.cluster->version);
   }
   draft.version += kVersionLeap;
