@@ -34,9 +34,9 @@ void for_each_copy(const Survey& survey, const auto& visit) {
   }
 }
 
-// Throws Error unless every copy within reach is rid of them. A new leader may have a state from before that,
-// so it must all happen in one epoch.
-void erase_from_states(link::OperatorClient& client, std::span<const VehicleId> vehicles) {
+// Throws Error unless every copy in the survey that it returns is rid of them. A new leader may have a state
+// from before that, so it must all happen in one epoch.
+Survey erase_from_states(link::OperatorClient& client, std::span<const VehicleId> vehicles) {
   const Survey before = take_survey(client);
   for (const VehicleId vehicle : vehicles) {
     const auto reply = client.ask_any(host::Erase{vehicle}, kReplyTimeout);
@@ -62,7 +62,7 @@ void erase_from_states(link::OperatorClient& client, std::span<const VehicleId> 
     goals[region] = std::max(goals[region], reached);
   });
   bool all_there = false;
-  survey_until(client, kReplyTimeout, [&](const Survey& survey) {
+  Survey last = survey_until(client, kReplyTimeout, [&](const Survey& survey) {
     all_there = true;
     for_each_copy(survey, [&](RegionId region, Progress reached) {
       all_there &= reached.first == goals[region].first && reached >= goals[region];
@@ -70,6 +70,7 @@ void erase_from_states(link::OperatorClient& client, std::span<const VehicleId> 
     return all_there;
   });
   if (!all_there) throw Error("some replicas do not catch up: see `harborline status`");
+  return last;
 }
 
 }  // namespace
@@ -91,11 +92,10 @@ VehicleId erase_name(Publication& next, const std::string& name, Risk risk) {
 std::vector<std::string> erase_places(const cluster::Directory& directory,
                                       std::span<const VehicleId> vehicles, Duration timeout) {
   link::OperatorClient client(directory);
-  // A node that comes back later may not have caught up.
-  const Survey survey = take_survey(client);
+  Survey survey;
   for (const Instant deadline = read_clocks().mono + timeout;; std::this_thread::sleep_for(kRetryGap)) {
     try {
-      erase_from_states(client, vehicles);
+      survey = erase_from_states(client, vehicles);
       break;
     } catch (const Error& error) {
       if (read_clocks().mono >= deadline) return {error.what()};
