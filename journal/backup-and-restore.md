@@ -59,3 +59,27 @@ Nor would it end AO5 or L7. Both are old members that form a quorum and reach no
 
 Copies of disks can now be made good: start them, back them up, and restore that. A flag from after all the copies is in none of them, and no node can tell.
 A store could note its files' inode numbers and distrust a copy. That was not built: snapshots keep those numbers, and moving a directory would stop a sound cluster.
+
+## What was measured
+
+docs/backup.md has the pilot's figures. The target was a p99 within 10%, and one run of three missed it, at 19%. During that run the virtual machine's processors waited 8.8 s for their host, against 0.5 and 1.2 s in the others.
+That may be the cause, but it was not shown. On 12 nodes with 600 vehicles and a busy machine, a backup took 5.1 to 6.8 s, and the p99 rose by 2% and 4%. No run had a full archive, which could be 240 MB of evidence.
+
+What each safeguard does by itself, found by taking it out:
+
+| without | result |
+| --- | --- |
+| asking for dossiers that no page had | 6,035 of 6,050, with 50 vehicles that change region twice a second |
+| waiting for a later commit | a leader whose members had been killed gave a whole backup |
+
+How soon 24 vehicles on the library of 0.5.0 were served, from the start of `restore`, in one run each:
+
+| nodes | old addresses that lead to an heir | slowest |
+| --- | --- | --- |
+| 60 to 3 | all, by nftables' `dnat` | 0.9 s |
+| 12 to 6 | 6 | 1.6 s |
+| 24 to 3 | 3, which is one of each vehicle's eight | 23 s |
+
+A vehicle that has had a notice waits for that seed's next turn. Asking it again at once would about halve the last figure, but only for new libraries.
+
+With the directory and `FILE.restored` both removed, a second restore served none of the 24, as foretold, and a third served all in 0.7 s.

@@ -64,8 +64,8 @@ def run(folder, nodes, vehicles, pairs):
                 seen = meanwhile(cluster, fleet) if meanwhile else {}
             seen |= {"nodes_cpu_s": round(sum(map(cpu_s, pids)) - used_s, 1), "load": os.getloadavg()[0]}
             verdict = json.loads(harborline("check", "--summaries", summary, "--json", check=False).stdout)
-            seen |= verdict["latency"]["all"] | {"breaches": verdict["breaches"]}
-            print(json.dumps(seen), flush=True)
+            breaches = {name: one["count"] for name, one in verdict["breaches"].items() if one["count"]}
+            print(json.dumps(seen | verdict["latency"]["all"] | {"breaches": breaches}), flush=True)
 
 
 if __name__ == "__main__":

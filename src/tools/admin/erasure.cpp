@@ -73,6 +73,18 @@ Survey erase_from_states(link::OperatorClient& client, std::span<const VehicleId
   return last;
 }
 
+std::optional<std::string> failure_to_scrub(link::OperatorClient& client, const NodeView& view) {
+  if (!view.status) return "it is silent";
+  const NodeId node = view.node.id;
+  if (auto failure = failure_in(client.ask(node, host::ScrubFiles{}, kScrubTimeout))) return failure;
+  // It may then have lost the erasure, if it had not yet synced that.
+  if (!std::ranges::is_permutation(client.statuses({node}, kReplyTimeout)[node].starts, view.status->starts))
+    return "it has restarted meanwhile";
+  const link::Announcement file = client.announcements()[node];
+  if (!file.stored || file.edition != client.file().edition) return "it has not stored the cluster file";
+  return std::nullopt;
+}
+
 }  // namespace
 
 VehicleId erase_name(Publication& next, const std::string& name, Risk risk) {
@@ -104,12 +116,8 @@ std::vector<std::string> erase_places(const cluster::Directory& directory,
   std::vector<std::string> left(survey.nodes.size());
   side_by_side(left.size(), kAtOnce, [&](std::size_t index) {
     const NodeView& view = survey.nodes[index];
-    auto failure = view.status ? failure_in(client.ask(view.node.id, host::ScrubFiles{}, kScrubTimeout))
-                               : "it is silent";
-    const link::Announcement file = client.announcements()[view.node.id];
-    if (!failure && (!file.stored || file.edition != client.file().edition))
-      failure = "it has not stored the cluster file";
-    if (failure) left[index] = fmt::format("{}: {}", view.node.name, *failure);
+    if (const auto failure = failure_to_scrub(client, view))
+      left[index] = fmt::format("{}: {}", view.node.name, *failure);
   });
   std::erase(left, "");
   if (const auto revoked = directory.root() / "revoked"; exists(revoked))
