@@ -38,6 +38,11 @@ So acts are now compared without names.
 
 The command drives it all, and nodes remember nothing, so a silent node means exit status 1 and another run. Folders that a node has set aside are named and not deleted, since one may be the last copy of a flag.
 
+## What an independent check found
+
+A witness that was erased while a lie was being weighed came back in the flag that followed, since the engine keeps a pair's testimony in memory. I had searched only the stored state.
+Every new flag now leaves out the erased. And a restore forgot an erasure that a `rekey` had followed.
+
 ## Not done
 
 A flag's bundle has no signed messages. A gateway keeps none, so that needs the incident archive.

@@ -68,3 +68,6 @@ def test_an_erased_liar_is_in_no_file_nor_any_restore_and_comes_back_flagged(tmp
             cluster.run("rekey", name, "--out", tmp_path)
         convoy.assert_liars_remembered(cluster)
         assert "no vehicle named" in cluster.run("erase", "hidre", check=False).stderr
+        cluster.run("restore", "--from", tmp_path / "backup", "--force")
+        cluster.run("up")
+        assert witnesses_against_the_inventor(cluster) == witnesses

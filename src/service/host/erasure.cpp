@@ -3,6 +3,7 @@
 #include <cstring>
 
 #include "base/codec.h"
+#include "region/archive.h"
 #include "region/keys.h"
 #include "region/region.pb.h"
 #include "schema/message.h"
@@ -38,10 +39,7 @@ Changes erasure_of(VehicleId vehicle, const State& state) {
       continue;
     std::optional<FlagEvidence> evidence = schema::read_flag(key, value);
     if (!evidence) continue;
-    std::erase(evidence->flag.witnessed_by, vehicle);
-    for (EvidenceSample& sample : evidence->samples)
-      std::erase_if(sample.witnesses,
-                    [=](const Testimony& testimony) { return testimony.vehicle == vehicle; });
+    region::leave_out({vehicle}, *evidence);
     if (Bytes stored = schema::stored(*evidence); stored != value)
       changes.push_back({key, std::move(stored)});
   }

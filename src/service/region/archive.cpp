@@ -43,6 +43,12 @@ bool is_closed(FlagKey flag, std::span<const FlagOutcome> outcomes) {
   return is_worked_off && !is_held;
 }
 
+void leave_out(const std::set<VehicleId>& witnesses, FlagEvidence& evidence) {
+  std::erase_if(evidence.flag.witnessed_by, [&](VehicleId witness) { return witnesses.contains(witness); });
+  for (EvidenceSample& sample : evidence.samples)
+    std::erase_if(sample.witnesses, [&](const Testimony& one) { return witnesses.contains(one.vehicle); });
+}
+
 Archive::Archive(const State& synced) {
   std::multimap<WallTime, std::pair<Key, FlagEvent>> events;
   for (const auto& [key, value] : synced) {
@@ -141,6 +147,7 @@ void Archive::prepare_sync(const IsClosed& shows_closed, Changes& out) {
   drop_forgotten();
   if (has_news_ || ++syncs_unswept_ == kSyncsBetweenSweeps) sweep(shows_closed, out);
   for (FlagEvidence& evidence : std::exchange(new_flags_, {})) {
+    leave_out(erased_, evidence);
     out.push_back({key_of(evidence.flag), schema::stored(evidence)});
     if (!evidence.samples.empty()) clips_.insert(key_of(evidence.flag));
     proposed_flags_.push_back(std::move(evidence.flag));

@@ -18,6 +18,9 @@ inline bool is_raising(const FlagOutcome& outcome) {
 // Whether these show that flag of their vehicle to be cleared or worked off.
 bool is_closed(FlagKey flag, std::span<const FlagOutcome> outcomes);
 
+// Takes out the names and the testimony of these witnesses.
+void leave_out(const std::set<VehicleId>& witnesses, FlagEvidence& evidence);
+
 // The flags raised in a region, and what operators and rules did to flags there. Dossiers, not this, decide
 // trust, so dropping the oldest of these changes no vehicle's record. A dropped event leaves its outcome, so
 // it changes no flag's state either. An old flag is kept, with its evidence, until it is known to be closed.
@@ -39,6 +42,8 @@ class Archive {
   void carry(Changes changes) { std::ranges::move(changes, std::back_inserter(carried_)); }
   // Those changes erase this vehicle.
   void forget(VehicleId vehicle) { to_forget_.insert(vehicle); }
+  // A flag may come long after its witnesses were heard, and after their erasure.
+  void set_erased(std::set<VehicleId> erased) { erased_ = std::move(erased); }
 
   // Whether a flag's dossier is at hand, and shows it closed. That may have happened in any region.
   using IsClosed = std::function<bool(const FlagRecord&)>;
@@ -73,6 +78,7 @@ class Archive {
   std::vector<FlagEvent> new_events_;
   Changes carried_;
   std::set<VehicleId> to_forget_;
+  std::set<VehicleId> erased_;
 };
 
 }  // namespace harborline::region

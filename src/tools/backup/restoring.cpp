@@ -69,9 +69,21 @@ Bytes stripped(const Bytes& stored) {
   return trust::stored(dossier);
 }
 
+// Even if they have been admitted again. With them are those whose erasure the backup may have interrupted.
+std::set<VehicleId> erased_since(const Backup& backup, const cluster::Cluster& cluster) {
+  const cluster::ClusterFile then =
+      opened(backup.cluster_file, cluster.authority, "the backup's cluster file");
+  std::set<VehicleId> erased = cluster::erased_in(*then.cluster);
+  for (const cluster::Act& act : cluster.history) {
+    if (act.kind == cluster::kVehicleErased && act.nameless && !contains(then.cluster->history, act))
+      erased.insert(*act.nameless);
+  }
+  return erased;
+}
+
 // Every dossier is parked at its home, so no transfer is under way, and no two regions have to agree.
 admin::FirstRecords first_records(const Backup& backup, const cluster::Cluster& cluster, WallTime now) {
-  const std::set<VehicleId> erased = cluster::erased_in(cluster);
+  const std::set<VehicleId> erased = erased_since(backup, cluster);
   std::vector<Changes> records(backup.archives.size());
   std::vector<region::Archive> archives;
   for (std::size_t index = 0; index < records.size(); ++index) {
