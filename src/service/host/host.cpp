@@ -133,6 +133,8 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
   if (started_from_old_file) registers_.started_from_old_placement(now.mono);
   const float range_m = context_.cluster->longest_range_m();
   for (const auto& [region, leadership] : leaderships_) leadership->region().expect_range(range_m);
+  const std::set<VehicleId> erased = cluster::erased_in(*context_.cluster);
+  for (const auto& [region, leadership] : leaderships_) leadership->region().set_erased(erased);
   if (new_map_or_model) {
     // A new epoch starts the region afresh from its committed state, on the new map and model.
     for (const auto& [region, leadership] : leaderships_) {

@@ -1,5 +1,6 @@
 #include "host/leadership.h"
 
+#include "cluster/revocations.h"
 #include "host/balancer.h"
 #include "region/rhythm.h"
 #include "replica/timing.h"
@@ -53,6 +54,7 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
       started_(now.mono) {
   if (const auto past = region_.inherited_past()) services.clock.note_past(*past, now.mono);
   region_.expect_range(services.context.cluster->longest_range_m());
+  region_.set_erased(cluster::erased_in(*services.context.cluster));
   answerer_.arrange(region_, now.mono);
 }
 

@@ -108,6 +108,7 @@ class Region {
   const Archive& archive() const { return archive_; }
   // For a change that the next commit must have.
   Archive& amend_archive(Instant now);
+  void set_erased(const std::set<VehicleId>& erased) { archive_.set_erased(erased); }
   const Holdings& holdings() const { return holdings_; }
   const fusion::Load& load() const { return load_; }
   // A time of day that the last leader knew to have come.
