@@ -2,6 +2,7 @@
 
 #include "base/contains.h"
 #include "trust/last_list.h"
+#include "trust/pose.h"
 
 namespace harborline::fusion {
 namespace {
@@ -23,6 +24,8 @@ constexpr float kRelistedPersonS = 0.5F;
 constexpr float kRelistedS = 1;
 constexpr float kRelistedAfterM = 4;
 constexpr float kTravelErrorM = 1.5F;
+// A sender's own tracker may carry an object on for this long.
+constexpr float kCoastS = 0.5F;
 // How far a listing may come before and after it is due.
 constexpr Duration kEarly = 50ms;
 constexpr Duration kLate = 150ms;
@@ -56,6 +59,14 @@ bool is_omitted(tracker::Subject subject, const tracker::Tracker& tracker) {
          tracker.matches().claim_on(subject.slot) < 0;
 }
 
+// Whether the sender has just given the same object again, so far off that it went to another track.
+bool is_superseded(const Claim& last, float step_s, std::span<const Claim> listed) {
+  return last.senders_id && std::ranges::any_of(listed, [&](const Claim& claim) {
+           return claim.senders_id == last.senders_id && claim.kind == last.kind &&
+                  norm(claim.position - last.position - last.velocity * step_s) < trust::kFarthestMoveM;
+         });
+}
+
 void add_standing_sightings(View& view, tracker::Tracker& tracker) {
   tracker::Associator& matches = tracker.matches();
   const float step_s = in_seconds(view.instant() - tracker.voter().instant);
@@ -67,7 +78,8 @@ void add_standing_sightings(View& view, tracker::Tracker& tracker) {
       continue;
     const float age_s = vote.claim.age_s + step_s;
     if (age_s > stands_for_s(vote.claim) ||
-        norm_squared(vote.claim.velocity * vote.claim.age_s) > square(kRelistedAfterM + kTravelErrorM))
+        norm_squared(vote.claim.velocity * vote.claim.age_s) > square(kRelistedAfterM + kTravelErrorM) ||
+        is_superseded(vote.claim, step_s, std::span(view.claims).first(listed)))
       continue;
     Claim& claim = view.claims.emplace_back(vote.claim);
     claim.object = {};
@@ -85,6 +97,29 @@ void add_standing_sightings(View& view, tracker::Tracker& tracker) {
     view.claims.resize(kMaxClaims);
   }
   for (std::size_t index = listed; index < view.claims.size(); ++index) matches.assign(view, index);
+}
+
+// A sighting that has been carried on, out of its sender's range or field of view, does not show that the
+// sender sees there.
+void forget_what_has_passed(const trust::Examination& examination, const View& view) {
+  const Report& report = examination.report;
+  const float least_cosine = direction_of(std::min(report.fov_deg / 2 + trust::kFieldMarginDeg, 180.0F)).y;
+  const auto is_outside = [&](Vec2 offset, float slack_m) {
+    const float range_m = norm(offset);
+    return range_m > report.range_m + slack_m ||
+           dot(offset, examination.ahead) + slack_m < least_cosine * range_m;
+  };
+  for (const Claim& claim : view.claims) {
+    const Vec2 offset = claim.position - examination.position;
+    if (claim.age_s == 0 || !is_outside(offset, 0)) continue;
+    const Vec2 passing = claim.velocity - trust::velocity_of(examination).value_or(Vec2{});
+    if (is_outside(offset - passing * (claim.age_s + kCoastS), kTravelErrorM) &&
+        is_outside(offset - passing * claim.age_s, kTravelErrorM))
+      continue;
+    for (Look& look : examination.looks.claimed()) {
+      if (look.listing == Listing::kExcused && look.claim.position == claim.position) look.claim = {};
+    }
+  }
 }
 
 // A run that is under way shows that the list had no sighting of its object that could still stand.
@@ -171,7 +206,7 @@ void FullList::note_unjudged(const tracker::Tracker& tracker) {
   }
 }
 
-void FullList::explain(trust::Examination& examination, const tracker::Tracks& tracks,
+void FullList::explain(trust::Examination& examination, const View& view, const tracker::Tracks& tracks,
                        trust::Dossier& dossier, bool after_break) {
   trust::LastList& last = dossier.last_list;
   last.age_s += examination.moved_s;
@@ -188,6 +223,7 @@ void FullList::explain(trust::Examination& examination, const tracker::Tracks& t
     if (look != examination.looks.end()) look->before = Before::kListed;
   }
   if (!thinned_) return;
+  forget_what_has_passed(examination, view);
   examination.relisted_s = {kRelistedPersonS, kRelistedPersonS, kRelistedS, kRelistedS};
   if (may_lack_listings()) mark_unknown(examination, tracks, dossier.pairs);
 }

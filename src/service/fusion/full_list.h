@@ -26,8 +26,8 @@ class FullList {
   void note_unjudged(const tracker::Tracker& tracker);
   // Says in the looks what is unknown, and what was listed before. `after_break`, the judge here has not had
   // the report before this one.
-  void explain(trust::Examination& examination, const tracker::Tracks& tracks, trust::Dossier& dossier,
-               bool after_break);
+  void explain(trust::Examination& examination, const tracker::View& view, const tracker::Tracks& tracks,
+               trust::Dossier& dossier, bool after_break);
   // Writes the list down for whichever judge may lack this report.
   void record(const trust::Examination& examination, trust::LastList& list);
   // Its misses count as usual, but scenes refute nothing while they may be due to a lost listing.

@@ -197,7 +197,7 @@ void Source::examine(trust::Examination& examination, const tracker::View& view,
   examination.interval_s = thinned ? in_seconds(kLongestInterval)
                                    : std::max(in_seconds(view.interval), elapsed_s - examination.unheard_s);
   examination.least_interval_s = in_seconds(view.interval);
-  list_.explain(examination, tracks, dossier, !steady || gap_ > tracker::kTrackLifetime);
+  list_.explain(examination, view, tracks, dossier, !steady || gap_ > tracker::kTrackLifetime);
 }
 
 void Source::close(const tracker::View& view, tracker::Tracks& tracks) {
