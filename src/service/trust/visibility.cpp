@@ -3,7 +3,7 @@
 #include "base/contains.h"
 #include "base/masks.h"
 #include "base/vectorised.h"
-#include "trust/survey.h"
+#include "trust/likeness.h"
 
 namespace harborline::trust {
 namespace {
@@ -34,6 +34,8 @@ constexpr float kBankShare = 0.4F;
 constexpr float kGlareShare = 0.6F;
 // Fog has no sharp edge. So beyond others' horizon, a sighting shows sight to only this share of its range.
 constexpr float kLuckyShare = 0.7F;
+constexpr float kLuckyInHazeShare = 0.6F;
+constexpr float kOutOfABankM = 45;
 
 // What hides a known object may reach this far round, or that far if it hides two vehicles from each other.
 constexpr float kScreenDeg = 30;
@@ -55,6 +57,11 @@ constexpr float kNoteNats = 0.01F;
 // view is not plain denies it by as much less.
 constexpr float kSameLineDeg = 3.5F;
 constexpr float kSeenPastNats = 0.7F;
+// A person is hemmed in with such a length of vehicles this near. A line of sight that passes one by so
+// little grazes it.
+constexpr float kHemmingM = 6;
+constexpr float kBesideM = 3;
+constexpr float kGrazesM = 0.8F;
 
 // The angles from a bearing to the nearest of those that are at least so far off: clockwise, and
 // anticlockwise.
@@ -71,6 +78,27 @@ HARBORLINE_VECTORISED std::array<float, 2> gaps_among(std::span<const int> beari
   }
   return {static_cast<float>(right) / sight::kBearingsPerDegree,
           static_cast<float>(left) / sight::kBearingsPerDegree};
+}
+
+// Whether it is a person or rider who is hemmed in, and seen at a glancing angle against the side of a nearer
+// vehicle. Many sensors take the two for one.
+bool is_lost_against_a_side(const Look& look, const LookList& looks, Vec2 sensor) {
+  if (!is_small(look.reference)) return false;
+  const Vec2 place = look.reference.position;
+  const float range_m = norm(place - sensor);
+  float sides_m = 0;
+  bool grazes = false;
+  for (const Look& other : looks.reaching(place, kBesideM)) {
+    if ((other.others.seen < 2 && !lists(other)) || other.others.seen == 0 || is_small(other.reference))
+      continue;
+    const Footprint side = ground_of(other);
+    if (side.distance_to(place) > kBesideM) continue;
+    sides_m += side.size.length;
+    if (other.listing == Listing::kOwnBody || side.distance_to(sensor) > range_m + kSlackM) continue;
+    for (const float beyond_m : {1.0F, 2.5F, 5.0F})
+      grazes |= side.distance_to(place + (place - sensor) * (beyond_m / range_m)) < kGrazesM;
+  }
+  return grazes && sides_m >= kHemmingM;
 }
 
 float horizon_m(const Poll& poll, const Poll::Asked& asked, float most_share = kShownShare,
@@ -97,7 +125,7 @@ void Visibility::seat(GroupId group) {
   if (!is_new) return;
   own_->seat = std::ranges::find(voices_, false, &Voice::seated) - voices_.begin();
   voices_.resize(std::max(voices_.size(), own_->seat + 1));
-  voices_[own_->seat].seated = true;
+  voices_[own_->seat] = {.seated = true};
   const std::size_t seats = (voices_.size() + Poll::kLanes - 1) / Poll::kLanes * Poll::kLanes;
   for (Poll& poll : polls_) poll.resize(seats);
   for (Poll::Asked* asked : {&near_, &alike_, &near_alike_}) asked->resize(seats);
@@ -121,11 +149,13 @@ void Visibility::mark_listed(std::span<const Look> looks) {
 
 void Visibility::open(const Examination& examination) {
   sensor_ = examination.position;
+  looks_ = &examination.looks;
   lacked_.clear();
   mark_listed(examination.looks.claimed());
   const Identity& sender = examination.sender;
   seat(sender.group);
   const Voice& voice = voices_[own_->seat];
+  haze_m_ = weather_.haze_m(voice.signs);
   if (round_ >= own_->polled_until || voice.make != sender.make || norm(voice.place - sensor_) > kFarM)
     poll(sender);
   horizon_m_ = own_->horizon_m;
@@ -140,6 +170,8 @@ bool Visibility::counts_for(const Identity& sender, const Voice& voice) const {
 // Its own make's word comes first, since radar sees through fog, and lidar in the dark.
 void Visibility::poll(const Identity& sender) {
   bool mixed = false;
+  int kin = 0;
+  Mask kin_in_haze = 0;
   float people_m = seen_m_[raw(Family::kPedestrian)];
   for (std::size_t seat = 0; const Voice& voice : voices_) {
     mixed |= voice.seated & (voice.make != sender.make);
@@ -147,6 +179,8 @@ void Visibility::poll(const Identity& sender) {
     const Mask near = counts & mask_if(norm_squared(voice.place - sensor_) < square(kNeighbourM));
     const Mask alike = counts & mask_if(voice.make == sender.make);
     people_m = std::max(people_m, choose(alike, voice.people_m, 0.0F));
+    kin -= alike;
+    kin_in_haze |= alike & mask_if(voice.signs.hazy_s > 0);
     near_[seat] = near;
     alike_[seat] = alike;
     near_alike_[seat++] = near & alike;
@@ -164,6 +198,8 @@ void Visibility::poll(const Identity& sender) {
   const float fog_m = std::min(limits_m[kFog], limits_m[raw(Family::kCar)]);
   const float bank_m = kUnshownShare * seen_m_[kFog] > fog_m ? kBankShare * fog_m : INFINITY;
   limits_m[kPatches] = std::min(bank_m, horizon_m(polls_[kPatches], near_, kUnshownShare));
+  if ((kin_in_haze != 0 || kin < kLeastBlind) && seen_m_[kFog] > kOutOfABankM)
+    limits_m[kPatches] = std::min(limits_m[kPatches], haze_m_);
   for (std::size_t point = kFirstPoint; point < polls_.size(); ++point)
     limits_m[point] = kGlareShare * horizon_m(polls_[point], alike_, kUnshownShare, kLeastBlind, 1);
   own_->dark_m = sender.make == kDefaultMake
@@ -210,6 +246,7 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
   voice.heard_until = dossier.stamp().down_weighted() ? 0 : round_ + kVoiceRounds;
   voice.spoke_before = round_ + 1;
   voice.claimed_m = examination.report.range_m;
+  unsigned told_kinds = 0;
   voice.people_m = seen_m_[raw(Family::kPedestrian)];
   for (std::size_t kind = 0; kind < nearest_m.size(); ++kind) {
     const Memory memory = kind < kPatches ? kMemory : kind == kPatches ? kPatchMemory : kGlareMemory;
@@ -227,7 +264,11 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
     const float seen_m = kind >= kFirstPoint ? seen_m_[kind] / kUnshownShare
                                              : seen_m_[kind == kPatches && !told ? kFog : kind];
     polls_[kind].set(own_->seat, seen_m, told ? lapse.from_m : INFINITY);
+    told_kinds |= unsigned{told} << kind;
   }
+  voice.signs.dazzled = told_kinds >> kFirstPoint;
+  voice.signs.note(seen_m_[kFog], voice.claimed_m, examination.looks.claimed().size(),
+                   (told_kinds & (1U << raw(Family::kCar) | 1U << kFog)) != 0, step_s);
 }
 
 // What hides a larger thing hides a smaller one too.
@@ -267,6 +308,18 @@ Visibility::Side Visibility::side_of(const Mark& mark, bool as_excuse) const {
                                                                                           : Side::kUnknown;
 }
 
+bool Visibility::is_in_haze(const Mark& mark) const {
+  return mark.range_m > std::max(haze_m_, kLuckyInHazeShare * seen_m_[kFog]);
+}
+
+bool Visibility::is_against_the_sun(const Mark& mark) const {
+  return std::ranges::any_of(std::array{-1, 0}, [&](int aside) {
+    const float seen_m = std::min(seen_m_[mark.point(aside)], seen_m_[mark.point(aside + 1)]);
+    return weather_.is_sunward(mark.point(aside) - kFirstPoint) &&
+           mark.range_m > std::max(kNoRoomM, kLuckyShare * seen_m);
+  });
+}
+
 bool Visibility::is_in_fog(const Mark& mark) const {
   return mark.range_m > std::max(horizon_m_[kFog] / kShownShare, seen_m_[kFog]);
 }
@@ -280,7 +333,7 @@ bool Visibility::is_in_glare(const Mark& mark) const {
 
 bool Visibility::is_out_of_sight(const Look& look) const {
   const Mark mark = mark_of(look);
-  return is_in_fog(mark) || is_in_glare(mark) || side_of(mark, true) == Side::kBlocked;
+  return is_in_haze(mark) || is_in_fog(mark) || is_in_glare(mark) || side_of(mark, true) == Side::kBlocked;
 }
 
 bool Visibility::excuses(const Look& look) const {
@@ -289,12 +342,13 @@ bool Visibility::excuses(const Look& look) const {
   // One other's word will do for this, since it takes away nobody's say.
   const bool dark =
       mark.family == Family::kPedestrian && mark.range_m > std::max(own_->dark_m, seen_m_[raw(mark.family)]);
-  return dark || is_in_glare(mark) || is_beyond(mark, horizon_m_, kLuckyShare) ||
+  return dark || is_lost_against_a_side(look, *looks_, sensor_) || is_in_haze(mark) ||
+         is_against_the_sun(mark) || is_in_glare(mark) || is_beyond(mark, horizon_m_, kLuckyShare) ||
          ((patchy || !lacked_.empty()) && side_of(mark, true) < (patchy ? Side::kShown : Side::kUnknown));
 }
 
 // A vote in doubt still counts a head, or colluders' own phantom would take away all that could outvote it.
-void Visibility::weigh_votes(std::span<Look> looks) const {
+void Visibility::weigh_votes(const LookList& looks) const {
   for (Look& look : looks) {
     if (look.miss_nats == 0) continue;
     const Mark mark = mark_of(look);
@@ -314,7 +368,8 @@ void Visibility::weigh_votes(std::span<Look> looks) const {
       // What several list may be the very lack that made this lapse.
       const bool screened = !several && kUnshownShare * (mark.range_m - kSlackM) > own_m_[mark.point()];
       if (dim || screened || (several && mark.near_m - kSlackM > seen_m_[raw(mark.family)]) ||
-          side < (several || patchy ? Side::kShown : Side::kUnknown))
+          side < (several || patchy ? Side::kShown : Side::kUnknown) ||
+          is_lost_against_a_side(look, looks, sensor_))
         look.miss_nats = kSharedNats;
     }
     // Cameras at night miss a lidar's person as they would a liar's. So that miss counts against her lister,
@@ -339,6 +394,12 @@ void Visibility::hear(const Visibility& other) {
 }
 
 void Visibility::end_round() {
+  if (round_ % kPollRounds == 0) {
+    for (const Voice& voice : voices_) {
+      if (round_ < voice.heard_until && !voice.on_trial) weather_.count(voice.signs);
+    }
+    weather_.end_count();
+  }
   if (++round_ % kVoiceRounds != 0) return;
   absl::erase_if(outlooks_, [&](const auto& entry) {
     const bool gone = entry.second.polled_until + kVoiceRounds < round_;

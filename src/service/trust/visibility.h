@@ -8,6 +8,7 @@
 #include "trust/dossier.h"
 #include "trust/look.h"
 #include "trust/poll.h"
+#include "trust/weather.h"
 
 namespace harborline::trust {
 
@@ -24,8 +25,9 @@ class Visibility {
   bool is_out_of_sight(const Look& look) const;
   // Whether others explain the vehicle's miss. Its own lapses never do.
   bool excuses(const Look& look) const;
+  bool is_hazy() const { return haze_m_ < INFINITY; }
   // Leaves each vote only as much say as the vehicle can be believed to have.
-  void weigh_votes(std::span<Look> looks) const;
+  void weigh_votes(const LookList& looks) const;
 
   // Between reports, takes the voices that are newer there.
   void hear(const Visibility& other);
@@ -37,7 +39,7 @@ class Visibility {
   static constexpr std::size_t kFog = kFamilyCount;
   static constexpr std::size_t kPatches = kFog + 1;
   static constexpr std::size_t kFirstPoint = sight::kLapseKinds;
-  static constexpr std::size_t kPoints = 16;
+  static constexpr std::size_t kPoints = Weather::kPoints;
   using Ranges = std::array<float, kFirstPoint + kPoints>;
 
   // A known object that the report lists or lacks.
@@ -61,6 +63,7 @@ class Visibility {
     std::uint64_t spoke_before = 0;  // Another.
     float claimed_m = 0;
     float people_m = 0;
+    Weather::Signs signs;
     bool on_trial = false;
     bool seated = false;
   };
@@ -81,6 +84,8 @@ class Visibility {
   void seat(GroupId group);
   void poll(const Identity& sender);
   bool is_beyond(const Mark& mark, const Ranges& limits_m, float seen_share) const;
+  bool is_in_haze(const Mark& mark) const;
+  bool is_against_the_sun(const Mark& mark) const;
   bool is_in_fog(const Mark& mark) const;
   bool is_in_glare(const Mark& mark) const;
   // An excuse rests on others' word alone.
@@ -90,8 +95,11 @@ class Visibility {
   std::vector<Voice> voices_;  // By seat.
   std::array<Poll, std::tuple_size_v<Ranges>> polls_;
   Poll::Asked near_, alike_, near_alike_;
+  Weather weather_;
+  float haze_m_ = INFINITY;
   std::uint64_t round_ = 0;
   Vec2 sensor_;
+  const LookList* looks_ = nullptr;
   Outlook* own_ = nullptr;
   bool foggy_ = false;  // By the poll.
   std::vector<int> listed_bearings_;
