@@ -14,10 +14,6 @@ constexpr float kSearchedShare = 0.2F;
 constexpr float kSearchedGuilt = 0.15F;
 // With this much it is searched leniently, since it would otherwise soon be flagged.
 constexpr float kLenientGuilt = 0.35F;
-// Satellites' echoes put a vehicle this far out, for as long as it stands among them. That costs it its
-// weight, and its record only if it gets there by jumps, as one that ducks the judge would.
-constexpr float kEchoedM = 15;
-constexpr float kJumpedM = 2;
 
 void count_lost(float lost_s, Dossier& dossier) {
   float& total_s = dossier.bearings.lost_s;
@@ -108,10 +104,9 @@ void update_bearings(const Examination& examination, std::span<const Finding> fi
   if (const bool far_out = gross || bearings.lost(); far_out || owns_to_a_poor_position(examination))
     misfit = find_misfit(examination, {.thorough = far_out});
   // Traffic on another level is like no move of this one, unless by chance.
-  const bool unmended = !misfit && gross && !examination.among_decks;
   if (!misfit)
-    misfit = unmended ? whole_difference(examination.looks)
-                      : misfit_behind(examination, findings, strength, dossier);
+    misfit = gross && !examination.among_decks ? whole_difference(examination.looks)
+                                               : misfit_behind(examination, findings, strength, dossier);
   const bool in_doubt = examination.in_doubt || examination.among_decks;
   // A lost vehicle is no witness, so each newcomer would stand alone against a few that came first, unless
   // those without weight counted too.
@@ -119,11 +114,7 @@ void update_bearings(const Examination& examination, std::span<const Finding> fi
   if (margin >= 0) {
     // In doubt or in a tie, it may be the witnesses that are out. The report loses its weight, and the record
     // stands.
-    const bool echoed = !unmended && norm(misfit->own.front() - misfit->mended.front()) < kEchoedM;
-    const bool jumped = !bearings.lost() &&
-                        std::abs(travelled_m - examination.report.speed().value_or(0) * elapsed_s) > kJumpedM;
-    if (margin > 0 && !in_doubt && (!echoed || jumped))
-      count_lost(bearings.lost() ? step_s : kLossS, dossier);
+    if (margin > 0 && !in_doubt) count_lost(bearings.lost() ? step_s : kLossS, dossier);
     bearings.recovery_s = kRecoveryS;
     return;
   }
@@ -132,7 +123,7 @@ void update_bearings(const Examination& examination, std::span<const Finding> fi
   if (fits) bearings.recovery_s = std::max(bearings.recovery_s - scales.heard_s, 0.0F);
   if (in_doubt) return;
   if (bearings.lost()) {
-    if (!fits) count_lost(step_s, dossier);
+    count_lost(step_s, dossier);
   } else if (fits && fit.close >= kLeastAstray) {
     bearings.lost_s = std::max(bearings.lost_s - kLostDrain * scales.heard_s, 0.0F);
   }
