@@ -11,7 +11,7 @@ The poll asks for three groups that are blind from the same range, to the same c
 | haze | 5, 23 | 10, 24 | 26, 23 |
 | smaller objects count slowly in haze; a lowered range counts outside a bank; a loose count of the sun | 4, 11 | 3, 12 | 7, 21 |
 
-Two settings were tightened after that, since they fired in fine weather. [Detection](../docs/detection.md) has what is left.
+Two settings were tightened after that, since they fired in fine weather. Fog was [measured again](../docs/detection.md), and banks and the sun were not.
 
 - **The sun** is where more groups are dazzled than on the opposite point. With three groups and a margin of one, it lost 2 of raycast's 25 hidden trucks in a test's cell. It now takes four, and a margin of two.
   Raycast's sun dazzles only two or three groups in a region, against one by chance, so it is seldom found. Regions would have to share their counts.

@@ -13,4 +13,4 @@ The simulator lets that vehicle hide her, though she is in front of its side. Th
 | that, and the logarithm times 1, or 0.5 | 0 | 0 | 77% |
 
 The third is kept. Applied everywhere, it lost one phantom each on flatland and raycast. Applied among 120 looks or more, it missed a small yard (6 accused in three drives), and so did asking for three vehicles near her (8), since two trucks are enough.
-So it asks for 6 m of vehicles within 3 m of her.
+So it asks for 6 m of vehicles within 3 m of her, which accuses none there.
