@@ -25,7 +25,7 @@ constexpr Duration kWitnessedGoneAfter = 500ms;
 // Until the slowest deniers have been heard, liars may seem to be most of the witnesses.
 constexpr int kRoundsOfHearing = 15;
 // A far sighting may be off by this share of its range, up to the second, besides its object's gate.
-constexpr float kMisplacedShare = 0.06F;
+constexpr float kMisplacedShare = 0.1F;
 constexpr float kMostMisplacedM = 10;
 constexpr float kMoveSlackM = 1;  // By which the centres of a moved box and its object may be farther apart.
 

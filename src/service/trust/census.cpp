@@ -6,7 +6,8 @@ namespace harborline::trust {
 namespace {
 
 constexpr std::uint64_t kCountEveryRounds = 5;
-constexpr std::uint64_t kVoiceRounds = 100;  // A group that has left still counts for this long.
+constexpr std::uint64_t kVoiceRounds = 100;     // A group that has left still counts for this long.
+constexpr float kMostOwnSizeVariance = 0.014F;  // Twice the true length is still six deviations out.
 
 }  // namespace
 
@@ -123,14 +124,21 @@ Rates Census::rates_for(const Identity& sender, const MakeModel& model, Dossier&
   for (std::size_t rate = 0; rate < kRateCount; ++rate) {
     float& remembered = dossier.make_rates[rate];
     const auto& [trimmed, floor] = count[rate];
-    const auto with_prior = [usual = model.usual[rate]](const Mean& mean) {
+    // Older models have only the mean of both axes.
+    const std::size_t modelled = rate == kDepthVariance ? std::size_t{kPlaceVariance} : rate;
+    const auto with_prior = [usual = model.usual[modelled]](const Mean& mean) {
       return std::lerp(usual, mean.value, mean.says / (mean.says + kPriorGroups));
     };
-    rates[rate] =
-        std::max(trimmed.says < 1 && remembered > 0 ? remembered : with_prior(trimmed), model.least[rate]);
+    rates[rate] = std::max(trimmed.says < 1 && remembered > 0 ? remembered : with_prior(trimmed),
+                           model.least[modelled]);
     if (trimmed.says >= 1) remembered = rates[rate];
     if (floor.says > 0 && floor.value > rates[rate]) rates[rate] = std::max(rates[rate], with_prior(floor));
   }
+  // Until its make is known, its own errors about all else count, though never enough to excuse a plain lie.
+  if (const Tally& own = dossier.tallies[kSizeVariance];
+      dossier.make_rates[kSizeVariance] == 0 && own.samples >= kRateTraits[kSizeVariance].enough)
+    rates[kSizeVariance] =
+        std::max(rates[kSizeVariance], std::min(own.sum / own.samples, kMostOwnSizeVariance));
   return rates;
 }
 

@@ -3,6 +3,7 @@
 #include "base/ramp.h"
 #include "trust/likeness.h"
 #include "trust/occluders.h"
+#include "trust/placing.h"
 #include "trust/pose.h"
 #include "trust/sides.h"
 
@@ -22,6 +23,7 @@ constexpr float kRoomForTwoM[]{4.5F, 5.5F};
 constexpr float kPassingGhostS = 0.75F;
 // A sighting goes to an object that the vehicle has been missing only if it suits that much better.
 constexpr float kMissedRankShare = 0.6F;
+constexpr float kWrongRangeShare = 0.11F;  // By which an honest range may be out.
 
 float rising(float value, const float (&range)[2]) {
   return kStrongestError * ramp(value, range[0], range[1]);
@@ -106,13 +108,20 @@ struct Kinship {
   bool jumped = false;
 };
 
-Kinship kinship_of(const Look& lone, const Look& missed, bool jumped) {
+Kinship kinship_of(const Look& lone, const Look& missed, Vec2 sensor, bool jumped) {
   const Figure& claim = lone.claim;
   const Figure& reference = missed.reference;
   const float apart_m = norm(error_of(claim, missed));
   const bool alike = family_of(claim) == family_of(reference);
   const float nearness = 1 / (1 + apart_m);
   if (norm(claim.position - reference.position) < kCrowdM) return {2 + nearness, 1};
+  // A range that is a little wrong puts a far object a long way off.
+  const Vec2 sight = reference.position - sensor;
+  if ((!jumped || norm(sight) > kFarPhantomM[0]) && confusable(claim, reference) &&
+      in_step(claim, reference) && apart_m < kWrongRangeShare * norm(sight) &&
+      std::abs(cross(claim.position - sensor, sight)) < kCrowdM * norm(sight) &&
+      (is_small(reference) || norm(sight) > kFarPhantomM[0]))
+    return {nearness, 0.5F};
   if (!confusable(claim, reference) || apart_m > (alike && !is_small(claim) ? kFarthestMoveM : 2 * kCrowdM))
     return {};
   if (is_known(lone) && apart_m > 2 * kCrowdM) return {};
@@ -169,8 +178,18 @@ Finding finding_on(const Look& look, Lie lie, const Cues& cues) {
           cues};
 }
 
-// Far and long objects are placed worse. It is 1 for a car at 30 m.
-float error_growth(float range_m, float length_m) { return (0.8F + range_m / 150) * (0.87F + length_m / 35); }
+float sigmas_of(Vec2 error, Vec2 offset, float growth, const Look& look, bool jumped, const Rates& rates) {
+  // A box that is fitted to a sliver of a car lies well off it. The view is known only if the two didn't
+  // match.
+  const float sliver =
+      look.listing == Listing::kNone ? ramp(look.miss_nats, kCoveredNats, kLeastVoteNats) : 0;
+  const float own_m2 =
+      variance_of(error, offset, growth, family_of(look.reference).value_or(Family::kCar), rates);
+  // The reference's lasting error can't make a sighting jump away from it, so half of its variance is left.
+  const float variance_m2 =
+      own_m2 * std::lerp(1.0F, kSliverVariance, sliver) + square(look.sigma_m) / (jumped ? 4.0F : 2.0F);
+  return std::sqrt(norm_squared(error) / variance_m2);
+}
 
 // From 0 to 1: how sure it is that this is no other like object for which `is_rival` holds.
 float apartness(const LookList& looks, const Look& look, const Figure& figure, auto is_rival) {
@@ -205,14 +224,14 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
             examination, look, look, rates, tallies,
             look.before == Before::kListed && look.last_error != Vec2{} && has_stepped(look.claim, look));
       findings_.agreeing += look.listing == Listing::kExcused ? 1 : 0;
-    } else if (claims(look)) {
+    } else if (claims(look) || (lists(look) && look.others.seen == 0)) {
       lone_.push_back(index);
     } else if (look.listing == Listing::kNone && look.others.seen > 0) {
       // It is no evidence yet, but how a run begins must not depend on who was looking.
       if (vanished(look)) find_miss(examination, index, dossier.pairs);
     } else if ((look.listing == Listing::kNone || (lists(look) && look.others.seen == 0)) &&
                look.before == Before::kListed && (look.age_s < kLatestLookS || look.awaited)) {
-      find_phantom(examination, look);
+      find_phantom(examination, look, rates);
     }
   }
   find_moves(examination, rates, dossier.pairs);
@@ -227,7 +246,9 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   }
   count_other_misses(examination);
   for (const std::uint16_t index : lone_) {
-    find_phantom(examination, looks[index]);
+    const Look& look = looks[index];
+    if (claims(look) || (look.before == Before::kListed && (look.age_s < kLatestLookS || look.awaited)))
+      find_phantom(examination, look, rates);
     find_overlap(examination, looks[index], rates);
   }
   survey_.vote_past_denied_boxes(examination, model, rates, dossier.pairs);
@@ -256,7 +277,8 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
       const bool left_its_body = lone.listing == Listing::kOwnBody && (look.was_own_body || went_on) &&
                                  examination.fit.close >= 2 * kLeastAstray;
       Kinship kinship = left_its_body ? Kinship{3, 1, true}
-                                      : kinship_of(lone, look, lone.others.seen == 0 && (stepped || went_on));
+                                      : kinship_of(lone, look, examination.position,
+                                                   lone.others.seen == 0 && (stepped || went_on));
       // One sighting between two objects must not stand for each by turns.
       if (is_being_missed(look, pairs)) kinship.rank *= kMissedRankShare;
       if (kinship.rank > best_kinship.rank) std::tie(best, best_kinship) = std::pair(missed, kinship);
@@ -313,6 +335,7 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   // Each stall opens every object's hearing again, but one that is upheld has outlasted its deniers' say.
   finding.margin = lead - (look.upheld ? look.unheard_missed : look.yet_to_speak);
   finding.pace = is_witnessed(look.others) && lead > 0 && nats >= kLeastVoteNats ? 1 : 0;
+  if (family != Family::kLarge && survey_.is_hazy()) finding.pace *= kDoubtfulPace;
 }
 
 void Finder::count_other_misses(const Examination& examination) {
@@ -343,22 +366,21 @@ void Finder::find_overlap(const Examination& examination, const Look& lone, cons
   }
 }
 
-void Finder::find_phantom(const Examination& examination, const Look& look) {
+void Finder::find_phantom(const Examination& examination, const Look& look, const Rates& rates) {
   const float refusal = refusal_of(look);
   if (refusal == 0) return;
   const bool late = !claims(look);
   const Figure& claim = late ? look.reference : look.claim;
   const auto family = look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim);
   if (!family) return;
-  const Surroundings near = surroundings_of(examination.looks, look, claim);
+  const Surroundings near =
+      surroundings_of(examination.looks, look, claim, blur_of(claim.position - examination.position, rates));
   const float isolation = ramp(near.like_m, kEchoM, 2 * kEchoM);
   const float strength = std::min(refusal, strongest_refusal(look, *family, isolation >= 1)) *
                          ramp(near.like_m, kCrowdM, 2 * kCrowdM);
   if (strength <= kDrift) return;
   const float ago_s = late ? look.age_s : 0;
-  const float far = !look.may_be_misplaced
-                        ? 0
-                        : ramp(norm(claim.position - examination.position), kFarPhantomM[0], kFarPhantomM[1]);
+  const float far = farness_of(claim.position - examination.position, look.may_be_misplaced, rates);
   // Beside a vehicle, a vehicle's box may be a piece of that one.
   const float reach = *family == Family::kLarge ? 2 : 1;
   const float piece = is_small(*family) ? 0 : ramp(near.vehicle_m / reach, kPieceM[1], kPieceM[0]);
@@ -406,11 +428,15 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
     const int margin = margin_against(examination, lie, look, listed);
     Finding& finding = findings_.against.emplace_back(finding_on(look, lie, {strength}));
     finding.margin = margin;
+    finding.stands = !claims(listed);
     finding.sudden = jumped && lie == Lie::kMoved && strength >= kWeakestJump;
     finding.dispute = {claim, reference};
     // Witnesses see only the larger of two vehicles that touch.
     if (lie == Lie::kResized && listed.listing == Listing::kOwnBody && family_of(claim) < family)
       finding.pace = kDoubtfulPace;
+    if (lie == Lie::kMoved)
+      finding.pace =
+          std::lerp(1.0F, kDoubtfulPace, farness_of(reference.position - examination.position, false, rates));
     if (margin <= 0) finding.pace = 0;  // Short of a majority, it neither convicts nor clears.
   };
   const auto tally = [&](Rate rate, float variance) {
@@ -420,18 +446,16 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
   };
 
   const float growth = error_growth(range_m, longest_m(look));
-  const float error_m2 = norm_squared(error_of(claim, look));
-  // A box that is fitted to a sliver of a car lies well off it. The view is known only if the two didn't
-  // match.
-  const float sliver =
-      look.listing == Listing::kNone ? ramp(look.miss_nats, kCoveredNats, kLeastVoteNats) : 0;
-  // The reference's lasting error can't make a sighting jump away from it, so half of its variance is left.
-  const float variance_m2 =
-      rates[kPlaceVariance] * std::lerp(1.0F, kSliverVariance, sliver) * growth * growth +
-      look.sigma_m * look.sigma_m / (jumped ? 4 : 2);
-  if (error_m2 > kMovedSigmas[0] * kMovedSigmas[0] * variance_m2)
-    find(Lie::kMoved, rising(std::sqrt(error_m2 / variance_m2), kMovedSigmas));
-  if (look.listing != Listing::kOwnBody) tally(kPlaceVariance, error_m2 / (2 * growth * growth));
+  const Vec2 misplacement = error_of(claim, look);
+  const Vec2 offset = reference.position - examination.position;
+  const float error_m2 = norm_squared(misplacement);
+  if (const float sigmas = error_m2 > 1 ? sigmas_of(misplacement, offset, growth, look, jumped, rates) : 0;
+      sigmas > kMovedSigmas[0])
+    find(Lie::kMoved, rising(sigmas, kMovedSigmas));
+  if (tallies != nullptr && look.listing != Listing::kOwnBody) {
+    tally(kPlaceVariance, error_m2 / (2 * growth * growth));
+    tally(kDepthVariance, square(dot(misplacement, offset) / (std::max(range_m, 1.0F) * growth)));
+  }
 
   if (!is_small(*family) && claim.size.length > 0) {
     const bool measured = is_measured(look);

@@ -30,6 +30,8 @@ struct Finding {
   bool listed_before = false;      // Of a phantom: it was in the last report too.
   std::optional<Dispute> dispute;  // If it gives a false account of an object that witnesses see.
 
+  bool stands = false;  // That account is an earlier one, which a thinned list need not yet repeat.
+
   float strength() const { return strength_of(lie, cues); }
 };
 
@@ -56,7 +58,7 @@ class Finder {
   void find_miss(const Examination& examination, std::size_t index, std::span<const Pair> pairs);
   void count_other_misses(const Examination& examination);
   void find_overlap(const Examination& examination, const Look& lone, const Rates& rates);
-  void find_phantom(const Examination& examination, const Look& look);
+  void find_phantom(const Examination& examination, const Look& look, const Rates& rates);
   // Returns the strongest difference, even if that is no finding since the two may be on different levels.
   float find_alterations(const Examination& examination, const Look& look, const Look& listed,
                          const Rates& rates, Tallies* tallies, bool jumped);

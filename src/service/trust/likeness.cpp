@@ -86,7 +86,7 @@ bool suits_another(const LookList& looks, const Figure& claim, const Look& look)
          });
 }
 
-Surroundings surroundings_of(const LookList& looks, const Look& look, const Figure& claim) {
+Surroundings surroundings_of(const LookList& looks, const Look& look, const Figure& claim, Vec2 blur) {
   constexpr float kFarthestM = 16;  // From the centre of the longest vehicle.
   const Footprint claimed{claim.position, claim.axis, claim.size};
   Surroundings near;
@@ -98,7 +98,8 @@ Surroundings surroundings_of(const LookList& looks, const Look& look, const Figu
     const bool outreaches = claim.size.length > 0 && claimed.outreaches(ground);
     if (confusable(real, claim))
       near.like_m =
-          std::min(near.like_m, std::max(norm(apart), outreaches ? claimed.overhang_of(ground) : 0));
+          std::min(near.like_m, std::max(norm(apart - blur * (dot(apart, blur) / (norm(blur) + 1e-6F))),
+                                         outreaches ? claimed.overhang_of(ground) : 0));
     // A piece is no longer than its vehicle, and lies along it.
     const bool no_piece = outreaches && claim.size.length >= kLongestCarM &&
                           (claim.size.length > ground.size.length + kShortestCarM ||

@@ -51,6 +51,7 @@ struct Surroundings {
   float vehicle_m = 2 * kPieceM[1];  // From the side of a vehicle.
 };
 
-Surroundings surroundings_of(const LookList& looks, const Look& look, const Figure& claim);
+// `blur` is as blur_of() gives it.
+Surroundings surroundings_of(const LookList& looks, const Look& look, const Figure& claim, Vec2 blur = {});
 
 }  // namespace harborline::trust

@@ -364,7 +364,7 @@ class Update {
     span_s *= finding.pace;
     if (pair.lie == Lie::kHidden && !begins && finding.pace > 0 && !resumes)
       pair.cues[kUncountedS] = std::min(pair.cues[kUncountedS] + pair.quiet_s, kMostUncountedS);
-    if (must_wait(pair, finding)) {
+    if (finding.stands || must_wait(pair, finding)) {
       witnessed_[index] = false;
       pair.doubted_s += span_s;
       if (begins) lengthen(pair, finding.cues, kOpenedS);

@@ -247,6 +247,9 @@ inline constexpr float kDimFrom = 1.4F;      // Times the usual rates of far mis
 inline constexpr float kMostDimStretch = 3;  // to this many times itself.
 // A jam blocks far views too. So a phantom's limit grows only as the make slips this often.
 inline constexpr float kDimSlips[]{0.2F, 0.28F};
+// A radar has a few times the least rate of long ghosts, and none that lasts a limit. So a phantom person's
+// limit grows with that rate only from so many times it, and in full.
+inline constexpr float kManyGhosts[]{4, 8};
 inline constexpr float kLongestLearntLimitS = 20;  // A limit grows with the rate of long runs, up to this.
 
 // A flawless vehicle is of a make that is seen never to slip, and has not slipped either.
@@ -282,6 +285,7 @@ inline constexpr std::array<RateTraits, kRateCount> kRateTraits{{
     {0.006F, 0.005F, 10, 400},   // kSizeVariance
     {0.01F, 0.01F, 1, 120},      // kLongLapses
     {0.001F, 0.001F, 20, 600},   // kSlips
+    {0.11F, 0.09F, 10, 400},     // kDepthVariance
 }};
 
 }  // namespace harborline::trust

@@ -27,15 +27,17 @@ enum Rate : std::uint8_t {
   // The mean square error of a place, in square metres, and of a length as a share, for a car at 30 m.
   kPlaceVariance,
   kSizeVariance,
-  kLongLapses,  // Like kLongGhosts.
-  kSlips,       // The pairs that a vehicle opens, for each second that it agrees about one object.
+  kLongLapses,     // Like kLongGhosts.
+  kSlips,          // The pairs that a vehicle opens, for each second that it agrees about one object.
+  kDepthVariance,  // Like kPlaceVariance, along the line of sight alone.
   kRateCount
 };
 
 inline constexpr std::array<std::string_view, kRateCount> kRateNames{
-    "miss_open",         "miss_open_small", "miss_far",         "miss_far_small",     "miss_over_lower",
-    "miss_behind_lower", "miss_in_part",    "miss_beside_long", "miss_behind_people", "long_ghosts",
-    "long_errors",       "place_variance",  "size_variance",    "long_lapses",        "slips"};
+    "miss_open",          "miss_open_small",   "miss_far",     "miss_far_small",
+    "miss_over_lower",    "miss_behind_lower", "miss_in_part", "miss_beside_long",
+    "miss_behind_people", "long_ghosts",       "long_errors",  "place_variance",
+    "size_variance",      "long_lapses",       "slips",        "depth_variance"};
 
 using Rates = std::array<float, kRateCount>;
 

@@ -69,7 +69,9 @@ float Scales::dim_stretch() const {
 
 float Scales::limit_s(Lie lie, Family family) const {
   const Rate rate = long_runs_of(lie);
-  const float times_least = rates[rate] / model.least[rate];
+  float times_least = rates[rate] / model.least[rate];
+  const bool person = lie == Lie::kPhantom && family == Family::kPedestrian;
+  if (person) times_least = std::lerp(1.0F, times_least, ramp(times_least, kManyGhosts[0], kManyGhosts[1]));
   // Most lapses are of smaller objects, and say less about trucks.
   const bool truck = lie == Lie::kHidden && family == Family::kLarge;
   const float dim = lie == Lie::kPhantom ? ramp(rates[kSlips], kDimSlips[0], kDimSlips[1]) : 1;
@@ -79,7 +81,6 @@ float Scales::limit_s(Lie lie, Family family) const {
   const bool quick = flawless || (spotless && (lie == Lie::kPhantom || lie == Lie::kHidden));
   if (quick && stretch <= 1 && lie != Lie::kTurned && limit_s <= kLimitsS[raw(lie)][raw(family)])
     return std::min(limit_s, flawless ? kFlawlessLimitS : kSpotlessLimitS);
-  const bool person = lie == Lie::kPhantom && family == Family::kPedestrian;
   const float lead_s = person ? kSlowSenderLeadS * ramp(step_s, kSlowStepS[0], kSlowStepS[1]) : 0;
   return std::max(std::min(limit_s * stretch, kLongestLearntLimitS), limit_s) - lead_s;
 }
@@ -118,10 +119,12 @@ float Scales::plain_strength(const Pair& pair) const {
       (flawless && (pair.family == Family::kCar || (lists_people && pair.cues[kDistanceM] <= kSmallFarM)));
   const bool shown = flawless && was_seen_as_far(pair, learnt);
   if (pair.cues[kEvidence] < (shown ? kLeastRunNats : kCoveredNats) || !(pair.sudden || obvious)) return 0;
+  // Only a truck, or a vehicle that never slips, is judged as if an unknown make were a perfect one.
+  const Rates& known = spotless || pair.family == Family::kLarge ? learnt : rates;
   const float strength =
-      kPlainStrength * plainness_of(pair, learnt) * ramp(pair.cues[kFirmness], kFirm[0], kFirm[1]);
+      kPlainStrength * plainness_of(pair, known) * ramp(pair.cues[kFirmness], kFirm[0], kFirm[1]);
   if (strength == 0) return 0;
-  float slowing = slowing_of(pair, obvious || shown, learnt, model.usual);
+  float slowing = slowing_of(pair, obvious || shown, known, model.usual);
   // Where something is already in doubt, the trees know whether sensors that slip lose such an object. They
   // never excuse a truck, since a liar picks its moment.
   const float doubt = ramp(slowing, kDoubtfulSlowing[0], kDoubtfulSlowing[1]);

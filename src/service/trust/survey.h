@@ -60,6 +60,7 @@ class Survey {
   // The height of the sensor, and of the vehicle as two witnesses see it, if they do.
   float sensor_m() const { return sensor_m_; }
   float body_m() const { return body_m_; }
+  bool is_hazy() const { return visibility_.is_hazy(); }
   bool blinded() const { return blinded_; }
   bool entangled() const { return entangled_; }
 
