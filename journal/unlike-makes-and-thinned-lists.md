@@ -23,7 +23,7 @@ The machine was too busy to measure each alone, so these are steps.
 | the last two, and a blur along the unsure axis | 15, 81% | 7, 77% |
 | far runs count slowly (four drives, which had 6 and 5) | 2 | 4 |
 
-**Dropped:** letting a vehicle's own misses of people raise its rate while its make is unknown. It hardly helped, and one hidden person would have written its own excuse. Its own errors of size do count, up to a bound.
+**Dropped:** letting a vehicle's own misses of people raise its rate while its make is unknown. It hardly helped, and one hidden person would have written its own excuse. Its own errors of size counted too, up to a bound, until two that resized a truck went free by it (test_fields.py). The figures here were taken with that rule.
 
 **Too generous at first.** Doubting every make's ranges from 35 m, and taking any noisy make for a camera, lost three of 88 moved cars in CI's floor on the validation generator. Both were narrowed after seeing that figure. None of its cases was read.
 

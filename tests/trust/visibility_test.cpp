@@ -46,6 +46,7 @@ class VisibilityTest : public testing::Test {
   Dossier dossier;
   bool plain = true;
   Look known = hidden(agreed(ObjectClass::kPedestrian, {0, -18}, 2));
+  std::span<Look> alone{&known, 1};
   Look lone = [] {
     Look look = hidden(agreed(ObjectClass::kPedestrian, {0, 15}, 1));
     look.others = {.seen = 1, .sure = 1};
@@ -80,7 +81,7 @@ TEST_F(VisibilityTest, AVehicleThatLacksWhatWitnessesSeeOnThatSideRefutesNothing
 TEST_F(VisibilityTest, ItsOwnLapseTakesItsSayAndExcusesNothing) {
   for (int round = 0; round < 30; ++round, visibility.end_round())
     EXPECT_LE(vote_beside({known}), kSharedNats);
-  EXPECT_FALSE(visibility.excuses(known));
+  EXPECT_FALSE(visibility.excuses(known, alone));
 }
 
 TEST_F(VisibilityTest, ANewLeaderKnowsOfALapseUntilAFartherPersonIsListed) {
@@ -96,7 +97,7 @@ TEST_F(VisibilityTest, ItTakesThreeOthersToTakeItsSay) {
   EXPECT_EQ(vote_beside({}), kOpenViewNats);
   others_lack_a_person(3);
   EXPECT_LE(vote_beside({}), kSharedNats);
-  EXPECT_TRUE(visibility.excuses(known));
+  EXPECT_TRUE(visibility.excuses(known, alone));
 }
 
 }  // namespace

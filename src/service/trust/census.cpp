@@ -6,8 +6,7 @@ namespace harborline::trust {
 namespace {
 
 constexpr std::uint64_t kCountEveryRounds = 5;
-constexpr std::uint64_t kVoiceRounds = 100;     // A group that has left still counts for this long.
-constexpr float kMostOwnSizeVariance = 0.014F;  // Twice the true length is still six deviations out.
+constexpr std::uint64_t kVoiceRounds = 100;  // A group that has left still counts for this long.
 
 }  // namespace
 
@@ -134,11 +133,6 @@ Rates Census::rates_for(const Identity& sender, const MakeModel& model, Dossier&
     if (trimmed.says >= 1) remembered = rates[rate];
     if (floor.says > 0 && floor.value > rates[rate]) rates[rate] = std::max(rates[rate], with_prior(floor));
   }
-  // Until its make is known, its own errors about all else count, though never enough to excuse a plain lie.
-  if (const Tally& own = dossier.tallies[kSizeVariance];
-      dossier.make_rates[kSizeVariance] == 0 && own.samples >= kRateTraits[kSizeVariance].enough)
-    rates[kSizeVariance] =
-        std::max(rates[kSizeVariance], std::min(own.sum / own.samples, kMostOwnSizeVariance));
   return rates;
 }
 

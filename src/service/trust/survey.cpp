@@ -386,7 +386,8 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
       dossier.tallies[rate].add(counts ? 1 : 0, 1, kRateTraits[rate].memory);
   }
   for (const std::size_t index : chosen_) {
-    if (misses_[index].nats > 0 && visibility_.excuses(examination.looks[index])) misses_[index] = {};
+    if (misses_[index].nats > 0 && visibility_.excuses(examination.looks[index], examination.looks))
+      misses_[index] = {};
   }
 }
 

@@ -149,7 +149,6 @@ void Visibility::mark_listed(std::span<const Look> looks) {
 
 void Visibility::open(const Examination& examination) {
   sensor_ = examination.position;
-  looks_ = &examination.looks;
   lacked_.clear();
   mark_listed(examination.looks.claimed());
   const Identity& sender = examination.sender;
@@ -336,13 +335,13 @@ bool Visibility::is_out_of_sight(const Look& look) const {
   return is_in_haze(mark) || is_in_fog(mark) || is_in_glare(mark) || side_of(mark, true) == Side::kBlocked;
 }
 
-bool Visibility::excuses(const Look& look) const {
+bool Visibility::excuses(const Look& look, const LookList& looks) const {
   const Mark mark = mark_of(look);
   const bool patchy = mark.range_m > horizon_m_[kPatches];
   // One other's word will do for this, since it takes away nobody's say.
   const bool dark =
       mark.family == Family::kPedestrian && mark.range_m > std::max(own_->dark_m, seen_m_[raw(mark.family)]);
-  return dark || is_lost_against_a_side(look, *looks_, sensor_) || is_in_haze(mark) ||
+  return dark || is_lost_against_a_side(look, looks, sensor_) || is_in_haze(mark) ||
          is_against_the_sun(mark) || is_in_glare(mark) || is_beyond(mark, horizon_m_, kLuckyShare) ||
          ((patchy || !lacked_.empty()) && side_of(mark, true) < (patchy ? Side::kShown : Side::kUnknown));
 }

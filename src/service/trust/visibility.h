@@ -24,7 +24,7 @@ class Visibility {
   // Whether others show fog or a wall there, so that a miss says nothing of the sensor.
   bool is_out_of_sight(const Look& look) const;
   // Whether others explain the vehicle's miss. Its own lapses never do.
-  bool excuses(const Look& look) const;
+  bool excuses(const Look& look, const LookList& looks) const;
   bool is_hazy() const { return haze_m_ < INFINITY; }
   // Leaves each vote only as much say as the vehicle can be believed to have.
   void weigh_votes(const LookList& looks) const;
@@ -99,7 +99,6 @@ class Visibility {
   float haze_m_ = INFINITY;
   std::uint64_t round_ = 0;
   Vec2 sensor_;
-  const LookList* looks_ = nullptr;
   Outlook* own_ = nullptr;
   bool foggy_ = false;  // By the poll.
   std::vector<int> listed_bearings_;
