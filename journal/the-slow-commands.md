@@ -1,7 +1,8 @@
 # The slow commands
 
 **The problem.** On 400,000 reports of the pilot, `diagnose` took 31 s and `check` 21 to 27 s, each mostly on one thread. With 40,000 enrolled, one `revoke` sent every node 5 MB.
-`bench/commands.py` times them all.
+`bench/commands.py` times them all. In three runs on a quiet 32-core machine, `diagnose` now takes 3.6 to 4.2 s and `check` 6.6 to 7.8 s, against a target of 6.
+One `enrol` or `revoke` takes 1.3 to 2.2 s, against 1, and moves 3 to 4 MB among all 120 nodes, which share that machine's cores and disk.
 
 ## diagnose
 
