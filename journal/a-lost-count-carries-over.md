@@ -1,6 +1,6 @@
 # A lost count carries over to what the same witnesses alone see
 
-**The problem** (Q7, and what was open of [EH4](bug-EH4-phantoms-shadow-each-other.md)). Seven vehicles stand on a ring of 36 m, and three invent ten trucks on a ring of 18.8 m. Three honest vehicles were flagged as hiders, and five of the trucks were verified from the start.
+**The problem** (Q7, and what was open of [EH4](bugs/EH4-phantoms-shadow-each-other.md)). Seven vehicles stand on a ring of 36 m, and three invent ten trucks on a ring of 18.8 m. Three honest vehicles were flagged as hiders, and five of the trucks were verified from the start.
 
 **Cause.** A sighting counts from any distance, and a miss only within 50 m. The truck nearest the liars was 33, 47, 52 and 55 m from the honest four, so it stood at three against two. On the far side the same three lost, three against four.
 

@@ -51,7 +51,7 @@ The release before left her unverified. Now a vehicle that seems to be off the g
 Asked of every object, that freed the hider of a truck among witnesses that look only ahead. So it is not asked of a vehicle with a heading, which is placed as it was before.
 
 **Three that share an error of 7 m, on a street along a tunnel,** keep their weight, and their copies of seven cars are verified. Letting a found shift take their weight there, outside car parks, changed nothing.
-The likely cause is that the search begins from a dispute, and the doubt about levels leaves none. That was half of it, as [its mending](bug-WD1-to-WD4-what-the-new-doubts-cost.md) showed.
+The likely cause is that the search begins from a dispute, and the doubt about levels leaves none. That was half of it, as [its mending](bugs/WD1-to-WD4-what-the-new-doubts-cost.md) showed.
 
 ## A second try at queues and car parks
 

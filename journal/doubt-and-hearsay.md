@@ -16,7 +16,7 @@ One box can't serve as both, since a truck that is hidden end-on would show as a
 ## What it cost
 
 These are four production-grade generators, with `--seed 8100000 --seconds 100 --makes 200 --drives 48 --lie-runs 48`. The trucks' gain is that of
-[G23](bug-G23-the-demo-breaks-a-promise.md). The lost phantoms are mostly flatland's, where four makes in ten give no boxes.
+[G23](bugs/G23-the-demo-breaks-a-promise.md). The lost phantoms are mostly flatland's, where four makes in ten give no boxes.
 
 | caught in 3 s | hidden trucks, of 860 | phantoms, of 1,264 | moved cars, of 1,291 |
 | --- | --- | --- | --- |

@@ -1,6 +1,6 @@
 # Saying which fields are borne out
 
-**The problem** (Q9, with [RJ3](bug-RJ3-the-first-heading-stays.md) and [J53](bug-J53-a-fast-car-shown-standing.md)). `verified` covered a whole object, though its size, class, heading or velocity might be one vehicle's word or a guess.
+**The problem** (Q9, with [RJ3](bugs/RJ3-the-first-heading-stays.md) and [J53](bugs/J53-a-fast-car-shown-standing.md)). `verified` covered a whole object, though its size, class, heading or velocity might be one vehicle's word or a guess.
 Where four honest cars gave no size, one liar shrank a verified truck from its class's 10 m to 5 m, and could not be flagged. RJ3 and J53 each have two worlds with the same reports, so no value is right for both. A scene had to be able to say so.
 
 ## Where the bits come from

@@ -21,7 +21,7 @@ Figures are simulator / flatland / raycast / validation, on the confirming seeds
 | before (d552675) | 15 / 17 / 24 / 49 | 97 / 62 / 51 / 54 |
 | after (60f7aa6) | 15 / 11 / 13 / 15 | 97 / 61 / 50 / 55 |
 
-The cells hold 1,670, 1,120, 1,130 and 1,490 ten-minute drives. The last row also has the van of [BO2](bug-BO2-lists-without-heights-are-flagged.md), which came after the fit. On other seeds that costs flatland 9 points:
+The cells hold 1,670, 1,120, 1,130 and 1,490 ten-minute drives. The last row also has the van of [BO2](bugs/BO2-lists-without-heights-are-flagged.md), which came after the fit. On other seeds that costs flatland 9 points:
 
 | a car of unknown height may be, m | 1.5 | 1.65 | 1.75 | 1.9 |
 | --- | --- | --- | --- | --- |
@@ -46,7 +46,7 @@ Taking it for a van only where the make loses trucks behind cars kept the catche
 | all of about 120 features | 82, 57 | 57 |
 
 - **0.3.0's rules** were scored through a copy of their arithmetic on today's views, with no ladders of blindness. Alone, that copy accused 6 and 23%, far more than 0.3.0 does, so it is a poor copy. Its
-  sureness helped the old trees, and added nothing to the new. Its count of the witnesses' flicker did help with lies in pieces ([BH1](bug-BH1-honest-flicker-adds-up.md)).
+  sureness helped the old trees, and added nothing to the new. Its count of the witnesses' flicker did help with lies in pieces ([BH1](bugs/BH1-honest-flicker-adds-up.md)).
 - **Leaving a generator out** needs a bar 2 to 3 nats higher for the same false flags, whatever the features. Trees of depth 1 or 2 carried over no better than deep ones. So a new kind of sensor still needs a trial.
 - **Occluders placed by the vehicle's own sightings** gained nothing: 82 and 56%, against 81 and 57% without.
 - **What it lists beyond the truck**, and how long it had listed it, gained 1 to 3 points. A liar can write both, so we left them out.

@@ -3,7 +3,7 @@
 ## The problem
 
 Three colluders invent a car before five witnesses, whose radio drops out for 0.5 s. One liar's trust rose from 0.6 to 0.7 while it lied, and the catches took 4.0, 5.5 and 7.5 s (Q8, with
-[NH5](bug-NH5-a-short-outage-frees-slow-colluders.md) and KC4). A stopped region freed phantoms 300 m into its neighbours (Z15). In overload, a quarter of the processor went to counting who had yet to speak (Z11).
+[NH5](bugs/NH5-a-short-outage-frees-slow-colluders.md) and KC4). A stopped region freed phantoms 300 m into its neighbours (Z15). In overload, a quarter of the processor went to counting who had yet to speak (Z11).
 
 All three came from one lack. `Hearings` knew of witnesses that had not answered a new track, `Absentees` of those that a known fault kept away, `LateWitness` of those behind a slow link, `Doubt` of silent
 regions and `Completeness` of gaps. Each had its own rules, and none knew of a witness that had answered and then fell silent. Its vote simply vanished, and those that were left were a majority.

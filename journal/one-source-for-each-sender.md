@@ -3,7 +3,7 @@
 ## The problem
 
 What a region knew of a sender's timing lay in nine fields of `Voter`, in `Cadence`, `JudgeClock`, `Changes` and `LostListings`, in the engine's own record, and in the region's dating of postdated reports. The judge kept the last list
-itself, and asked in seven places whether a sender was thinned. Each bug of an outage had been mended in one of those, and [KC2](bug-KC2-a-takeover-raises-a-liars-trust-among-thinned-witnesses.md) needed three at once: a new leader could use no omission of a thinned witness for 1.15 s,
+itself, and asked in seven places whether a sender was thinned. Each bug of an outage had been mended in one of those, and [KC2](bugs/KC2-a-takeover-raises-a-liars-trust-among-thinned-witnesses.md) needed three at once: a new leader could use no omission of a thinned witness for 1.15 s,
 so a takeover each second held a catch off for good.
 
 ## The design

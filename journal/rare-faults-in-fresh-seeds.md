@@ -59,4 +59,4 @@ Seed 32009693 came from a trial of 12,000. No campaign of 100,000 has passed who
 | --- | --- | --- | --- |
 | `--narrow --seed 62002624`, before stand-ins were removed | a fresh scene had the truck 6.2 m out | A new leader with no round trip and an unconfirmed clock takes a neighbour's quickest message to have come at once. Here all had waited 0.83 s. The cause was read from the code, and a test of it gave 6.6 m | Where the two times of day belie that guess, scenes are marked stale |
 | `--crowd 3 --seed 63003939` | a commit took 60 ms, over a second after a node was lost | It was the first commit of a sleeping region since the loss, so its leader had yet to find the follower late | That commit goes to one standby too, for one more sync each time that a region wakes. Later commits make the seed another run, so `Rest.TheFirstCommitDoesNotWaitForAFollowerThatWasLostMeanwhile` stages it: 58 ms before the mend. Asking sleeping followers more often would only have narrowed the window |
-| `--narrow --seed 64002262` | a truncated scene had the truck 6.0 m out, during a choke to 21% | A view that came 0.46 s late still placed the track when it was 1.6 s old. Our first guess, a sighting that was only shown, was wrong | [It fades by its own age](bug-a-late-sighting-places-a-track-too-long.md) |
+| `--narrow --seed 64002262` | a truncated scene had the truck 6.0 m out, during a choke to 21% | A view that came 0.46 s late still placed the track when it was 1.6 s old. Our first guess, a sighting that was only shown, was wrong | [It fades by its own age](bugs/a-late-sighting-places-a-track-too-long.md) |

@@ -14,7 +14,7 @@ A reviewer who wrote none of the changes read every line that was removed from a
 | Three assertions on the fleet's clock | As strict. Only arguments changed, to an exact leader and no echo, which is what they meant before |
 | `isinf(time_s(2))` became `isinf(time_s(3))` | Stricter, since better odds must also fail to convict |
 | YC2's change in tests/region | It only adds a test |
-| **A lie under a bridge may take as long as it does with no bridge** | **Looser.** It hid [BK3](bug-BK3-a-person-called-a-car.md). All are held to 3 s again |
+| **A lie under a bridge may take as long as it does with no bridge** | **Looser.** It hid [BK3](bugs/BK3-a-person-called-a-car.md). All are held to 3 s again |
 | A lone follower serves for 4.5 s, where it was 10 and 17 s, and a stopped member must have said farewell | Right for the lease, which ended wrong scenes at that cost. The tests also ask for silence afterwards |
 | Restarted clients meet an old disk and not lone followers, and a shared frame file is checked by each run's first frame | As strict. The first still proves that a lower frame was offered, and within a run frames rise anyway |
 | A second clear is refused only from another operator; blank disks may be vouched for; an old database beside a later log is converted | Right. Each behaviour changed on purpose, and has a test of its own |
@@ -41,7 +41,7 @@ A second reader, who wrote none of them, checked these.
 | 3fd73a0 | Stricter. Two expected failures became plain tests with the same bodies. The part of G19 that is left has a new one |
 | `IsQuickerOnlyWhereBothTheMakeAndTheVehicleNeverSlip` takes a slipping vehicle of a slipping make for its cautious case (7633642) | Right, and stricter. That is the same 2.7 s, and the three old assertions stand. The unknown make is quicker on purpose, and is pinned both ways |
 | `AnUnknownSpeedIsNoFastPassing` has a truck that moves (95eb1d2) | Stricter. It fails if the pose takes the unknown speed for a real one |
-| **`ComesToTheSameTrustThroughTakeoversAtAnyReports` begins with the truck listed (ecb84a4)** | **Looser.** The old looks did contradict themselves, but no run now has a truck that is first listed near a takeover. With truthful looks from an empty start, seed 44 fails, which is [GT4](bug-GT4-two-takeovers-lose-a-vanishing.md). The test now has that reader's form, and GT4 is fixed |
+| **`ComesToTheSameTrustThroughTakeoversAtAnyReports` begins with the truck listed (ecb84a4)** | **Looser.** The old looks did contradict themselves, but no run now has a truck that is first listed near a takeover. With truthful looks from an empty start, seed 44 fails, which is [GT4](bugs/GT4-two-takeovers-lose-a-vanishing.md). The test now has that reader's form, and GT4 is fixed |
 | The pinned seeds 6594 and 3132 became two tests of the tracker (BR7, BR8) | Right, since the new mix of stories makes them other runs. Narrower: each tests the cause and no whole run. The referee's two rules are unchanged |
 | `LoneFastClock` replaces DC1's expected failure | Stricter: exactly one truck, within 1 m, at three rates and three steps, and delays too. The truck is slower, at 20 m/s for 25, but the old body also passes |
 | The simulator asks for a commit within 250 ms unless something was held up | Stricter than 750 ms throughout. A wait of 10 ms on any machine restores that, so it bites only in calm stretches. The marks after a takeover and the dating by sending are new demands |
@@ -66,12 +66,12 @@ They were repeated on two or three cores that other clusters shared, at a load o
 
 | test | failed | cause |
 | --- | --- | --- |
-| `lent_every_block` | 2 of 12, and 0 of 8 after the fix | [BK1](bug-BK1-a-refused-loan-waits-for-a-bulletin.md) |
-| `follower_left_alone` | 0 of 60, and 2 of 7 with a planted stall | [BK4](bug-BK4-a-stall-leaves-a-follower-no-loan.md) |
+| `lent_every_block` | 2 of 12, and 0 of 8 after the fix | [BK1](bugs/BK1-a-refused-loan-waits-for-a-bulletin.md) |
+| `follower_left_alone` | 0 of 60, and 2 of 7 with a planted stall | [BK4](bugs/BK4-a-stall-leaves-a-follower-no-loan.md) |
 | `killed_stopped_and_paused` | 0 of 61, and 0 of 7 with a planted stall | not found |
 | a crowd's fronts, `blanked` | 2 of 17 | Starvation: six one-core nodes shared two cores with three other clusters. Every promise held, and the share of fresh scenes fell short. In the run that was traced, each stale scene was truly late, and as many came after the fault had ended |
-| a crowd's random faults | 0 of 28, over ten seeds | The lost belief did not come again. It may have been [G8](bug-G8-fresh-seeds-fail.md), whose fix came during these runs |
-| `half_the_processor` | 2 of 20 | [BK2](bug-BK2-a-late-catch-in-overload.md), which is mended in part |
+| a crowd's random faults | 0 of 28, over ten seeds | The lost belief did not come again. It may have been [G8](bugs/G8-fresh-seeds-fail.md), whose fix came during these runs |
+| `half_the_processor` | 2 of 20 | [BK2](bugs/BK2-a-late-catch-in-overload.md), which is mended in part |
 
 ## The judge's tests for misses, without their fixes
 

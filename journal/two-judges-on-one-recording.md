@@ -7,7 +7,7 @@ trees over runs had not been refitted since a car of unknown height became a van
 
 ## The outcome
 
-Two changes of mechanism are kept: [a listed neighbour keeps its shadow](bug-DM1-a-voted-down-neighbour-casts-no-shadow.md), and the van is lower where a make seldom loses objects behind cars.
+Two changes of mechanism are kept: [a listed neighbour keeps its shadow](bugs/DM1-a-voted-down-neighbour-casts-no-shadow.md), and the van is lower where a make seldom loses objects behind cars.
 No refit and no new feature beat the present trees at the same false flags on the validation set. Asking both judges to agree would, and is not built.
 
 ## Why trucks are missed
@@ -76,7 +76,7 @@ The trees were fitted on two thirds of those 1,800 recordings and scored on the 
 
 ## On the confirming seeds
 
-These are at seed 6200000, with the simulator first. The last row also has [the changes for phantoms](bug-G9-too-many-accused.md).
+These are at seed 6200000, with the simulator first. The last row also has [the changes for phantoms](bugs/G9-too-many-accused.md).
 
 | judge | accused of hiding | accused of anything, % | trucks in 3 s, % |
 | --- | --- | --- | --- |

@@ -9,7 +9,7 @@ vehicles for up to 8 s, and so did a lone leader. The rest can't tell such a mem
 
 Take one history in which a member dies, and one in which it is cut off with a vehicle that sees a person. The others get the same messages in both, so their scenes are whole from
 the same instant, and by then the member must have stopped answering. Take a third in which all the others die. The member gets the same messages as in the second, so it stops
-then too. **A lone member can serve for no longer than one crash marks scenes.** A refused connection doesn't part the histories, since [a firewall refuses too](bug-H2-a-rejecting-firewall.md).
+then too. **A lone member can serve for no longer than one crash marks scenes.** A refused connection doesn't part the histories, since [a firewall refuses too](bugs/H2-a-rejecting-firewall.md).
 
 ## The two designs
 

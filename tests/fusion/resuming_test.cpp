@@ -60,7 +60,7 @@ TEST_F(Resuming, APhantomAmongSlowWitnessesIsCaughtThoughTheLeaderKeepsChanging)
   EXPECT_TRUE(liar().dossier.stamp().down_weighted());
 }
 
-// Expected to fail: journal/bug-XC6-a-handover-ends-a-thinned-liars-run.md.
+// Expected to fail: journal/bugs/XC6-a-handover-ends-a-thinned-liars-run.md.
 TEST_F(Resuming, AThinnedHiderIsCaughtThoughTheLeaderChangesEverySecond) {
   liar().identity.thinned = true;
   run(3s);

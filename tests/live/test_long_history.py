@@ -1,4 +1,4 @@
-"""The console's overview does not wait behind the list of flags. See journal/bug-EO2-*.md."""
+"""The console's overview does not wait behind the list of flags. See journal/bugs/EO2-*.md."""
 
 import json
 import time

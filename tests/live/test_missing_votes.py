@@ -1,4 +1,4 @@
-"""Votes that are missing with no doubt, and doubt with no vote missing. See journal/bug-YC*.md."""
+"""Votes that are missing with no doubt, and doubt with no vote missing. See journal/bugs/YC*.md."""
 
 from dataclasses import dataclass
 

@@ -1,4 +1,4 @@
-"""Open bugs next to the fixes of the judge and the tracker. Each has a file journal/bug-RJ*.md."""
+"""Open bugs next to the fixes of the judge and the tracker. Each has a file journal/bugs/RJ*.md."""
 
 import math
 import random

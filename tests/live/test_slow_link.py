@@ -1,4 +1,4 @@
-"""A link between two leaders that is slow, and works. See journal/bug-YC3-*.md."""
+"""A link between two leaders that is slow, and works. See journal/bugs/YC3-*.md."""
 
 import queue
 import socket

@@ -1,4 +1,4 @@
-"""A node that starts follows at once, and leads once it is ready. See journal/bug-YC0-*.md."""
+"""A node that starts follows at once, and leads once it is ready. See journal/bugs/YC0-*.md."""
 
 import os
 import subprocess

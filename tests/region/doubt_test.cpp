@@ -386,7 +386,7 @@ TEST_F(DoubtTest, NorDoesOneThatKeepsTooFewAwayToMatter) {
   EXPECT_EQ(object_at(sites[0].scenes.back(), {-250, 1}).value().status, Status::kRefuted);
 }
 
-// Expected to fail: journal/bug-YC2-a-parking-car-stops-the-judge.md.
+// Expected to fail: journal/bugs/YC2-a-parking-car-stops-the-judge.md.
 TEST_F(DoubtTest, ALiarIsCaughtThoughManyParkBesideItJustAfterAFault) {
   cars = {{"liar", {-265, -6}}, {"a", {-235, -6}}, {"b", {-265, 8}}, {"c", {-235, 8}}, {"d", {-250, 22}}};
   for (const float east : {-265.0F, -255.0F, -245.0F, -235.0F})

@@ -41,7 +41,7 @@ TEST_F(SlowCommits, AFlagEndsTheOldWeightInTimeThoughItIsNotCommitted) {
   EXPECT_FALSE(sites[0].region->trusted(now.mono));
 }
 
-// Expected to fail: journal/bug-EH3-slow-disks-lengthen-rounds.md.
+// Expected to fail: journal/bugs/EH3-slow-disks-lengthen-rounds.md.
 TEST_F(SlowCommits, ACrashLosesAboutOneRoundOfEvidence) {
   const auto lied_s = [this] {
     return sites[0].region->holdings().all().at(vehicle_id("liar")).dossier.pairs.at(0).length_s;

@@ -85,7 +85,7 @@ class SlowestLiar : public SlowLiar {
   }
 };
 
-// Expected to fail: journal/bug-EC4-a-slow-liar-is-caught-late.md.
+// Expected to fail: journal/bugs/EC4-a-slow-liar-is-caught-late.md.
 TEST_P(SlowestLiar, InventsAPersonForUnderThreeSecondsThoughItsSensorSlips) {
   things = {{ObjectClass::kCar, kPlace + Vec2{0, -12}}};
   for (int slip = 0; slip < 4; ++slip) {
@@ -112,7 +112,7 @@ TEST_P(SlowestLiar, GainsNoTimeToHideByReportingInPairs) {
   EXPECT_TRUE(is_down_weighted());
 }
 
-// Expected to fail: journal/bug-GJ3-a-slow-liar-that-sends-in-pairs.md.
+// Expected to fail: journal/bugs/GJ3-a-slow-liar-that-sends-in-pairs.md.
 TEST_P(SlowestLiar, NorToInvent) {
   play_in_pairs(10s);
   cars[0].tamper = invent;

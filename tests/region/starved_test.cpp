@@ -74,7 +74,7 @@ TEST_F(Starved, OneThatLackedItsDossierAndNowVotesFromNextDoorIsNotMissing) {
   EXPECT_TRUE(is_caught());
 }
 
-// Expected to fail: journal/bug-BK2-a-late-catch-in-overload.md.
+// Expected to fail: journal/bugs/BK2-a-late-catch-in-overload.md.
 TEST_F(Starved, ALieIsCaughtInThreeSecondsIfTheNeighbourIsBackByThen) {
   cars.push_back({"idler", {300, 0}});
   play(4s);

@@ -1,21 +1,0 @@
-# KT3: `diagnose` names faults in the stock town
-
-Found by a developer, from a tester's lead. It is what was left of [L1](bug-L1-diagnose-names-false-faults.md).
-
-**How it showed.** In 36 recordings of `scenarios/town.toml`, it named one sound vehicle in each of four. With seed 5 for a minute, and seeds 1 and 6 for 10 s, a position was 1.5 to 2.1 m ahead of its centre.
-With seed 3 for 10 s, objects' headings were "counter-clockwise from north".
-
-**Causes.** L1 raised the least shift of a vehicle's objects to 3.75 sigmas, and left that of its own body at 3. And due south, a heading and its mirror image nearly agree, so a noisy velocity can favour the mirror.
-
-**Fix.** An error of position that keeps one direction over the ground must be 3.75 sigmas. One that turns with the vehicle is no drift, and needs 3 as before.
-Another convention is named only if it fits more headings than are within 24 degrees of right.
-
-**Tried first.** 3.75 sigmas for all. Of 36 vehicles that gave their front bumper, it named 29, where the old rule and the fix both name 32.
-
-**Still so.** A drift of over 3.75 sigmas, which one vehicle in 5,000 has, can't be told from a wrong reference point until the vehicle turns. Seed 6 for 10 s is such a case: the vehicle goes straight, and really is 2.1 m out.
-docs/diagnose.md asks for a minute with a few turns. None of 24 such minutes of 120 vehicles has a false fault. In 4 s of `harborline.toml`, 5 of 4,000 vehicles are still named, four for a reference point and one for its clock.
-The case of seed 6 is expected to fail.
-
-**Tests.** `test_the_stock_town_has_no_fault` in tests/live/test_diagnose.py. `Diagnosis.AnErrorThatTurnsWithTheVehicleIsNoDriftThoughADriftCouldBeAsLarge` guards what the first attempt lost.
-
-**Cost.** Fewer vehicles with mirrored headings of objects are named ([NT4](bug-NT4-diagnose-misses-more-mirrored-headings.md)).
