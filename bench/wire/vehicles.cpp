@@ -16,7 +16,7 @@
 #include "base/error.h"
 #include "bindings/harborline/client.h"
 #include "records/report_reader.h"
-#include "src/tools/cli/client_options.h"
+#include "src/program/cli/client_options.h"
 #include "wire/datagram.h"
 
 namespace harborline {

@@ -2,6 +2,7 @@ find_package(CLI11 REQUIRED)
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(harborline ${sources})
+target_include_directories(harborline PRIVATE ..)
 target_compile_definitions(harborline PRIVATE HARBORLINE_VERSION="${PROJECT_VERSION}")
 
 # The program is every module.
