@@ -1,0 +1,180 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry is as it was written, so
+[the manual](../README.md#the-manual) is the guide to today's product. Within a subject, later entries build on earlier ones.
+
+[bugs/](bugs) has an entry for each bug, under its id.
+
+## Fusion
+
+- [What we take from the literature](01-sources.md)
+- [A tracker that one vehicle can't move](a-tracker-of-sums.md)
+- [Twin tracks and crowds](twin-tracks.md)
+- [What `verified` and `refuted` take, and how the checker knows](what-verified-means.md)
+- [When a scene may call itself whole](when-a-scene-is-whole.md). **Partly overturned** by [One roll of the witnesses that are not heard](one-roll-of-witnesses.md)
+- [When to cut frames, and from what](when-to-cut-frames.md)
+- [Inheriting beliefs without the time of day](inheriting-beliefs.md)
+- [A twin takes an inherited belief](a-twin-takes-an-inherited-belief.md)
+- [Bodies are matched by the ground that they cover (Q10, Q11, Q12)](bodies-by-their-ground.md)
+- [Saying which fields are borne out](fields-that-are-borne-out.md)
+- [When places belie a velocity, and when they can't](velocities-and-places.md)
+- [One search for a shift and a turn (Q6, PJ1, PJ2, KV7, NJ5)](one-search-for-a-shift.md)
+- [One source for each sender](one-source-for-each-sender.md)
+- [One roll of the witnesses that are not heard](one-roll-of-witnesses.md)
+- [A slow clock in a convoy leaves unverified copies](slow-clock-copies.md)
+- [The map: a tangent plane, a grid and rasters](map-and-areas.md)
+- [Bridges and tunnels on a flat map](levels-on-a-flat-map.md). **Partly overturned** by [An object is on the level of those who list it](an-object-is-on-its-listers-level.md)
+- [An object is on the level of those who list it](an-object-is-on-its-listers-level.md)
+- [Which rules of the tracker and of fusion are still needed](which-rules-of-fusion-are-needed.md)
+
+## Judging
+
+- [Do the two tiers earn their place?](two-tiers-ablation.md)
+- [What counts as evidence](what-counts-as-evidence.md). **Partly overturned** by [One judge, with fitted evidence](one-judge-with-fitted-evidence.md)
+- [When a miss can be blamed](kinds-of-sight.md). **Overturned** by [Ladders of views](ladders-of-views.md)
+- [Ladders of views](ladders-of-views.md). **Overturned** by [One judge, with fitted evidence](one-judge-with-fitted-evidence.md)
+- [Length and sureness](length-and-sureness.md). **Overturned** by [One judge, with fitted evidence](one-judge-with-fitted-evidence.md)
+- [One judge, with fitted evidence](one-judge-with-fitted-evidence.md). **Partly overturned** by [Trees over runs, and a rule for plain view](trees-over-runs.md)
+- [Trees over runs, and a rule for plain view](trees-over-runs.md)
+- [Evidence across runs](evidence-across-runs.md)
+- [Heights and onsets](heights-and-onsets.md)
+- [Two judges on one recording](two-judges-on-one-recording.md)
+- [A report that is wrong in bulk counts as wholly wrong](gross-hiders.md)
+- [Research-grade sensors with default settings](dim-sensors.md)
+- [Doubt and hearsay](doubt-and-hearsay.md)
+- [Excuses for a miss](excuses-for-a-miss.md)
+- [The excuses of matching](excuses-of-matching.md). **Partly overturned** by [Bodies are matched by the ground that they cover (Q10, Q11, Q12)](bodies-by-their-ground.md)
+- [Ghosts and phantoms](ghosts-and-phantoms.md)
+- [To deny, a witness must be able to see (Q1 to Q4)](able-to-see.md)
+- [Glare, banks of fog, a lone lidar and a false place](glare-and-banks-of-fog.md)
+- [Haze and a low sun, counted over every make](haze-and-sun-over-every-make.md)
+- [Who was newly accused, and why](who-was-newly-accused.md)
+- [Counting both sides of a false account](count-both-sides-of-a-false-account.md)
+- [A lost count carries over to what the same witnesses alone see](a-lost-count-carries-over.md)
+- [An honest car was charged with a liar's phantom](an-honest-car-charged-with-a-liars-phantom.md)
+- [Why a mixed fleet was accused, and its liars were late](unlike-makes-and-thinned-lists.md)
+- [People between the lanes of a yard](people-between-lanes.md)
+- [Should metres of error of position cost weight, and not the record?](echoes-cost-weight-not-record.md)
+- [A closer look at trucks](a-closer-look-at-trucks.md)
+
+## Calibration
+
+- [Calibrating a make](calibration.md)
+- [`calibrate` checks itself](calibrate-checks-itself.md)
+- [Trees over a make's own runs](trees-over-a-makes-own-runs.md)
+- [Proving a make on its live traffic](proving-a-make.md)
+- [Diagnosing a recording by votes](diagnosis-by-votes.md)
+
+## Replication and storage
+
+- [Replicating the whole state, or changes alone](whole-state-or-changes.md)
+- [Replacing replicas when any disk may be old](replacing-replicas.md). **Overturned** by [Five members, of which three work](five-members.md)
+- [Five members, of which three work](five-members.md)
+- [Frame numbers for a follower that is left alone](a-lone-follower.md). **Overturned** by [Without stand-ins](without-stand-ins.md)
+- [Without stand-ins](without-stand-ins.md)
+- [When a region has been rolled back](rolled-back-regions.md)
+- [How dossiers move between regions](custody-transfers.md)
+- [A dossier leaves with the round's commit](handoff-at-the-round.md)
+- [Frame numbers hold no map generation](frame-numbers-and-maps.md)
+- [Replicas are stored in SQLite](storage-library.md). **Partly overturned** by [The store writes changes, and every round keeps all of its evidence](store-writes-changes.md)
+- [A region syncs only its record](sync-only-the-record.md). **Overturned** by [The last of the two-speed commit](one-speed-of-commit.md)
+- [The store writes changes, and every round keeps all of its evidence](store-writes-changes.md)
+- [The last of the two-speed commit](one-speed-of-commit.md)
+- [Parked dossiers are on the disk (Z16)](parked-dossiers-on-the-disk.md)
+- [Old formats are read in one folder](old-formats-in-one-folder.md)
+- [The cluster file is replicated data](cluster-file.md)
+- [A node follows the fleet's time of day](time-of-day.md)
+
+## Faults and load
+
+- [Fast heartbeats, or detection prompted by clients](failure-detection.md)
+- [The storm after a takeover](failover-storm.md)
+- [Links give up early and dial afresh](links.md)
+- [Links to homes, and cold paths](links-to-homes.md)
+- [Seeds only steer](seeds-only-steer.md)
+- [Nodes that are 60 ms apart](far-nodes.md)
+- [Recovery on a thin backhaul (Z10)](backhaul-recovery.md)
+- [Standbys on a nearly full backhaul](standbys-on-a-nearly-full-backhaul.md)
+- [The placement is stored, not computed](placement-in-the-file.md). **Partly overturned** by [Zones, and rebuilding on any node (Z12, Z13)](zones.md)
+- [Zones, and rebuilding on any node (Z12, Z13)](zones.md)
+- [Leadership follows load](placement-by-load.md). **Partly overturned** by [Spreading a crowd over cores and nodes](crowds.md)
+- [Spreading a crowd over cores and nodes](crowds.md)
+- [Three times a node's capacity](overload.md). **Partly overturned** by [Turns in overload (Z11)](turns-in-overload.md)
+- [One queue, one relay, and which dampers stay](one-queue-one-relay.md)
+- [Turns in overload (Z11)](turns-in-overload.md)
+- [Shown turns, and located drops (Z11)](shown-turns-and-located-drops.md)
+- [The hot intersection on one-core machines](hot-intersection-on-small-machines.md)
+- [Fronts for a crowd](fronts.md)
+- [A crowd on one slow core](a-crowd-on-one-core.md)
+- [What grows with the city](ten-times-the-pilot.md)
+- [A hung node restarts, and a revoked one stays down](hung-and-revoked-nodes.md)
+
+## Cost
+
+- [The baseline](baseline.md)
+- [A node's roofline, and how far from it we are](roofline.md)
+- [What a report costs, and what made it cheaper](cpu-per-report.md)
+- [A lane naps, and a node takes few lanes](lanes-and-naps.md)
+- [Each region is fused apart](fusing-regions-apart.md)
+- [Mispredicted branches, cold tracks and copies](mispredictions-and-copies.md)
+- [Less work in fusion and trust for each report](less-work-for-each-report.md)
+- [What a report costs outside fusion and trust](the-cost-outside-fusion.md)
+- [What the new store and the gateway cost on a quiet machine](cost-with-the-new-store-and-the-gateway.md)
+- [What judging a report costs](the-cost-of-judging.md)
+- [The tracker, views and frames in vectors](the-tracker-in-vectors.md)
+- [A round is coded once, and what else a node spends around its engine](a-round-is-coded-once.md)
+- [Scenery: who looks at what in a crowd](scenery-in-a-crowd.md)
+- [The port's first run, and what limits it](the-ports-first-run.md)
+- [Reading and writing JSON Lines](reading-json-lines.md)
+- [The slow commands](the-slow-commands.md)
+
+## The radio and standard messages
+
+- [Replays, with no handshake and no clock](replays-without-a-handshake.md)
+- [Scenes as deltas, and the last try sent twice](scene-delivery.md). **Partly overturned** by [Spares that follow the measured loss](spares-for-a-lossy-radio.md)
+- [A busy junction's scene in one datagram](one-datagram-a-scene.md)
+- [Frames across a client's restart](frames-across-a-restart.md)
+- [Reports as deltas, and scenes in Rice codes](reports-as-deltas.md)
+- [Spares that follow the measured loss](spares-for-a-lossy-radio.md)
+- [Nonces for years under one key](nonces.md)
+- [The library's wakes](the-librarys-wakes.md)
+- [Codecs for standard messages](codecs-for-standard-messages.md)
+- [The gateway: its threads, its time and its losses](the-gateway.md)
+- [Gateways' keys, and bindings](gateways-keys.md)
+- [Unbound senders](unbound-senders.md)
+- [Scenes for those that only listen](scenes-out.md)
+
+## Operating
+
+- [The console is a client, and browsers poll it](console.md)
+- [Working through flags](flags-at-the-console.md)
+- [Revoking by naming the good key](revoking-by-the-good-key.md)
+- [What a stranger can cost a node](bounds-on-strangers.md)
+- [Two Unicode forms of one name](unicode-names.md)
+- [Reports are recorded by an operator's client](recording-live-reports.md)
+- [A recording that is out of order](recordings-out-of-order.md)
+- [Rolling upgrades](rolling-upgrades.md)
+- [Backup and restore](backup-and-restore.md)
+- [Roles, notes of reading, and erasing a vehicle](roles-and-erasure.md)
+- [The incident archive](the-incident-archive.md)
+
+## Simulating and checking
+
+- [Traffic that holds 300 vehicles at one junction](simulated-traffic.md)
+- [Sensors and liars that don't flatter the detector](simulated-sensors-and-liars.md)
+- [One world in many processes](one-world-in-many-processes.md)
+- [A second sensor model that nobody fits to](held-out-model.md)
+- [Finding out why the detector didn't transfer](generators-for-diagnosis.md)
+- [Replaying a real detector's errors](replaying-real-errors.md)
+- [A mixed fleet, its weather and a yard, in the generators](a-mixed-fleet-in-the-simulator.md)
+- [The cost of evaluating](cost-of-evaluating.md)
+- [Floors under detection](floors-under-detection.md)
+- [An adversary that searches](adversary.md)
+- [What the fault simulator is, and what it found](fault-simulator.md)
+- [Rare faults in fresh seeds](rare-faults-in-fresh-seeds.md)
+- [What a second checker found on real nodes](faults-on-real-nodes.md)
+- [Power cuts and the junction, on separate machines](power-cuts-and-the-junction-on-separate-machines.md)
+- [An independent check of 0.4.0](independent-check-0.4.md)
+- [An independent check of the gateway and the store](independent-check-of-the-gateway-and-store.md)
+- [The tests that were changed after 0.4.0](tests-changed-since-0.4.md)
+- [Four tests that the account of sight had loosened](tests-that-the-account-of-sight-changed.md)
