@@ -1,6 +1,9 @@
 #include "sim/sight.h"
 
 #include <bit>
+#include <numeric>
+
+#include "base/masks.h"
 
 namespace harborline::sim {
 namespace {
@@ -14,7 +17,7 @@ constexpr float kGroundSlope = -100;
 // Bearings run anticlockwise round the diamond |x| + |y| = 1, which orders directions with no arctangent.
 float bearing_of(Vec2 offset) {
   const float rise = offset.y / (std::abs(offset.x) + std::abs(offset.y) + 1e-9F);
-  return (offset.x >= 0 ? 1 + rise : 3 - rise) * (kBearings / 4.0F);
+  return choose(mask_if(offset.x >= 0), 1 + rise, 3 - rise) * (kBearings / 4.0F);
 }
 
 int next_ray(Vec2 offset) { return (static_cast<int>(bearing_of(offset)) + 1) % kBearings; }
@@ -34,24 +37,18 @@ struct Rays {
   std::array<float, kBearings> y{};
 };
 
-// The rays that pass anticlockwise of one offset and clockwise of another: at least one. The end may wrap.
-struct Fan {
-  Fan(Vec2 from, Vec2 to) {
-    begin = next_ray(from);
-    end = next_ray(to);
-    if (end < begin) end += kBearings;
-    // Less than half a turn is asked for, so more means that rounding has swapped two equal bearings.
-    if (end == begin || end - begin > kBearings * 3 / 4) end = begin + 1;
-  }
+// The rays that pass anticlockwise of one offset and clockwise of another: at least one.
+Fan fan_between(Vec2 from, Vec2 to) {
+  const int begin = next_ray(from);
+  const int rays = (next_ray(to) - begin + kBearings) % kBearings;
+  // Less than half a turn is asked for, so more means that rounding has swapped two equal bearings.
+  return {begin, begin + choose(mask_if(rays == 0) | mask_if(rays > kBearings * 3 / 4), 1, rays)};
+}
 
-  void for_each_run(auto&& visit) const {
-    visit(begin, std::min(end, kBearings));
-    if (end > kBearings) visit(0, end - kBearings);
-  }
-
-  int begin;
-  int end;
-};
+void for_each_run(Fan fan, auto&& visit) {
+  visit(fan.begin, std::min(fan.end, kBearings));
+  if (fan.end > kBearings) visit(0, fan.end - kBearings);
+}
 
 Fan fan_of(const Body& body, Vec2 offset) {
   const Vec2 along = body.facing * (body.size.length / 2);
@@ -60,10 +57,12 @@ Fan fan_of(const Body& body, Vec2 offset) {
   Vec2 last = offset;
   for (const Vec2 corner :
        {offset + along + across, offset + along - across, offset - along + across, offset - along - across}) {
-    if (cross(first, corner) < 0) first = corner;
-    if (cross(last, corner) > 0) last = corner;
+    const Mask earlier = mask_if(cross(first, corner) < 0);
+    const Mask later = mask_if(cross(last, corner) > 0);
+    first = {choose(earlier, corner.x, first.x), choose(earlier, corner.y, first.y)};
+    last = {choose(later, corner.x, last.x), choose(later, corner.y, last.y)};
   }
-  return {first, last};
+  return fan_between(first, last);
 }
 
 }  // namespace
@@ -106,14 +105,36 @@ void Sight::sweep(const Body& viewer, float range_m) {
   for (const Wall& wall : walls_) raise_wall(wall.from - viewer.position, wall.to - viewer.position);
 
   skyline_.fill(kGroundSlope);
-  std::ranges::sort(order_);
+  sort_by_gap(range_m);
+  // In a loop of their own, the fans' divisions overlap.
+  fans_.clear();
+  for (const Body* body : near_) fans_.push_back(fan_of(*body, body->position - viewer.position));
   sightings_.clear();
   for (const std::uint64_t entry : order_) {
-    const Body& body = *near_[static_cast<std::uint32_t>(entry)];
+    const auto index = static_cast<std::uint32_t>(entry);
+    const Body& body = *near_[index];
     const auto gap_m = std::bit_cast<float>(static_cast<std::uint32_t>(entry >> 32));
     // Traces have bodies that overlap, and one that holds the viewer hides nothing.
-    sightings_.push_back(
-        {&body, norm(body.position - viewer.position), gap_m > 0 ? raise_body(body, viewer, gap_m) : 1});
+    sightings_.push_back({&body, norm(body.position - viewer.position),
+                          gap_m > 0 ? raise_body(body, fans_[index], viewer, gap_m) : 1});
+  }
+}
+
+// Bodies lie evenly enough that a count by rings leaves each among a few.
+void Sight::sort_by_gap(float range_m) {
+  const std::size_t rings = order_.size();
+  const float rings_per_m = static_cast<float>(rings) / std::max(range_m, 1.0F);
+  const auto ring_of = [&](std::uint64_t entry) {
+    const auto gap_m = std::bit_cast<float>(static_cast<std::uint32_t>(entry >> 32));
+    return std::min(static_cast<std::size_t>(static_cast<int>(gap_m * rings_per_m)), rings - 1);
+  };
+  ring_starts_.assign(rings + 1, 0);
+  for (const std::uint64_t entry : order_) ++ring_starts_[ring_of(entry) + 1];
+  std::partial_sum(ring_starts_.begin(), ring_starts_.end(), ring_starts_.begin());
+  unsorted_ = order_;
+  for (const std::uint64_t entry : unsorted_) order_[ring_starts_[ring_of(entry)]++] = entry;
+  for (auto next = order_.begin(); next != order_.end(); ++next) {
+    for (auto at = next; at != order_.begin() && at[-1] > *at; --at) std::iter_swap(at - 1, at);
   }
 }
 
@@ -125,7 +146,7 @@ void Sight::raise_wall(Vec2 from, Vec2 to) {
   // A ray r meets the wall's line at the distance d for which 1 / d = r x (to - from) / (from x to).
   const Vec2 scaled = (to - from) * (1 / area);
   const float limit = 1 / std::max(0.1F, std::min(norm(from), norm(to)) - norm(to - from));
-  Fan(from, to).for_each_run([&](int begin, int end) {
+  for_each_run(fan_between(from, to), [&](int begin, int end) {
 #pragma omp simd
     for (int ray = begin; ray < end; ++ray) {
       const float nearness = rays.x[ray] * scaled.y - rays.y[ray] * scaled.x;
@@ -136,7 +157,7 @@ void Sight::raise_wall(Vec2 from, Vec2 to) {
 }
 
 // Returns the body's visible share, and adds it to the skyline.
-float Sight::raise_body(const Body& body, const Body& viewer, float gap_m) {
+float Sight::raise_body(const Body& body, Fan fan, const Body& viewer, float gap_m) {
   const Vec2 offset = body.position - viewer.position;
   const float above_eye_m = body.size.height - viewer.size.height - kAboveRoofM;
   // A roof below the eye hides what lies under its far edge.
@@ -144,9 +165,8 @@ float Sight::raise_body(const Body& body, const Body& viewer, float gap_m) {
   const float top_share = above_eye_m / body.size.height;
   const float share_per_slope = gap_m / body.size.height;
   const float nearness = 1 / gap_m;
-  const Fan fan = fan_of(body, offset);
   float total = 0;
-  fan.for_each_run([&](int begin, int end) {
+  for_each_run(fan, [&](int begin, int end) {
     float sum = 0;
 #pragma omp simd reduction(+ : sum)
     for (int ray = begin; ray < end; ++ray) {

@@ -15,6 +15,12 @@ struct Sighting {
   float visible = 0;     // The share of its outline, width by height, that nothing hides.
 };
 
+// Rays by their bearings. The end may be past a whole turn.
+struct Fan {
+  int begin = 0;
+  int end = 0;
+};
+
 // Sweeps outwards from the viewer, keeping for each bearing the skyline of all that is nearer. One for each
 // thread.
 class Sight {
@@ -34,13 +40,17 @@ class Sight {
   void gather(const Snapshot& snapshot, const Body& viewer, float range_m, BodyId except);
   void add(const Body& body, const Body& viewer);
   void sweep(const Body& viewer, float range_m);
+  void sort_by_gap(float range_m);
   void raise_wall(Vec2 from, Vec2 to);
-  float raise_body(const Body& body, const Body& viewer, float gap_m);
+  float raise_body(const Body& body, Fan fan, const Body& viewer, float gap_m);
 
   const City& city_;
   std::vector<Wall> walls_;
   std::vector<const Body*> near_;
   std::vector<std::uint64_t> order_;  // The gap to each of near_ in the high half, and its index in the low.
+  std::vector<std::uint64_t> unsorted_;
+  std::vector<std::uint32_t> ring_starts_;
+  std::vector<Fan> fans_;  // Of near_.
   std::vector<Sighting> sightings_;
   std::array<float, kBearings> wall_nearness_{};  // One over the distance to the nearest wall.
   std::array<float, kBearings> skyline_{};        // The slope of the lowest ray that passes over everything.
