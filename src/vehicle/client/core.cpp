@@ -359,7 +359,9 @@ void Core::on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, I
 }
 
 void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
-  std::optional<wire::HeldFrame> decoded = wire::decode_scene(opened.answer.scene, pending.base.held.get());
+  const wire::HeldFrame* base = pending.base.held.get();
+  SharedFrame decoded = options_.scenes != nullptr ? options_.scenes->decode(opened.answer.scene, base)
+                                                   : decode_shared(opened.answer.scene, base);
   if (!decoded) {
     base_ = pending.base = {};
     return resend(pending, now);
@@ -384,7 +386,7 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
   const Freshness freshness{pending.due, opened.answer.stale};
   if (opened.answer.held) driver_.told_held(*opened.answer.held);
   if (head.number > order.last) {
-    latest_ = {std::make_shared<const wire::HeldFrame>(std::move(*decoded)), pending.due, now};
+    latest_ = {std::move(decoded), pending.due, now};
     if (pending.wish == Wish::kScene) {
       base_ = latest_;
       deliver({base_.held, freshness}, order);

@@ -11,6 +11,7 @@
 #include "client/freshness.h"
 #include "client/radio_gauge.h"
 #include "client/round_trip.h"
+#include "client/scene_pool.h"
 #include "client/sealer.h"
 #include "model/records.h"
 #include "wire/dismissal.h"
@@ -56,6 +57,7 @@ struct CoreOptions {
   std::optional<Instant> traced_since;
   std::uint16_t crop_m = 0;   // If not zero, scenes have only the objects within this of the vehicle.
   Duration scene_interval{};  // If not zero, scenes come only this often. Every report is still answered.
+  ScenePool* scenes = nullptr;
 };
 
 // Of the Core that a node's datagram is for.

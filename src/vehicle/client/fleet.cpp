@@ -38,7 +38,7 @@ std::string describe(const FleetCounters& counters) {
 Fleet::Fleet(const FleetOptions& options, const std::filesystem::path& frame_file) {
   if (options.threads == 0) throw Error("a fleet needs at least one thread");
   while (workers_.size() < options.threads)
-    workers_.push_back(std::make_unique<FleetWorker>(options, frame_file));
+    workers_.push_back(std::make_unique<FleetWorker>(options, frame_file, scenes_));
 }
 
 Fleet::~Fleet() = default;

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "client/air.h"
+#include "client/scene_pool.h"
 #include "model/records.h"
 #include "wire/credentials.h"
 
@@ -65,6 +66,7 @@ class Fleet {
  private:
   FleetWorker& worker_of(VehicleId vehicle);
 
+  ScenePool scenes_;
   std::vector<std::unique_ptr<FleetWorker>> workers_;
 };
 

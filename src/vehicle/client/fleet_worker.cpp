@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/prefetch.h"
 
 namespace harborline::client {
 namespace {
@@ -12,15 +13,22 @@ constexpr Duration kLongestSleep = 10ms;
 // A thread wakes no more often than this, except for a few turns saved up while idle. Waking costs more than
 // a report does, and the wait counts in the latency of what it delays, in both directions.
 constexpr Duration kShortestTurn = 400us;
-constexpr Duration kTurnsSavedFor = 4 * kShortestTurn;
+// Behind a radio a turn may be this share of the round trip, which then seems about 3% longer.
+constexpr int kTurnsInRoundTrip = 50;
+constexpr Duration kLongestTurn = 1ms;
+constexpr int kTurnsSaved = 4;
 // Sending and receiving take turns, so that a backlog of one doesn't starve the other.
 constexpr int kReportsPerTurn = 64;
 constexpr int kBatchesPerTurn = 8;
+// A datagram and its vehicle have left the cache by the time that it lands.
+constexpr std::size_t kFetchedAhead = 2;
 
 }  // namespace
 
-FleetWorker::FleetWorker(const FleetOptions& options, const std::filesystem::path& frame_file)
+FleetWorker::FleetWorker(const FleetOptions& options, const std::filesystem::path& frame_file,
+                         ScenePool& scenes)
     : options_(options),
+      scenes_(scenes),
       air_(options.radio, wire::random_number()),
       // A fleet's syncs would slow the disk of any node beside it.
       frames_(frame_file.empty() ? nullptr
@@ -59,6 +67,8 @@ FleetCounters FleetWorker::counters() const {
 }
 
 void FleetWorker::run(const std::stop_token& stop) {
+  const Duration turn =
+      std::clamp(options_.radio.round_trip / kTurnsInRoundTrip, kShortestTurn, kLongestTurn);
   for (Instant next_turn; !stop.stop_requested();) {
     exchange();
     const Instant began = now_ = read_clocks().mono;
@@ -74,7 +84,7 @@ void FleetWorker::run(const std::stop_token& stop) {
       enrol_next();
       continue;
     }
-    next_turn = std::max(next_turn, began - kTurnsSavedFor) + kShortestTurn;
+    next_turn = std::max(next_turn, began - kTurnsSaved * turn) + turn;
     std::this_thread::sleep_until(next_turn);
     if (const Duration idle = next_event() - read_clocks().mono; idle > Duration{})
       socket_->await_input(idle);
@@ -118,9 +128,17 @@ void FleetWorker::receive() {
   };
   for (int batch = 0; batch < kBatchesPerTurn && socket_->receive(on_datagram); ++batch) {
   }
-  while (!in_flight_.empty() && in_flight_.begin()->first <= now_) {
-    const InFlight landed = std::move(in_flight_.begin()->second);
-    in_flight_.erase(in_flight_.begin());
+  for (std::deque<InFlight>& queue : in_flight_) land_due(queue);
+}
+
+void FleetWorker::land_due(std::deque<InFlight>& queue) {
+  for (; !queue.empty() && queue.front().lands <= now_; queue.pop_front()) {
+    if (queue.size() > kFetchedAhead) {
+      const InFlight& later = queue[kFetchedAhead];
+      hint_items(later.datagram);
+      if (!later.to) hint(*vehicles_[later.vehicle].core);
+    }
+    const InFlight& landed = queue.front();
     current_ = landed.vehicle;
     land(landed.to, landed.datagram);
   }
@@ -133,9 +151,15 @@ void FleetWorker::send(const Endpoint& to, ByteView datagram) {
 }
 
 void FleetWorker::cross_radio(const std::optional<Endpoint>& to, ByteView datagram) {
-  const auto lands = air_.carry(to ? Air::kUp : Air::kDown, datagram.size(), vehicles_[current_].fades, now_);
+  const Air::Way way = to ? Air::kUp : Air::kDown;
+  const auto lands = air_.carry(way, datagram.size(), vehicles_[current_].fades, now_);
   if (lands == now_) return land(to, datagram);
-  if (lands) in_flight_.emplace(*lands, InFlight{current_, to, {datagram.begin(), datagram.end()}});
+  if (!lands) return;
+  std::deque<InFlight>& queue = in_flight_.at(way);
+  // Only jitter lets one overtake another.
+  const bool is_last = queue.empty() || queue.back().lands <= *lands;
+  queue.insert(is_last ? queue.end() : std::ranges::upper_bound(queue, *lands, {}, &InFlight::lands),
+               {*lands, current_, to, {datagram.begin(), datagram.end()}});
 }
 
 void FleetWorker::land(const std::optional<Endpoint>& to, ByteView datagram) {
@@ -192,8 +216,10 @@ void FleetWorker::enrol_next() {
   invariant(!enrolments_.empty(), "a vehicle is enrolled before it submits");
   Enrolment& enrolment = enrolments_.front();
   Driver& driver = *this;
-  const CoreOptions options{
-      .memory = frames_.get(), .crop_m = options_.crop_m, .scene_interval = options_.scene_interval};
+  const CoreOptions options{.memory = frames_.get(),
+                            .crop_m = options_.crop_m,
+                            .scene_interval = options_.scene_interval,
+                            .scenes = &scenes_};
   Core& core =
       *vehicles_.emplace_back(Vehicle{std::make_unique<Core>(enrolment.credentials, driver, options)}).core;
   by_id_[enrolment.credentials.certificate.identity.vehicle] = by_run_[core.run()] = current_ =
@@ -208,7 +234,9 @@ Instant FleetWorker::next_event() const {
   Instant next = now_ + kLongestSleep;
   if (!submissions_.empty()) next = std::min(next, submissions_.front().due);
   if (!alarms_.empty()) next = std::min(next, alarms_.top().first);
-  if (!in_flight_.empty()) next = std::min(next, in_flight_.begin()->first);
+  for (const std::deque<InFlight>& queue : in_flight_) {
+    if (!queue.empty()) next = std::min(next, queue.front().lands);
+  }
   return next;
 }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
-
 #include <condition_variable>
 #include <deque>
 #include <mutex>
@@ -28,7 +26,7 @@ class FleetWorker final : Driver {
     Report report;
   };
 
-  FleetWorker(const FleetOptions& options, const std::filesystem::path& frame_file);
+  FleetWorker(const FleetOptions& options, const std::filesystem::path& frame_file, ScenePool& scenes);
 
   void enrol(Enrolment enrolment);
   void submit(Submission submission);
@@ -46,6 +44,7 @@ class FleetWorker final : Driver {
 
   // A datagram that is crossing the emulated radio.
   struct InFlight {
+    Instant lands;
     std::size_t vehicle = 0;
     std::optional<Endpoint> to;  // Empty on its way to the vehicle.
     Bytes datagram;
@@ -61,6 +60,7 @@ class FleetWorker final : Driver {
   void exchange();
   void receive();
   void cross_radio(const std::optional<Endpoint>& to, ByteView datagram);
+  void land_due(std::deque<InFlight>& queue);
   void land(const std::optional<Endpoint>& to, ByteView datagram);
   void ring_alarms();
   void set_alarm(std::size_t index);
@@ -80,6 +80,7 @@ class FleetWorker final : Driver {
 
   // The thread's own.
   FleetOptions options_;
+  ScenePool& scenes_;
   Air air_;
   std::unique_ptr<FrameFile> frames_;
   UdpSocket* socket_ = nullptr;
@@ -91,7 +92,7 @@ class FleetWorker final : Driver {
   std::deque<Enrolment> enrolments_;
   std::deque<Submission> submissions_;  // In order of when they are due.
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
-  absl::btree_multimap<Instant, InFlight> in_flight_;  // By when they land.
+  std::array<std::deque<InFlight>, 2> in_flight_;  // For each Air::Way, in order of when they land.
   std::vector<DeliveryRecord> settled_;
   std::size_t finished_ = 0;
   FleetCounters counters_;
