@@ -9,6 +9,8 @@ namespace {
 // that was answered, and after one that was not.
 constexpr Duration kSilenceWhenServed = 100ms;
 constexpr Duration kSilenceWhenWaiting = 1s;
+// A vehicle counts as a sender at 10 Hz once two of its reports have been closer than this.
+constexpr Duration kLongestAt10Hz = 150ms;
 
 }  // namespace
 
@@ -28,7 +30,12 @@ void DeliveryCheck::add(const DeliveryRecord& delivery) {
   (hot ? second.hot : second.city).add(latency);
   service.fresh.add(fresh);
   second.not_fresh += fresh ? 0 : 1;
-  const Duration gap = gap_at(delivery, fresh ? latency : std::nullopt);
+  Wait& wait = waits_.try_emplace(delivery.vehicle, Wait{delivery.time}).first->second;
+  const Duration gap = gap_at(wait, delivery, fresh ? latency : std::nullopt);
+  if (wait.at_10_hz) {
+    second.gap_at_10_hz = std::max(second.gap_at_10_hz, gap);
+    service.gap_at_10_hz = std::max(service.gap_at_10_hz, gap);
+  }
   second.longest_gap = std::max(second.longest_gap, gap);
   if (gap > service.longest_gap) {
     service.longest_gap = gap;
@@ -37,11 +44,12 @@ void DeliveryCheck::add(const DeliveryRecord& delivery) {
 }
 
 // How long the vehicle has gone without a fresh scene, when this one comes or else when the report leaves.
-Duration DeliveryCheck::gap_at(const DeliveryRecord& delivery, std::optional<Duration> fresh_after) {
-  Wait& wait = waits_.try_emplace(delivery.vehicle, Wait{delivery.time}).first->second;
+Duration DeliveryCheck::gap_at(Wait& wait, const DeliveryRecord& delivery,
+                               std::optional<Duration> fresh_after) {
   if (delivery.time < wait.last_report) return {};
-  wait.since_fresh +=
-      std::min(delivery.time - wait.last_report, wait.served ? kSilenceWhenServed : kSilenceWhenWaiting);
+  const Duration silence = delivery.time - wait.last_report;
+  wait.at_10_hz |= silence > Duration{} && silence < kLongestAt10Hz;
+  wait.since_fresh += std::min(silence, wait.served ? kSilenceWhenServed : kSilenceWhenWaiting);
   wait.served = fresh_after.has_value();
   wait.last_report = delivery.time;
   if (!fresh_after) return wait.since_fresh;

@@ -24,9 +24,10 @@ class DeliveryCheck {
     // At that report's time. Negative if the scene that ended the last wait came later.
     Duration since_fresh{};
     bool served = true;  // That report had a fresh answer.
+    bool at_10_hz = false;
   };
 
-  Duration gap_at(const DeliveryRecord& delivery, std::optional<Duration> fresh_after);
+  static Duration gap_at(Wait& wait, const DeliveryRecord& delivery, std::optional<Duration> fresh_after);
 
   Summary& summary_;
   absl::flat_hash_set<VehicleId> hot_;

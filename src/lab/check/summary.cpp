@@ -59,6 +59,7 @@ void VehicleSummary::merge(const VehicleSummary& other) {
 void Responsiveness::merge(const Responsiveness& other) {
   latencies.merge(other.latencies);
   fresh.merge(other.fresh);
+  gap_at_10_hz = std::max(gap_at_10_hz, other.gap_at_10_hz);
   if (other.longest_gap > longest_gap) {
     longest_gap = other.longest_gap;
     longest_gap_ended = other.longest_gap_ended;
@@ -69,6 +70,7 @@ void SecondOfLatency::merge(const SecondOfLatency& other) {
   city.merge(other.city);
   hot.merge(other.hot);
   not_fresh += other.not_fresh;
+  gap_at_10_hz = std::max(gap_at_10_hz, other.gap_at_10_hz);
   longest_gap = std::max(longest_gap, other.longest_gap);
 }
 

@@ -85,9 +85,11 @@ struct Responsiveness {
   Share fresh;
   Duration longest_gap{};
   WallTime longest_gap_ended;
+  // Among the vehicles that report at 10 Hz. At 1 Hz, a single lost answer is a gap of over a second.
+  Duration gap_at_10_hz{};
 
   void merge(const Responsiveness& other);
-  void fields(auto& io) { io(latencies, fresh, longest_gap, longest_gap_ended); }
+  void fields(auto& io) { io(latencies, fresh, longest_gap, longest_gap_ended, gap_at_10_hz); }
 };
 
 // The reports of one second. Coarse buckets keep a ten-minute summary small.
@@ -96,9 +98,10 @@ struct SecondOfLatency {
   Latencies<6> hot;
   std::uint32_t not_fresh = 0;
   Duration longest_gap{};  // Of those that these reports ended or drew out.
+  Duration gap_at_10_hz{};
 
   void merge(const SecondOfLatency& other);
-  void fields(auto& io) { io(city, hot, not_fresh, longest_gap); }
+  void fields(auto& io) { io(city, hot, not_fresh, longest_gap, gap_at_10_hz); }
 };
 
 struct Accuracy {

@@ -19,6 +19,7 @@ Json json_of(const Responsiveness& service) {
   Json json = json_of(service.latencies);
   json["fresh"] = check::json_of(service.fresh);
   json["gap_ms"] = 1000 * seconds(service.longest_gap);
+  json["gap_at_10_hz_ms"] = 1000 * seconds(service.gap_at_10_hz);
   json["gap_t"] = unix_seconds(service.longest_gap_ended);
   return json;
 }
@@ -125,6 +126,7 @@ Json verdict_json(const Summary& summary) {
     timeline.push_back({{"t", time},
                         {"not_fresh", second.not_fresh},
                         {"gap_ms", 1000 * seconds(second.longest_gap)},
+                        {"gap_at_10_hz_ms", 1000 * seconds(second.gap_at_10_hz)},
                         {"city", json_of(second.city)},
                         {"hot", json_of(second.hot)}});
   return {

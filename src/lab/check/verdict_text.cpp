@@ -61,7 +61,11 @@ std::string latency_row(std::string_view label, const Responsiveness& service) {
   const auto at = [&](double share) { return or_never(service.latencies.quantile_ms(share), "ms"); };
   return row(label, fmt::format("p50 {}, p99 {}, p99.9 {}, gap {:.0f} ms", at(0.5), at(0.99), at(0.999),
                                 1000 * seconds(service.longest_gap))) +
-         row("  fresh", percent(service.fresh));
+         row("  fresh", percent(service.fresh)) +
+         (service.gap_at_10_hz > Duration{} && service.gap_at_10_hz < service.longest_gap
+              ? row("  gap of the senders at 10 Hz",
+                    fmt::format("{:.0f} ms", 1000 * seconds(service.gap_at_10_hz)))
+              : "");
 }
 
 std::string scenes_text(const Summary& summary) {
