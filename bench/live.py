@@ -18,6 +18,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from timeline import Timeline
 from usage import Usage, usage_of
 
 ROOT = Path(__file__).resolve().parents[1]
@@ -40,6 +41,8 @@ class Bench:
             self.scenario += ["--set", line]
         self.nodes = [f"n{index}" for index in range(options.nodes)]
         self.killed: dict[str, Usage] = {}
+        self.down: set[str] = set()
+        self.timeline: Timeline | None = None
         # Linux shares out a core by session, and each node has its own, so many nodes would starve the fleet.
         cores = sorted(os.sched_getaffinity(0))
         count = options.fleet_cores or min(MOST_FLEET_CORES, round(len(cores) * FLEET_SHARE_OF_CORES)) or 1
@@ -63,28 +66,37 @@ class Bench:
         return int((self.folder / "cluster" / "nodes" / node / "pid").read_text())
 
     def usages(self) -> list[Usage]:
-        """A node's account ends where it was killed."""
-        return [self.killed.get(node) or self.usage(node) for node in self.nodes]
+        return [self.killed[node] if node in self.down else self.usage(node) for node in self.nodes]
 
     def usage(self, node: str) -> Usage:
+        """With what the node had used before it was killed."""
         try:
-            return usage_of(self.pid_of(node))
+            usage = usage_of(self.pid_of(node))
         except (OSError, IndexError):
             log = (self.folder / "cluster" / "nodes" / node / "log").read_text()
             sys.exit(f"{node} has stopped by itself. Its log ends:\n{log[-1000:]}")
+        if earlier := self.killed.get(node):
+            usage.cpu_s += earlier.cpu_s
+            usage.written_bytes += earlier.written_bytes
+            usage.peak_resident_bytes = max(usage.peak_resident_bytes, earlier.peak_resident_bytes)
+        return usage
 
     def kill(self, nodes: list[str]) -> None:
-        for node in nodes:
-            self.killed[node] = self.usage(node)
-            os.kill(self.pid_of(node), signal.SIGKILL)
+        nodes = [node for node in nodes if node not in self.down]
+        self.killed |= {node: self.usage(node) for node in nodes}
+        self.down.update(nodes)
+        self.signal(nodes, signal.SIGKILL)
         print("killed", *nodes, file=sys.stderr)
 
     def kill_first_leader(self) -> None:
         status = json.loads(self.harborline("status", *self.cluster, "--json"))
         self.kill([status["regions"][0]["leader"]])
+        if self.options.kill_for is not None:
+            time.sleep(self.options.kill_for)
+            self.start_nodes()
 
     def kill_a_tenth_and_restart(self) -> None:
-        alive = [node for node in self.nodes if node not in self.killed]
+        alive = [node for node in self.nodes if node not in self.down]
         self.kill(random.Random(self.options.seed).sample(alive, len(self.nodes) // 10))
         time.sleep(OUTAGE_S)
         headline, _table, *troubles = self.harborline("status", *self.cluster).split("\n\n")
@@ -127,6 +139,7 @@ class Bench:
         os.sched_setaffinity(0, self.node_cores)
         self.harborline("up", *self.cluster, *founding, *threads)
         os.sched_setaffinity(0, self.fleet_cores)
+        self.down.clear()
         each = self.options.cores_per_node
         for index, node in enumerate(self.nodes if each else []):
             for thread in Path(f"/proc/{self.pid_of(node)}/task").iterdir():
@@ -187,6 +200,10 @@ class Bench:
         options = self.options
         time.sleep(options.warm_up)
         began, before = time.monotonic(), self.usages()
+        if options.timeline:
+            nodes = json.loads(self.harborline("status", *self.cluster, "--json"))["nodes"]
+            self.timeline = Timeline([node["metrics"] for node in nodes], options.timeline, options.duration)
+            self.timeline.start()
         faults = (
             (options.kill_at, self.kill_first_leader),
             (options.tenth_at, self.kill_a_tenth_and_restart),
@@ -255,6 +272,7 @@ def parse_options() -> argparse.Namespace:
     add("--duration", type=float, default=30, help="seconds measured (default: 30)")
     add("--warm-up", type=float, default=3, help="seconds before those, left out (default: 3)")
     add("--kill-at", type=float, metavar="S", help="kill the hot spot's leader after S measured seconds")
+    add("--kill-for", type=float, metavar="S", help="restart it after this long (default: it stays down)")
     add("--tenth-at", type=float, metavar="S", help=f"then kill a tenth of the nodes, for {OUTAGE_S} s")
     add("--zones", type=int, help="divide the nodes into this many zones")
     add("--zone-at", type=float, metavar="S", help="then kill the zone of the hot spot's leader")
@@ -268,6 +286,7 @@ def parse_options() -> argparse.Namespace:
     add("--fleet-cores", type=int, help="kept from the nodes (default: three eighths, and at most 8)")
     add("--scratch", type=Path, help="a folder on the disk to measure (default: the temporary folder)")
     add("--program", type=Path, default=ROOT / "build" / "harborline")
+    add("--timeline", type=int, metavar="S", help="also print a row of figures for every S seconds")
     add("--json", type=Path, metavar="FILE", help="also write every figure here")
     add("fleet_options", nargs="*", help="after --, options for `harborline fleet`")
     options = parser.parse_args()
@@ -288,6 +307,8 @@ def main() -> int:
     with tempfile.TemporaryDirectory(prefix="harborline-bench-", dir=options.scratch) as folder:
         bench = Bench(options, Path(folder))
         figures = bench.run()
+        if bench.timeline:
+            print(bench.timeline.text(figures["verdict"]["seconds"]), end="")
         print(bench.check() + cost_text(figures, options.duration), end="")
     if options.json:
         options.json.write_text(json.dumps(figures) + "\n")
