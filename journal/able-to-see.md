@@ -21,7 +21,7 @@ With 40% thinned and 25% slow senders in fog at 15 m, none of 199 was accused, a
 
 ## The design
 
-`trust/visibility` keeps one account. [The manual](../docs/trust-method.md#fog-night-and-unmapped-walls) has its rules. Three choices shaped it.
+`trust/visibility` keeps one account. [The manual](../docs/trust-method.md#sparing-honest-vehicles) has its rules. Three choices shaped it.
 
 - **Only known objects are evidence:** those that two others list, and connected vehicles that lack the judged one too. One liar can invent neither, short of leaving its own place.
 - **A report gives an interval.** Sight ends between its farthest sighting of a class and its nearest lack beyond that. The first needs no memory, so a sudden fog shows in one report.

@@ -1,1 +1,1 @@
-"""A seeded search for what one vehicle can do to a scene. docs/adversary.md is its manual."""
+"""A seeded search for what one vehicle can do to a scene. See docs/laboratory.md."""

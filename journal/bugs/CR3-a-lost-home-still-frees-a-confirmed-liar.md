@@ -22,7 +22,7 @@ Restore as in the table, vouch, and play it in a region that is not r0's neighbo
 
 **First fix.** `vouch` puts a lost hold or confirmation back too, which mends the third case, and `vouch --all-stuck` with nothing to vouch for puts back the flags of every home. Until an operator ran it, nothing showed the loss.
 
-**Fix.** After a takeover on restarted disks or on a vouch, a region [cross-checks](../../docs/custody.md#when-a-region-has-lost-its-past) with every other. A flag is committed with its dossier, so with sound disks no archive
+**Fix.** After a takeover on restarted disks or on a vouch, a region [cross-checks](../../docs/architecture.md#custody) with every other. A flag is committed with its dossier, so with sound disks no archive
 knows of a serial, hold or confirmation that the dossier lacks. One that does is taken to be behind: it has no weight, the alarm names it, and restoring it puts its flags back and skips the serials that it may have used.
 That also ends the reuse of flag ids after such a restore. The check survives takeovers, and follows a dossier that has moved. After a loss that an operator has accepted, only open flags count.
 

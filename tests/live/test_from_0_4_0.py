@@ -1,4 +1,4 @@
-"""The steps of docs/deploying.md, from 0.4.0 and back to it."""
+"""The steps of docs/upgrading.md, from 0.4.0 and back to it."""
 
 import json
 import os
