@@ -66,3 +66,20 @@ A message dated over 500 ms ahead is refused, though a node takes a postdated re
 After an unrelated edit, a message in the wrong dictionary aborted the program, though its exception had a handler. The first guess was nested handlers, and unnesting them
 did make the test pass, but only by moving the fault to another function. g++ 12 gives some visits of a variant an empty cold part, whose unwinding entry starts where the next function's does.
 lld's index keeps one entry for an address. The codecs are now built without cold parts. `readelf -wf` shows such pairs.
+
+## What a message costs
+
+A profile at 40,000 unsigned CPMs a second gave 40 µs each: 9 in the kernel, 8 in the search for the sender's sector, about 5 in coding the report as a delta, and 2.4 in ciphers. The decoder was not near the top.
+
+The search walked 72 rays one at a time, with a sine for each. It now walks them together, in loops that the compiler vectorises. These are µs a search, on 20,000 random outlooks each:
+
+| sensors | one ray at a time | together |
+| --- | --- | --- |
+| 1 | 10.7 | 2.8 |
+| 4, and a blind polygon | 31 | 12 |
+| 20, and a blind polygon | 65 | 41 |
+
+Two of the 60,000 sectors differ, by no more than 0.5 m of range, since a ray's direction is now rounded otherwise. A first version passed the arrays by value, and spent half of its time in `rep stos` and `rep movs`.
+
+Not built: sending whole reports would save the 5 µs, but triple their bytes on the backhaul. A P-256 signature takes 61 µs in OpenSSL here, so four cores leave 39 µs for all the rest.
+A table for each pseudonym could cut that to about a third, but OpenSSL's takes 150 KB, which is 600 MB for the pilot.

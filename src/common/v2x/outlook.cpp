@@ -1,7 +1,5 @@
 #include "v2x/outlook.h"
 
-#include <array>
-
 #include "base/overloaded.h"
 #include "model/report.h"
 #include "v2x/bits.h"
@@ -9,8 +7,6 @@
 namespace harborline::v2x {
 namespace {
 
-constexpr int kRays = 72;
-constexpr float kRayDeg = 360.0F / kRays;
 // Sensors sit at a vehicle's ends, so the ground right beside its centre is not asked about.
 constexpr float kStepM = 8;
 constexpr int kHalvings = 7;
@@ -30,21 +26,31 @@ Vec2 place_of(const std::optional<cpm::Point>& point) {
 
 }  // namespace
 
-bool Outlook::Patch::contains(Vec2 place) const {
-  const Vec2 offset = place - origin;
+// The loops over rays have no branches, so that the compiler does several rays at once.
+void Outlook::Patch::paint(const OfRays<Vec2>& places, float colour, OfRays<float>& colours) const {
   if (corners.empty()) {
-    const float along = dot(offset, axis);
-    return norm_squared({along / along_m, cross(axis, offset) / across_m}) <= 1 &&
-           (least_cosine <= -1 || along >= least_cosine * norm(offset));
+    const Patch shape = *this;  // A copy, which `colours` can't alias.
+    for (int ray = 0; ray < kRays; ++ray) {
+      const Vec2 offset = places[ray] - shape.origin;
+      const float along = dot(offset, shape.axis);
+      const bool is_inside =
+          (norm_squared({along / shape.along_m, cross(shape.axis, offset) / shape.across_m}) <= 1) &
+          ((shape.least_cosine <= -1) | (along >= shape.least_cosine * norm(offset)));
+      colours[ray] = is_inside ? colour : colours[ray];
+    }
+    return;
   }
-  bool is_inside = false;
+  OfRays<int> is_inside{};
   Vec2 last = corners.back();
   for (const Vec2 next : corners) {
-    if ((last.y > offset.y) != (next.y > offset.y))
-      is_inside ^= (cross(next - last, offset - last) > 0) == (next.y > last.y);
+    for (int ray = 0; ray < kRays; ++ray) {
+      const Vec2 offset = places[ray] - origin;
+      is_inside[ray] ^= ((last.y > offset.y) != (next.y > offset.y)) &
+                        ((cross(next - last, offset - last) > 0) == (next.y > last.y));
+    }
     last = next;
   }
-  return is_inside;
+  for (int ray = 0; ray < kRays; ++ray) colours[ray] = is_inside[ray] != 0 ? colour : colours[ray];
 }
 
 Outlook::Patch Outlook::wedge(Vec2 apex, Sector sector) {
@@ -99,28 +105,46 @@ void Outlook::append(const cpm::Shape& shape, std::vector<Patch>& patches) const
   if (patches.size() > kMostPatches) refuse("its sensors have over 256 shapes");
 }
 
-float Outlook::reach_m(Vec2 apex, Vec2 direction) const {
-  const auto is_seen = [&](float distance_m) {
-    const auto holds = [&](const Patch& patch) { return patch.contains(apex + direction * distance_m); };
-    return std::ranges::any_of(seen_, holds) && std::ranges::none_of(unseen_, holds);
+Outlook::OfRays<float> Outlook::reaches_m(Vec2 apex, Vec2 ahead) const {
+  static const auto kTurns = [] {
+    OfRays<Vec2> turns;
+    for (int ray = 0; ray < kRays; ++ray) turns[ray] = direction_of(kRayDeg * static_cast<float>(ray));
+    return turns;
+  }();
+  OfRays<Vec2> directions;
+  for (int ray = 0; ray < kRays; ++ray)
+    directions[ray] = ahead * kTurns[ray].y + Vec2{ahead.y, -ahead.x} * kTurns[ray].x;
+
+  OfRays<float> reaches{};
+  OfRays<float> steps{};
+  OfRays<Vec2> ends;
+  // Lengthens each ray that is at least `least_m` long, if its new end is seen. Returns whether any grew.
+  const auto advance = [&](float least_m, float step_m) {
+    for (int ray = 0; ray < kRays; ++ray) ends[ray] = apex + directions[ray] * (reaches[ray] + step_m);
+    for (const Patch& patch : seen_) patch.paint(ends, step_m, steps);
+    for (const Patch& patch : unseen_) patch.paint(ends, 0, steps);
+    int grown = 0;
+    for (int ray = 0; ray < kRays; ++ray) {
+      const int grows = (reaches[ray] >= least_m) & (steps[ray] > 0);
+      reaches[ray] += step_m * static_cast<float>(grows);
+      grown += grows;
+      steps[ray] = 0;
+    }
+    return grown > 0;
   };
-  float reach = 0;
-  while (reach < kMaxOffsetM && is_seen(reach + kStepM)) reach += kStepM;
-  if (reach == 0) return 0;
-  float step = kStepM;
-  for (int halving = 0; halving < kHalvings; ++halving) {
-    step /= 2;
-    if (is_seen(reach + step)) reach += step;
-  }
-  return std::round(2 * reach) / 2;
+  float longest_m = 0;
+  while (longest_m < kMaxOffsetM && advance(longest_m, kStepM)) longest_m += kStepM;
+  for (int halving = 1; halving <= kHalvings; ++halving)
+    advance(kStepM, kStepM / static_cast<float>(1 << halving));
+  for (float& reach : reaches) reach = std::round(2 * reach) / 2;
+  return reaches;
 }
 
 Sector Outlook::largest_sector(Vec2 apex, std::optional<float> heading_deg) const {
   const auto heading_of_ray = [&](int ray) {
     return heading_deg.value_or(0) + kRayDeg * static_cast<float>(ray);
   };
-  std::array<float, kRays> reaches{};
-  for (int ray = 0; ray < kRays; ++ray) reaches[ray] = reach_m(apex, direction_of(heading_of_ray(ray)));
+  const OfRays<float> reaches = reaches_m(apex, direction_of(heading_of_ray(0)));
 
   const auto worth = [](Sector sector) {
     const float judged_m = std::min(sector.range_m, kJudgedM);

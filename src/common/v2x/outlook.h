@@ -1,6 +1,8 @@
 // A CPM gives any number of shapes for what its sensors cover, and a report has room for one sector.
 #pragma once
 
+#include <array>
+
 #include "base/geometry.h"
 #include "v2x/cpm_object.h"
 
@@ -27,6 +29,11 @@ class Outlook {
   Sector largest_sector(Vec2 apex, std::optional<float> heading_deg) const;
 
  private:
+  static constexpr int kRays = 72;
+  static constexpr float kRayDeg = 360.0F / kRays;
+  template <typename T>
+  using OfRays = std::array<T, kRays>;
+
   // An ellipse, cut down to a wedge if `least_cosine` is over -1; or else a polygon.
   struct Patch {
     Vec2 origin;
@@ -36,14 +43,16 @@ class Outlook {
     float least_cosine = -1;
     std::vector<Vec2> corners;
 
-    bool contains(Vec2 place) const;
+    // Gives `colour` to each of the places that it contains.
+    void paint(const OfRays<Vec2>& places, float colour, OfRays<float>& colours) const;
   };
 
   static Patch wedge(Vec2 apex, Sector sector);
   void append(const cpm::Shape& shape, std::vector<Patch>& patches) const;
   float heading_at(cpm::AngleValue angle) const;
   Sector sector_of(const cpm::Sweep& sweep) const;
-  float reach_m(Vec2 apex, Vec2 direction) const;
+  // How far the ground goes along each ray, clockwise from `ahead`.
+  OfRays<float> reaches_m(Vec2 apex, Vec2 ahead) const;
 
   cpm::Dictionary dictionary_;
   std::vector<Patch> seen_;
