@@ -3,7 +3,9 @@ install(FILES harborline.service harborline-gateway.service DESTINATION lib/syst
 install(FILES harborline.sysusers DESTINATION lib/sysusers.d RENAME harborline.conf)
 install(FILES harborline.sysctl DESTINATION lib/sysctl.d RENAME 60-harborline.conf)
 install(DIRECTORY prometheus ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/harborline)
-install(DIRECTORY ../docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
+# The manual, with all that it links to.
+install(FILES ../README.md ../CHANGELOG.md ../LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR})
+install(DIRECTORY ../docs ../journal DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES ../LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
 
 set(CPACK_GENERATOR DEB)

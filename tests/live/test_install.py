@@ -5,6 +5,7 @@ import subprocess
 import pytest
 from rig import DIRECT, ROOT, Cluster, harborline, read_log
 from standard_fleet import bind, town, weights_in
+from test_manual import PAGES, dead_links
 
 
 @pytest.fixture(scope="module")
@@ -45,3 +46,8 @@ def test_the_packaged_gateway_carries_a_signed_fleet_from_a_broker(usr, tmp_path
     with town(tmp_path, *small, **installed) as (cluster, send):
         bind(cluster)
         assert len(weights_in(send("mqtt"))) == 20
+
+
+def test_the_packaged_manual_is_whole_and_its_links_resolve(usr):
+    for page in PAGES:
+        assert dead_links(usr / "share/doc/harborline" / page.relative_to(ROOT)) == [], page.name
