@@ -1,4 +1,4 @@
-"""Marks for tests that show a bug of the README's known issues."""
+"""Marks for tests that show a bug of docs/known-issues.md."""
 
 import pytest
 

@@ -391,7 +391,7 @@ TEST(OldCopies, EachMemberThatCommittedAChangeNoticesItsLossHoweverSoonThatComes
   }
 }
 
-// L5, of the README's known issues. It passes only for as long as its inner check fails.
+// L5, of docs/known-issues.md. It passes only for as long as its inner check fails.
 TEST(OpenBugs, AMemberNoticesTheLossOfALastStepOfTrustHoweverSoonThatComes) {
   const bool noticed = loss_raises_the_alarm({Table::kDossier, 1}, 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "noticed");
@@ -536,7 +536,7 @@ TEST(OldCopies, ThreeMembersSurviveARestartBeforeTheHeirOfARevokedOneRuns) {
   }
 }
 
-// XO9, of the README's known issues. It passes only for as long as its inner check fails.
+// XO9, of docs/known-issues.md. It passes only for as long as its inner check fails.
 TEST(OpenBugs, ThreeMembersSurviveARestartAtTheMomentThatOneIsRevoked) {
   Rig rig(3);
   for (const int node : {1, 2}) rig.kill(node);
