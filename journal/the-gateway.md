@@ -34,6 +34,20 @@ Without "newer", a liar could replay two neighbours' messages to make up the thr
 
 **The cost.** While a gateway really keeps losing a thinned sender's messages, that sender can't be caught hiding. A fleet that runs its own gateway can claim that at will.
 
+### Losses before the gateway
+
+A broker, or a bridge to one, can lose messages with no sign. With 0.3 s of every second lost for all four senders of a street, the thinned one was flagged within ten seconds.
+
+| option | result |
+| --- | --- |
+| plead at every gap in a sender's dates | not built: a CPM's rate varies by itself, so honest senders would pass the bound on pleas and lose their weight |
+| plead when three senders of a region show a gap together | not built: the first two are reported before the third shows it, and a radio that loses 4% would plead all the time |
+| numbered probes through the broker | not built: they need a right to publish, and miss a bridge |
+| plead when an input that three were using has been silent for 250 ms | built, and nobody was flagged. But by reading, three senders at 1 Hz in step would plead each second and lose their weight |
+| **plead when an input that had about 30 messages a second has been silent for 250 ms** | chosen. It is known before the first message after the gap, and nobody is flagged |
+
+Loss that spares other senders still frames (GW2). A gateway that is restored from a backup takes its older bindings (GW3). Mending that needs the cluster to know the bindings' serial and tell the gateway, and was not tried.
+
 ## Forgeries
 
 The first inbox gave each sender 64 places, and dropped the rest. That was wrong: a packet's signer is a claim until 56 µs have been spent on it, and pseudonyms are public. Anyone could

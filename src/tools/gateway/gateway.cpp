@@ -122,20 +122,28 @@ class Gateway {
     const auto wake = [this] { std::ranges::for_each(workers_, &Worker::wake); };
     for (const UdpInput& input : config_.udp)
       ports_.emplace_back(
-          input, losses_, [this](const Endpoint& from, ByteView message) { take(message, from); }, wake);
+          input, losses_,
+          [this, pulse = Pulse()](const Endpoint& from, ByteView message) mutable {
+            take(message, from, pulse);
+          },
+          wake);
     for (const MqttInput& input : config_.mqtt) {
       sessions_.emplace_back(
           input.broker,
           mqtt::SessionOptions{.topics = input.topics,
-                               .on_message = [this](std::string_view topic,
-                                                    ByteView message) { take(message, std::string(topic)); },
+                               .on_message =
+                                   [this, pulse = Pulse()](std::string_view topic, ByteView message) mutable {
+                                     take(message, std::string(topic), pulse);
+                                   },
                                .on_lull = wake,
                                .on_subscribed = [this] { losses_.note(BootClock::now()); }});
     }
   }
 
-  void take(ByteView message, Origin origin) {
+  void take(ByteView message, Origin origin, Pulse& pulse) {
     Parcel parcel = sorter_.sort(message, std::move(origin), read_clocks());
+    if (parcel.sender.is_bound() && pulse.follows_silence(parcel.sender.number, parcel.arrived))
+      losses_.note(parcel.arrived);
     Worker& worker = workers_[parcel.sender.number % workers_.size()];
     worker.add(std::move(parcel));
   }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <atomic>
 #include <mutex>
 
@@ -36,6 +37,21 @@ class Losses {
   std::vector<std::atomic<Instant>> of_members_;
   mutable std::mutex mutex_;
   absl::flat_hash_map<RegionId, Lateness> regions_;
+};
+
+// Tells when one input has been silent, though several senders kept it busy. Whatever carries their
+// messages, such as a broker or a bridge to one, has then lost them.
+class Pulse {
+ public:
+  bool follows_silence(std::size_t member, Instant now);
+
+ private:
+  // The last to be heard, the latest first. So many can excuse each other by pausing, if no other shares
+  // their input.
+  std::array<std::pair<std::size_t, Instant>, 3> last_{
+      {{SIZE_MAX, Instant{-1h}}, {SIZE_MAX, Instant{-2h}}, {SIZE_MAX, Instant{-3h}}}};
+  Instant busy_since_;
+  std::int64_t messages_ = 0;  // Since then.
 };
 
 }  // namespace harborline::gateway
