@@ -4,44 +4,22 @@
 #include <span>
 #include <utility>
 
-#include "base/vectorised.h"
-
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "sight/shadows.cpp"
 #include <hwy/foreach_target.h>
-#include <hwy/highway.h>
+
+#include "base/rows-inl.h"
 
 HWY_BEFORE_NAMESPACE();
 namespace harborline::sight::HWY_NAMESPACE {
-
-// Sets a bit for each box whose shadow meets these bearings, and begins no farther off than `far`.
-void find_in_the_way(std::span<const Shadows::Sectors> all, std::uint16_t first, std::uint16_t span,
-                     std::uint16_t far, std::uint64_t* found) {
-  namespace hn = hwy::HWY_NAMESPACE;
-  const hn::CappedTag<std::uint16_t, 32> tag;
-  for (const Shadows::Sectors& sectors : all) {
-    std::uint64_t clear = 0;
-    for (std::size_t lane = 0; lane < sectors.first.size(); lane += hn::Lanes(tag)) {
-      const auto apart = hn::Set(tag, first) - hn::Load(tag, &sectors.first[lane]);
-      const auto aside =
-          hn::And(apart > hn::Load(tag, &sectors.span[lane]), hn::Zero(tag) - apart > hn::Set(tag, span));
-      std::uint64_t bits = 0;
-      hn::StoreMaskBits(tag, hn::Or(aside, hn::Load(tag, &sectors.near[lane]) > hn::Set(tag, far)),
-                        reinterpret_cast<std::uint8_t*>(&bits));
-      clear |= bits << lane;
-    }
-    *found++ = ~clear;
-  }
-}
-
-}  // namespace harborline::sight::HWY_NAMESPACE
-HWY_AFTER_NAMESPACE();
-
-#if HWY_ONCE
-namespace harborline::sight {
 namespace {
 
-HWY_EXPORT(find_in_the_way);
+using namespace harborline::HWY_NAMESPACE;
+using harborline::HWY_NAMESPACE::square;
+using Shadow = Shadows::Shadow;
+
+constexpr const Box& kBox = kAny<Box>;
+constexpr const Shadow& kShadow = kAny<Shadow>;
 
 // Margins for the errors in the places of a box and of the sensor.
 constexpr float kWideM = 0.3F;
@@ -63,88 +41,6 @@ using Rays = std::uint32_t;  // One bit for each ray, spread evenly over an obje
 constexpr int kRayCount = 32;
 constexpr int kLeastOpenRays = 8;
 
-constexpr Rays only_if(bool holds) { return -static_cast<Rays>(holds); }
-
-// The rays between two bearings, counted from the object's first.
-Rays rays_between(int from, int to, float rays_per_bearing) {
-  const auto below = [&](int bearing) {
-    const float past_middles = static_cast<float>(bearing) * rays_per_bearing + 0.5F;
-    const int rays = std::max(static_cast<int>(past_middles), 0);
-    return ((Rays{1} << rays % kRayCount) - 1) | -static_cast<Rays>(rays >= kRayCount);
-  };
-  return below(to) & ~below(from);
-}
-
-using Block = Shadows::Block;
-constexpr std::size_t kLanes = Shadows::kLanes;
-
-// From -32768 to 32767.
-constexpr int wrapped(int bearings) { return static_cast<int>(static_cast<unsigned>(bearings) << 16) >> 16; }
-
-int steps_of(float range_m) { return static_cast<int>(std::min(float{UINT16_MAX}, range_m * 512)); }
-
-HARBORLINE_VECTORISED void project_all(std::span<Block> blocks, Shadows::Sectors* all) {
-  for (std::size_t box = 0; Block& __restrict block : blocks) {
-    Shadows::Lanes<int> firsts, spans, nears;
-    for (std::size_t lane = 0; lane < kLanes; ++lane) {
-      const Vec2 centre{block.x[lane], block.y[lane]};
-      const Vec2 axis{block.axis_x[lane], block.axis_y[lane]};
-      const Vec2 side{-axis.y, axis.x};
-      const Vec2 eye{-dot(centre, axis), -dot(centre, side)};
-      const Vec2 gap{std::abs(eye.x) - block.half_length[lane], std::abs(eye.y) - block.half_width[lane]};
-      const Vec2 along = axis * std::copysign(block.half_length[lane], eye.x);
-      const Vec2 across = side * std::copysign(block.half_width[lane], eye.y);
-      // Facing an end or a side, the sensor sees that alone. Otherwise it sees the diagonal.
-      const Vec2 one = centre + along + across * (gap.x > 0 ? -1.0F : 1.0F);
-      const Vec2 other = centre + across + along * (std::min(gap.x, -gap.y) > 0 ? 1.0F : -1.0F);
-      const float swap = cross(one, other) < 0 ? 1.0F : 0.0F;
-      const Vec2 right = one + (other - one) * swap;
-      const Vec2 left = other + (one - other) * swap;
-      const auto bearing = [](Vec2 way) { return static_cast<int>(turns_of(way.y, way.x) * 65536); };
-      const float bearings_per_m = kBearingsPerRadian / (norm(centre) + 0.1F);
-      const int first = bearing(right);
-      const int span = std::min(std::max(((bearing(left) - first + 64) & 0xFFFF) - 64, 1), 32767);
-      const int middle = wrapped(bearing(centre) - first);
-      // A sweep is the worst case already, so each of its margins is one step narrower.
-      const float swept = block.matter[lane] == static_cast<int>(Matter::kSweep) ? 1.0F : 0.0F;
-      const float wide_m = kWideM * (1 - swept);
-      const float wider_m = kWiderM + (kWideM - kWiderM) * swept + block.slack_m[lane];
-      const auto wider = static_cast<int>(std::min(wider_m * bearings_per_m, kMostWidening));
-      const auto round = static_cast<int>(std::min(block.half_length[lane] * bearings_per_m, kMostRound)) &
-                         -(block.half_width[lane] > 0);
-      const int from = std::min(-wider, middle - round);
-      block.right_x[lane] = right.x;
-      block.right_y[lane] = right.y;
-      block.left_x[lane] = left.x;
-      block.left_y[lane] = left.y;
-      block.near_m[lane] =
-          norm({std::max(gap.x, 0.0F), std::max(gap.y, 0.0F)}) + (block.matter[lane] == 0 ? 1e6F : 0.0F);
-      block.far_m[lane] = std::sqrt(std::max(norm_squared(right), norm_squared(left)));
-      block.first[lane] = first;
-      block.span[lane] = span;
-      block.centre[lane] = middle;
-      block.wide[lane] = static_cast<int>(std::min(wide_m * bearings_per_m, kMostWidening));
-      block.wider[lane] = wider;
-      block.round[lane] = round;
-      firsts[lane] = first + from;
-      spans[lane] = std::max(span + wider, middle + round) - from;
-      nears[lane] = steps_of(block.near_m[lane]);
-    }
-    Shadows::Sectors& sectors = all[box / 64];
-    std::ranges::copy(firsts, &sectors.first[box % 64]);
-    std::ranges::copy(spans, &sectors.span[box % 64]);
-    std::ranges::copy(nears, &sectors.near[box % 64]);
-    box += kLanes;
-  }
-}
-
-// The box whose outline the rays cross.
-struct Target {
-  Vec2 centre, right, left;
-  float range_m, far_m, height_m, rays_per_bearing;
-  int first, span;
-};
-
 // These go only into the expected shares.
 enum InnerRule : std::uint8_t {
   kTallWide = kRuleCount,
@@ -155,133 +51,155 @@ enum InnerRule : std::uint8_t {
   kTallLone,
   kInnerRuleCount
 };
-using Hidden = std::array<Rays, kInnerRuleCount>;
+using Hidden = std::array<Rays, 32>;  // By rule, in a whole number of vectors.
+static_assert(kInnerRuleCount <= std::tuple_size_v<Hidden>);
 
-// Copies what `shade` reads of a box.
-void copy_box(const Block& from, std::size_t lane, Block& to, std::size_t place) {
-  const auto copy = [&](auto... column) { (((to.*column)[place] = (from.*column)[lane]), ...); };
-  copy(&Block::x, &Block::y, &Block::height_m, &Block::matter, &Block::right_x, &Block::right_y,
-       &Block::left_x, &Block::left_y, &Block::near_m, &Block::far_m, &Block::first, &Block::span,
-       &Block::centre, &Block::wide, &Block::wider, &Block::round);
-}
-
-// Adds the rays that the block's first `count` boxes hide, and returns the height of the tallest vehicle that
-// may hide any. It has no branches, so it takes them all at once.
-float shade(const Block& block, int count, const Target target, float sensor_height_m, Hidden& total) {
-  Hidden hidden{};
-  std::uint32_t tallest = 0;  // The bits of floats that are not negative sort as those do.
-  const float tall_m = std::min(kTallShare * target.height_m, std::max(kVanM, sensor_height_m));
-#pragma GCC unroll 1
-  for (int lane = 0; lane < int{kLanes}; ++lane) {
-    const int span = block.span[lane];
-    const int from =
-        wrapped(block.first[lane] + span / 2 - target.first - target.span / 2) + target.span / 2 - span / 2;
-    const int to = from + span;
-    // One ray, through the middle of their common bearings, tells which of the two is in front.
-    const auto within = [&](int bearing) { return std::min(std::max(bearing, 0), target.span); };
-    const auto through = static_cast<float>(within(from) + within(to));
-    const Vec2 end =
-        target.right + (target.left - target.right) * (through * target.rays_per_bearing / (2 * kRayCount));
-    const Vec2 right{block.right_x[lane], block.right_y[lane]};
-    const Vec2 left{block.left_x[lane], block.left_y[lane]};
-    const float near_m = block.near_m[lane];
-    const float far_m = block.far_m[lane];
-    const float end_m = norm(end);
-    const float slant = std::max(cross(end, left - right), 1e-3F);
-    const float met_m = std::max(std::min(end_m * cross(right, left) / slant, far_m), near_m);
-    const float rise_m = block.height_m[lane] - sensor_height_m;
-    const float levels_per_m = end_m / (std::max(met_m, 0.3F) * target.height_m);
-    const float level = sensor_height_m / target.height_m + rise_m * levels_per_m;
-
-    const auto is = [&](Matter matter) {
-      return only_if(block.matter[lane] == static_cast<int>(matter)) & only_if(lane < count);
-    };
-    const Rays tall = only_if(block.height_m[lane] > tall_m);
-    const Rays solid = is(Matter::kVehicle) | (is(Matter::kWall) & ~only_if(level < kLowerRow)) |
-                       (is(Matter::kSweep) & (tall | only_if(level > kMiddleRow)));
-    const auto across = [&](int by) { return rays_between(from - by, to + by, target.rays_per_bearing); };
-    const Rays in_front = only_if(met_m < end_m);
-    const Rays nearer = only_if(norm_squared({block.x[lane], block.y[lane]}) < square(target.range_m));
-    const auto widened = [&](int by) { return across(by) & in_front; };
-    const Rays exact = widened(0) & solid;
-    const Rays wide = widened(block.wide[lane]) & solid;
-    // Of two long boxes side by side, a small error decides which is in front.
-    const Rays wider =
-        across(block.wider[lane]) & solid & (in_front | (nearer & tall & is(Matter::kVehicle)));
-    const Rays lone = is(Matter::kLonePerson) & only_if(level > kMiddleRow);
-    const Rays person =
-        widened(block.wide[lane]) &
-        (is(Matter::kPerson) |
-         (is(Matter::kLonePerson) & only_if(block.height_m[lane] > kTallShare * target.height_m)));
-    const int centre = from + block.centre[lane];
-    const Rays disc = rays_between(std::min(centre - block.round[lane], from),
-                                   std::max(centre + block.round[lane], to), target.rays_per_bearing) &
-                      is(Matter::kVehicle) & nearer;
-    hidden[kFlat] |= exact;
-    hidden[kFlatWide] |= wide;
-    hidden[kFlatWider] |= wider;
-    hidden[kRound] |= exact | disc;
-    hidden[kTall] |= exact & tall;
-    hidden[kTallWide] |= wide & tall;
-    hidden[kTallWider] |= wider & tall;
-    hidden[kTallRound] |= (exact | disc) & tall;
-    hidden[kAboveSensor] |= exact & only_if(rise_m > -0.1F);
-    hidden[kLowerThird] |= exact & only_if(level > kLowerRow);
-    hidden[kMiddle] |= exact & only_if(level > kMiddleRow);
-    hidden[kMiddleWider] |= wider & only_if(level > kMiddleRow);
-    hidden[kTop] |= exact & only_if(level > kTopRow);
-    hidden[kTopWider] |= wider & only_if(level > kTopRow);
-    hidden[kIfTaller] |= wide & only_if(level + kTallerM * levels_per_m > kMiddleRow);
-    hidden[kPeopleAlone] |= person;
-    hidden[kTallPeople] |= person & (tall | only_if(rise_m > 0));
-    hidden[kLoneCover] |= widened(0) & lone;
-    hidden[kLoneWide] |= widened(block.wide[lane]) & lone;
-    hidden[kTallLone] |= widened(block.wide[lane]) & lone & (tall | only_if(rise_m > 0));
-    const Vec2 from_target = Vec2{block.x[lane], block.y[lane]} - target.centre;
-    hidden[kDoubtful] |=
-        widened(0) & is(Matter::kDoubtful) & only_if(norm_squared(from_target) > square(kSameGroundM));
-    hidden[kWallsWider] |= wider & is(Matter::kWall);
-    tallest = std::max(tallest, std::bit_cast<std::uint32_t>(block.height_m[lane]) & only_if(wider != 0) &
-                                    ~is(Matter::kWall));
-  }
-#pragma GCC unroll 32
-  for (std::size_t rule = 0; rule < hidden.size(); ++rule) total[rule] |= hidden[rule];
-  return std::bit_cast<float>(tallest);
-}
-
-HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t box, float sensor_height_m,
-                                      const Optics& optics, std::span<const std::uint64_t> found,
-                                      Block& in_the_way, Exposure& exposure) {
-  const Block& own = blocks[box / kLanes];
-  const std::size_t lane = box % kLanes;
-  const Target target{{own.x[lane], own.y[lane]},
-                      {own.right_x[lane], own.right_y[lane]},
-                      {own.left_x[lane], own.left_y[lane]},
-                      norm({own.x[lane], own.y[lane]}),
-                      own.far_m[lane],
-                      own.height_m[lane],
-                      kRayCount / static_cast<float>(own.span[lane]),
-                      own.first[lane],
-                      own.span[lane]};
-  Hidden hidden{};
-  const auto is_hidden = [&] {
-    return std::popcount(hidden[kTall] & hidden[kTop]) > kRayCount - kLeastOpenRays;
+// The rays between two bearings, counted from the object's first.
+Counts rays_between(Counts from, Counts to, float rays_per_bearing) {
+  const auto below = [&](Counts bearing) {
+    const Counts rays = max(counts(reals(bearing) * rays_per_bearing + 0.5F), 0);
+    return Counts((1U << Words(rays & (kRayCount - 1))) - 1) | (rays >= kRayCount);
   };
-  int count = 0;
-  float tallest_m = 0;
-  for (std::size_t word = 0; word < found.size(); ++word) {
-    for (std::uint64_t bits = found[word]; bits != 0; bits &= bits - 1) {
-      if (count == kLanes) {
-        tallest_m =
-            std::max(tallest_m, shade(in_the_way, std::exchange(count, 0), target, sensor_height_m, hidden));
-        if (is_hidden()) return false;
-      }
-      const std::size_t other = 64 * word + std::countr_zero(bits);
-      copy_box(blocks[other / kLanes], other % kLanes, in_the_way, count++);
-    }
+  return below(to) & ~below(from);
+}
+
+// From -32768 to 32767.
+Counts wrapped(Counts bearings) { return Counts(Words(bearings) << 16) >> 16; }
+
+Counts steps_of(Reals range_m) { return counts(min(float{UINT16_MAX}, range_m * 512)); }
+
+Reals with_sign_of(Reals sign, Reals value) { return Reals((Counts(sign) & INT32_MIN) | Counts(abs(value))); }
+
+Counts bearings_of(Points way) {
+  using Lanes = std::array<float, kLanes>;
+  const auto [x, y] = std::bit_cast<std::array<Lanes, 2>>(way);
+  Lanes turns;
+#pragma GCC unroll 1
+  for (std::size_t lane = 0; lane < kLanes; ++lane) turns[lane] = turns_of(y[lane], x[lane]);
+  Reals all;
+  std::memcpy(&all, &turns, sizeof all);
+  return counts(all * 65536);
+}
+
+void store_low_halves(Counts values, std::uint16_t* out) {
+  using Shorts [[gnu::vector_size(2 * kLanes)]] = std::uint16_t;
+  const Shorts halves = __builtin_convertvector(values, Shorts);
+  std::memcpy(out, &halves, sizeof halves);
+}
+
+// A bit for each shadow that meets the target's bearings, and begins no farther off than the target ends.
+std::uint64_t in_the_way(const Shadows::Sectors& sectors, const Shadow& target) {
+  const hn::CappedTag<std::uint16_t, 32> tag;
+  const auto far = hn::Set(tag, steps_of(each(target.far_m))[0]);
+  std::uint64_t clear = 0;
+  for (std::size_t lane = 0; lane < sectors.first.size(); lane += hn::Lanes(tag)) {
+    const auto apart = hn::Set(tag, target.first) - hn::Load(tag, &sectors.first[lane]);
+    const auto aside = hn::And(apart > hn::Load(tag, &sectors.span[lane]),
+                               hn::Zero(tag) - apart > hn::Set(tag, target.span));
+    std::uint64_t bits = 0;
+    hn::StoreMaskBits(tag, hn::Or(aside, hn::Load(tag, &sectors.near[lane]) > far),
+                      reinterpret_cast<std::uint8_t*>(&bits));
+    clear |= bits << lane;
   }
-  if (count > 0) tallest_m = std::max(tallest_m, shade(in_the_way, count, target, sensor_height_m, hidden));
-  if (is_hidden()) return false;
+  return ~clear;
+}
+
+// Lane n is the union of all the lanes of vector n, for kLanes vectors. Each half is folded first.
+template <std::size_t kCount = kLanes, std::size_t... kLane>
+Counts unions_of(const Counts* vectors, std::index_sequence<kLane...> lanes) {
+  if constexpr (kCount == 1) {
+    return *vectors;
+  } else {
+    const Counts low = unions_of<kCount / 2>(vectors, lanes);
+    const Counts high = unions_of<kCount / 2>(vectors + kCount / 2, lanes);
+    return __builtin_shufflevector(low, high, 2 * kLane...) |
+           __builtin_shufflevector(low, high, 2 * kLane + 1 ...);
+  }
+}
+
+// Adds the rays that these hide of the target, and returns the height of each vehicle that may hide any.
+Reals shade(std::span<const Shadow* const> shadows, const Shadow& target, float sensor_height_m,
+            Hidden& total) {
+  Rows<Shadow> box(shadows.size(), [=](std::size_t lane) { return shadows[lane]; });
+  box.load();
+  const float rays_per_bearing = kRayCount / static_cast<float>(target.span);
+  const Counts span = box[kShadow.span];
+  const Counts from = wrapped(box[kShadow.first] + (span >> 1) - target.first - target.span / 2) +
+                      target.span / 2 - (span >> 1);
+  const Counts to = from + span;
+  // One ray, through the middle of their common bearings, tells which of the two is in front.
+  const auto within = [&](Counts bearing) { return min(max(bearing, 0), target.span); };
+  const Reals through = reals(within(from) + within(to));
+  const Points end =
+      each(target.right) + each(target.left - target.right) * (through * rays_per_bearing / (2 * kRayCount));
+  const Points right = box[kShadow.right];
+  const Points left = box[kShadow.left];
+  const Reals height_m = box[kShadow.height_m];
+  const Reals end_m = sqrt(norm_squared(end));
+  const Reals slant = max(cross(end, left - right), 1e-3F);
+  const Reals met_m = max(min(end_m * cross(right, left) / slant, box[kShadow.far_m]), box[kShadow.near_m]);
+  const Reals rise_m = height_m - sensor_height_m;
+  const Reals levels_per_m = end_m / (max(met_m, 0.3F) * target.height_m);
+  const Reals level = sensor_height_m / target.height_m + rise_m * levels_per_m;
+
+  const auto is_of = [&](Matter matter) { return is(box[kShadow.matter], matter); };
+  const auto across = [&](Counts by) { return rays_between(from - by, to + by, rays_per_bearing); };
+  const Masks tall = height_m > std::min(kTallShare * target.height_m, std::max(kVanM, sensor_height_m));
+  const Masks over_middle = level > kMiddleRow;
+  const Masks solid = is_of(Matter::kVehicle) | (is_of(Matter::kWall) & ~(level < kLowerRow)) |
+                      (is_of(Matter::kSweep) & (tall | over_middle));
+  const Masks in_front = met_m < end_m;
+  const Masks nearer_vehicle =
+      (norm_squared(box[kShadow.place]) < square(norm(target.place))) & is_of(Matter::kVehicle);
+  const Counts covered = across(Counts{}) & in_front;
+  const Counts widened = across(box[kShadow.wide]) & in_front;
+  const Counts exact = covered & solid;
+  const Counts wide = widened & solid;
+  // Of two long boxes side by side, a small error decides which is in front.
+  const Counts wider = across(box[kShadow.wider]) & solid & (in_front | (nearer_vehicle & tall));
+  const Masks lone = is_of(Matter::kLonePerson) & over_middle;
+  const Counts person = widened & (is_of(Matter::kPerson) |
+                                   (is_of(Matter::kLonePerson) & (height_m > kTallShare * target.height_m)));
+  const Counts centre = from + box[kShadow.centre];
+  const Counts round = box[kShadow.round];
+  const Counts disc =
+      rays_between(min(centre - round, from), max(centre + round, to), rays_per_bearing) & nearer_vehicle;
+  Counts hidden[std::tuple_size_v<Hidden>];
+  std::fill(hidden + kInnerRuleCount, std::end(hidden), hidden[kPeople] = Counts{});
+  hidden[kFlat] = exact;
+  hidden[kFlatWide] = wide;
+  hidden[kFlatWider] = wider;
+  hidden[kRound] = exact | disc;
+  hidden[kTall] = exact & tall;
+  hidden[kTallWide] = wide & tall;
+  hidden[kTallWider] = wider & tall;
+  hidden[kTallRound] = (exact | disc) & tall;
+  hidden[kAboveSensor] = exact & (rise_m > -0.1F);
+  hidden[kLowerThird] = exact & (level > kLowerRow);
+  hidden[kMiddle] = exact & over_middle;
+  hidden[kMiddleWider] = wider & over_middle;
+  hidden[kTop] = exact & (level > kTopRow);
+  hidden[kTopWider] = wider & (level > kTopRow);
+  hidden[kIfTaller] = wide & (level + kTallerM * levels_per_m > kMiddleRow);
+  hidden[kPeopleAlone] = person;
+  hidden[kTallPeople] = person & (tall | (rise_m > 0));
+  hidden[kLoneCover] = covered & lone;
+  hidden[kLoneWide] = widened & lone;
+  hidden[kTallLone] = widened & lone & (tall | (rise_m > 0));
+  hidden[kDoubtful] = covered & is_of(Matter::kDoubtful) &
+                      (norm_squared(box[kShadow.place] - each(target.place)) > square(kSameGroundM));
+  hidden[kWallsWider] = wider & is_of(Matter::kWall);
+#pragma GCC unroll 8
+  for (std::size_t rule = 0; rule < kInnerRuleCount; rule += kLanes) {
+    Counts rays;
+    std::memcpy(&rays, &total[rule], sizeof rays);
+    rays |= unions_of(hidden + rule, std::make_index_sequence<kLanes>());
+    std::memcpy(&total[rule], &rays, sizeof rays);
+  }
+  return (wider != 0) & ~is_of(Matter::kWall) ? height_m : 0;
+}
+
+void find_shares(Hidden& hidden, Rays central, const Optics& optics, Exposure& exposure) {
   // People whom nobody else sees hide a taller thing only if together they cover most of it.
   if (std::popcount(hidden[kLoneCover]) >= kRayCount - kLeastOpenRays) {
     hidden[kPeopleAlone] |= hidden[kLoneWide];
@@ -291,8 +209,6 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
 
   for (std::size_t rule = 0; rule < kRuleCount; ++rule)
     exposure.shares[rule] = static_cast<float>(std::popcount(~hidden[rule])) / kRayCount;
-  const Rays central = rays_between(own.centre[lane] - target.span / 8, own.centre[lane] + target.span / 8,
-                                    target.rays_per_bearing);
   const auto share_of = [](Rays among, Rays shaded) {
     return static_cast<float>(std::popcount(among & ~shaded)) /
            static_cast<float>(std::max(std::popcount(among), 1));
@@ -311,12 +227,106 @@ HARBORLINE_VECTORISED bool expose_one(std::span<const Block> blocks, std::size_t
   exposure.expected_wider = expected(~Rays{0}, hidden[kTallWider], hidden[kFlatWider]);
   exposure.expected_centre = expected(central, hidden[kTallWide], hidden[kFlatWide]);
   exposure.people_centre = share_of(central, hidden[kPeopleAlone]);
-  exposure.tallest_m = tallest_m;
+}
+
+}  // namespace
+
+HWY_FLATTEN void project_all(std::span<const Box> boxes, Shadow* shadows, Shadows::Sectors* sectors) {
+  for (std::size_t number = 0; number < boxes.size(); number += kLanes) {
+    const std::size_t count = std::min(kLanes, boxes.size() - number);
+    Rows<Box> box(&boxes[number], count);
+    box.load();
+    const Points centre = box[kBox.centre];
+    const Points axis = box[kBox.axis];
+    const Points side{-axis.y, axis.x};
+    const Points half{box[kBox.size.length] / 2, box[kBox.size.width] / 2};
+    const Points eye{-dot(centre, axis), -dot(centre, side)};
+    const Points gap = Points{abs(eye.x), abs(eye.y)} - half;
+    const Points along = axis * with_sign_of(eye.x, half.x);
+    const Points across = side * with_sign_of(eye.y, half.y);
+    // Facing an end or a side, the sensor sees that alone. Otherwise it sees the diagonal.
+    const Points one = centre + along + across * (gap.x > 0 ? each(-1.0F) : 1);
+    const Points other = centre + across + along * (min(gap.x, -gap.y) > 0 ? each(1.0F) : -1);
+    const Reals swap = cross(one, other) < 0 ? each(1.0F) : 0;
+    const Points right = one + (other - one) * swap;
+    const Points left = other + (one - other) * swap;
+    const Reals bearings_per_m = kBearingsPerRadian / (sqrt(norm_squared(centre)) + 0.1F);
+    const Counts first = bearings_of(right);
+    const Counts span = min(max(((bearings_of(left) - first + 64) & 0xFFFF) - 64, 1), 32767);
+    const Counts middle = wrapped(bearings_of(centre) - first);
+    // A sweep is the worst case already, so each of its margins is one step narrower.
+    const Reals swept = is(box[kBox.matter], Matter::kSweep) ? each(1.0F) : 0;
+    const Reals wider_m = kWiderM + (kWideM - kWiderM) * swept + box[kBox.slack_m];
+    const Counts wider = counts(min(wider_m * bearings_per_m, kMostWidening));
+    const Counts round = counts(min(half.x * bearings_per_m, kMostRound)) & (half.y > 0);
+    const Reals near_m = sqrt(norm_squared(Points{max(gap.x, 0.0F), max(gap.y, 0.0F)}));
+
+    Rows<Shadow> shadow(shadows + number, count);
+    shadow.clear();
+    shadow.set(kShadow.place, centre);
+    shadow.set(kShadow.right, right);
+    shadow.set(kShadow.left, left);
+    shadow.set(kShadow.height_m, box[kBox.size.height]);
+    shadow.set(kShadow.near_m, near_m);
+    shadow.set(kShadow.far_m, sqrt(max(norm_squared(right), norm_squared(left))));
+    shadow.set(kShadow.matter, box[kBox.matter]);
+    shadow.set(kShadow.first, first);
+    shadow.set(kShadow.span, span);
+    shadow.set(kShadow.centre, middle);
+    shadow.set(kShadow.wide, counts(min(kWideM * (1 - swept) * bearings_per_m, kMostWidening)));
+    shadow.set(kShadow.wider, wider);
+    shadow.set(kShadow.round, round);
+    shadow.store();
+    const Counts from = min(-wider, middle - round);
+    Shadows::Sectors& widest = sectors[number / 64];
+    store_low_halves(first + from, &widest.first[number % 64]);
+    store_low_halves(max(span + wider, middle + round) - from, &widest.span[number % 64]);
+    store_low_halves(steps_of(near_m) | is(box[kBox.matter], Matter::kNone), &widest.near[number % 64]);
+  }
+}
+
+HWY_FLATTEN bool expose_one(std::span<const Shadow> shadows, const Shadows::Sectors* sectors,
+                            std::array<std::size_t, 2> own, float sensor_height_m, const Optics& optics,
+                            Exposure& exposure) {
+  const Shadow& target = shadows[own.front()];
+  Hidden hidden{};
+  Reals tallest_m{};
+  std::array<const Shadow*, kLanes> some;
+  std::size_t count = 0;
+  const auto hide_it = [&] {
+    tallest_m =
+        max(tallest_m, shade({some.data(), std::exchange(count, 0)}, target, sensor_height_m, hidden));
+    return std::popcount(hidden[kTall] & hidden[kTop]) > kRayCount - kLeastOpenRays;
+  };
+  for (std::size_t first = 0; first < shadows.size(); first += 64) {
+    const std::size_t beyond = 64 - std::min<std::size_t>(shadows.size() - first, 64);
+    std::uint64_t bits = in_the_way(*sectors++, target) << beyond >> beyond;
+    for (const std::size_t same : own) bits &= ~(std::uint64_t{same - first < 64} << same % 64);
+    for (; bits != 0; bits &= bits - 1) {
+      some[count++] = &shadows[first + std::countr_zero(bits)];
+      if (count == kLanes && hide_it()) return false;
+    }
+  }
+  if (count > 0 && hide_it()) return false;
+  const Counts central =
+      rays_between(each(target.centre - target.span / 8), each(target.centre + target.span / 8),
+                   kRayCount / static_cast<float>(target.span));
+  find_shares(hidden, central[0], optics, exposure);
+  exposure.tallest_m = 0;
+  for (std::size_t lane = 0; lane < kLanes; ++lane)
+    exposure.tallest_m = max(exposure.tallest_m, tallest_m[lane]);
   exposure.span_deg = static_cast<float>(target.span) / kBearingsPerDegree;
   return true;
 }
 
-}  // namespace
+}  // namespace harborline::sight::HWY_NAMESPACE
+HWY_AFTER_NAMESPACE();
+
+#if HWY_ONCE
+namespace harborline::sight {
+
+HWY_EXPORT(project_all);
+HWY_EXPORT(expose_one);
 
 void Shadows::stand(float sensor_height_m) {
   sensor_height_m_ = sensor_height_m;
@@ -334,22 +344,15 @@ void Shadows::add_wall(Vec2 from, Vec2 to, float height_m) {
 }
 
 void Shadows::project() {
-  for (; count_ % kLanes != 0; ++count_) remove_matter(count_);
-  candidates_.resize(count_ / 64 + 1);
-  sectors_.resize(candidates_.size());
-  project_all(std::span(blocks_).first(count_ / kLanes), sectors_.data());
+  shadows_.resize(boxes_.size());
+  sectors_.resize(boxes_.size() / 64 + 1);
+  HWY_DYNAMIC_DISPATCH(project_all)({boxes_.data(), count_}, shadows_.data(), sectors_.data());
 }
 
 bool Shadows::expose(std::size_t box, const Optics& optics, Exposure& exposure,
                      std::optional<std::size_t> twin) {
-  const Block& own = blocks_[box / kLanes];
-  const std::size_t lane = box % kLanes;
-  HWY_DYNAMIC_DISPATCH(find_in_the_way)
-  (sectors_, own.first[lane], own.span[lane], steps_of(own.far_m[lane]), candidates_.data());
-  candidates_.back() &= (std::uint64_t{1} << count_ % 64) - 1;
-  for (const std::size_t same : {box, twin.value_or(box)})
-    candidates_[same / 64] &= ~(std::uint64_t{1} << same % 64);
-  return expose_one(blocks_, box, sensor_height_m_, optics, candidates_, in_the_way_, exposure);
+  return HWY_DYNAMIC_DISPATCH(expose_one)({shadows_.data(), count_}, sectors_.data(),
+                                          {box, twin.value_or(box)}, sensor_height_m_, optics, exposure);
 }
 
 }  // namespace harborline::sight

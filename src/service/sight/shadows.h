@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/ids.h"
 #include "sight/bearing.h"
 
 namespace harborline::sight {
@@ -68,19 +69,15 @@ struct Exposure {
 // An angular depth buffer: each box is the chord between its outermost corners, over a range of bearings.
 class Shadows {
  public:
-  static constexpr std::size_t kLanes = 16;
-  template <class T>
-  using Lanes = std::array<T, kLanes>;
-
-  // Boxes, laid out for vector instructions.
-  struct alignas(64) Block {
-    Lanes<float> x, y, axis_x, axis_y, half_length, half_width, height_m, slack_m;
-    Lanes<std::int32_t> matter;
-    Lanes<float> right_x, right_y, left_x, left_y, near_m, far_m;
-    Lanes<std::int32_t> first, span, centre;  // Bearings. The last is counted from the first.
-    Lanes<std::int32_t> wide, wider, round;   // How far it is widened on each side, and its disc's half span.
+  // A box as the sensor sees it, in one cache line.
+  struct alignas(64) Shadow {
+    Vec2 place, right, left;
+    float height_m, near_m, far_m;
+    int matter;
+    int first, span, centre;  // Bearings. The last is counted from the first.
+    int wide, wider, round;   // How far it is widened on each side, and its disc's half span.
   };
-  // The shadows of four blocks by the widest rule, in few enough bits that a search takes 32 at once.
+  // So many shadows by the widest rule, in few enough bits that a search takes 32 at once.
   struct alignas(64) Sectors {
     std::array<std::uint16_t, 64> first, span, near;
   };
@@ -88,29 +85,16 @@ class Shadows {
   // Starts again, with no boxes.
   void stand(float sensor_height_m);
   // Boxes are numbered from zero as they are added.
-  std::size_t add(const Box& box) {
-    if (blocks_.begin() + count_ / kLanes == blocks_.end()) blocks_.emplace_back();
-    set(count_, box);
-    return count_++;
+  std::size_t add(const Box& box) { return &(add_if(true) = box) - boxes_.data(); }
+  // Room for the next, which is added only if it is wanted.
+  Box& add_if(bool wanted) {
+    if (boxes_.begin() + count_ == boxes_.end()) boxes_.resize(2 * count_ + 1);
+    return boxes_[std::exchange(count_, count_ + wanted)];
   }
-  void set(std::size_t number, const Box& box) {
-    const std::size_t lane = number % kLanes;
-    Block& block = blocks_[number / kLanes];
-    block.x[lane] = box.centre.x;
-    block.y[lane] = box.centre.y;
-    block.axis_x[lane] = box.axis.x;
-    block.axis_y[lane] = box.axis.y;
-    block.half_length[lane] = box.size.length / 2;
-    block.half_width[lane] = box.size.width / 2;
-    block.height_m[lane] = box.size.height;
-    block.slack_m[lane] = box.slack_m;
-    block.matter[lane] = static_cast<std::int32_t>(box.matter);
-  }
-  Matter matter_of(std::size_t box) const {
-    return static_cast<Matter>(blocks_[box / kLanes].matter[box % kLanes]);
-  }
-  // The box casts no shadow.
-  void remove_matter(std::size_t box) { blocks_[box / kLanes].matter[box % kLanes] = 0; }
+  void set(std::size_t number, const Box& box) { boxes_[number] = box; }
+  Matter matter_of(std::size_t box) const { return boxes_[box].matter; }
+  // The box, which has been projected, casts no shadow any more.
+  void remove_matter(std::size_t box) { shadows_[box].matter = raw(boxes_[box].matter = Matter::kNone); }
   void add_wall(Vec2 from, Vec2 to, float height_m);
   // Works out the bearings. Call it once, after the last box is added.
   void project();
@@ -122,11 +106,9 @@ class Shadows {
  private:
   float sensor_height_m_ = 0;
   std::size_t count_ = 0;
-  std::vector<Block> blocks_;
+  std::vector<Box> boxes_;
+  std::vector<Shadow> shadows_;
   std::vector<Sectors> sectors_;
-  // Room for the boxes that may be in the way of one: a bit for each, and their copies.
-  std::vector<std::uint64_t> candidates_;
-  Block in_the_way_{};
 };
 
 }  // namespace harborline::sight

@@ -137,9 +137,9 @@ inline bool lists(const Look& look) {
 // An object in a crowd, as it was at the end of the last round.
 struct alignas(64) Prop {
   sight::Box likeliest;  // With no axis, it lies along each vehicle's own road.
+  sight::Box largest;
   bool has_largest = false;
   Look look;
-  sight::Box largest;
 };
 
 // What many nearer witnesses answer for, and this report says nothing of. It still casts its shadow.

@@ -185,6 +185,24 @@ HARBORLINE_VECTORISED void add_plain_boxes(const Examination& examination, sight
   rest.resize(end - rest.data());
 }
 
+// Like the plain boxes, with no branch.
+HARBORLINE_VECTORISED void add_scenery(const Examination& examination, sight::Shadows& shadows) {
+  const std::span<const Scenery> scenery = examination.looks.scenery;
+  const Vec2 road = examination.ahead != Vec2{} ? examination.ahead : Vec2{1, 0};
+  const auto add = [&](const sight::Box& box, Vec2 place, bool wanted) {
+    sight::Box& added = shadows.add_if(wanted) = box;
+    added.centre = place - examination.position;
+    added.axis = std::array{box.axis, road}[norm_squared(box.axis) <= 0];
+  };
+  visit_fetching(
+      scenery.size(), [&](std::size_t index) { hint(scenery[index].prop, offsetof(Prop, look.hearsay)); },
+      [&](std::size_t index) {
+        const auto [place, prop] = scenery[index];
+        add(prop->likeliest, place, true);
+        add(prop->largest, place, prop->has_largest);
+      });
+}
+
 Occluder likeliest_box(const Examination& examination, const Look& look) {
   const Figure figure = lists(look) && look.others.seen == 0 ? look.claim : look.likeliest();
   const Size given = figure.size;
@@ -219,7 +237,7 @@ bool make_prop(const Look& look, Prop& prop) {
   static const Report kReport;
   const Examination afar{kSender, kReport, look.reference.position + Vec2{kLookRangeM, 0}};
   const std::optional<sight::Box> largest = largest_box(afar, look, kVanHeightM[1]);
-  prop = {likeliest_box(afar, look).box, largest.has_value(), look, largest.value_or(sight::Box{})};
+  prop = {likeliest_box(afar, look).box, largest.value_or(sight::Box{}), largest.has_value(), look};
   prop.likeliest.axis = look.likeliest().axis;
   return prop.likeliest.size.length < kLongestCarM && (!largest || look.reference.axis != Vec2{});
 }

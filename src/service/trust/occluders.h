@@ -29,5 +29,6 @@ std::optional<sight::Box> largest_box(const Examination& examination, const Look
 
 // False if its shadow depends on who looks, or may be that of a long vehicle.
 bool make_prop(const Look& look, Prop& prop);
+void add_scenery(const Examination& examination, sight::Shadows& shadows);
 
 }  // namespace harborline::trust

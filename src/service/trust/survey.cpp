@@ -156,14 +156,7 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
     shadows_.set(index, box);
     if (largest) twins_[index] = shadows_.add(*largest);
   }
-  const Vec2 road = examination.ahead != Vec2{} ? examination.ahead : Vec2{1, 0};
-  for (const auto& [position, prop] : examination.looks.scenery) {
-    const auto add = [&, centre = position - examination.position](const sight::Box& box) {
-      shadows_.add({centre, box.axis != Vec2{} ? box.axis : road, box.size, box.slack_m, box.matter});
-    };
-    add(prop->likeliest);
-    if (prop->has_largest) add(prop->largest);
-  }
+  add_scenery(examination, shadows_);
   StandingWalls unkept;
   StandingWalls& walls = examination.walls != nullptr ? *examination.walls : unkept;
   walls.add_to(shadows_, city_, examination, decks_.own());
