@@ -128,15 +128,11 @@ class Targets {
 
   // The nearest that the sighting could be of, if it were at this place.
   Hit under(const Look& sighting, Vec2 place) const {
-    Hit hit;
-    if (norm_squared(place) > square(kLookRangeM)) return hit;
-    for (int link = first_[cell_of(place)]; link >= 0; link = next_[link]) {
-      const Hit& target = all_[link / kCorners.size()];
-      const float closeness = 1 - norm_squared(target.place - place) / square(kReachM);
-      if (closeness > hit.closeness && may_be_of(sighting, *target.look))
-        hit = {target.look, target.place, closeness};
-    }
-    return hit;
+    if (norm_squared(place) > square(kLookRangeM)) return {};
+    // The nearest of all is found with no branch, and is most often the one.
+    const Hit hit = nearest(place, [](const Look& /*object*/) { return true; });
+    const auto suits = [&](const Look& object) { return may_be_of(sighting, object); };
+    return hit.look == nullptr || suits(*hit.look) ? hit : nearest(place, suits);
   }
 
  private:
@@ -146,6 +142,19 @@ class Targets {
   static bool may_be_of(const Look& sighting, const Look& object) {
     return (sighting.listing == Listing::kOwnBody || confusable(sighting.claim, object.reference)) &&
            in_step(sighting.claim, object.reference);
+  }
+  Hit nearest(Vec2 place, auto suits) const {
+    int best = 0;
+    float most = 0;
+    for (int link = first_[cell_of(place)]; link >= 0; link = next_[link]) {
+      const Hit& target = all_[link / kCorners.size()];
+      const float closeness = 1 - norm_squared(target.place - place) / square(kReachM);
+      const Mask better = mask_if(closeness > most && suits(*target.look));
+      best = choose(better, link, best);
+      most = choose(better, closeness, most);
+    }
+    return most > 0 ? Hit{all_[best / kCorners.size()].look, all_[best / kCorners.size()].place, most}
+                    : Hit{};
   }
   static int cell_of(Vec2 place) {
     const Vec2 cell = place * (1 / (2 * kReachM)) + Vec2{kCells, kCells} * 0.5F;
