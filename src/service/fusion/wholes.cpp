@@ -256,14 +256,18 @@ void match_whole(Look& look, LookList& looks) {
   const float reach_m = own ? trust::kLookRangeM : whole.ground.size.length / 2 + kEmptyM;
   const float touches_m = norm(body.ground.centre - whole.ground.centre) +
                           (body.ground.size.length + body.ground.size.width) / 2 + kCouplingM;
-  const auto within = [&](float radius_m) {
-    return gather(whole, reach_m, looks.reaching(whole.ground.centre, radius_m), as_others_see, belongs);
+  const auto among = [&](const LookList::Near& near) {
+    return gather(whole, reach_m, near, as_others_see, belongs);
   };
+  // Only a train holds a part without holding its centre.
+  const Vec2 centre = whole.ground.centre;
+  const float corner_m = norm({whole.ground.size.length, whole.ground.size.width}) / 2;
   Parts held;
-  Parts parts = within(own ? touches_m : reach_m);
+  Parts parts = among(own || whole.is_train() ? looks.reaching(centre, own ? touches_m : reach_m)
+                                              : looks.near(centre, corner_m + kPartMarginM));
   // It may tow a whole train, but only if something touches it.
   const auto is_towed = [&](const Part& part) { return part.look != &look && are_linked(body, part); };
-  if (own && std::ranges::any_of(parts, is_towed)) parts = within(reach_m);
+  if (own && std::ranges::any_of(parts, is_towed)) parts = among(looks.reaching(centre, reach_m));
   if (parts.empty()) return;
   if (own) parts.front() = body;
   // Each may see another stretch of a train, and denies none that its own box covers.
