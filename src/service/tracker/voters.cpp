@@ -34,6 +34,7 @@ Voter* Voters::find(VehicleId vehicle) {
 Voter& Voters::enter(const Sender& sender, Instant now) {
   const auto [place, fresh] = index_.try_emplace(sender.vehicle, voters_.size());
   if (fresh) voters_.emplace_back();
+  due_.resize(voters_.size(), Instant::max());
   Voter& voter = voters_[place->second];
   const bool joins = fresh || voter.sender.group != sender.group;
   if (joins && !fresh) {
@@ -51,6 +52,10 @@ void Voters::recount(Voter& voter, auto change) {
   withdraw(voter);
   change();
   if (counted) cast(voter);
+}
+
+void Voters::look_again_by(const Voter& voter, Instant latest) {
+  for (Instant* due : {&due_[&voter - voters_.data()], &earliest_due_}) *due = std::min(*due, latest);
 }
 
 void Voters::join(Voter& voter) {
@@ -107,7 +112,8 @@ HARBORLINE_VECTORISED void Voters::cast(Voter& voter) {
   }
   for (Vote& vote : voter.misses) count(vote);
   voter.counted = true;
-  earliest_expiry_ = std::min({earliest_expiry_, voter.expires, voter.fades});
+  due_[&voter - voters_.data()] = Instant::max();
+  look_again_by(voter, std::min(voter.expires, voter.fades));
   if (standing == Standing::kWitness) roll_.count(voter);
 }
 
@@ -160,6 +166,7 @@ void Voters::retime(Duration later) {
 
 void Voters::clear() {
   voters_.clear();
+  due_.clear();
   index_.clear();
   members_.clear();
   seats_.clear();
@@ -173,7 +180,7 @@ void Voters::weigh(Voter& voter, const Stamp& stamp, Instant until) {
 
 void Voters::expire_by(Voter& voter, Instant latest) {
   voter.expires = std::min(voter.expires, latest);
-  earliest_expiry_ = std::min(earliest_expiry_, latest);
+  look_again_by(voter, latest);
 }
 
 // Silence must not erase what the witnesses said of a lie before the liar's next report is judged by it.
@@ -211,14 +218,20 @@ void Voters::expire(Voter& voter, Instant now) {
   }
   if (now > voter.expires && voter.stamp) recount(voter, [&] { voter.stamp.reset(); });
   if (now > voter.fades) recount(voter, [&] { fade(voter); });
-  earliest_expiry_ =
-      std::min({earliest_expiry_, voter.fades, now <= voter.expires ? voter.expires : voter.stands_until});
+  look_again_by(voter, std::min(voter.fades, now <= voter.expires ? voter.expires : voter.stands_until));
 }
 
 void Voters::expire(Instant now) {
-  if (now <= earliest_expiry_) return;
-  earliest_expiry_ = Instant::max();
-  for (Voter& voter : voters_) expire(voter, now);
+  if (now <= earliest_due_) return;
+  Instant earliest = Instant::max();
+  for (Instant& due : due_) {
+    if (now > due) {
+      due = Instant::max();
+      expire(voters_[&due - due_.data()], now);
+    }
+    earliest = std::min(earliest, due);
+  }
+  earliest_due_ = earliest;
 }
 
 void Voters::prepare_for(VehicleId vehicle, const Recall& recall, Instant now) {
@@ -257,6 +270,8 @@ void Voters::end_round(Instant now) {
     index_.erase(voter.sender.vehicle);
     std::swap(voter, voters_.back());
     voters_.pop_back();
+    due_[index] = due_.back();
+    due_.pop_back();
   }
 }
 

@@ -102,6 +102,7 @@ class Voters {
   void take_seat(const Voter& voter, Vote& vote);
   void recount(Voter& voter, auto change);
   void expire(Voter& voter, Instant now);
+  void look_again_by(const Voter& voter, Instant latest);
   void lapse(Voter& voter);
   void await_next_report(const Voter& voter, Instant now);
   void join(Voter& voter);
@@ -114,7 +115,9 @@ class Voters {
   absl::flat_hash_map<GroupId, std::uint32_t> members_;
   absl::flat_hash_map<SeatKey, Seat> seats_;
   Tally without_group_;
-  Instant earliest_expiry_ = Instant::max();
+  // By voter: nothing of its votes expires until then. A crowd has some that do before most reports.
+  std::vector<Instant> due_;
+  Instant earliest_due_ = Instant::max();
 };
 
 }  // namespace harborline::tracker
