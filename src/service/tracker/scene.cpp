@@ -1,5 +1,7 @@
 #include "tracker/scene.h"
 
+#include "base/vectorised.h"
+
 #undef HWY_TARGET_INCLUDE
 #define HWY_TARGET_INCLUDE "tracker/scene.cpp"
 #include <hwy/foreach_target.h>
@@ -107,6 +109,28 @@ namespace harborline::tracker {
 
 HWY_EXPORT(describe);
 
+namespace {
+
+HARBORLINE_VECTORISED void find_cells(const Forecast tracks, const Area& area,
+                                      std::int32_t* __restrict cells) {
+  const auto* motion = reinterpret_cast<const float*>(tracks.motions);
+  for (std::size_t slot = 0; slot < tracks.reaches_m.size(); ++slot, motion += 4)
+    cells[slot] = area.cell_at(Vec2{motion[0], motion[1]} + Vec2{motion[2], motion[3]} * tracks.time_s);
+}
+
+// In rising order of id. Valid until the thread's next call.
+std::vector<Slot>& slots_inside(const Tracks& tracks, const Area& area, Instant now) {
+  area.expect();
+  std::array<std::int32_t, kMaxTracks + kMostLanes> cells;
+  find_cells(tracks.forecast(now), area, cells.data());
+  thread_local std::vector<Slot> slots;
+  slots.assign(tracks.in_id_order().begin(), tracks.in_id_order().end());
+  keep_if(slots, [&](Slot slot) { return area.has_cell(cells[slot]); });
+  return slots;
+}
+
+}  // namespace
+
 bool shows(const Track& track, Instant now) {
   const bool believed =
       (track.belief.committed > kVerifiedAbove) & (track.belief.working.affirmed > kRoundsToLinger);
@@ -116,9 +140,7 @@ bool shows(const Track& track, Instant now) {
 
 bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
                std::vector<SceneObject>& objects) {
-  thread_local std::vector<Slot> slots;
-  slots.assign(tracks.in_id_order().begin(), tracks.in_id_order().end());
-  keep_if(slots, tracks.inside(area, now));
+  std::vector<Slot>& slots = slots_inside(tracks, area, now);
   const Forecast forecast = tracks.forecast(now);
   for (const Slot slot : slots) forecast.tracks[slot].hint_standing();
   keep_if(slots, [&](Slot slot) { return shows(forecast.tracks[slot], now); });
@@ -137,10 +159,10 @@ bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
 void list_contributors(const Voters& voters, Tracks& tracks, const Area& area, Instant now,
                        std::vector<Contributor>& out) {
   out.clear();
-  const Tracks::Inside inside = tracks.inside(area, now);
-  const auto is_inside = [&](const Subject& vote) {
-    return inside(vote.slot) && tracks.holds(vote.slot, vote.generation);
-  };
+  std::array<int, kMaxTracks> generations;  // Of the tracks that are inside.
+  std::fill_n(generations.begin(), tracks.slots(), -1);
+  for (const Slot slot : slots_inside(tracks, area, now)) generations[slot] = tracks[slot].generation;
+  const auto is_inside = [&](const Subject& vote) { return generations[vote.slot] == vote.generation; };
   for (const Voter& voter : voters.all()) hint_items(voter.subjects);
   for (const Voter& voter : voters.all()) {
     // Its sightings may show for longer than they have weight.
