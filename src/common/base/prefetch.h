@@ -36,6 +36,10 @@ void hint_items(const std::vector<T>& items) {
   hint(items.data(), items.size() * sizeof(T));
 }
 
+void hint_entry(const auto& map, const auto& key) {
+  if (const auto found = map.find(key); found != map.end()) hint(found->second);
+}
+
 // Calls `visit` with each index below `count`, and `fetch` with each a few turns earlier. Where a visit takes
 // as long as a fetch this beats prefetch(), since the two overlap.
 void visit_fetching(std::size_t count, auto fetch, auto visit) {

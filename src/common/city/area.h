@@ -19,6 +19,12 @@ class Area {
 
   bool contains(Vec2 place) const { return has_cell(words_.data(), cell_at(place)); }
 
+  // False only if none of it is in the box.
+  bool may_meet(const Bounds& box) const {
+    const Vec2 low = cell_of(box.low);
+    const Vec2 high = cell_of(box.high);
+    return high.x >= 0 && high.y >= 0 && low.x <= last_cell_.x && low.y <= last_cell_.y;
+  }
   // Whether any of it is within that distance of the place.
   bool comes_within(float radius_m, Vec2 place) const;
   // Each point of its edge is within `step_m` of one of these.

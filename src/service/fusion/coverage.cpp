@@ -1,6 +1,9 @@
 #include "fusion/coverage.h"
 
+#include <numeric>
+
 #include "base/contains.h"
+#include "base/vectorised.h"
 #include "city/city.h"
 #include "fusion/looks.h"
 #include "trust/bearings.h"
@@ -240,8 +243,27 @@ void Coverage::note_lost_views(Instant now) {
 bool Coverage::awaits(const Hearing& hearing, const Listener& listener, Instant now) {
   return (listener.knew_until <= hearing.opened) &
          (norm_squared(listener.place - hearing.place) <= square(trust::kLookRangeM)) &
-         (now <= std::max(listener.overdue + kLongestInterval, hearing.heard_since + kPatience));
+         ((now <= listener.overdue + kLongestInterval) | (now <= hearing.heard_since + kPatience));
 }
+
+// In columns, since each hearing is set against them all.
+struct Coverage::Listeners {
+  std::vector<Instant> knew_until, overdue;
+  std::vector<float> x, y;
+
+  void add(const Listener& one) {
+    knew_until.push_back(one.knew_until);
+    overdue.push_back(one.overdue);
+    x.push_back(one.place.x);
+    y.push_back(one.place.y);
+  }
+  HARBORLINE_VECTORISED int awaited_by(const Hearing hearing, Instant now) const {
+    int awaited = 0;
+    for (std::size_t one = 0; one < x.size(); ++one)
+      awaited += awaits(hearing, {knew_until[one], overdue[one], {x[one], y[one]}}, now);
+    return awaited;
+  }
+};
 
 // Among slow senders nearly every witness is awaited for some track, so this reads as little of each as it
 // can.
@@ -258,26 +280,30 @@ void Coverage::count_hearings(Instant now) {
     by_slot[slot] = &hearing;
   }
 
-  std::vector<Listener> listeners;
+  Listeners listeners;
+  std::vector<std::uint16_t> heard;  // Of a voter's subjects.
   for (const auto& [vehicle, witness] : roll_) {
     if (!witness.has_voice || witness.knew_until > latest) continue;
     const Listener listener{witness.knew_until, witness.overdue, witness.member.place};
-    listeners.push_back(listener);
+    listeners.add(listener);
     const auto note_answer = [&, voted = witness.voted](const tracker::Subject& vote, bool seen) {
       Hearing* hearing = by_slot[vote.slot];
       if (hearing == nullptr || hearing->generation != vote.generation) return;
       // A miss that is older than the hearing may be gone before the next count.
-      hearing->answered += (seen || voted >= hearing->opened) && awaits(*hearing, listener, now);
+      hearing->answered += (seen | (voted >= hearing->opened)) & awaits(*hearing, listener, now);
     };
     for (const tracker::Vote& vote : witness.word) {
       if (witness.has_lapsed) note_answer(vote, vote.seen);
     }
     const Voter* voter = witness.has_lapsed ? nullptr : tracker_.voters().find(vehicle);
     if (voter == nullptr || !voter->counted) continue;
-    for (std::size_t index = 0; index < voter->subjects.size(); ++index)
+    heard.resize(voter->subjects.size());
+    std::iota(heard.begin(), heard.end(), 0);
+    tracker::keep_if(heard,
+                     [&](std::size_t index) { return by_slot[voter->subjects[index].slot] != nullptr; });
+    for (const std::size_t index : heard)
       note_answer(voter->subjects[index], index < voter->sightings.size());
   }
-  std::ranges::sort(listeners, {}, &Listener::knew_until);
 
   absl::erase_if(hearings_, [&](auto& entry) {
     auto& [slot, hearing] = entry;
@@ -285,11 +311,7 @@ void Coverage::count_hearings(Instant now) {
     const int answered = std::exchange(hearing.answered, 0);
     const int many =
         std::min(2 * (track.tally.ballot.seen + track.tally.ballot.missed) + kVotesToCome, UINT8_MAX);
-    int awaited = 0;
-    for (const Listener& listener : listeners) {
-      if (listener.knew_until > hearing.opened || awaited == answered + many) break;
-      awaited += awaits(hearing, listener, now) ? 1 : 0;
-    }
+    const int awaited = std::min(listeners.awaited_by(hearing, now), answered + many);
     track.yet_to_speak =
         static_cast<std::uint8_t>(awaited - answered == many ? UINT8_MAX : awaited - answered);
     return awaited == 0;
@@ -414,11 +436,20 @@ void Coverage::call(Instant now) {
 // ---- Answers
 
 bool Coverage::are_in_reach(int needed, Vec2 place, float within_m, float most_range_m) const {
+  // Most share their ground, which is slow to search. It is known to lie between these distances.
+  const Area* ground = nullptr;
+  float beyond_m = 0;
+  float nearer_m = 0;
   for (const std::vector<Whereabouts>* some : {&missing_, &beyond_}) {
     for (const Whereabouts& those : *some) {
       if (needed <= 0) return true;
-      if (those.come_within(std::min(those.range_m, most_range_m) + within_m, place))
-        needed -= those.vehicles;
+      const float reach_m = std::min(those.range_m, most_range_m) + within_m;
+      if (norm_squared(place - those.centre) > square(those.radius_m + reach_m)) continue;
+      if (those.ground != ground)
+        std::tie(ground, beyond_m, nearer_m) = std::tuple(those.ground, -1, INFINITY);
+      if (reach_m > beyond_m && reach_m < nearer_m)
+        (those.ground->comes_within(reach_m, place) ? nearer_m : beyond_m) = reach_m;
+      if (reach_m >= nearer_m) needed -= those.vehicles;
     }
   }
   return needed <= 0;

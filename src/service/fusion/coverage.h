@@ -104,6 +104,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   // Leaves unverified what those that a fault keeps away could overturn.
   void qualify(std::span<SceneObject> objects) const;
 
+  void hint_witness(VehicleId vehicle) const { hint_entry(roll_, vehicle); }
   bool could_see(Vec2 place, float within_m, int needed) const override;
   bool could_deny(Vec2 place, float within_m, int needed) const override;
   std::vector<trust::Figure> accounts_of(Vec2 place) const override;
@@ -146,6 +147,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
     Instant overdue;
     Vec2 place;
   };
+  struct Listeners;
   using Seat = std::tuple<GroupId, tracker::Slot, std::uint16_t>;
 
   void open(tracker::Slot slot, const tracker::Voter* lister, Instant now) override;

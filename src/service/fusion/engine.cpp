@@ -57,10 +57,12 @@ Engine::Engine(const City& city, RegionId region, const trust::SensorModel& mode
       judge_(city, model, std::move(observer)) {}
 
 void Engine::expect(VehicleId vehicle) {
-  held_.prefetch(vehicle);
-  sources_.prefetch(vehicle);
   const tracker::Voter* voter = tracker_.voters().find(vehicle);
   if (voter == nullptr) return;
+  hint(*voter);
+  hint_entry(sources_, vehicle);
+  coverage_.hint_witness(vehicle);
+  hint_entry(held_, vehicle);
   hint_items(voter->subjects);
   hint_items(voter->misses);
   hint_items(voter->sightings);

@@ -92,6 +92,7 @@ class Engine {
   Coverage& coverage() { return coverage_; }
   tracker::IdSource& ids() { return tracker_.tracks().ids(); }
   tracker::View& last_view() { return last_view_; }
+  const tracker::View& last_view() const { return last_view_; }
   bool has_vote(VehicleId vehicle, Instant now) {
     const tracker::Voter* voter = tracker_.voters().find(vehicle);
     return voter != nullptr && now <= voter->expires;

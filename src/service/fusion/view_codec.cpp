@@ -1,5 +1,7 @@
 #include "fusion/view_codec.h"
 
+#include <utility>
+
 #include "base/codec.h"
 #include "base/vectorised.h"
 #include "tracker/packing.h"
@@ -17,6 +19,7 @@ constexpr float kSigmaStepsPerM = 50;
 constexpr float kAgeStepsPerS = 200;
 constexpr float kSmallCorrectionM = 2.5F;
 constexpr Duration kIntervalStep = 10ms;
+constexpr std::size_t kMostPlaces = 2 * tracker::kMaxClaims + kMaxMisses;
 
 // Rows travel as arrays of these, copied whole: a view is made and read for most reports.
 struct PackedClaim {
@@ -86,7 +89,7 @@ void pack(const Claim& claim, Vec2 standpoint, PackedClaim& __restrict packed) {
                                  raw(claim.kind) << 6 | box.coarse << 9 | claim.stated_error << 12);
 }
 
-Claim unpack(const PackedClaim& packed, Vec2 standpoint) {
+void unpack(const PackedClaim& packed, Vec2 standpoint, Claim& __restrict claim) {
   const auto field = [&](int low, int bits) {
     return static_cast<std::uint8_t>(packed.traits >> low & ((1 << bits) - 1));
   };
@@ -95,32 +98,85 @@ Claim unpack(const PackedClaim& packed, Vec2 standpoint) {
       field(6, 3) <= raw(ObjectClass::kLast) ? ObjectClass{field(6, 3)} : ObjectClass::kUnknown;
   const float sigma_m = static_cast<float>(packed.sigma) * (1 / kSigmaStepsPerM);
   const Size given = PackedSize{packed.sides, field(9, 3)}.value();
-  return {.position = standpoint + packed.offset.value(),
-          .velocity = packed.velocity.value(),
-          .size = tracker::box_of(given, kind),
-          .variance = square(std::max(sigma_m, tracker::kSigmaFloorM)),
-          .age_s = static_cast<float>(packed.age) * (1 / kAgeStepsPerS),
-          .object = packed.object,
-          .kind = kind,
-          .heading = packed.heading,
-          .stated_error = field(12, 4),
-          .has_velocity = trait(0),
-          .has_heading = trait(1),
-          .has_height = given.height > 0,
-          .own_body = trait(2),
-          .sure = trait(3),
-          .in_parts = trait(4),
-          .apart = trait(5)};
+  claim.position = standpoint + packed.offset.value();
+  claim.velocity = packed.velocity.value();
+  claim.size = tracker::box_of(given, kind);
+  claim.variance = square(std::max(sigma_m, tracker::kSigmaFloorM));
+  claim.age_s = static_cast<float>(packed.age) * (1 / kAgeStepsPerS);
+  claim.object = packed.object;
+  claim.kind = kind;
+  claim.heading = packed.heading;
+  claim.stated_error = field(12, 4);
+  claim.has_velocity = trait(0);
+  claim.has_heading = trait(1);
+  claim.has_height = given.height > 0;
+  claim.own_body = trait(2);
+  claim.sure = trait(3);
+  claim.in_parts = trait(4);
+  claim.apart = trait(5);
+}
+
+// Writes 1 for each place that is in the area, and 0 for the rest. Returns whether any is.
+HARBORLINE_VECTORISED bool find_inside(const Area& area, std::span<const Vec2> places,
+                                       std::int32_t* __restrict out) {
+  for (std::size_t index = 0; index < places.size(); ++index) out[index] = area.cell_at(places[index]);
+  int any = 0;
+  for (std::int32_t& cell : std::span(out, places.size())) any |= cell = area.has_cell(cell);
+  return any != 0;
 }
 
 }  // namespace
 
-HARBORLINE_VECTORISED bool write_view(const tracker::View& view, const Area& area, Bytes& out) {
-  alignas(PackedClaim)
-      std::array<std::uint8_t, tracker::kMaxClaims * sizeof(PackedClaim) + kMaxMisses * kMissBytes>
-          rows;
+struct ViewWriter::Rows {
+  std::array<PackedClaim, tracker::kMaxClaims> claims;
+  std::array<PackedMiss, kMaxMisses> misses;
+  // Where the claims are, then the misses, and then where the claims were said to be, if that matters.
+  std::array<Vec2, kMostPlaces> places;
+};
+
+HARBORLINE_VECTORISED ViewWriter::Rows& ViewWriter::place_rows() {
+  thread_local Rows rows;
+  // Areas overlap by more than a small correction.
+  const float reach_m =
+      (kSmallCorrectionM - norm(view_.alignment.shift)) / (std::abs(view_.alignment.turn_rad) + 1e-9F);
+  const tracker::View::Unaligner as_reported = view_.unaligner();
+  Vec2* place = rows.places.data();
+  Floats least = Floats{} + Bounds::kFar;  // Of the places, and of their opposites.
+  const auto add = [&](Vec2 position) {
+    *place++ = position;
+    least = lesser(least, lanes_of(position, position) * Floats{1, 1, -1, -1});
+  };
+  for (const Claim& claim : view_.claims) add(claim.position);
+  for (const tracker::Miss& miss : view_.misses) add(miss.position);
+  for (const Claim& claim : view_.claims) {
+    const bool is_far = norm_squared(claim.position - view_.standpoint) > square(reach_m);
+    add(is_far ? as_reported(claim.position) : claim.position);
+  }
+  bounds_ = {low_of(least), high_of(-least)};
+  return rows;
+}
+
+HARBORLINE_VECTORISED void ViewWriter::pack_rows() {
+  for (PackedClaim* row = rows_->claims.data(); const Claim& claim : view_.claims)
+    pack(claim, view_.standpoint, *row++);
+  for (PackedMiss* row = rows_->misses.data(); const tracker::Miss& miss : view_.misses) {
+    *row++ = {miss.object, PackedVec2::of(miss.position - view_.standpoint),
+              quantise<std::uint8_t>(miss.nats, tracker::kStepsPerNat), miss.covered};
+  }
+}
+
+bool ViewWriter::write(const Area& area, Bytes& out) {
+  if (rows_ == nullptr) rows_ = &place_rows();
+  if (!area.may_meet(bounds_)) return false;
+  const tracker::View& view = view_;
+  const std::size_t claims = view.claims.size();
+  const std::size_t count = claims + view.misses.size();
+  std::array<std::int32_t, kMostPlaces> inside;
+  if (!find_inside(area, {rows_->places.data(), count + claims}, inside.data())) return false;
+  if (!std::exchange(is_packed_, true)) pack_rows();
+
+  std::array<std::uint8_t, sizeof(Rows::claims) + sizeof(Rows::misses)> rows;
   std::uint8_t* end = rows.data();
-  area.expect();
   Head head{view.standpoint,
             view.alignment,
             view.weight,
@@ -131,27 +187,15 @@ HARBORLINE_VECTORISED bool write_view(const tracker::View& view, const Area& are
             view.displaced,
             view.sender.on_trial,
             view.sender.thinned};
-  // Areas overlap by more than a small correction.
-  const float reach_m =
-      (kSmallCorrectionM - norm(view.alignment.shift)) / (std::abs(view.alignment.turn_rad) + 1e-9F);
-  std::array<const Claim*, tracker::kMaxClaims + 1> inside;
-  for (const Claim& claim : view.claims) {
-    inside[head.claims] = &claim;
-    head.claims +=
-        area.contains(claim.position) | (norm_squared(claim.position - view.standpoint) > square(reach_m) &&
-                                         area.contains(view.unaligner()(claim.position)));
+  for (std::size_t index = 0; index < claims; ++index) {
+    std::memcpy(end, &rows_->claims[index], sizeof(PackedClaim));
+    end += sizeof(PackedClaim) * (inside[index] | inside[count + index]);
   }
-  for (const Claim* claim : std::span(inside).first(head.claims)) {
-    pack(*claim, view.standpoint, *new (end) PackedClaim);
-    end += sizeof(PackedClaim);
+  head.claims = (end - rows.data()) / sizeof(PackedClaim);
+  for (std::size_t index = claims; index < count; ++index) {
+    std::memcpy(end, &rows_->misses[index - claims], kMissBytes);
+    end += kMissBytes * inside[index];
   }
-  for (const tracker::Miss& miss : view.misses) {
-    if (!area.contains(miss.position)) continue;
-    const PackedMiss packed{miss.object, PackedVec2::of(miss.position - view.standpoint),
-                            quantise<std::uint8_t>(miss.nats, tracker::kStepsPerNat), miss.covered};
-    end = std::copy_n(reinterpret_cast<const std::uint8_t*>(&packed), kMissBytes, end);
-  }
-  if (end == rows.data()) return false;
   Writer writer(out);
   writer(head);
   writer.append(rows.data(), end - rows.data());
@@ -186,15 +230,15 @@ HARBORLINE_VECTORISED bool read_view(VehicleId vehicle, GroupId group, Instant m
   for (std::size_t at = 0; at < claims.size(); at += sizeof(PackedClaim)) {
     PackedClaim packed;
     std::memcpy(&packed, &claims[at], sizeof packed);
-    view.claims.push_back(unpack(packed, view.standpoint));
+    unpack(packed, view.standpoint, view.claims.emplace_back());
   }
   view.misses.clear();
   for (std::size_t at = 0; at < misses.size(); at += kMissBytes) {
     PackedMiss packed;
     std::memcpy(static_cast<void*>(&packed), &misses[at], kMissBytes);
-    view.misses.push_back({view.standpoint + packed.offset.value(), packed.object,
-                           static_cast<float>(packed.nats) / tracker::kStepsPerNat, tracker::kNoSlot,
-                           packed.covered != 0});
+    view.misses.emplace_back() = {view.standpoint + packed.offset.value(), packed.object,
+                                  static_cast<float>(packed.nats) / tracker::kStepsPerNat, tracker::kNoSlot,
+                                  packed.covered != 0};
   }
   return true;
 }

@@ -9,8 +9,28 @@ namespace harborline::fusion {
 
 inline constexpr std::size_t kMaxMisses = 1024;
 
-// Appends the claims and misses that fall in `area`. False, with nothing appended, if none does.
-bool write_view(const tracker::View& view, const Area& area, Bytes& out);
+// Packs a view once, for however many neighbours. A thread may use only its latest.
+class ViewWriter {
+ public:
+  explicit ViewWriter(const tracker::View& view) : view_(view) {}
+  // Appends the claims and misses that fall in `area`. False, with nothing appended, if none does.
+  bool write(const Area& area, Bytes& out);
+
+ private:
+  struct Rows;
+
+  Rows& place_rows();
+  void pack_rows();
+
+  const tracker::View& view_;
+  Rows* rows_ = nullptr;
+  Bounds bounds_;
+  bool is_packed_ = false;
+};
+
+inline bool write_view(const tracker::View& view, const Area& area, Bytes& out) {
+  return ViewWriter(view).write(area, out);
+}
 // False if the bytes are malformed.
 bool read_view(VehicleId vehicle, GroupId group, Instant measured, ByteView bytes, tracker::View& view);
 

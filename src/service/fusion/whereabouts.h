@@ -15,11 +15,6 @@ struct Whereabouts {
 
   // Of a vehicle that has been silent for so long.
   static Whereabouts after(Duration silent, Vec2 last_place, float speed_mps, float range_m);
-  // Whether one of them could be within `reach_m` of the place.
-  bool come_within(float reach_m, Vec2 place) const {
-    const float apart_m = radius_m + reach_m;
-    return norm_squared(place - centre) <= apart_m * apart_m && ground->comes_within(reach_m, place);
-  }
 
   Vec2 centre;
   float radius_m = 0;

@@ -116,8 +116,8 @@ std::vector<Rollback> Host::rollbacks(WallTime now) const {
     Rollback rollback{region, registers_.state(region).contains({Table::kLoss}),
                       leadership->region().rollback_seen()};
     if (rollback.seen && now - *rollback.seen > kAlarmLasts) rollback.seen.reset();
-    for (const auto& [vehicle, held] : leadership->region().holdings().all()) {
-      if (held.dossier.behind) rollback.behind.push_back(vehicle);
+    for (const auto& [vehicle, held] : leadership->region().holdings().in_order()) {
+      if (held->dossier.behind) rollback.behind.push_back(vehicle);
     }
     if (rollback.lacks_commits || rollback.seen || !rollback.behind.empty())
       found.push_back(std::move(rollback));

@@ -86,9 +86,7 @@ class Visitor {
 class Admission {
  public:
   Visitor& visitor(VehicleId vehicle) { return visitors_[vehicle]; }
-  void expect(VehicleId vehicle) const {
-    if (const auto found = visitors_.find(vehicle); found != visitors_.end()) hint(found->second);
-  }
+  void expect(VehicleId vehicle) const { hint_entry(visitors_, vehicle); }
   void forget_absent(Instant now);
   // Notes a report that was too late. True if several groups' just were, which no one vehicle can bring
   // about.

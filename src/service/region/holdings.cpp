@@ -66,20 +66,24 @@ void Holdings::allow_for_loss(trust::Dossier& dossier) const {
 }
 
 bool Holdings::shows_closed(const FlagRecord& flag) const {
-  const auto found = index_.find(flag.vehicle);
-  if (found == index_.end() || !found->second->is_believed()) return false;
-  return found->second->dossier.has_closed(flag.key());
+  const auto found = held_.find(flag.vehicle);
+  if (found == held_.end() || !found->second.is_believed()) return false;
+  return found->second.dossier.has_closed(flag.key());
 }
 
 Held* Holdings::find(VehicleId vehicle) {
-  const auto found = index_.find(vehicle);
-  return found == index_.end() ? nullptr : found->second;
+  const auto found = held_.find(vehicle);
+  return found == held_.end() ? nullptr : &found->second;
 }
 
 Held* Holdings::add(VehicleId vehicle, ByteView stored, Instant now) {
   auto dossier = stored.empty() ? trust::Dossier{} : trust::read_dossier(stored);
   if (!dossier) return nullptr;
-  return index_[vehicle] = &(held_[vehicle] = {.dossier = std::move(*dossier), .last_report = now});
+  const auto [entry, is_new] = held_.try_emplace(vehicle);
+  entry->second = {.dossier = std::move(*dossier), .last_report = now};
+  const std::pair own(vehicle, &entry->second);
+  if (is_new) order_.insert(std::ranges::lower_bound(order_, own), own);
+  return own.second;
 }
 
 Held* Holdings::take_in(const custody::Received& received, bool synced, Instant now) {
@@ -103,14 +107,12 @@ Held* Holdings::take_in(const custody::Received& received, bool synced, Instant 
 
 std::size_t Holdings::send_off(Panel& panel, custody::Custody& custody, Instant now) {
   std::size_t handed_off = 0;
-  for (auto item = held_.begin(); item != held_.end();) {
-    auto& [vehicle, held] = *item;
+  std::erase_if(order_, [&](const auto& entry) {
+    const VehicleId vehicle = entry.first;
+    Held& held = *entry.second;
     const bool is_superseded = custody.is_superseded(vehicle);
     if (is_superseded || !is_leaving(held, now)) held.leaving.reset();
-    if (!held.leaving && !is_superseded && !is_silent(held, now)) {
-      ++item;
-      continue;
-    }
+    if (!held.leaving && !is_superseded && !is_silent(held, now)) return false;
     panel.close(vehicle);
     // This region may not hear of its next flag, nor have used one that this very sync raises.
     panel.expire_by(vehicle, now + kForeignLease);
@@ -121,29 +123,29 @@ std::size_t Holdings::send_off(Panel& panel, custody::Custody& custody, Instant 
       custody.park(vehicle, trust::stored(held.dossier), now);
     }
     for_next_sync_.push_back({synced_dossier_key(vehicle), std::nullopt});
-    index_.erase(vehicle);
-    item = held_.erase(item);
-  }
+    held_.erase(vehicle);
+    return true;
+  });
   return handed_off;
 }
 
 void Holdings::prepare_sync(custody::Custody& custody, Changes& out) {
   std::ranges::move(std::exchange(for_next_sync_, {}), std::back_inserter(out));
-  for (auto& [vehicle, held] : held_) {
-    const Stamp stamp = held.dossier.stamp();
-    if (held.recorded && stamp == held.synced && !held.unsynced) continue;
-    if (stamp.flags > 0 && (!held.recorded || !held.synced || stamp.flags > held.synced->flags))
+  for (const auto& [vehicle, held] : order_) {
+    const Stamp stamp = held->dossier.stamp();
+    if (held->recorded && stamp == held->synced && !held->unsynced) continue;
+    if (stamp.flags > 0 && (!held->recorded || !held->synced || stamp.flags > held->synced->flags))
       custody.note_flagged(vehicle, stamp.version);
-    if (durable_) out.push_back({synced_dossier_key(vehicle), trust::stored(held.dossier)});
-    held.proposed = stamp;
-    held.recorded = true;
-    held.unsynced = false;
+    if (durable_) out.push_back({synced_dossier_key(vehicle), trust::stored(held->dossier)});
+    held->proposed = stamp;
+    held->recorded = true;
+    held->unsynced = false;
   }
 }
 
 void Holdings::synced() {
-  for (auto& [vehicle, held] : held_) {
-    if (held.proposed) held.synced = std::exchange(held.proposed, std::nullopt);
+  for (const auto& [vehicle, held] : order_) {
+    if (held->proposed) held->synced = std::exchange(held->proposed, std::nullopt);
   }
 }
 

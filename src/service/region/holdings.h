@@ -1,8 +1,8 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
 
-#include <map>
+#include <span>
 
 #include "custody/custody.h"
 #include "region/panel.h"
@@ -65,14 +65,16 @@ class Holdings {
   void prepare_sync(custody::Custody& custody, Changes& out);
   void synced();
 
-  const std::map<VehicleId, Held>& all() const { return held_; }
+  const absl::node_hash_map<VehicleId, Held>& all() const { return held_; }
+  std::span<const std::pair<VehicleId, Held*>> in_order() const { return order_; }
 
  private:
   Held* add(VehicleId vehicle, ByteView stored, Instant now);
 
   bool durable_;
-  std::map<VehicleId, Held> held_;
-  absl::flat_hash_map<VehicleId, Held*> index_;  // A search of the tree would wait for memory at each level.
+  absl::node_hash_map<VehicleId, Held> held_;
+  // Each round goes through them several times, and a walk of a tree would wait for memory at each step.
+  std::vector<std::pair<VehicleId, Held*>> order_;
   std::optional<WallTime> loss_accepted_;
   Changes for_next_sync_;
 };

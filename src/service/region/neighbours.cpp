@@ -2,6 +2,7 @@
 
 #include <numbers>
 
+#include "fusion/view_codec.h"
 #include "schema/records.h"
 
 namespace harborline::region {
@@ -148,12 +149,13 @@ void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arri
                        const std::optional<Stamp>& stamp, bool only_shown) {
   near_.clear();
   city_.regions_near(arrival.position, engine.last_reach_m(), near_);
+  fusion::ViewWriter writer(engine.last_view());
   for (const RegionId region : near_) {
     if (region == self_) continue;
     Neighbour& neighbour = of(region);
     if (neighbour.tracked == nullptr) neighbour.tracked = &city_.tracked_area(region);
     view_.clear();
-    if (!engine.write_last_view(*neighbour.tracked, view_)) continue;
+    if (!writer.write(*neighbour.tracked, view_)) continue;
     pb::View& view = *neighbour.outgoing.mutable_views()->add_views();
     view.set_vehicle(raw(arrival.sender.vehicle));
     view.set_group(raw(arrival.sender.group));

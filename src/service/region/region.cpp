@@ -80,15 +80,15 @@ void Region::restore(const State& committed, Now now) {
   if (!lacks_commits_) cross_check_ = {setup_.id, setup_.city.region_count(), setup_.restart, committed};
   if (cross_check_.is_open()) custody_.ask_homes_again(now.mono);
   holdings_.restore(committed, custody_, lacks_commits_, now.mono);
-  for (const auto& [vehicle, held] : holdings_.all()) doubt_until_checked(vehicle, *holdings_.find(vehicle));
+  for (const auto& [vehicle, held] : holdings_.in_order()) doubt_until_checked(vehicle, *held);
   archive_ = Archive(committed);
   if (const ByteView stored = value_of(committed, kRollbackKey); !stored.empty())
     rollback_seen_ =
         schema::time_of(schema::parse<pb::Rollback>(stored).value_or(pb::Rollback{}).time_of_day_us());
 
   stamps_.restore(value_of(committed, kStampsKey), now.mono);
-  for (const auto& [vehicle, held] : holdings_.all())
-    stamps_.adopt(vehicle, held.synced.value_or(Stamp{}), now.mono);
+  for (const auto& [vehicle, held] : holdings_.in_order())
+    stamps_.adopt(vehicle, held->synced.value_or(Stamp{}), now.mono);
   const ByteView saved = value_of(committed, kTracksKey);
   const auto tracks = schema::parse<pb::SavedTracks>(saved);
   // Each takeover commits its epoch, so the ids that a leader skips to are its own before it shows one.
@@ -157,11 +157,11 @@ void Region::note_unheard_member(Instant now) {
 // Those that were judged long before the rest had stopped by themselves.
 void Region::expect_members(Now now) {
   WallTime newest;
-  for (const auto& [vehicle, held] : holdings_.all()) {
-    if (held.dossier.bearings.position) newest = std::max(newest, held.dossier.judged_at());
+  for (const auto& [vehicle, held] : holdings_.in_order()) {
+    if (held->dossier.bearings.position) newest = std::max(newest, held->dossier.judged_at());
   }
-  for (const auto& [vehicle, held] : holdings_.all()) {
-    if (held.dossier.judged_at() >= newest - fusion::kReportedWithin) expect_member(vehicle, held, now);
+  for (const auto& [vehicle, held] : holdings_.in_order()) {
+    if (held->dossier.judged_at() >= newest - fusion::kReportedWithin) expect_member(vehicle, *held, now);
   }
 }
 
@@ -224,8 +224,8 @@ bool Region::is_down_weighted(VehicleId vehicle) const {
 }
 
 std::size_t Region::dossiers_behind() const {
-  return std::ranges::count_if(holdings_.all(),
-                               [](const auto& entry) { return !entry.second.is_believed(); });
+  return std::ranges::count_if(holdings_.in_order(),
+                               [](const auto& entry) { return !entry.second->is_believed(); });
 }
 
 Departure Region::receive(RegionId from, ByteView message, Now now) {
@@ -337,8 +337,8 @@ void Region::save_record(Changes& changes, Now now) {
 }
 
 void Region::save_round(Changes& changes, Now now) {
-  for (const auto& [vehicle, held] : holdings_.all()) {
-    if (const auto stamp = held.proposed ? held.proposed : held.synced)
+  for (const auto& [vehicle, held] : holdings_.in_order()) {
+    if (const auto stamp = held->proposed ? held->proposed : held->synced)
       stamps_.see(vehicle, *stamp, now.mono);
   }
   const bool stamps_changed = stamps_.prepare_commit(now.mono, [this](VehicleId vehicle) {

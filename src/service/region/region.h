@@ -173,6 +173,7 @@ class Region {
   void conclude(Case& one, const fusion::Arrival& arrival);
   std::optional<Stamp> record_judgement(Case& one, VehicleId vehicle);
   void note_member(const fusion::Arrival& arrival, Held* held, SegmentId segment, Instant now);
+  void expect(VehicleId vehicle);
   void fuse_views(RegionId from, const pb::ViewBatch& batch, const Departure& departure, Now now);
   void fuse_view(RegionId from, const pb::View& view, Instant measured, Instant weight_until, Now now);
   std::optional<Stamp> standing_stamp(VehicleId vehicle, Instant now);

@@ -13,16 +13,21 @@ WallTime date_of(const pb::View& view) {
 
 }  // namespace
 
+// All of this has left the cache since the vehicle's last report. Asked for together, the waits overlap.
+void Region::expect(VehicleId vehicle) {
+  admission_.expect(vehicle);
+  stamps_.expect(vehicle);
+  engine_.expect(vehicle);
+}
+
 Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
                          Now now) {
   wake(now.mono);
   shedding_.heed_drops(panel_, now.mono);
   if (is_unbound(sender.vehicle)) return accept_unbound(sender, report, waiter, now);
-  // All of this has left the cache since the vehicle's last report. Asked for together, the waits overlap.
   Held* held = holdings_.find(sender.vehicle);
-  admission_.expect(sender.vehicle);
-  engine_.expect(sender.vehicle);
-  if (held != nullptr) hint_items(held->dossier.pairs);
+  if (held != nullptr) hint(*held);
+  expect(sender.vehicle);
 
   const City& city = setup_.city;
   const Vec2 position = city.plane().to_plane(report.position);
@@ -326,8 +331,8 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
 
 void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, Instant weight_until, Now now) {
   const VehicleId vehicle{view.vehicle()};
+  expect(vehicle);
   Visitor& visitor = admission_.visitor(vehicle);
-  engine_.expect(vehicle);
   note_input(measured, now.mono);
   std::optional<Stamp> weight;
   if (view.has_stamp()) {
@@ -376,7 +381,7 @@ std::optional<Stamp> Region::own_stamp(VehicleId vehicle, Instant now) {
 
 // A slow vehicle's last holder has stopped renewing its votes, and its next report may be a second away.
 void Region::take_over_votes(Instant now) {
-  for (const auto& [vehicle, held] : holdings_.all()) {
+  for (const auto& [vehicle, held] : holdings_.in_order()) {
     const auto outlook = engine_.foreign_vote(vehicle, kSlowInterval, now);
     // The dossier's own stamp may be newer than the one that its next report will be weighed by.
     const auto stamp = outlook && own_stamp(vehicle, now) ? stamps_.usable(vehicle) : std::nullopt;

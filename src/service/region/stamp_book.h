@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "base/bytes.h"
+#include "base/prefetch.h"
 #include "model/records.h"
 
 namespace harborline::region {
@@ -21,6 +22,7 @@ class StampBook {
   // Notes a stamp, and returns the one to weigh the vehicle by: the committed one, unless that is
   // discredited, or was overtaken while the region heard nothing of the vehicle.
   std::optional<Stamp> see(VehicleId vehicle, const Stamp& stamp, Instant now);
+  void expect(VehicleId vehicle) const { hint_entry(entries_, vehicle); }
   std::optional<Stamp> usable(VehicleId vehicle) const;
   std::optional<Stamp> highest(VehicleId vehicle) const;
   // The stamp is in this region's own record, so it needs no commit of the book.
