@@ -41,5 +41,5 @@ This took far longer than the code did. In order:
 **Still open.**
 
 - With a queue of only 15 ms, congestion looks like noise. A cell that would be 100% fresh without spares settles at 86%, with part of the fleet sending them.
-- A vehicle that is lucky in a full cell tries spares again after each pause. Our first test asked for under 0.05 spare a report, which this design can't give. It asks for under 0.15, where the loss alone calls for two.
+- A vehicle that is lucky in a full cell tries spares again after each pause. Our first test asked for under 0.05 spare a report, where the loss alone calls for two. It failed, and was relaxed to 0.15. The finished design gives 0.007 to 0.014, so it asks for 0.05 again.
 - A cell at half of what its vehicles need is 10% fresh, against 0.5.0's 18%, though a quarter less is offered. Both queues fill, where 0.5.0 loses its reports before they can draw scenes.

@@ -56,7 +56,7 @@ TEST(Radio, SparesBeginWithLossAndEndAfterIt) {
 TEST(Radio, AFullCellIsSentFewSpares) {
   for (const Duration queue : {30ms, 100ms, 500ms}) {
     const Cell::Score score = settled({0.04, 50ms, {}, {}, 110e3, queue}, 50, 20);
-    EXPECT_LT(score.datagrams[Air::kUp], 1.15 + score.resends) << queue / 1ms;
+    EXPECT_LT(score.datagrams[Air::kUp], 1.05 + score.resends) << queue / 1ms;
   }
 }
 

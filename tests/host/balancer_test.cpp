@@ -101,6 +101,14 @@ TEST(Balancer, AFullLaneShedsItsSmallerRegionAndTakesItBackOnlyWithRoomToSpare) 
   EXPECT_EQ(lanes.moves, 2);
 }
 
+TEST(Balancer, ALaneThatAGuestFillsPassesItOnAndKeepsItsOwnRegion) {
+  Lanes lanes(3, {{0.2F, 0}, {.cost = 0.52F, .home = 1, .leader = 0}, {0.6F, 1}});
+  lanes.run(3);
+  EXPECT_EQ(lanes.regions[1].leader, 2);
+  lanes.run(60);
+  EXPECT_EQ(lanes.moves, 1);
+}
+
 TEST(Balancer, ALaneKeepsItsOnlyRegionHoweverLarge) {
   Lanes lanes(3, {{3, 0}});
   lanes.run(20);
@@ -128,6 +136,17 @@ TEST(Balancer, ManyFullLanesDoNotSwampAnEmptyOne) {
   }
   EXPECT_LT(lanes.greatest_load(), 0.81F);
   EXPECT_LE(lanes.moves, 12);
+}
+
+TEST(Balancer, ALaneAsksForItsRegionBackAfterExactlyTenIntervalsWithRoom) {
+  Balancer balancer(NodeId{2});
+  const auto declined_after = [&](int intervals, float load) {
+    return after(intervals, balancer, {{kSmall, 0.2F, false, true}, {kLarge, load, true, true}}).declined;
+  };
+  EXPECT_THAT(declined_after(1, 0.52F), ElementsAre(kSmall));
+  EXPECT_THAT(declined_after(60, 0.39F), ElementsAre(kSmall));
+  EXPECT_THAT(declined_after(9, 0.26F), ElementsAre(kSmall));
+  EXPECT_THAT(declined_after(1, 0.26F), IsEmpty());
 }
 
 TEST(Balancer, AMemberDeclinesToInheritOnlyWhatWouldOverloadIt) {

@@ -78,7 +78,8 @@ def test_metrics_are_well_formed_and_have_all_that_the_rules_and_docs_name(trio)
     for each in (page, gateways):
         subprocess.run(["promtool", "check", "metrics"], input=each, text=True, check=True)
     names = re.compile(r"harborline_\w+")
-    assert set(names.findall((RULES / "alerts.yml").read_text())) <= set(names.findall(page + gateways))
+    for name in names.findall((RULES / "alerts.yml").read_text()):
+        assert name in names.findall(gateways if name.startswith("harborline_gateway_") else page)
     manual = (ROOT / "docs" / "monitoring.md").read_text()
     assert [name for name in re.findall(r"# TYPE harborline_(\w+)", page) if f"`{name}`" not in manual] == []
 

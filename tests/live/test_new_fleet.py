@@ -50,7 +50,7 @@ def test_a_fleet_on_trial_is_judged_and_has_weight_only_once_admitted(trio, city
     assert "verified" in statuses(log)
     assert convoy.flagged_in(log) == LIARS
     acts = [row["type"] for row in csv.DictReader(trio.run("audit").stdout.splitlines())]
-    assert "recording" in acts
+    assert acts.count("recording") == 1
     signed = [act for act in acts if act not in ("flag", "hold", "recording")]
     assert signed == ["trial", *["enrol"] * 7, "publish", "admit"]
     events = json.loads(trio.run("audit", "--json").stdout)["events"]
