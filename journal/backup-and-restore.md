@@ -35,6 +35,16 @@ With the directory, that file, every copy of the new cluster file and every node
 
 Versions of dossiers go back with a restore too, and a newcomer of the lost interval has no dossier to leap in. So a home raises the version of what it wakes to a floor that follows from its epoch. That is one line and no state.
 
+## Objects' ids
+
+Ids began again at a restore, so a vehicle that ran through it could take a new object for an old one. An id has 32 bits, of which the pilot's regions take 7. Its count rises by about 230 a second.
+
+| option | why, or why not |
+| --- | --- |
+| the backup's count and a leap | Not built. The count wraps in 40 hours, so a backup of yesterday says nothing of it |
+| another start for each incarnation | Not built. The old count may be anywhere, so this is only chance |
+| **the incarnation's last two bits begin every id** | Chosen. Four incarnations in a row share no id. The count now wraps in 10 hours, and a cluster that was never restored gives the same ids until then |
+
 ## Finding the new nodes
 
 A restore is `nodes replace` of every node at once, so it inherits that command's dismissal of old nodes, its refusal of old disks, and its notices to vehicles. Two things were missing.

@@ -339,6 +339,7 @@ bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   // Two good clocks may differ by more than a handover takes.
   if (age > -kDeadline) age = std::max(age, Duration{});
   Tracks tracks(region_, regions_);
+  tracks.ids() = tracks_.ids();
   if (!restore_tracks(saved, age, now, tracks)) return false;
   tracks.ids().skip_leaders(unsaved_leaders_);
   voters_.clear();

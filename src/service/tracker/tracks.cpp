@@ -128,7 +128,7 @@ IdSource::IdSource(RegionId region, std::size_t regions)
     : step_(std::bit_ceil(regions)), last_(raw(region)) {}
 
 ObjectId IdSource::next() {
-  last_ += step_;
+  last_ = band_ | ((last_ + step_) & UINT32_MAX >> kBandBits);
   return last_ == 0 || last_ / step_ % shares_ != share_ ? next() : ObjectId{last_};
 }
 

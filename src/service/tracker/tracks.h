@@ -10,9 +10,8 @@
 
 namespace harborline::tracker {
 
-// Ids are the same in every region that tracks an object. One is a count, and then the region that gave it.
-// A region counts on from the latest id that it has heard, so of two ids for one object all can tell the
-// older.
+// Ids are the same in every region that tracks an object. One is the cluster's incarnation, a count, and the
+// region that gave it. A region counts on from the latest id that it has heard, so all can tell the older.
 class IdSource {
  public:
   IdSource(RegionId region, std::size_t regions);
@@ -30,12 +29,17 @@ class IdSource {
   void take_share(std::uint32_t share, std::uint32_t shares) {
     std::tie(share_, shares_) = std::pair(share, shares);
   }
+  // After a restore nobody knows how far the count had gone, so it goes on under other first bits.
+  void belong_to(std::uint32_t incarnation) { band_ = incarnation << (32 - kBandBits); }
   // Counts wrap.
   static bool is_older(ObjectId one, ObjectId other) {
-    return static_cast<std::int32_t>(raw(one) - raw(other)) < 0;
+    return static_cast<std::int32_t>((raw(one) - raw(other)) << kBandBits) < 0;
   }
 
  private:
+  // Each more doubles the restores after which an id may return, and halves the time until counts wrap.
+  static constexpr int kBandBits = 2;
+  std::uint32_t band_ = 0;
   std::uint32_t step_;
   std::uint32_t last_;
   std::uint32_t share_ = 0;
