@@ -43,6 +43,12 @@ The command drives it all, and nodes remember nothing, so a silent node means ex
 A witness that was erased while a lie was being weighed came back in the flag that followed, since the engine keeps a pair's testimony in memory. I had searched only the stored state.
 Every new flag now leaves out the erased. And a restore forgot an erasure that a `rekey` had followed.
 
+## A restore that knows of no erasure
+
+With only `authority.key` and an older backup, a restore brought the evidence back. When an operator's later cluster file then reached the nodes, they shut the vehicle out and went on showing it.
+Now `restore --erase-vehicle` names such vehicles, and a leader leaves the erased out of every list of flags and piece of evidence that it is asked for. The bytes stay on the disks until `erase` is run again.
+Erasing at each takeover was not built: it searches all evidence for each erased vehicle, while vehicles wait.
+
 ## Not done
 
 A flag's bundle has no signed messages. A gateway keeps none, so that needs the incident archive.

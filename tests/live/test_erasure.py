@@ -1,11 +1,13 @@
 """An erased vehicle's name and places leave every node, and its flags stay."""
 
 import json
+import shutil
 
 import convoy
 from client_kit import enrol
 from machines import is_served
-from rig import Cluster
+from rig import Cluster, eventually, harborline
+from test_backup import back_up, flags_of, keep_only_the_authority
 from trial import end
 
 PAGE = 4096
@@ -71,3 +73,30 @@ def test_an_erased_liar_is_in_no_file_nor_any_restore_and_comes_back_flagged(tmp
         cluster.run("restore", "--from", tmp_path / "backup", "--force")
         cluster.run("up")
         assert witnesses_against_the_inventor(cluster) == witnesses
+
+
+def test_an_erasure_holds_through_a_restore_that_has_only_an_older_cluster_file(trio, tmp_path):
+    def restore(*options):
+        trio.run("down")
+        keep_only_the_authority(trio)
+        trio.run("restore", "--from", backup, *options)
+        (tmp_path / "backup.restored").unlink()
+        trio.run("up")
+
+    convoy.catch_liars(trio)
+    backup, _ = back_up(trio)
+    witnesses = witnesses_against_the_inventor(trio) - {"hider"}
+    erased = ("hider", witnesses.pop())
+    trio.run("erase", *erased)
+    operator = shutil.copytree(trio.dir, tmp_path / "operator", ignore=shutil.ignore_patterns("nodes"))
+
+    restore("--erase-vehicle", *erased)
+    assert_only_its_flag_is_left(trio, witnesses)
+
+    restore()
+    assert "hider-1" in flags_of(trio)
+    eventually(lambda: harborline("status", "--dir", operator) and set(flags_of(trio)) == {"inventor-1"})
+    eventually(lambda: witnesses_against_the_inventor(trio) == witnesses)
+    assert trio.run("flags show", "hider-1", check=False).returncode == 2
+    trio.run("erase", *erased)
+    assert_only_its_flag_is_left(trio, witnesses)

@@ -1,4 +1,5 @@
 #include "admin/enrolment.h"
+#include "admin/erasure.h"
 #include "admin/nodes_file.h"
 #include "admin/operators.h"
 #include "backup/restoring.h"
@@ -70,6 +71,7 @@ struct RestoreOptions {
   FoundingOptions local;
   Paths cluster_files;
   std::vector<std::string> vehicles;
+  std::vector<std::string> erased;
   std::vector<std::string> gateways;
   std::vector<std::string> operators;
   bool force = false;
@@ -118,6 +120,7 @@ int restore(RestoreOptions& options) {
         "the "
         "backup. Stop them, or give --force");
   }
+  for (const std::string& name : options.erased) admin::erase_name(next, name, admin::Risk::kAccept);
   backup::restore(next, backup, nodes_in(options, next.before()), options.backup.string() + ".restored");
   for (const std::string& name : options.vehicles) {
     if (!next.registry().find(vehicle_id(next.registry().name_as_enrolled(name))))
@@ -132,8 +135,8 @@ int restore(RestoreOptions& options) {
   outcome.say(fmt::format("It is restored for {}, and {}.",
                           counted(cluster->active_nodes().size(), "new node"),
                           backup::loss_since(backup, std::max(read_clocks().wall, backup.began))));
-  outcome.say(
-      fmt::format("Keys are shut out as of version {} of the cluster file.", next.before().cluster->version));
+  outcome.say(fmt::format("Keys are shut out, and vehicles erased, as of version {} of the cluster file.",
+                          next.before().cluster->version));
   outcome.say(fmt::format("Deploy the folders in {}, or start them here with `harborline up`.",
                           directory.nodes_path().string()));
   name_addresses_to_forward(next.before(), *cluster, outcome);
@@ -158,6 +161,8 @@ Action declare_restore(CLI::App& app) {
   app.add_option("--revoke-vehicle", options->vehicles, "Shut these out before any vehicle is served");
   app.add_option("--revoke-gateway", options->gateways, "The same for gateways");
   app.add_option("--revoke-operator", options->operators, "The same for operators");
+  app.add_option("--erase-vehicle", options->erased,
+                 "Vehicles that were erased after the latest cluster file that is left");
   app.add_flag("--force", options->force, "Even if the cluster is running");
   options->outcome.add_to(app);
   return [options] { return restore(*options); };

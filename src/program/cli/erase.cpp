@@ -19,6 +19,7 @@ int run(Options& options) {
   std::vector<VehicleId> vehicles;
   {
     admin::Publication next(directory);
+    next.require_newest();
     for (const std::string& name : options.names)
       vehicles.push_back(
           admin::erase_name(next, name, options.force ? admin::Risk::kAccept : admin::Risk::kRefuse));

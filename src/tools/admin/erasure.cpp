@@ -88,7 +88,6 @@ std::optional<std::string> failure_to_scrub(link::OperatorClient& client, const 
 }  // namespace
 
 VehicleId erase_name(Publication& next, const std::string& name, Risk risk) {
-  next.require_newest();
   cluster::Cluster& draft = next.draft();
   const VehicleId vehicle = vehicle_id(next.registry().name_as_enrolled(name));
   if (risk == Risk::kRefuse && !next.registry().find(vehicle) && !draft.sole_keys.contains(vehicle))
