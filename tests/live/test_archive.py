@@ -9,7 +9,7 @@ from contextlib import contextmanager
 
 import convoy
 from browser import console, open_page
-from rig import PROGRAM, harborline, read_log
+from rig import PROGRAM, Cluster, eventually, harborline, read_log
 from test_record import Recorder
 
 
@@ -72,6 +72,34 @@ def test_a_failover_and_a_crash_of_the_archive_are_holes(trio, tmp_path):
     assert "its leader changed" in {hole["cause"] for hole in holes}
     assert any(hole["from"] < crashed < hole["to"] and hole["region"] is None for hole in holes)
     assert harborline("archive", "show", path, "--segment", "road-0", check=False).returncode == 1
+
+
+def test_a_silence_is_a_hole_only_until_the_same_leader_answers(tmp_path, city):
+    path = tmp_path / "archive"
+    with Cluster(tmp_path, city, nodes=1) as cluster:
+        with archiving(cluster, path):
+            cluster.signal("n0", signal.SIGSTOP)
+            time.sleep(3)
+            cluster.signal("n0", signal.SIGCONT)
+            cluster.settle()
+        assert holes_in(path) == []
+        with archiving(cluster, path):
+            cluster.kill("n0")
+            eventually(lambda: any(hole["region"] for hole in holes_in(path)))
+            cluster.run("up")
+    assert "no node within reach served it" in {hole["cause"] for hole in holes_in(path)}
+
+
+def test_a_handover_between_two_running_nodes_is_no_hole(tmp_path, city):
+    path = tmp_path / "archive"
+    with Cluster(tmp_path, city, nodes=4) as cluster, archiving(cluster, path):
+        leader = cluster.segment("road-0")["leader"]
+        drive = cluster.drive(convoy.write_reports(tmp_path / "sent", (0, 4)), tmp_path / "log")
+        drive.wait_until(0.5)
+        cluster.run("nodes drain", leader)
+        drive.process.communicate()
+        eventually(lambda: cluster.segment("road-0")["leader"] != leader)
+    assert "its leader changed" not in {hole["cause"] for hole in holes_in(path)}
 
 
 def test_the_consoles_slider_shows_traffic_that_has_gone(trio, tmp_path):

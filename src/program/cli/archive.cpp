@@ -1,3 +1,5 @@
+#include <oneapi/tbb/parallel_pipeline.h>
+
 #include <csignal>
 
 #include "base/counted.h"
@@ -19,6 +21,9 @@ using incidents::Span;
 constexpr float kAroundM = 150;
 // So much is in memory at once.
 constexpr Duration kStep = 20s;
+// Reports become text side by side. A batch's text should fit a core's cache.
+constexpr std::size_t kBatchReports = 64;
+constexpr std::size_t kMostBatches = 32;
 
 volatile std::sig_atomic_t interrupted = 0;
 
@@ -91,6 +96,26 @@ SegmentId segment_in(const City& city, const Options& options) {
   return *segment;
 }
 
+void write_reports(std::span<const RecordedReport> reports, OutputFile& recording) {
+  using Batch = std::span<const RecordedReport>;
+  const auto take = [&](tbb::flow_control& flow) {
+    if (reports.empty()) flow.stop();
+    const Batch batch = reports.first(std::min(reports.size(), kBatchReports));
+    reports = reports.subspan(batch.size());
+    return batch;
+  };
+  const auto spell = [](Batch batch) {
+    std::string lines;
+    for (const RecordedReport& report : batch) records::append_report(report, lines);
+    return lines;
+  };
+  const auto write = [&](const std::string& lines) { recording.write(lines); };
+  tbb::parallel_pipeline(kMostBatches,
+                         tbb::make_filter<void, Batch>(tbb::filter_mode::serial_in_order, take) &
+                             tbb::make_filter<Batch, std::string>(tbb::filter_mode::parallel, spell) &
+                             tbb::make_filter<std::string, void>(tbb::filter_mode::serial_in_order, write));
+}
+
 int show(const Options& options) {
   require_apart({options.file}, {options.log, options.reports, options.city});
   Archive archive(options.file, Archive::kRead);
@@ -119,12 +144,7 @@ int show(const Options& options) {
       log->flush();
     }
     if (recording) {
-      std::string line;
-      for (const RecordedReport& report : archive.reports(around, step)) {
-        line.clear();
-        records::append_report(report, line);
-        recording->write(line);
-      }
+      write_reports(archive.reports(around, step), *recording);
       recording->flush();
     }
   }

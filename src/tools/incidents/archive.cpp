@@ -1,5 +1,7 @@
 #include "incidents/archive.h"
 
+#include <oneapi/tbb/parallel_for.h>
+
 #include <set>
 
 #include "base/replace_file.h"
@@ -27,6 +29,7 @@ constexpr const char* kTables = R"(
   CREATE TABLE blocks (watch INTEGER, region INTEGER, from_us INTEGER, to_us INTEGER, scenes BLOB, reports BLOB);
   CREATE INDEX watches_by_age ON watches (watch);
   CREATE INDEX holes_by_age ON holes (watch);
+  CREATE INDEX holes_by_place ON holes (region, from_us);
   CREATE INDEX blocks_by_age ON blocks (watch);
   CREATE INDEX blocks_by_place ON blocks (region, to_us, from_us);)";
 
@@ -96,7 +99,8 @@ void Archive::drop_until(WallTime time) {
       .run(microseconds_of(time));
 }
 
-void Archive::add(Span watched, std::span<const Block> blocks, std::span<const Hole> holes, Limits limits) {
+void Archive::add(Span watched, std::span<const Block> blocks, std::span<const Hole> holes, Limits limits,
+                  std::span<const Hole> withdrawn) {
   database_.execute("BEGIN IMMEDIATE");
   drop_until(watched.from - limits.age);
   std::uint64_t coming = 0;
@@ -116,6 +120,10 @@ void Archive::add(Span watched, std::span<const Block> blocks, std::span<const H
   for (const auto& [region, span, cause] : holes)
     add_hole.run(watch, raw(region), microseconds_of(span.from), microseconds_of(span.to),
                  schema::bytes_in(cause));
+  Statement withdraw(database_,
+                     "DELETE FROM holes WHERE region = ? AND from_us >= ? AND to_us <= ? AND cause = ?");
+  for (const auto& [region, span, cause] : withdrawn)
+    withdraw.run(raw(region), microseconds_of(span.from), microseconds_of(span.to), schema::bytes_in(cause));
   database_.execute("COMMIT");
 }
 
@@ -173,8 +181,14 @@ void Archive::each_block(std::string_view column, std::span<const RegionId> regi
 }
 
 std::vector<RecordedReport> Archive::reports(std::span<const RegionId> regions, Span span) {
+  std::vector<Bytes> blocks;
+  each_block("reports", regions, span,
+             [&](ByteView block) { blocks.emplace_back(block.begin(), block.end()); });
+  std::vector<std::vector<RecordedReport>> unpacked(blocks.size());
+  tbb::parallel_for(std::size_t{0}, blocks.size(),
+                    [&](std::size_t index) { unpack_reports(blocks[index], unpacked[index]); });
   std::vector<RecordedReport> found;
-  each_block("reports", regions, span, [&](ByteView block) { unpack_reports(block, found); });
+  for (std::vector<RecordedReport>& some : unpacked) std::ranges::move(some, std::back_inserter(found));
   std::ranges::stable_sort(found, {}, &RecordedReport::arrives);
   // Around a failover or a boundary, a report can reach two leaders.
   std::set<std::tuple<std::string, WallTime, std::uint32_t>> seen;

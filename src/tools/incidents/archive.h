@@ -40,7 +40,9 @@ class Archive {
 
   void add_map(const City& city, WallTime from);
   // All that was heard while `watched`, or none of it. The oldest gives way.
-  void add(Span watched, std::span<const Block> blocks, std::span<const Hole> holes, Limits limits);
+  // What is `withdrawn` was given as holes, now or earlier, and has turned out to lack nothing.
+  void add(Span watched, std::span<const Block> blocks, std::span<const Hole> holes, Limits limits,
+           std::span<const Hole> withdrawn = {});
 
   // From the first moment that it has to the last. Nothing if it is empty.
   std::optional<Span> extent();
