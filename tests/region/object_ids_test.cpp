@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "model/incarnation.h"
 #include "tests/region/cast.h"
 
 namespace harborline::region {
@@ -13,10 +14,11 @@ class ObjectIds : public testing::Test, protected Cast {
   ObjectIds() { cars = {{"west", {-200, 0}}}; }
 
   // Each new leader shows a new car, and dies before its first round is committed.
-  void expect_new_ids_from(int leaders) {
+  void expect_new_ids_from(int leaders, std::uint32_t epochs_apart = 1) {
     sites[0].stalled = true;
     std::set<ObjectId> ids;
     for (int leader = 0; leader < leaders; ++leader) {
+      sites[0].epoch += epochs_apart - 1;
       fail_over(0);
       const Vec2 place{-230 + 15 * static_cast<float>(leader), 10};
       things = {{ObjectClass::kCar, place}};
@@ -38,6 +40,10 @@ TEST_F(ObjectIds, NorAfterAVouch) {
   play(2s);
   sites[0].epoch += 1000;
   expect_new_ids_from(4);
+}
+
+TEST_F(ObjectIds, NorByALaterIncarnationThatHasNoneOfTheTracks) {
+  expect_new_ids_from(4, raw(first_epoch_of(1)));
 }
 
 }  // namespace
