@@ -61,3 +61,16 @@ processes were short of processor time. Run 2 had a probe. No report was late wh
 and 140 other threads had just started. This kernel shares processors by session, and in both runs all 120 nodes and the fleet were one
 session, while each node that `up` starts has its own. Before run 3 the test's supervisor was changed to give each node a session, as systemd does. The
 product changed only in its watchdog's grace at a start. That starvation explains run 1 is likely, and not shown.
+
+## The whole pilot, on a quiet machine
+
+`tests/live/upgrade_at_scale.py 4000 150` ran three times on 32 cores that ran nothing else. All the steps took 67 to 68 s, and each run had 5.8 million reports.
+
+| run | fresh | longest gap | flags kept | the fleet's latest send |
+| --- | --- | --- | --- | --- |
+| 1 | 99.9997% | 324 ms | 71 of 71 | 134 ms late |
+| 2 | 99.970% | 462 ms | 71 of 71 | 191 ms |
+| 3 | 99.982% | 425 ms | 69 of 69 | 153 ms |
+
+The gap of 9.6 s did not return. Each gap over 300 ms came while 13 or more nodes were starting on the same cores, and none at the crash. In each run the checker also counted one liar as not caught in time.
+Whether that is so without the upgrade was not measured.
