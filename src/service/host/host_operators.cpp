@@ -40,6 +40,7 @@ std::uint64_t revision_of(const region::Archive& archive) {
     const std::array words{static_cast<std::uint64_t>(parts)...};
     revision = XXH3_64bits_withSeed(words.data(), sizeof(words), revision);
   };
+  for (const VehicleId vehicle : archive.erased()) add(vehicle);
   for (const FlagRecord& flag : archive.flags())
     add(flag.vehicle, flag.serial, flag.time.time_since_epoch().count(), flag.witnessed_by.size());
   for (const FlagEvent& event : archive.events())
@@ -49,6 +50,16 @@ std::uint64_t revision_of(const region::Archive& archive) {
       add(vehicle, outcome.serial, outcome.kind, outcome.hold, outcome.mark);
   }
   return revision;
+}
+
+// A region that was restored may learn of an erasure only from a cluster file that comes later.
+void leave_out(const std::set<VehicleId>& erased, RegionFlags& listed) {
+  const auto is_erased = [&](VehicleId vehicle) { return erased.contains(vehicle); };
+  const auto is_of_erased = [&](const auto& record) { return is_erased(record.vehicle); };
+  std::erase_if(listed.flags, is_of_erased);
+  std::erase_if(listed.events, is_of_erased);
+  for (const VehicleId vehicle : erased) listed.outcomes.erase(vehicle);
+  for (FlagRecord& flag : listed.flags) std::erase_if(flag.witnessed_by, is_erased);
 }
 
 }  // namespace
@@ -154,6 +165,7 @@ void Host::report_flags(const Asker& asker, const AskFlags& question, Instant no
       flags.flags.assign(archive.flags().begin(), archive.flags().end());
       flags.events.assign(archive.events().begin(), archive.events().end());
       flags.outcomes = archive.outcomes();
+      leave_out(archive.erased(), flags);
     }
     flags.in_doubt = !leadership->region().has_majority(now);
     const State& state = registers_.state(region);
@@ -178,6 +190,9 @@ void Host::report_evidence(const Asker& asker, const AskEvidence& question) {
   const auto stored = state.find(region::Archive::flag_key(question.vehicle, question.flag));
   auto evidence =
       committed && stored != state.end() ? schema::read_flag(stored->first, stored->second) : std::nullopt;
+  const std::set<VehicleId>& erased = leadership->region().archive().erased();
+  if (erased.contains(question.vehicle)) evidence.reset();
+  if (evidence) region::leave_out(erased, *evidence);
   feed_.reply(asker,
               evidence ? ReplyBody{std::move(*evidence)} : ReplyBody{Failed{"the region has no such flag"}});
 }

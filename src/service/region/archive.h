@@ -44,6 +44,7 @@ class Archive {
   void forget(VehicleId vehicle) { to_forget_.insert(vehicle); }
   // A flag may come long after its witnesses were heard, and after their erasure.
   void set_erased(std::set<VehicleId> erased) { erased_ = std::move(erased); }
+  const std::set<VehicleId>& erased() const { return erased_; }
 
   // Whether a flag's dossier is at hand, and shows it closed. That may have happened in any region.
   using IsClosed = std::function<bool(const FlagRecord&)>;

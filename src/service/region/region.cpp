@@ -2,6 +2,7 @@
 #include "region/region.h"
 
 #include "base/error.h"
+#include "model/incarnation.h"
 #include "region/format.h"
 #include "region/frame_number.h"
 #include "region/keys.h"
@@ -94,6 +95,7 @@ void Region::restore(const State& committed, Now now) {
   // Each takeover commits its epoch, so the ids that a leader skips to are its own before it shows one.
   const std::uint32_t leaders = std::max(raw(setup_.epoch) - (tracks ? tracks->epoch() : 0), 1U) - 1;
   panel_.each([=](fusion::Engine& engine) { engine.skip_ids_of(leaders); });
+  panel_.each([this](fusion::Engine& engine) { engine.ids().belong_to(incarnation_of(setup_.epoch)); });
   if (saved.empty() || !tracks) {
     // A power cut has taken the knowledge of how slow its vehicles are.
     if (!holdings_.all().empty()) coverage_.inherit_listing(fusion::kSightingStands);
