@@ -23,7 +23,9 @@ constexpr float kRoomForTwoM[]{4.5F, 5.5F};
 constexpr float kPassingGhostS = 0.75F;
 // A sighting goes to an object that the vehicle has been missing only if it suits that much better.
 constexpr float kMissedRankShare = 0.6F;
-constexpr float kWrongRangeShare = 0.11F;  // By which an honest range may be out.
+// By which an honest range to a vehicle may be out, and the range and bearing of anything smaller.
+constexpr float kWrongRangeShare[]{0.11F, 0.18F};
+constexpr float kWrongBearingRad = 0.08F;
 
 float rising(float value, const float (&range)[2]) {
   return kStrongestError * ramp(value, range[0], range[1]);
@@ -115,12 +117,14 @@ Kinship kinship_of(const Look& lone, const Look& missed, Vec2 sensor, bool jumpe
   const bool alike = family_of(claim) == family_of(reference);
   const float nearness = 1 / (1 + apart_m);
   if (norm(claim.position - reference.position) < kCrowdM) return {2 + nearness, 1};
-  // A range that is a little wrong puts a far object a long way off.
+  // A range or bearing that is a little wrong puts a far object a long way off.
   const Vec2 sight = reference.position - sensor;
-  if ((!jumped || norm(sight) > kFarPhantomM[0]) && confusable(claim, reference) &&
-      in_step(claim, reference) && apart_m < kWrongRangeShare * norm(sight) &&
-      std::abs(cross(claim.position - sensor, sight)) < kCrowdM * norm(sight) &&
-      (is_small(reference) || norm(sight) > kFarPhantomM[0]))
+  const float range_m = norm(sight);
+  const bool small = is_small(reference);
+  const float aside_m = std::max(kCrowdM, small ? kWrongBearingRad * range_m : 0);
+  if ((small || range_m > kFarPhantomM[0]) && confusable(claim, reference) && in_step(claim, reference) &&
+      apart_m < kWrongRangeShare[small ? 1 : 0] * range_m &&
+      std::abs(cross(claim.position - sensor, sight)) < aside_m * range_m)
     return {nearness, 0.5F};
   if (!confusable(claim, reference) || apart_m > (alike && !is_small(claim) ? kFarthestMoveM : 2 * kCrowdM))
     return {};
