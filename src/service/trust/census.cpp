@@ -7,6 +7,9 @@ namespace {
 
 constexpr std::uint64_t kCountEveryRounds = 5;
 constexpr std::uint64_t kVoiceRounds = 100;  // A group that has left still counts for this long.
+// A named make that nobody has calibrated may be a camera, until others of it show better. More accuses fewer
+// of its first vehicles, and lets them resize more.
+constexpr float kGuessedSizeVariance = 0.012F;
 
 }  // namespace
 
@@ -125,7 +128,8 @@ Rates Census::rates_for(const Identity& sender, const MakeModel& model, Dossier&
     const auto& [trimmed, floor] = count[rate];
     // Older models have only the mean of both axes.
     const std::size_t modelled = rate == kDepthVariance ? std::size_t{kPlaceVariance} : rate;
-    const auto with_prior = [usual = model.usual[modelled]](const Mean& mean) {
+    const bool may_guess = rate == kSizeVariance && sender.make != kDefaultMake && model.usual[rate] == kRateTraits[rate].prior;
+    const auto with_prior = [usual = may_guess ? kGuessedSizeVariance : model.usual[modelled]](const Mean& mean) {
       return std::lerp(usual, mean.value, mean.says / (mean.says + kPriorGroups));
     };
     rates[rate] = std::max(trimmed.says < 1 && remembered > 0 ? remembered : with_prior(trimmed),
