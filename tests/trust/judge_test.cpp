@@ -345,6 +345,22 @@ TEST(Judge, DoesNotTakeTheGhostsOfAMakeThatHasManyForALostPosition) {
   EXPECT_TRUE(bench.dossier.bearings.lost());
 }
 
+TEST(Judge, AMakesUsualGhostsAddUpToNoFlagThoughHoppingDoes) {
+  const auto seconds_to_catch = [](float long_ghosts, int lasts, int every) {
+    Bench bench;
+    bench.dossier.make_rates[kLongGhosts] = long_ghosts;
+    const auto looks_at = [=](int report) {
+      const int ghost = report / every;
+      return std::vector(report % every < lasts ? 1 : 0,
+                         phantom(direction_of(65 * static_cast<float>(ghost)) * 15));
+    };
+    return bench.seconds_to_catch(looks_at, 60);
+  };
+  EXPECT_LT(seconds_to_catch(0, 11, 60), 60);
+  EXPECT_EQ(seconds_to_catch(0.027F, 11, 60), INFINITY);
+  EXPECT_LT(seconds_to_catch(0.027F, 20, 20), 15);
+}
+
 TEST(Judge, CountsLiesBetweenTrueReportsOfAFlood) {
   Bench bench;
   bench.step_s = 0.025F;
