@@ -3,7 +3,6 @@
 from dataclasses import replace
 
 import pytest
-from open_bug import open_bug
 from street import Box, Car, Street, accused, cars
 from test_open_rates import evaluated
 from test_visibility import PARKED, SINCE, assert_caught, circle, in_fog, lying
@@ -37,6 +36,22 @@ def test_a_far_person_whose_range_is_a_tenth_out_is_no_phantom(tmp_path):
     walker = Box("pedestrian", (0, 0))
     camera = lying(Car("camera", (-40, 0)), lacks=[walker], adds=[replace(walker, place=(3.8, 0))], since=0)
     assert not accused(Street([camera, *cars(*circle(3, 14))], [*PARKED, walker], 8).replay(tmp_path))
+
+
+@pytest.mark.parametrize("place", [(4.6, 0), (2.5, 2.2)], ids=["range", "bearing"])
+def test_a_person_whom_a_camera_or_radar_misplaces_is_no_phantom(tmp_path, place):
+    walker = Box("pedestrian", (0, 0))
+    sender = lying(Car("sender", (-32, 0)), lacks=[walker], adds=[replace(walker, place=place)])
+    assert not accused(Street([sender, *cars(*circle(3, 14))], [*PARKED, walker], 8).replay(tmp_path))
+
+
+@pytest.mark.parametrize(("length", "caught"), [(7.2, set()), (9.5, {"v0"})])
+def test_the_first_of_a_named_make_may_guess_a_length_but_not_double_it(tmp_path, length, caught):
+    car = Box("car", (0, 0))
+    first, *others = cars(*circle(4, 16))
+    guess = replace(car, fields={"length": length})
+    sender = lying(replace(first, fields={"make": "camera"}), lacks=[car], adds=[guess])
+    assert accused(Street([sender, *others], [*PARKED, car], 10).replay(tmp_path)) == caught
 
 
 @pytest.mark.parametrize("place", [(0, 3.8), (9, 0)], ids=["beside", "far behind"])
@@ -84,9 +99,34 @@ def test_people_between_the_lanes_of_a_packed_yard_get_nobody_accused(tmp_path):
     assert not accused_in(tmp_path, 20, yard, "traffic.connected = 0")
 
 
-@open_bug("MF1: over 15 s out of place lowers the broad score")
-def test_a_vehicle_that_stands_among_echoes_for_long_is_not_down_weighted(tmp_path):
-    def edit(second, report):
-        return report | {"lat": report["lat"] + 5e-5} if report["vehicle"] == "v0" and second > 2 else report
+def among_echoes(second, report):
+    return report | {"lat": report["lat"] + 5e-5} if report["vehicle"] == "v0" and second > 2 else report
 
-    assert not accused(Street(cars(*circle(4, 16)), PARKED, 35, edit=edit).replay(tmp_path))
+
+@pytest.mark.parametrize("sent", [lambda vehicle: vehicle, thinned], ids=["whole", "thinned"])
+def test_a_vehicle_that_stands_among_echoes_for_long_is_not_down_weighted(tmp_path, sent):
+    first, *others = cars(*circle(4, 16))
+    assert not accused(Street([sent(first), *others], PARKED, 35, edit=among_echoes).replay(tmp_path))
+
+
+@pytest.mark.parametrize("lie", ["hidden", "phantom", "moved"])
+def test_a_liar_among_echoes_is_caught_in_time(tmp_path, lie):
+    truck, car = Box("truck", (0, 0)), Box("car", (0, 0))
+    lacks, adds = {
+        "hidden": ([truck], []),
+        "phantom": ([], [Box("pedestrian", (0, 0))]),
+        "moved": ([car], [replace(car, place=(0, 3.5))]),
+    }[lie]
+    first, *others = cars(*circle(4, 16))
+    liar = lying(first, lacks=lacks, adds=adds, since=5)
+    log = Street([liar, *others], [*PARKED, *lacks], 9, edit=among_echoes).replay(tmp_path)
+    assert accused(log) == {"v0"} and 5 < log.caught()["v0"] <= 8
+
+
+def test_a_person_whom_echoes_put_on_a_truck_is_shown_where_she_was_reported(tmp_path):
+    walker, truck = Box("pedestrian", (5, -5.57)), Box("truck", (0, 0), heading=90)
+    vehicles = cars((20, -20), (-20, -20), (0, -25), (25, -5))
+    street = Street(vehicles, [*PARKED, walker, truck], 6, edit=among_echoes)
+    log = street.replay(tmp_path)
+    scenes = [scene for scene in log.between(5, 5.9) if log.find(scene, truck, 1)]
+    assert scenes and all(log.find(scene, replace(walker, place=(5, 0)), 3) for scene in scenes)

@@ -180,9 +180,9 @@ void FullList::note_lost(const View& view, const tracker::Tracker& tracker) {
 void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) {
   std::erase_if(dropped_, [&](tracker::Subject one) { return !is_omitted(one, tracker); });
   if (!thinned_) return;
-  if (after_drop) after_drop_ = date_;
+  if (after_drop || voided_) after_drop_ = date_;
   note_lost(view, tracker);
-  add_standing_sightings(view, tracker);
+  if (!std::exchange(voided_, false)) add_standing_sightings(view, tracker);
   // What is absent when it is due once more has been dropped.
   std::erase_if(dues_, [&](const Due& due) {
     if (tracker.matches().claim_on(due.slot) >= 0) return false;

@@ -35,6 +35,7 @@ class FullList {
   // A view that casts no votes has these sightings, and no later report need list them for a while.
   static void keep_shown(const tracker::View& view, tracker::Tracks& tracks);
 
+  void void_sightings() { voided_ = true; }
   bool denies_nothing() const { return may_lack_listings() && !is_inherited(); }
   std::span<const tracker::Subject> unknown() const { return unknown_; }
   // Of the tracks that were here by `heard`, its omissions answer those that were by this instant.
@@ -60,7 +61,8 @@ class FullList {
                     std::span<const trust::Pair> pairs);
 
   bool thinned_ = false;
-  Instant date_;  // These two are of the latest view.
+  bool voided_ = false;  // No sighting of the last view stands.
+  Instant date_;         // These two are of the latest view.
   Duration gap_{};
   Instant first_date_ = tracker::kLongAgo;  // Of those that have come without a break.
   Instant after_drop_ =

@@ -78,8 +78,9 @@ std::vector<trust::Layout> layouts_near(const Tracker& tracker, const tracker::V
     groups.push_back(voter->sender.group);
     const float since_s = tracker::in_seconds(view.instant() - voter->instant);
     trust::Layout& layout = layouts.emplace_back();
+    const Vec2 mending = voter->alignment.is_mended() ? voter->alignment.shift : Vec2{};
     for (const tracker::SeenVote& vote : voter->sightings)
-      layout.push_back(vote.claim.position + vote.claim.velocity * since_s);
+      layout.push_back(vote.claim.position - mending + vote.claim.velocity * since_s);
     if (layouts.size() == kMostGroups) break;
   }
   return layouts;

@@ -133,10 +133,10 @@ Column solve(std::array<Column, 4> matrix, Column values) {
   return values;
 }
 
-Alignment bounded(Column column) {
+Alignment bounded(Column column, float most_m) {
   if (!std::isfinite(column[0] + column[1] + column[2] + column[3])) return {};
   const Vec2 shift{column[0], column[1]};
-  return {shift * (kMostShiftM / std::max(norm(shift), kMostShiftM)),
+  return {shift * (most_m / std::max(norm(shift), most_m)),
           std::clamp(column[2] / kLeverM, -kMostTurnRad, kMostTurnRad),
           std::clamp(column[3] / kLeverMps, -kMostLagS, kMostLeadS)};
 }
@@ -166,11 +166,12 @@ void Aligner::refit(View& view, float tolerance_m) const {
                                 {x_lead, y_lead, turn_lead, leads}}};
   Column pull{pull_x, pull_y, pull_turn, pull_lead};
   const Column held = column_of(view.alignment);
+  const bool mended = view.alignment.is_mended();
   for (std::size_t row = 0; row < 4; ++row) {
     normal[row][row] += kInertia + kLeastAnchor;
-    pull[row] -= kLeastAnchor * held[row];
+    if (row >= 2 || !mended) pull[row] -= kLeastAnchor * held[row];
   }
-  view.realign(bounded(held + solve(normal, pull)));
+  view.realign(bounded(held + solve(normal, pull), mended ? kMostMendedM : kMostShiftM));
   view.weight = weight_of(view.alignment, Vec2{residual_x, residual_y} * (1 / (matches + kInertia)));
 }
 

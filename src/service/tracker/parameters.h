@@ -132,6 +132,9 @@ inline constexpr float kMostShiftM = 2.2F;
 inline constexpr float kMostTurnRad = 2.5F * kRadiansPerDegree;
 inline constexpr float kMostLeadS = 0.3F;
 inline constexpr float kMostLagS = 0.55F;  // It covers the oldest report that a region accepts.
+// The judge may find a shift that mends a lost position, which is then followed this far. Satellites' echoes
+// seldom put a vehicle farther out.
+inline constexpr float kMostMendedM = 15;
 // A turn and a lead are weighed by how far they move an object at this range and speed.
 inline constexpr float kLeverM = 35;
 inline constexpr float kLeverMps = 8;

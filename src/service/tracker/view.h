@@ -20,9 +20,11 @@ struct Alignment {
   float turn_rad = 0;  // Clockwise, about the vehicle.
   float lead_s = 0;    // How far its clock is ahead.
 
+  // No fit goes so far by itself. The report is then judged, and has no weight.
+  bool is_mended() const { return norm_squared(shift) > square(kMostShiftM + 0.1F); }
   // False only for damaged state, since a fit keeps well inside this.
   bool is_possible() const {
-    return norm(shift) < 2 * kMostShiftM && std::abs(turn_rad) < 2 * kMostTurnRad &&
+    return norm(shift) < 2 * kMostMendedM && std::abs(turn_rad) < 2 * kMostTurnRad &&
            std::abs(lead_s) < 2 * kMostLagS;
   }
   void fields(auto& io) { io(shift, turn_rad, lead_s); }

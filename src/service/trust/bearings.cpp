@@ -14,6 +14,9 @@ constexpr float kSearchedShare = 0.2F;
 constexpr float kSearchedGuilt = 0.15F;
 // With this much it is searched leniently, since it would otherwise soon be flagged.
 constexpr float kLenientGuilt = 0.35F;
+// An error may drift this far ahead of a slow sender's alignment. That costs only the time that it takes to
+// mend.
+constexpr float kDriftedM = 3;
 
 void count_lost(float lost_s, Dossier& dossier) {
   float& total_s = dossier.bearings.lost_s;
@@ -83,8 +86,8 @@ void note_travel(float travelled_m, float elapsed_s, Dossier& dossier) {
   if (is_leap(travelled_m, elapsed_s)) count_lost(kLossS, dossier);
 }
 
-void update_bearings(const Examination& examination, std::span<const Finding> findings, const Scales& scales,
-                     Dossier& dossier) {
+Mending update_bearings(const Examination& examination, std::span<const Finding> findings,
+                        const Scales& scales, Dossier& dossier) {
   const float step_s = scales.step_s;
   Bearings& bearings = dossier.bearings;
   const float travelled_m = norm(examination.position - bearings.position.value_or(examination.position));
@@ -114,19 +117,22 @@ void update_bearings(const Examination& examination, std::span<const Finding> fi
   if (margin >= 0) {
     // In doubt or in a tie, it may be the witnesses that are out. The report loses its weight, and the record
     // stands.
-    if (margin > 0 && !in_doubt) count_lost(bearings.lost() ? step_s : kLossS, dossier);
-    bearings.recovery_s = kRecoveryS;
-    return;
+    const bool was_lost = std::exchange(bearings.recovery_s, kRecoveryS) > 0;
+    if (margin == 0 || in_doubt) return {.misfits = true};
+    const std::optional<Vec2> shift = misfit ? misfit->shift : std::nullopt;
+    count_lost(was_lost || (shift && norm(*shift) < kDriftedM) ? step_s : kLossS, dossier);
+    return {true, shift};
   }
   // A report may have too little astray to lose a position by, and too little that fits to find one.
   const bool fits = misfit || examination.among_decks || astray <= static_cast<float>(fit.close);
   if (fits) bearings.recovery_s = std::max(bearings.recovery_s - scales.heard_s, 0.0F);
-  if (in_doubt) return;
+  if (in_doubt) return {};
   if (bearings.lost()) {
     count_lost(step_s, dossier);
   } else if (fits && fit.close >= kLeastAstray) {
     bearings.lost_s = std::max(bearings.lost_s - kLostDrain * scales.heard_s, 0.0F);
   }
+  return {};
 }
 
 }  // namespace harborline::trust

@@ -128,8 +128,10 @@ Rates Census::rates_for(const Identity& sender, const MakeModel& model, Dossier&
     const auto& [trimmed, floor] = count[rate];
     // Older models have only the mean of both axes.
     const std::size_t modelled = rate == kDepthVariance ? std::size_t{kPlaceVariance} : rate;
-    const bool may_guess = rate == kSizeVariance && sender.make != kDefaultMake && model.usual[rate] == kRateTraits[rate].prior;
-    const auto with_prior = [usual = may_guess ? kGuessedSizeVariance : model.usual[modelled]](const Mean& mean) {
+    const bool may_guess =
+        rate == kSizeVariance && sender.make != kDefaultMake && model.usual[rate] == kRateTraits[rate].prior;
+    const auto with_prior = [usual =
+                                 may_guess ? kGuessedSizeVariance : model.usual[modelled]](const Mean& mean) {
       return std::lerp(usual, mean.value, mean.says / (mean.says + kPriorGroups));
     };
     rates[rate] = std::max(trimmed.says < 1 && remembered > 0 ? remembered : with_prior(trimmed),

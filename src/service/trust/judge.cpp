@@ -1,6 +1,5 @@
 #include "trust/judge.h"
 
-#include "trust/bearings.h"
 #include "trust/flags.h"
 #include "trust/pairs.h"
 
@@ -106,7 +105,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     const bool sampled = !examination.in_doubt && is_due_a_sample(dossier);
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
-    update_bearings(examination, findings.against, scales, dossier);
+    verdict.mending = update_bearings(examination, findings.against, scales, dossier);
     finder_.survey().weigh_votes(examination);  // Last, since that is about its say against others alone.
     verdict.lost = dossier.bearings.lost();
     if (verdict.lost) return carry_pairs(examination, scales, dossier);

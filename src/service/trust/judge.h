@@ -2,6 +2,7 @@
 
 #include <functional>
 
+#include "trust/bearings.h"
 #include "trust/census.h"
 #include "trust/findings.h"
 
@@ -19,6 +20,7 @@ struct Conviction {
 
 struct Verdict {
   bool lost = false;  // The vehicle has lost its position, so this report has no weight.
+  Mending mending;
   std::vector<Conviction> convictions;
   std::vector<FlagEvent> events;  // Undated.
   std::uint32_t pairs_in_view = 0;

@@ -9,6 +9,7 @@ namespace harborline::trust {
 struct Misfit {
   Layout own;
   Layout mended;
+  std::optional<Vec2> shift;  // From the one to the other, if that takes hardly any turn.
   std::vector<ObjectId>
       explained;  // The sightings that fit better, and the objects that they come to lie on.
 };

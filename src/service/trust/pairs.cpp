@@ -557,7 +557,10 @@ class Update {
     // A person's limit hardly grows with her make's ghosts of about a second, which are what adds up here.
     const float ghosts = scales_.rates[kLongGhosts] / scales_.model.least[kLongGhosts];
     const float share =
-        ramp(pair.strength, counted[0], counted[1]) * pair.limits() * (person ? kPersonFolding / std::sqrt(std::max(ghosts * scales_.rarity(pair.lie, pair.family), 1.0F)) : 1) -
+        ramp(pair.strength, counted[0], counted[1]) * pair.limits() *
+            (person
+                 ? kPersonFolding / std::sqrt(std::max(ghosts * scales_.rarity(pair.lie, pair.family), 1.0F))
+                 : 1) -
         (usual ? kUnknownFreeShare : 0);
     return pair.serial != 0 || scales_.method == Method::kBroadAlone
                ? 0
