@@ -1,6 +1,7 @@
 #include "fusion/engine.h"
 
 #include "base/codec.h"
+#include "fusion/mending.h"
 #include "fusion/view_codec.h"
 #include "fusion/witnesses.h"
 #include "tracker/saved_tracks.h"
@@ -136,12 +137,12 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   examination.clutter = &held.clutter;
   held.clips.lapse_unnamed_refutations(dossier.pairs);
   trust::Verdict verdict = judge_.judge(examination, dossier);
-  dossier.bearings.alignment =
-      verdict.lost ? trust::Alignment{}
-                   : trust::Alignment{view.alignment.shift, view.alignment.turn_rad, view.alignment.lead_s};
+  dossier.bearings.alignment = next_alignment(view, examination, verdict.mending, dossier.unsampled_s == 0);
+  if (verdict.mending.shift) source.void_sightings();
   held.load = load_of(verdict, dossier);
 
-  const bool weightless = verdict.lost || arrival.weightless || source.is_excused_too_often();
+  const bool weightless =
+      verdict.lost || view.alignment.is_mended() || arrival.weightless || source.is_excused_too_often();
   Judgement judgement{weightless && !committed.down_weighted() ? std::nullopt : std::optional(committed),
                       held.clips.record({tracker_, examination, verdict, dossier, held.denials, now}),
                       std::move(verdict.events)};
@@ -195,7 +196,7 @@ float Engine::last_reach_m() const {
   float farthest = last_view_.misses.empty() ? 0 : square(trust::kLookRangeM);
   for (const tracker::Claim& claim : last_view_.claims)
     farthest = std::max(farthest, norm_squared(claim.position - last_view_.standpoint));
-  return std::sqrt(farthest) + tracker::kMostShiftM;
+  return std::sqrt(farthest) + std::max(tracker::kMostShiftM, norm(last_view_.alignment.shift));
 }
 
 bool Engine::last_lists_off_map() const {

@@ -137,8 +137,8 @@ struct ViewWriter::Rows {
 HARBORLINE_VECTORISED ViewWriter::Rows& ViewWriter::place_rows() {
   thread_local Rows rows;
   // Areas overlap by more than a small correction.
-  const float reach_m =
-      (kSmallCorrectionM - norm(view_.alignment.shift)) / (std::abs(view_.alignment.turn_rad) + 1e-9F);
+  const float reach_m = std::max(kSmallCorrectionM - norm(view_.alignment.shift), 0.0F) /
+                        (std::abs(view_.alignment.turn_rad) + 1e-9F);
   const tracker::View::Unaligner as_reported = view_.unaligner();
   Vec2* place = rows.places.data();
   Floats least = Floats{} + Bounds::kFar;  // Of the places, and of their opposites.

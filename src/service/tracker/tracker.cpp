@@ -244,11 +244,13 @@ bool Tracker::show(View& view, Instant now) {
   return has_unvoted;
 }
 
-bool Tracker::stands_for(Slot slot, Vec2 place, Instant time, float within_m) const {
+// A long vehicle's box shows what may be a part of it, but not a person.
+bool Tracker::stands_for(Slot slot, ObjectClass kind, Vec2 place, Instant time, float within_m) const {
   const Vec2 offset = place - tracks_.position(slot, time);
   const Track& track = tracks_[slot];
   return norm_squared(offset) < square(within_m) ||
-         (track.is_long() && track.tally.reporters > 1 && box_holds(track.size, track.axis(), offset, 1));
+         (track.is_long() && (kind == ObjectClass::kUnknown || !is_small(family_of(kind))) &&
+          track.tally.reporters > 1 && box_holds(track.size, track.axis(), offset, 1));
 }
 
 // Alignment and a gate together may put an object far from where it was reported, and other vehicles may
@@ -276,27 +278,31 @@ void Tracker::keep_shown(const View& view, Instant now) {
       continue;
     }
     const Track& track = tracks_[claim.slot];
-    if (track.tally.ballot.seen >= 3 && stands_for(claim.slot, place, view.measured, kSafelyShownM)) continue;
-    if (stands_for(claim.slot, place, view.measured, kShownWithinM)) {
+    if (track.tally.ballot.seen >= 3 &&
+        stands_for(claim.slot, claim.kind, place, view.measured, kSafelyShownM))
+      continue;
+    if (stands_for(claim.slot, claim.kind, place, view.measured, kShownWithinM)) {
       watched_.emplace_back(claim, place, view, track.generation);
-    } else {
-      show_as_reported(claim, place, view.measured, voter_, now);
+    } else if (const Slot other = show_as_reported(claim, place, view.measured, voter_, now);
+               other != kNoSlot) {
+      watched_.emplace_back(claim, place, view, tracks_[other].generation).claim.slot = other;
     }
   }
 }
 
-void Tracker::show_as_reported(Claim claim, Vec2 place, Instant measured, Voter* sender, Instant now) {
+Slot Tracker::show_as_reported(Claim claim, Vec2 place, Instant measured, Voter* sender, Instant now) {
   claim.position = place;
   tracks_.near(Bounds::around(claim.position, kShownWithinM), measured, near_);
   const auto found = std::ranges::find_if(near_, [&](Slot slot) {
     return (shows(tracks_[slot], now) || tracks_[slot].belief.working.evidence() == 0) &&
-           stands_for(slot, claim.position, measured, kShownWithinM);
+           stands_for(slot, claim.kind, claim.position, measured, kShownWithinM);
   });
   claim.object = {};
   const Slot slot = found != near_.end() ? *found : spawn(claim, claim.heading, measured, sender, now);
-  if (slot == kNoSlot) return;
+  if (slot == kNoSlot) return slot;
   tracks_[slot].rounds_to_show = kRoundsToShow;
   if (tracks_[slot].tally.reporters == 0) tracks_[slot].seen = std::max(tracks_[slot].seen, measured);
+  return slot;
 }
 
 void Tracker::end_round(Instant now) {
@@ -312,7 +318,7 @@ void Tracker::end_round(Instant now) {
   std::erase_if(watched_, [&](Watched& sighting) {
     const Slot slot = sighting.claim.slot;
     if (tracks_.holds(slot, sighting.generation) &&
-        stands_for(slot, sighting.place, sighting.measured, kStaysWithinM))
+        stands_for(slot, sighting.claim.kind, sighting.place, sighting.measured, kStaysWithinM))
       return --sighting.rounds == 0;
     show_as_reported(sighting.claim, sighting.place, sighting.measured, voters_.find(sighting.vehicle), now);
     return true;

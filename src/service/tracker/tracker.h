@@ -79,9 +79,9 @@ class Tracker {
   void note_rivals(const View& view);
   void locate_misses(View& view);
   void take_spot(View& view, const std::optional<Stamp>& stamp, Instant now);
-  bool stands_for(Slot slot, Vec2 place, Instant time, float within_m) const;
+  bool stands_for(Slot slot, ObjectClass kind, Vec2 place, Instant time, float within_m) const;
   void keep_shown(const View& view, Instant now);
-  void show_as_reported(Claim claim, Vec2 place, Instant measured, Voter* sender, Instant now);
+  Slot show_as_reported(Claim claim, Vec2 place, Instant measured, Voter* sender, Instant now);
 
   RegionId region_;
   std::size_t regions_;

@@ -400,6 +400,7 @@ class Search {
       if (gain >= kLeastGain)
         misfit.explained.insert(misfit.explained.end(), {sighting.look->object, object->object});
     });
+    if (std::abs(move.turn.x) < kTurnsDeg[1] * kRadiansPerDegree) misfit.shift = move.shift;
     return misfit;
   }
 
