@@ -5,7 +5,7 @@ import sys
 from pathlib import Path
 
 # What each layer may include, besides itself.
-BELOW = {
+BELOW: dict[str, list[str]] = {
     "common": [],
     "vehicle": ["common"],
     "service": ["common"],
@@ -25,7 +25,7 @@ def faults(src: Path) -> list[str]:
             if used == folder or used not in layer_of:
                 continue
             needs[folder].add(used)
-            if layer_of[used] not in [layer, *BELOW[layer]]:
+            if layer_of[used] != layer and layer_of[used] not in BELOW[layer]:
                 found.append(f"{file} includes {layer_of[used]}/{used}, which is not below {layer}")
     # The readers of old formats share a folder, but each is built into the module that opens its file.
     del needs["released"]
