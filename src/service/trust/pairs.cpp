@@ -361,7 +361,8 @@ class Update {
     if (begins) pair.sudden = finding.sudden;
     pair.flooded = (pair.flooded && !begins) || is_flood();
     if (begins && pair.lie == Lie::kMoved && finding.strength() >= 1) span_s += missed_for_s(finding);
-    span_s *= finding.pace;
+    // A pair that is adrift may be given a sighting from before its pause.
+    span_s = std::max(span_s, 0.0F) * finding.pace;
     if (pair.lie == Lie::kHidden && !begins && finding.pace > 0 && !resumes)
       pair.cues[kUncountedS] = std::min(pair.cues[kUncountedS] + pair.quiet_s, kMostUncountedS);
     if (finding.stands || must_wait(pair, finding)) {
