@@ -32,6 +32,7 @@
 /* verify: -DFIRST=15 -DRESTARTS=2 */
 /* verify: -DFIRST=15 -DRESTARTS=2 -DFAILURES=1 -DCANDIDATES=3 */
 /* verify: -DFIRST=7 -DRESTARTS=2 -DEPOCHS=2 */
+/* verify: -DFIRST=7 -DRESTARTS=3 -DEPOCHS=2 */
 /* verify: -DFIRST=7 -DRESTARTS=2 -DBACKUPS=1 */
 /* verify: -DFIRST=7 -DRESTARTS=2 -DDELAYED=1 */
 /* verify: -DFIRST=7 -DRESTARTS=3 -DEPOCHS=2 -DWORKING=1 -DGOOD_DISKS=1 */
@@ -202,8 +203,9 @@ inline copy_all(target, source) {
 #define REMOVE(set, node) set = set & ~BIT(node)
 #define WHEN(condition, action) if :: condition -> action :: else fi
 
+/* A bad disk stays bad until what its node has caught up on is written to it. */
 inline sync(node) {
-  copy_all(disk[node], memory[node]); REMOVE(unsynced, node)
+  copy_all(disk[node], memory[node]); REMOVE(unsynced, node); bad_disks = bad_disks & ~(recovered & BIT(node))
 }
 
 inline forget_votes(node) {
@@ -354,7 +356,7 @@ inline erase(node) {
 }
 
 inline recover(node) {
-  ADD(recovered, node); REMOVE(bad_disks, node); memory[node].blank = 0;
+  ADD(recovered, node); memory[node].blank = 0;
   for (i : 0 .. NODES - 1) { REMOVE(covered[i], node); REMOVE(admitted[i], node) }
 }
 
