@@ -19,6 +19,8 @@ add_test(NAME Faults.PromisesHoldWithClerksAndBids
          COMMAND fault-simulator --costly --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,10,150>)
 add_test(NAME Faults.PromisesHoldWithDriftOverloadNewMapsAndVouches
          COMMAND fault-simulator --strain --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,20,300>)
+add_test(NAME Faults.CodedRoundsReadBackOnEveryDisk
+         COMMAND fault-simulator --coded --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,4,40>)
 add_test(NAME Faults.ServiceReturnsOverANarrowBackhaul
          COMMAND fault-simulator --narrow --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,8,100>)
 add_test(NAME Faults.StateAndMemoryStayFlatAsVehiclesComeAndGo COMMAND fault-simulator --soak 16)

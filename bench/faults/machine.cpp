@@ -1,6 +1,8 @@
 #include "bench/faults/machine.h"
 
 #include "bench/faults/town.h"
+#include "deltas/deltas.h"
+#include "deltas/rounds.h"
 #include "replica/stubs.h"
 #include "wire/datagram.h"
 
@@ -9,6 +11,19 @@ namespace {
 
 constexpr host::SessionId kSession{1};
 constexpr Duration kCostlyReport = 65ms;
+
+// A node's store keeps a coded round that fits its state in place of the round's changes.
+void check_coded_round(const replica::DiskWrite& write, const State& before) {
+  Changes kept;
+  std::ranges::copy_if(*write.changes, std::back_inserter(kept),
+                       [](const Change& change) { return !deltas::is_of_round(change.key); });
+  deltas::Rounds().decode(write.coded, before, kept);
+  State read = before;
+  State written = before;
+  apply_changes(kept, read);
+  apply_changes(*write.changes, written);
+  require(read == written, "coding: a round of r{} decodes to another state", raw(write.region));
+}
 
 }  // namespace
 
@@ -33,6 +48,9 @@ class Machine::Lane final : public host::Driver {
   void read(const replica::DiskRead& read) override { machine_.read(*this, read); }
   std::uint64_t random() override { return ties_.world.random(); }
   std::size_t crowd_limit() const override { return ties_.world.crowd_limit; }
+  std::size_t least_coded_round() const override {
+    return ties_.world.coded ? 1 : Driver::least_coded_round();
+  }
   float idle_cores() override { return region::Panel::kMostEngines; }
   Duration processor_time() const override {
     return ties_.world.costly && host
@@ -301,6 +319,10 @@ void Machine::store(Lane& lane, std::size_t writes) {
     stored.region = write.region;
     stored.header = std::move(write.header);
     if (!write.changes) continue;
+    if (deltas::fits(write.coded, stored.state)) {
+      ties_.world.tally.count(Event::kCodedWrite);
+      check_coded_round(write, stored.state);
+    }
     apply_changes(*write.changes, stored.state);
     ties_.ledger.synced(number_, write.region, stored.state);
   }

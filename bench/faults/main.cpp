@@ -27,6 +27,7 @@ struct Options {
   bool costly = false;
   bool strain = false;
   bool narrow = false;
+  bool coded = false;
   bool trace = false;
 };
 
@@ -41,6 +42,7 @@ bool run_seed(std::uint64_t seed, const Options& options, const Town& town, Tall
   world.costly = options.costly;
   world.strained = options.strain;
   world.narrow = options.narrow;
+  world.coded = options.coded;
   try {
     const auto story = options.zones > 0 ? lose_a_zone : play;
     options.soak_minutes > 0 ? soak(world, town, options.soak_minutes * 1min) : story(world, town);
@@ -143,6 +145,7 @@ int run(int argc, char** argv) {
   app.add_flag("--strain", options.strain, "Add drifting clocks, overload, new maps and vouches");
   app.add_flag("--narrow", options.narrow,
                "Leave the backhaul little spare bandwidth, and set off a rush on it");
+  app.add_flag("--coded", options.coded, "Code even small rounds, and check what each disk would read back");
   app.add_flag("--trace", options.trace, "Print each fault, takeover, handoff and flag, and the nodes' logs");
   CLI11_PARSE(app, argc, argv);
 

@@ -60,6 +60,37 @@ void await(World& world, Duration deadline, const std::function<std::optional<st
 
 }  // namespace
 
+void narrow_backhaul(Testbed& testbed) {
+  World& world = testbed.world;
+  Backhaul& backhaul = testbed.network.backhaul();
+  await(world, kRecoverWithin, [&] { return lapse(testbed); });
+  backhaul.take_usage();
+  Bandwidth usual{0, 0};
+  for (int second = 0; second < kSecondsMeasured; ++second) {
+    world.run_for(1s);
+    const Bandwidth used = backhaul.take_usage();
+    usual = {std::max(usual.shared, used.shared), std::max(usual.each_machine, used.each_machine)};
+  }
+  const double headroom = world.chance(0.5) ? kLeastHeadroom : world.between(kLeastHeadroom, kMostHeadroom);
+  const int limited = world.below(3);  // The shared wire, each machine's, or both.
+  Bandwidth& bandwidth = backhaul.bandwidth;
+  const double spare = kSpareForAReplica * static_cast<double>(testbed.ledger.region_count());
+  if (limited != 1)
+    bandwidth.shared = std::max(headroom * usual.shared, usual.shared + replica::kMembers * spare);
+  if (limited != 0)
+    bandwidth.each_machine = std::max(headroom * usual.each_machine, usual.each_machine + spare);
+  bandwidth.buffer = world.scattered(10ms, 300ms);
+  world.trace("the backhaul has {:.0f} bytes a second, {:.0f} for each machine, and buffers of {} ms",
+              bandwidth.shared, bandwidth.each_machine, bandwidth.buffer / 1ms);
+}
+
+void demand_fresh_scenes(Testbed& testbed, Duration calm) {
+  testbed.world.run_for(std::max(calm + kRecoverWithin - testbed.world.now(), Duration{}));
+  for (Vehicle& vehicle : testbed.vehicles) vehicle.take_outcomes();
+  testbed.world.run_for(4s);
+  testbed.demand_fresh(99);
+}
+
 Duration demand_recovery(Testbed& testbed, const Nemesis& nemesis, Duration within) {
   World& world = testbed.world;
   while (world.now() < nemesis.calm_at()) world.run_for(nemesis.calm_at() - world.now());
@@ -225,29 +256,6 @@ void vouching(Testbed& testbed, Nemesis& nemesis) {
   nemesis.rage(world.now() + world.between(1s, 3s));
 }
 
-void narrow_backhaul(Testbed& testbed) {
-  World& world = testbed.world;
-  Backhaul& backhaul = testbed.network.backhaul();
-  await(world, kRecoverWithin, [&] { return lapse(testbed); });
-  backhaul.take_usage();
-  Bandwidth usual{0, 0};
-  for (int second = 0; second < kSecondsMeasured; ++second) {
-    world.run_for(1s);
-    const Bandwidth used = backhaul.take_usage();
-    usual = {std::max(usual.shared, used.shared), std::max(usual.each_machine, used.each_machine)};
-  }
-  const double headroom = world.chance(0.5) ? kLeastHeadroom : world.between(kLeastHeadroom, kMostHeadroom);
-  const int limited = world.below(3);  // The shared wire, each machine's, or both.
-  Bandwidth& bandwidth = backhaul.bandwidth;
-  const double spare = kSpareForAReplica * static_cast<double>(testbed.ledger.region_count());
-  if (limited != 1) bandwidth.shared = std::max(headroom * usual.shared, usual.shared + kMachines * spare);
-  if (limited != 0)
-    bandwidth.each_machine = std::max(headroom * usual.each_machine, usual.each_machine + spare);
-  bandwidth.buffer = world.scattered(10ms, 300ms);
-  world.trace("the backhaul has {:.0f} bytes a second, {:.0f} for each machine, and buffers of {} ms",
-              bandwidth.shared, bandwidth.each_machine, bandwidth.buffer / 1ms);
-}
-
 // Something makes every machine want more of a narrow backhaul at once, which must not outlast its cause.
 void rush(Testbed& testbed, Nemesis& nemesis) {
   World& world = testbed.world;
@@ -269,13 +277,6 @@ void rush(Testbed& testbed, Nemesis& nemesis) {
     default:
       return nemesis.cut_backhaul(span);
   }
-}
-
-void demand_fresh_scenes(Testbed& testbed, Duration from) {
-  testbed.world.run_for(std::max(from - testbed.world.now(), Duration{}));
-  for (Vehicle& vehicle : testbed.vehicles) vehicle.take_outcomes();
-  testbed.world.run_for(4s);
-  testbed.demand_fresh(99);
 }
 
 enum class Story : std::uint8_t {
@@ -359,7 +360,7 @@ void play(World& world, const Town& town) {
   }
   const Duration recovery =
       demand_recovery(testbed, nemesis, story == Story::kLoss ? kReplaceWithin : kRecoverWithin);
-  if (story == Story::kRush) demand_fresh_scenes(testbed, nemesis.calm_at() + kRecoverWithin);
+  if (story == Story::kRush) demand_fresh_scenes(testbed, nemesis.calm_at());
   const Duration misdating = testbed.referee.take_worst_misdating();
   const auto& faults = world.tally.faults;
   require(misdating <= kDatedWithin ||

@@ -15,6 +15,12 @@ void play(World& world, const Town& town);
 // that neither grows in the second half.
 void soak(World& world, const Town& town, Duration span);
 
+// Measures a calm cluster's traffic, and leaves the backhaul little more bandwidth than that.
+void narrow_backhaul(Testbed& testbed);
+
+// From 5 s after the last fault has ended, at `calm`, 99% of scenes must be fresh.
+void demand_fresh_scenes(Testbed& testbed, Duration calm);
+
 // Waits for the last fault to end, and then for service and for the liar's catch. Returns how long service
 // took.
 Duration demand_recovery(Testbed& testbed, const Nemesis& nemesis, Duration within);

@@ -52,6 +52,7 @@ inline constexpr std::array<std::string_view, raw(Fault::kVouch) + 1> kFaultName
 
 enum class Event : std::uint8_t {
   kCommit,
+  kCodedWrite,
   kTakeover,
   kNewMembers,
   kHandoff,
@@ -68,6 +69,7 @@ enum class Event : std::uint8_t {
 };
 inline constexpr std::array<std::string_view, raw(Event::kTracerOwed) + 1> kEventNames{
     "commits",
+    "coded rounds stored",
     "takeovers",
     "changes of members",
     "handoffs",

@@ -94,6 +94,7 @@ class World {
   bool costly = false;                 // Machines believe that one vehicle takes much of a core.
   bool strained = false;               // Clocks drift, and there are more kinds of fault.
   bool narrow = false;                 // The backhaul has little more than the usual bandwidth.
+  bool coded = false;                  // Leaders code each round, as they do for more vehicles than these.
 
  private:
   static constexpr int kLivelock = 100'000;

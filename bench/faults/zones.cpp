@@ -123,6 +123,7 @@ void lose_a_zone(World& world, const Town& town) {
   const auto is_served = [](const Vehicle& vehicle) { return vehicle.last_served() > Duration{}; };
   for (; !zone.is_restored() || !std::ranges::all_of(testbed.vehicles, is_served); world.run_for(kGlance))
     require(world.now() < kStartWithin, "zones: the cluster did not start");
+  if (world.narrow) narrow_backhaul(testbed);
   world.run_for(world.between(100ms, 3s));
 
   const bool is_long = world.chance(0.15);
@@ -151,9 +152,10 @@ void lose_a_zone(World& world, const Town& town) {
     world.run_for(began + span - world.now());
   }
   world.tally.slowest_recovery = demand_recovery(testbed, nemesis, kRestoredWithin);
-  const Duration deadline = std::max(began + span, nemesis.calm_at()) + kRestoredWithin;
+  const Duration calm = std::max(began + span, nemesis.calm_at());
+  if (world.narrow) demand_fresh_scenes(testbed, calm);
   for (; !zone.is_restored(); world.run_for(kGlance))
-    require(world.now() < deadline, "zones: the spread is not restored");
+    require(world.now() < calm + kRestoredWithin, "zones: the spread is not restored");
   world.tally.simulated = world.now();
   world.tally.fingerprint = testbed.network.fingerprint();
 }

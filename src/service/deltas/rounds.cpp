@@ -11,8 +11,6 @@
 namespace harborline::deltas {
 namespace {
 
-// About four vehicles'. A smaller round is not worth a codebook, which every copy of the state must carry.
-constexpr std::size_t kLeastRoundBytes = 3 << 10;
 // The codebook is renewed after 2, 4 and 8 rounds and so on, and at last after each so many. Fewer follow the
 // traffic more closely, and each costs about as much as a round.
 constexpr std::uint64_t kRoundsPerCodebook = 1024;
@@ -51,8 +49,8 @@ bool fits(ByteView round, const State& state) {
          decode<std::uint64_t>(round.last(sizeof(std::uint64_t))) == hash_of_base(state);
 }
 
-Bytes Rounds::encode(const State& state, Changes& changes) try {
-  if (round_bytes_in(changes) < kLeastRoundBytes) return {};
+Bytes Rounds::encode(const State& state, Changes& changes, std::size_t least_bytes) try {
+  if (round_bytes_in(changes) < least_bytes) return {};
   follow_codebook(state);
   if (rounds_++ == 0 && !saved_.empty()) rounds_ += kRoundsInherited;
   const bool learns = rounds_ <= kRoundsInherited || rounds_ % kRoundsPerLesson == 0;

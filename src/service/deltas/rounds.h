@@ -8,6 +8,8 @@
 namespace harborline::deltas {
 
 inline constexpr Key kCodebookKey{Table::kWorking, 0, 1};
+// About four vehicles'. A smaller round is not worth a codebook, which every copy of the state must carry.
+inline constexpr std::size_t kLeastRoundBytes = 3 << 10;
 
 // Whether the round was coded against this very state.
 bool fits(ByteView round, const State& state);
@@ -16,7 +18,7 @@ bool fits(ByteView round, const State& state);
 class Rounds {
  public:
   // Now and then it adds a new codebook to the changes. Empty if each store would do as well by itself.
-  Bytes encode(const State& state, Changes& changes);
+  Bytes encode(const State& state, Changes& changes, std::size_t least_bytes = kLeastRoundBytes);
   // Adds to `changes`. Throws Corruption.
   void decode(ByteView round, const State& state, Changes& changes);
 

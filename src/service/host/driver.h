@@ -6,6 +6,7 @@
 
 #include "base/endpoint.h"
 #include "base/time.h"
+#include "deltas/rounds.h"
 #include "replica/disk.h"
 
 namespace harborline::host {
@@ -55,6 +56,8 @@ class Driver {
   virtual bool is_ready_to_lead() const { return true; }
   // How many vehicles in one region are too many for this machine to exchange datagrams with.
   virtual std::size_t crowd_limit() const { return SIZE_MAX; }
+  // In bytes. A leader leaves a smaller round to each member's store.
+  virtual std::size_t least_coded_round() const { return deltas::kLeastRoundBytes; }
 
   // How many of the cores that the node may use have been idle since the last call.
   virtual float idle_cores() { return 0; }

@@ -160,7 +160,7 @@ Instant Leadership::work(Now now) {
   commit_pending_ = true;
   services_.context.driver.flush_datagrams();
   Changes changes = region_.prepare_commit(now);
-  Bytes coded = rounds_.encode(registers.state(id_), changes);
+  Bytes coded = rounds_.encode(registers.state(id_), changes, services_.context.driver.least_coded_round());
   registers.propose(id_, std::move(changes), now.mono, std::move(coded));
   follow_register(now);  // A lone replica's heartbeat is committed at once.
   return next;
