@@ -20,6 +20,8 @@ Now the next report is aligned by that shift, fits, and is judged like any other
 - **A mended vehicle has no weight,** since its places owe everything to the others. That makes 12% of honest entries `null` there, where 9% were, and others were down-weighted.
 - **It takes sides by its list as sent.** Otherwise three that came first and shared an error would mend each newcomer to their side for good.
 - **A thinned list's standing sightings are dropped** when it is mended. They are still out by the old error, and the search would add the same shift again.
+  That excuses its omissions for a second, so a thinned liar that jumped 7 m every second went from 3.1 s to 11.3. Such a list is now mended only once it has needed that for as long as a sighting stands.
+  That gives 3.1 s again, and 12 and 11 accused, five of them with no flag.
 
 ## What it uncovered
 

@@ -123,6 +123,18 @@ def test_a_liar_among_echoes_is_caught_in_time(tmp_path, lie):
     assert accused(log) == {"v0"} and 5 < log.caught()["v0"] <= 8
 
 
+@pytest.mark.parametrize("sent", [lambda vehicle: vehicle, thinned], ids=["whole", "thinned"])
+def test_a_hider_gains_no_excuse_by_jumping_every_second(tmp_path, sent):
+    def edit(second, report):
+        return report | {"lat": report["lat"] + 6.3e-5 * (report["vehicle"] == "v0" and int(second) % 2)}
+
+    truck = Box("truck", (0, 0))
+    first, *others = cars(*circle(4, 16))
+    liar = sent(lying(first, lacks=[truck], since=4))
+    log = Street([liar, *others], [*PARKED, truck], 9, edit=edit).replay(tmp_path)
+    assert accused(log) == {"v0"} and log.caught()["v0"] < 7.5
+
+
 def test_a_person_whom_echoes_put_on_a_truck_is_shown_where_she_was_reported(tmp_path):
     walker, truck = Box("pedestrian", (5, -5.57)), Box("truck", (0, 0), heading=90)
     vehicles = cars((20, -20), (-20, -20), (0, -25), (25, -5))

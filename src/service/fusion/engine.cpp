@@ -137,8 +137,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   examination.clutter = &held.clutter;
   held.clips.lapse_unnamed_refutations(dossier.pairs);
   trust::Verdict verdict = judge_.judge(examination, dossier);
+  if (!source.take_mending(verdict.mending.shift.has_value())) verdict.mending.shift.reset();
   dossier.bearings.alignment = next_alignment(view, examination, verdict.mending, dossier.unsampled_s == 0);
-  if (verdict.mending.shift) source.void_sightings();
   held.load = load_of(verdict, dossier);
 
   const bool weightless =

@@ -195,6 +195,13 @@ void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) 
   });
 }
 
+bool FullList::take_mending(bool needed) {
+  astray_ = std::max(astray_ + (needed ? gap_ : -gap_), {});
+  voided_ = needed && (!thinned_ || astray_ > kSightingStands);
+  if (voided_) astray_ = {};
+  return voided_;
+}
+
 void FullList::complete_foreign(View& view, tracker::Tracker& tracker) {
   inherited_ = false;
   if (thinned_) add_standing_sightings(view, tracker);

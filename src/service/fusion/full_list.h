@@ -35,7 +35,9 @@ class FullList {
   // A view that casts no votes has these sightings, and no later report need list them for a while.
   static void keep_shown(const tracker::View& view, tracker::Tracks& tracks);
 
-  void void_sightings() { voided_ = true; }
+  // Whether the next view may be shifted as the last one needed. Its standing sightings would then be void,
+  // and its omissions excused. So a thinned list must have needed that for as long as they stand.
+  bool take_mending(bool needed);
   bool denies_nothing() const { return may_lack_listings() && !is_inherited(); }
   std::span<const tracker::Subject> unknown() const { return unknown_; }
   // Of the tracks that were here by `heard`, its omissions answer those that were by this instant.
@@ -64,6 +66,7 @@ class FullList {
   bool voided_ = false;  // No sighting of the last view stands.
   Instant date_;         // These two are of the latest view.
   Duration gap_{};
+  Duration astray_{};                       // For which its views have lately needed a shift.
   Instant first_date_ = tracker::kLongAgo;  // Of those that have come without a break.
   Instant after_drop_ =
       tracker::kLongAgo;  // The date of the last that may follow one which the node dropped.

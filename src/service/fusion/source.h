@@ -58,8 +58,7 @@ class Source {
   bool is_excused_too_often() const;
   bool is_gone(Instant now) const;
 
-  // Its next view will be shifted, so what it has listed so far is out of place.
-  void void_sightings() { list_.void_sightings(); }
+  bool take_mending(bool needed) { return list_.take_mending(needed); }
   // Its dossier is leaving, or starting afresh.
   void stop_counting() { counted_.reset(); }
   // Every report so far was made this much later than it was taken to be.
