@@ -8,6 +8,8 @@ namespace {
 
 // These hold the frame's head, with its digest, and the number of its base.
 constexpr std::size_t kHashedBytes = 40;
+// A shorter scene is quick to decode and seldom shared, and would push a crowd's out.
+constexpr std::size_t kShortestPooled = 1000;
 
 }  // namespace
 
@@ -17,6 +19,7 @@ SharedFrame decode_shared(ByteView bytes, const wire::HeldFrame* base) {
 }
 
 SharedFrame ScenePool::decode(ByteView bytes, const wire::HeldFrame* base) {
+  if (bytes.size() < kShortestPooled) return decode_shared(bytes, base);
   std::optional<BaseName> name;
   if (base != nullptr) {
     // A cropped frame has the digest of the whole.
