@@ -45,6 +45,9 @@ constexpr std::size_t kBloatedFlights = 5;
 constexpr Duration kBloat = 70ms;
 constexpr Duration kLateFlight = kDeadline - 20ms;
 
+// A resend goes to a fallback, which waits for its own beat each way. More spends spares on quicker radios.
+constexpr Duration kRelayTakes = 20ms;
+
 // The last spares leave three times this late. More outlasts longer bursts, and delays what it mends.
 constexpr Duration kShortestSpread = 5ms;
 constexpr Duration kLongestSpread = 20ms;
@@ -159,7 +162,7 @@ Sealer::Protections RadioGauge::protections(const RoundTrip& round_trip, Instant
     const auto steps = static_cast<std::uint8_t>(
         std::min<float>(loss / wire::Protection::kLossStep + 0.5F, wire::Protection::kMostLossSteps));
     const Duration spread = meter.is_bursty() ? std::clamp(slack / 4, kShortestSpread, kLongestSpread) : 0ms;
-    return {steps, round_trip.patience() > slack, static_cast<std::uint8_t>(spread / 1ms)};
+    return {steps, round_trip.patience() + kRelayTakes > slack, static_cast<std::uint8_t>(spread / 1ms)};
   };
   return given_ = {protection(up_), protection(down_)};
 }
