@@ -118,6 +118,17 @@ TEST_F(Scores, TheGapRunsFromOneFreshSceneToTheNext) {
   EXPECT_EQ(summary.seconds.at(2).second.longest_gap, 430ms);
 }
 
+TEST_F(Scores, ASlowSendersLostAnswerIsAGapButNotOneAt10Hz) {
+  DeliveryRecord slow = run.delivery(0, 0);
+  slow.vehicle = VehicleId{987654};
+  for (int second = 0; second < 3; ++second, slow.time += 1s) {
+    slow.latency = second == 1 ? std::nullopt : std::optional<Duration>(20ms);
+    run.deliveries.push_back(slow);
+  }
+  EXPECT_EQ(run.summary().city.longest_gap, 1100ms);
+  EXPECT_EQ(run.summary().city.gap_at_10_hz, 100ms);
+}
+
 TEST_F(Scores, AVehiclesOwnSilenceIsNoGap) {
   run.deliveries.erase(run.deliveries.begin() + 80, run.deliveries.begin() + 160);
   EXPECT_EQ(run.summary().city.longest_gap, 100ms);
