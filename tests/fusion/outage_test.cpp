@@ -1,4 +1,5 @@
 // Time that nobody judged is neither agreement nor a pause in a lie.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/fusion/junction.h"
@@ -27,6 +28,7 @@ struct Case {
   int phase = 0;  // Of the senders' turns, in rounds.
   Fault fault{};
   Duration outage{};
+  Duration period = 1h;  // The fault comes again at each multiple of this in the lie's judged time.
 };
 
 struct Outcome {
@@ -62,6 +64,7 @@ class Trial : Junction {
     interrupt();
     Outcome outcome{1800ms};
     for (; outcome.to_catch < 9s && !liar().dossier.stamp().down_weighted(); outcome.to_catch += 100ms) {
+      if (outcome.to_catch % case_.period == 0s) interrupt();
       run(100ms);
       outcome.rose |= liar().dossier.stamp().trust > least;
       least = std::min(least, liar().dossier.stamp().trust);
@@ -161,6 +164,23 @@ INSTANTIATE_TEST_SUITE_P(Of, Outage,
 
 TEST(Pause, InAFlashingPhantomStartsAfreshAfterAnOutage) {
   for (const int phase : kPhases) expect_no_gain({.lie = Lie::kFlashing, .phase = phase});
+}
+
+Outcome thinned_phantom_through(Fault fault, Duration period) {
+  return Trial({Lie::kPhantomCar, Sending::kThinned, Sending::kWhole, 3, fault, 300ms, period}).outcome();
+}
+
+// These two are expected to fail: journal/bugs/IC1-repeated-outages-end-a-thinned-phantoms-run.md.
+TEST(RepeatedOutages, RaiseNoThinnedLiarsTrust) {
+  ASSERT_FALSE(thinned_phantom_through(Fault::kPause, 1h).rose);
+  const bool rose = thinned_phantom_through(Fault::kPause, 2s).rose;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(rose), "rose");
+}
+
+TEST(RepeatedOutages, FreeNoThinnedLiar) {
+  ASSERT_LE(seconds(thinned_phantom_through(Fault::kNone, 1s).to_catch), 3);
+  const bool caught = thinned_phantom_through(Fault::kTakeover, 1s).to_catch < 9s;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
 }
 
 // Its first listing may come a second after it began, and a run of 2.8 s takes three more.
