@@ -55,6 +55,7 @@ def open_page(address, size="1500,1000", downloads=None):
     options = webdriver.ChromeOptions()
     for argument in ("--headless=new", "--no-sandbox", "--disable-dev-shm-usage", f"--window-size={size}"):
         options.add_argument(argument)
+    options.accept_insecure_certs = True  # A test's own proxy signs its own certificate.
     if downloads:
         options.add_experimental_option("prefs", {"download.default_directory": str(downloads)})
     options.set_capability("goog:loggingPrefs", {"browser": "SEVERE"})
