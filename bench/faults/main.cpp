@@ -1,4 +1,4 @@
-// Runs the real node and client code under faults drawn from seeds. See docs/fault-simulator.md.
+// Runs the real node and client code under faults drawn from seeds. See docs/laboratory.md.
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/wait.h>

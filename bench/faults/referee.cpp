@@ -104,7 +104,7 @@ void Referee::check_marks(const Scene& scene) const {
   const Duration unconfirmed = world_.now() - ledger_.led_at(region, epoch);
   const Duration committed = ledger_.confirmed_at(region, epoch);
   const Duration uncommitted = world_.now() - committed;
-  const Duration commit_within = world_.held_up_until() > committed ? kHeldUpCommitWithin : kCommittedWithin;
+  const Duration commit_within = world_.overdue_until() > committed ? kHeldUpCommitWithin : kCommittedWithin;
   require(
       scene.degraded || (unconfirmed < kConfirmedWithin && uncommitted < commit_within),
       "no weight unjudged: segment {} is not degraded, {} ms after its last quorum and {} ms after a commit",

@@ -81,10 +81,10 @@ class World {
 
   // A sync, a message between machines or a machine's work takes this long from now.
   void note_wait(Duration span) {
-    if (span >= kHoldUp) held_up_until_ = std::max(held_up_until_, now_ + span);
+    if (span >= kHoldUp) overdue_until_ = std::max(overdue_until_, now_ + span);
   }
   // The end of the latest wait that could have held a commit up.
-  Duration held_up_until() const { return held_up_until_; }
+  Duration overdue_until() const { return overdue_until_; }
 
   // More than any sync or message takes with no fault. What fails counts as a wait of this length.
   static constexpr Duration kHoldUp = 10ms;
@@ -111,7 +111,7 @@ class World {
   std::mt19937_64 random_;
   bool tracing_;
   Duration now_{};
-  Duration held_up_until_{};
+  Duration overdue_until_{};
   std::uint64_t scheduled_ = 0;
   std::vector<Appointment> events_;
 };

@@ -39,12 +39,12 @@ void measure(std::size_t objects) {
   wire::SceneEncoder encoder("quay-1", Plane(samples::kOrigin));
   samples::Street street(objects, 1);
   samples::Drive drive(40, 1);
-  std::array<std::optional<wire::HeldFrame>, kFramesToABase> bases;
+  std::array<std::optional<wire::DecodedFrame>, kFramesToABase> bases;
 
   Stopwatch send, open, quantise, delta, seal, receive;
   Bytes message, up, down;
   for (int frame = 0; frame < kFrames; ++frame) {
-    std::optional<wire::HeldFrame>& base = bases.at(frame % kFramesToABase);
+    std::optional<wire::DecodedFrame>& base = bases.at(frame % kFramesToABase);
     wire::Request head{.sequence = static_cast<std::uint32_t>(frame), .reads_rice = true};
     const Report report = drive.advance(100ms);
     if (base) head.acknowledged = {base->frame.head.segment, base->frame.head.number};

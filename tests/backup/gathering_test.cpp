@@ -44,7 +44,7 @@ struct Gathering : testing::Test, Source {
   void hold_in(std::size_t region, std::uint64_t hop, Bytes dossier) {
     custody::pb::Holding holding;
     holding.set_hop(hop);
-    regions.at(region)[{Table::kHeld, kCar}] = schema::serialize(holding);
+    regions.at(region)[{Table::kResident, kCar}] = schema::serialize(holding);
     regions.at(region)[{Table::kDossier, kCar}] = std::move(dossier);
   }
 

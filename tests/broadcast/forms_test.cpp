@@ -128,7 +128,7 @@ TEST(ABulletin, IsMadeOnlyOfAFreshSceneWithTrust) {
   const Plane plane({53.54, 9.97});
   const Instant due{1h};
   const auto made = [&](Duration age, bool marked_stale, bool degraded, Duration fast_by = {}) {
-    const auto held = std::make_shared<wire::HeldFrame>();
+    const auto held = std::make_shared<wire::DecodedFrame>();
     held->frame.head.degraded = degraded;
     held->frame.head.time = kNoon - 20ms;
     return bulletin_of({held, {due, marked_stale}}, plane, {}, {due + age, kNoon + fast_by});

@@ -47,9 +47,9 @@ TEST_F(ClearanceTest, AConfirmedFlagIsSparedThoughTheLedgerLacksIt) {
 }
 
 TEST_F(ClearanceTest, AFlagIsNotTakenUnnamedWithAnotherOfTheSameSerial) {
-  dossier = {.flags_raised = 2, .open_flags = {{.serial = 2}, {.serial = 2, .mark = FlagMark{7}}}};
+  dossier = {.flags_raised = 2, .open_flags = {{.serial = 2}, {.serial = 2, .tag = FlagTag{7}}}};
   EXPECT_THAT(clear_latest(), HasSubstr("bus-2.00000007 was not chosen"));
-  EXPECT_EQ(clear({{FlagKey{2}, Firmness::kOpen}, {FlagKey{2, FlagMark{7}}, Firmness::kOpen}}, true), "");
+  EXPECT_EQ(clear({{FlagKey{2}, Firmness::kOpen}, {FlagKey{2, FlagTag{7}}, Firmness::kOpen}}, true), "");
 }
 
 TEST_F(ClearanceTest, AFlagThatWasHeldSinceItWasListedIsSpared) {

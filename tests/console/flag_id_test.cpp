@@ -8,25 +8,25 @@ namespace harborline::console {
 namespace {
 
 constexpr VehicleId kBus{1};
-constexpr FlagKey kListed{1, FlagMark{0xa1}};
-constexpr FlagKey kInDossier{1, FlagMark{0xb2}};
+constexpr FlagKey kListed{1, FlagTag{0xa1}};
+constexpr FlagKey kInDossier{1, FlagTag{0xb2}};
 
 FlagKey meant_by(std::string_view text, const trust::Dossier& dossier) {
-  const Ledger ledger{.flags = {{.record = {.vehicle = kBus, .serial = 1, .mark = kListed.mark}}}};
+  const Ledger ledger{.flags = {{.record = {.vehicle = kBus, .serial = 1, .tag = kListed.tag}}}};
   return flag_meant(parse_flag_id(text).value(), kBus, ledger, dossier);
 }
 
 TEST(FlagId, ANameMayHaveDashesAndDots) {
   EXPECT_EQ(parse_flag_id("tram-4.b-12")->name, "tram-4.b");
-  EXPECT_EQ(parse_flag_id(id_of("tram-4.b", kListed, true))->mark, kListed.mark);
+  EXPECT_EQ(parse_flag_id(id_of("tram-4.b", kListed, true))->tag, kListed.tag);
   for (const char* text : {"bus", "bus-0", "bus-1.", "bus-.a1", "bus-1.x"})
     EXPECT_FALSE(parse_flag_id(text)) << text;
 }
 
 TEST(FlagId, ADossierGivesIdsThatMeanItsOpenFlagsThoughNoRegionListsThem) {
-  const FlagKey later{5001, FlagMark{0xc3}};
+  const FlagKey later{5001, FlagTag{0xc3}};
   const trust::Dossier dossier{
-      .open_flags = {{.serial = 1, .mark = kInDossier.mark}, {.serial = later.serial, .mark = later.mark}},
+      .open_flags = {{.serial = 1, .tag = kInDossier.tag}, {.serial = later.serial, .tag = later.tag}},
       .latest_flags = {kListed, kInDossier, later}};
   EXPECT_THAT(ids_of_open_flags("bus", dossier), testing::ElementsAre("bus-1.000000b2", "bus-5001"));
   EXPECT_EQ(meant_by("bus-5001", dossier), later);

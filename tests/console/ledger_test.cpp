@@ -170,10 +170,10 @@ TEST(Ledger, TwoLeadersOfOneRegionGiveEachRecordOnceAndTheNewestFlagFirst) {
 }
 
 TEST(Ledger, AClearTakesOnlyTheFlagsThatItNamesOrElseThoseWithoutAMark) {
-  const std::vector<FlagKey> keys{{1}, {1, FlagMark{7}}, {1, FlagMark{8}}, {5000, FlagMark{9}}};
+  const std::vector<FlagKey> keys{{1}, {1, FlagTag{7}}, {1, FlagTag{8}}, {5000, FlagTag{9}}};
   host::RegionFlags raised;
   for (const FlagKey key : keys)
-    raised.flags.push_back({.vehicle = kLiar, .serial = key.serial, .mark = key.mark});
+    raised.flags.push_back({.vehicle = kLiar, .serial = key.serial, .tag = key.tag});
   const auto closed_by = [&](const FlagEvent& clear, bool is_dropped) {
     host::RegionFlags decided{.events = {clear}};
     if (is_dropped) decided = {.outcomes = {{kLiar, outcomes_of(clear)}}};

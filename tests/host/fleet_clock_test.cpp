@@ -150,18 +150,18 @@ TEST_F(FleetClockTest, OneVehicleKeepsAJumpOutOfTheTimeLine) {
 }
 
 TEST_F(FleetClockTest, ItIsInDoubtFromItsStartUntilRequestsLookPromptOrProveIt) {
-  EXPECT_TRUE(clock.in_doubt(read().mono));
+  EXPECT_TRUE(clock.is_unconfirmed(read().mono));
   clock.observe(GroupId{}, truth() - 350ms, std::nullopt, mono);
-  EXPECT_TRUE(clock.in_doubt(mono));
+  EXPECT_TRUE(clock.is_unconfirmed(mono));
   clock.observe(GroupId{1}, truth() - 20ms, std::nullopt, mono);
-  EXPECT_FALSE(clock.in_doubt(mono));
+  EXPECT_FALSE(clock.is_unconfirmed(mono));
 }
 
 TEST_F(FleetClockTest, RequestsFromBeforeAJumpSayNothingForTheClockAfterIt) {
   clock.observe(GroupId{}, truth(), std::nullopt, read().mono);
   node_error = 900ms;
   run(400ms, {});
-  EXPECT_TRUE(read().wall == truth() || clock.in_doubt(mono));
+  EXPECT_TRUE(read().wall == truth() || clock.is_unconfirmed(mono));
 }
 
 TEST_F(FleetClockTest, ABulletinDoesNotConfirmTheCorrectionThatItMade) {
@@ -170,7 +170,7 @@ TEST_F(FleetClockTest, ABulletinDoesNotConfirmTheCorrectionThatItMade) {
     clock.hear_leader(truth() - 200ms, std::nullopt, read().mono, {});
     run(1s, {});
   }
-  EXPECT_TRUE(clock.in_doubt(mono));
+  EXPECT_TRUE(clock.is_unconfirmed(mono));
 }
 
 TEST_F(FleetClockTest, ABulletinThatIsAsLateAsTheNodeIsSlowEndsNoConfirmedCorrection) {
@@ -186,7 +186,7 @@ TEST_F(FleetClockTest, DelayedRequestsDoNotOutweighThoseThatShowAClockToBeSlow) 
   node_error = -80ms;
   for (const Duration late : {20ms, 20ms, 20ms, 65ms, 65ms})
     clock.observe(GroupId{}, truth() - late, std::nullopt, read().mono);
-  EXPECT_TRUE(clock.in_doubt(mono));
+  EXPECT_TRUE(clock.is_unconfirmed(mono));
 }
 
 // Vehicles that are refused go on echoing the same challenge, so each request bounds less than the last.
@@ -198,7 +198,7 @@ TEST_F(FleetClockTest, ALooseEchoDoesNotReplaceOneThatRulesTheClockOut) {
       clock.observe(GroupId{group}, truth() - 5ms, mono - echoed, mono);
   }
   run(200ms, {});
-  EXPECT_TRUE(std::chrono::abs(read().wall - truth()) <= 30ms || clock.in_doubt(mono));
+  EXPECT_TRUE(std::chrono::abs(read().wall - truth()) <= 30ms || clock.is_unconfirmed(mono));
 }
 
 TEST_F(FleetClockTest, ALateFirstRequestIsNotBlamedOnAClockThatAFreshSaveBearsOut) {
@@ -217,10 +217,10 @@ TEST_F(FleetClockTest, ACorrectionOverASlowNetworkStaysInDoubt) {
   node_error = 1h;
   delay = 300ms;
   run(2s, honest);
-  EXPECT_TRUE(clock.in_doubt(mono));
+  EXPECT_TRUE(clock.is_unconfirmed(mono));
   delay = 20ms;
   run(400ms, honest);
-  EXPECT_FALSE(clock.in_doubt(mono));
+  EXPECT_FALSE(clock.is_unconfirmed(mono));
   EXPECT_EQ(read().wall, truth());
 }
 
@@ -269,14 +269,14 @@ TEST_F(FleetClockTest, ATimeThatIsTakenFromALeaderKeepsItsMargin) {
   node_error = 1h;
   for (int second = 0; second < 3; ++second, run(1s, {}))
     clock.hear_leader(truth() - 105ms, mono - 2ms, read().mono, {125ms, 20ms});
-  EXPECT_FALSE(clock.in_doubt(mono));
+  EXPECT_FALSE(clock.is_unconfirmed(mono));
   EXPECT_TRUE(clock.is_disputed_by(truth() - 2ms, std::nullopt, mono));
 }
 
 TEST_F(FleetClockTest, TooFewVehiclesToMoveItLeaveItInDoubt) {
   node_error = 350ms;
   run(2s, {0ms, 0ms});
-  EXPECT_TRUE(clock.in_doubt(mono));
+  EXPECT_TRUE(clock.is_unconfirmed(mono));
 }
 
 TEST_F(FleetClockTest, VehiclesWhoseClocksAreEachWrongInTheirOwnWayCannotMoveIt) {

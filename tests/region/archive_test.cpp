@@ -129,18 +129,18 @@ TEST(Holdings, ShowAFlagClosedOnlyByADossierThatKnewOfItAndIsBelieved) {
     return holdings.shows_closed({.vehicle = kCrowd, .serial = serial});
   };
   EXPECT_FALSE(shows_closed(1));
-  Held& held = *holdings.take_in({kCrowd}, true, {});
+  Resident& held = *holdings.take_in({kCrowd}, true, {});
   held.dossier = {.flags_raised = 2, .open_flags = {{.serial = 2}}};
   EXPECT_TRUE(shows_closed(1));
   EXPECT_FALSE(shows_closed(2));
   EXPECT_FALSE(shows_closed(3));
-  held.doubted = true;
+  held.quarantined = true;
   EXPECT_FALSE(shows_closed(1));
 }
 
 TEST_F(FullArchive, KeepsBothFlagsThatShareASerial) {
-  for (const FlagMark mark : {FlagMark{7}, FlagMark{8}})
-    archive.add(FlagEvidence{.flag = {.vehicle = VehicleId{1}, .serial = 1, .mark = mark}});
+  for (const FlagTag tag : {FlagTag{7}, FlagTag{8}})
+    archive.add(FlagEvidence{.flag = {.vehicle = VehicleId{1}, .serial = 1, .tag = tag}});
   sync();
   EXPECT_THAT(vehicles_beside_the_crowd(), ElementsAre(1, 1));
 }

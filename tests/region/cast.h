@@ -42,7 +42,7 @@ class Cast : public Street {
     holding_ = true;
     play(span);
     holding_ = false;
-    for (const auto& [site, sender, sent] : std::exchange(held_, {})) deliver(site, sender, sent);
+    for (const auto& [site, sender, sent] : std::exchange(residents_, {})) deliver(site, sender, sent);
   }
   void cut(bool is_cut = true) { sites[0].cut_off = sites[1].cut_off = is_cut; }
   static std::optional<SceneObject> object_at(const SceneRecord& record, Vec2 place) {
@@ -83,14 +83,14 @@ class Cast : public Street {
   }
   void deliver(int site, const Identity& sender, const Report& sent) {
     if (holding_) {
-      held_.emplace_back(site, sender, sent);
+      residents_.emplace_back(site, sender, sent);
     } else {
       sites.at(site).region->accept(sender, sent, Waiter{{}, now.mono}, now);
     }
   }
 
   bool holding_ = false;
-  std::vector<std::tuple<int, Identity, Report>> held_;
+  std::vector<std::tuple<int, Identity, Report>> residents_;
 };
 
 }  // namespace harborline::region

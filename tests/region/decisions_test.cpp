@@ -135,9 +135,8 @@ TEST(Archive, AnEventThatIsDroppedLeavesItsOutcomeOnce) {
   using testing::ElementsAre, testing::FieldsAre, testing::Pair;
   EXPECT_THAT(
       successor.outcomes(),
-      ElementsAre(
-          Pair(VehicleId{1}, ElementsAre(FieldsAre(1, kConfirmed, HoldCause::kNone, FlagMark::kNone))),
-          Pair(VehicleId{2}, ElementsAre(FieldsAre(3, kCleared, HoldCause::kNone, FlagMark::kNone)))));
+      ElementsAre(Pair(VehicleId{1}, ElementsAre(FieldsAre(1, kConfirmed, HoldCause::kNone, FlagTag::kNone))),
+                  Pair(VehicleId{2}, ElementsAre(FieldsAre(3, kCleared, HoldCause::kNone, FlagTag::kNone)))));
 }
 
 TEST(LostFlags, ALostConfirmationIsPutBackOnce) {

@@ -85,7 +85,7 @@ TEST_F(RegionTest, AFlagIsPublishedOnlyOnceCommitted) {
   gather(-250, 2s);
   for (int round = 0; round < 40 && west.flags.empty(); ++round) gather(-250, 100ms, true);
   ASSERT_EQ(west.flags.size(), 1U);
-  EXPECT_TRUE(west.committed.contains(Archive::flag_key(vehicle_id("liar"), {1, west.flags[0].mark})));
+  EXPECT_TRUE(west.committed.contains(Archive::flag_key(vehicle_id("liar"), {1, west.flags[0].tag})));
 }
 
 TEST_F(RegionTest, AVehicleThatKeepsBackdatingHasNoWeightAndIsStillJudged) {

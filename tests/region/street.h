@@ -20,7 +20,7 @@ class Street {
     }
     bool watched() const override { return true; }
     bool time_confirmed(Instant /*now*/) const override { return time_is_sure; }
-    bool time_in_doubt(Instant /*now*/) const override { return doubts_time; }
+    bool time_is_unconfirmed(Instant /*now*/) const override { return doubts_time; }
     void publish(const Record& record) override {
       if (const auto* scene = std::get_if<SceneRecord>(&record)) scenes.push_back(*scene);
       if (const auto* flag = std::get_if<FlagRecord>(&record)) flags.push_back(*flag);

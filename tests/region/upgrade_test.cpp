@@ -60,7 +60,7 @@ class Upgrade : public testing::Test, protected Street {
 TEST_F(Upgrade, AHeldDossierKeepsItsFlag) {
   store_home(region_of(away), {});
   sites.at(away).committed[{Table::kRound, 0}] = packed(liar, flagged);
-  sites.at(away).committed[{Table::kHeld, raw(liar)}] = packed(kOne, std::uint64_t{5});
+  sites.at(away).committed[{Table::kResident, raw(liar)}] = packed(kOne, std::uint64_t{5});
   expect_held_flag_after_two_takeovers();
 }
 

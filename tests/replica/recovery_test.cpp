@@ -157,7 +157,7 @@ TEST(Recovery, AnOldDiskMakesNoMajorityWithAReplicaThatIsBehind) {
 
 TEST(Recovery, ABlankOrUnreadableDiskIsRefilled) {
   for (const auto& disk :
-       {std::optional<StoredReplica>{}, {{kRegion, Bytes{7, 7}, {{{Table::kHeld}, {}}}}}}) {
+       {std::optional<StoredReplica>{}, {{kRegion, Bytes{7, 7}, {{{Table::kResident}, {}}}}}}) {
     Rig rig;
     commit_on_first_two(rig);
     for (const int node : {0, 1, 2}) rig.cut_power(node);

@@ -52,8 +52,8 @@ TEST(Shadows, PeopleAndDoubtfulBoxesCountOnlyByTheirOwnRules) {
       expose({car, box_at({4, 0}, {0.6F, 0.6F, 1.7F}, {1, 0}, Matter::kPerson)}).value();
   EXPECT_EQ(behind_person.shares[kFlat], 1);
   EXPECT_EQ(behind_person.shares[kPeople], 0);
-  EXPECT_EQ(expose({car, box_at({15, 0}, kTruck, {1, 0}, Matter::kDoubtful)})->shares[kDoubtful], 0);
-  EXPECT_EQ(expose({car, box_at({15, 0}, kTruck, {1, 0}, Matter::kNone)})->shares[kDoubtful], 1);
+  EXPECT_EQ(expose({car, box_at({15, 0}, kTruck, {1, 0}, Matter::kUnconfirmed)})->shares[kUnconfirmed], 0);
+  EXPECT_EQ(expose({car, box_at({15, 0}, kTruck, {1, 0}, Matter::kNone)})->shares[kUnconfirmed], 1);
 }
 
 TEST(Shadows, AWallHidesByItsHeight) {

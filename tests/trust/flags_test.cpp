@@ -178,25 +178,25 @@ TEST(StoredDossier, DamagedBytesGiveASoundDossierOrNone) {
 TEST(Flags, ADossierTellsItsLatestFlagsFromALostCopysAndTakesOlderOnesAsItsOwn) {
   Dossier dossier;
   for (std::size_t count = 0; count <= kFlagsRemembered; ++count) {
-    dossier.mark({raise_flag({}, 1, false, dossier)->serial, FlagMark{7}});
+    dossier.tag({raise_flag({}, 1, false, dossier)->serial, FlagTag{7}});
     dossier.clear_flags();
   }
   dossier = read_dossier(stored(dossier)).value();
-  EXPECT_TRUE(dossier.knows_of({1, FlagMark{7}}) && dossier.knows_of({2, FlagMark{7}}));
-  EXPECT_FALSE(dossier.knows_of({2, FlagMark{8}}) || dossier.knows_of({2}));
+  EXPECT_TRUE(dossier.knows_of({1, FlagTag{7}}) && dossier.knows_of({2, FlagTag{7}}));
+  EXPECT_FALSE(dossier.knows_of({2, FlagTag{8}}) || dossier.knows_of({2}));
 
-  const FlagKey lost{kFlagsRemembered, FlagMark{8}};
+  const FlagKey lost{kFlagsRemembered, FlagTag{8}};
   dossier.merge_flags(
-      {.flags_raised = lost.serial, .open_flags = {{.serial = lost.serial, .mark = lost.mark}}});
-  EXPECT_THAT(dossier.open_flags, ElementsAre(Field(&OpenFlag::mark, lost.mark)));
-  EXPECT_TRUE(dossier.knows_of(lost) && dossier.knows_of({lost.serial, FlagMark{7}}));
+      {.flags_raised = lost.serial, .open_flags = {{.serial = lost.serial, .tag = lost.tag}}});
+  EXPECT_THAT(dossier.open_flags, ElementsAre(Field(&OpenFlag::tag, lost.tag)));
+  EXPECT_TRUE(dossier.knows_of(lost) && dossier.knows_of({lost.serial, FlagTag{7}}));
   EXPECT_EQ(dossier.latest_flags.size(), kFlagsRemembered);
 }
 
 TEST(Flags, AMarkedFlagIsNotTakenForAnEarlierReleasesThatHadItsSerial) {
   Dossier rival;
-  const FlagKey marked{raise_flag({}, 1, false, rival)->serial, FlagMark{7}};
-  rival.mark(marked);
+  const FlagKey marked{raise_flag({}, 1, false, rival)->serial, FlagTag{7}};
+  rival.tag(marked);
   Dossier dossier;
   raise_flag({}, 1, false, dossier);
   const Dossier before_the_clear = dossier;
@@ -206,21 +206,21 @@ TEST(Flags, AMarkedFlagIsNotTakenForAnEarlierReleasesThatHadItsSerial) {
   dossier.merge_flags(rival);
   dossier = read_dossier(stored(dossier)).value();
   dossier.merge_flags(before_the_clear);
-  EXPECT_THAT(dossier.open_flags, ElementsAre(Field(&OpenFlag::mark, marked.mark)));
+  EXPECT_THAT(dossier.open_flags, ElementsAre(Field(&OpenFlag::tag, marked.tag)));
   dossier.clear_flags();
   dossier.merge_flags(rival);
   EXPECT_EQ(dossier.stamp().flags, 0);
 }
 
 TEST(Flags, ForgettingFlagsThatShareASerialRevivesNeither) {
-  const Dossier rival{.flags_raised = 1, .open_flags = {{.serial = 1, .mark = FlagMark{8}}}};
+  const Dossier rival{.flags_raised = 1, .open_flags = {{.serial = 1, .tag = FlagTag{8}}}};
   Dossier dossier;
   for (std::size_t count = 0; count < 2 * kFlagsRemembered; ++count) {
-    dossier.mark({raise_flag({}, 1, false, dossier)->serial, FlagMark{7}});
+    dossier.tag({raise_flag({}, 1, false, dossier)->serial, FlagTag{7}});
     if (count == 0) dossier.merge_flags(rival);
     dossier.clear_flags();
     dossier = read_dossier(stored(dossier)).value();
-    EXPECT_TRUE(dossier.knows_of({1, FlagMark{7}}) && dossier.knows_of({1, FlagMark{8}})) << count;
+    EXPECT_TRUE(dossier.knows_of({1, FlagTag{7}}) && dossier.knows_of({1, FlagTag{8}})) << count;
   }
 }
 

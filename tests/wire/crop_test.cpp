@@ -9,7 +9,7 @@ namespace {
 
 class Crop : public testing::Test {
  protected:
-  HeldFrame receive(std::optional<Window> window, const HeldFrame* base = nullptr) {
+  DecodedFrame receive(std::optional<Window> window, const DecodedFrame* base = nullptr) {
     SceneOrder order{.with_sigmas = true, .with_borne_out = true, .reads_rice = true, .window = window};
     if (base != nullptr) {
       order.acknowledged = {base->frame.head.segment, base->frame.head.number};
@@ -19,7 +19,7 @@ class Crop : public testing::Test {
     size_ = bytes.size();
     const auto held = decode_scene(bytes, base);
     EXPECT_TRUE(held);
-    return held.value_or(HeldFrame{});
+    return held.value_or(DecodedFrame{});
   }
 
   SceneEncoder encoder_{"quay-1", Plane(samples::kOrigin)};
@@ -30,14 +30,14 @@ TEST_F(Crop, AMovingVehicleGetsEveryNearObjectAsTheWholeSceneHasItAndNoFarOne) {
   const Vec2 centre{-40'000, 1638};
   samples::Street street(600, 1, centre);
   encoder_.push(street.advance(100ms));
-  HeldFrame held = receive(std::nullopt);
+  DecodedFrame held = receive(std::nullopt);
   const std::size_t whole_size = size_;
   for (int step = 0; step < 30; ++step) {
     const Vec2 place = centre + Vec2{1.7F, -0.4F} * static_cast<float>(step);
     encoder_.push(street.advance(100ms));
     held = receive(window_round(place, 100), &held);
     EXPECT_LT(size_, whole_size / 15);
-    const HeldFrame whole = receive(std::nullopt);
+    const DecodedFrame whole = receive(std::nullopt);
     EXPECT_EQ(encode(held.frame.head), encode(whole.frame.head));
     const Scene part = scene_of(held.frame);
     for (const SceneObject& object : scene_of(whole.frame).objects) {
@@ -66,7 +66,7 @@ TEST_F(Crop, AFrontTakesNoCroppedFrameForAWholeOne) {
 TEST_F(Crop, RiceCodesMakeADeltaSmaller) {
   samples::Street street(150, 1);
   encoder_.push(street.advance(100ms));
-  const HeldFrame base = receive(std::nullopt);
+  const DecodedFrame base = receive(std::nullopt);
   encoder_.push(street.advance(100ms));
   const Acknowledged held{{}, base.frame.head.number};
   EXPECT_LT(encoder_.fill({.acknowledged = held, .reads_rice = true}).size(),

@@ -10,12 +10,12 @@ namespace {
 
 class SceneCodec : public testing::Test {
  protected:
-  ByteView encoded(const HeldFrame* base) {
+  ByteView encoded(const DecodedFrame* base) {
     return encoder_.encode(
         base == nullptr ? std::nullopt
                         : std::optional(Acknowledged{base->frame.head.segment, base->frame.head.number}));
   }
-  HeldFrame receive(const Scene& scene, const HeldFrame* base = nullptr) {
+  DecodedFrame receive(const Scene& scene, const DecodedFrame* base = nullptr) {
     encoder_.push(scene);
     auto held = decode_scene(encoded(base), base);
     if (!held) throw std::logic_error("the scene did not decode");
@@ -30,7 +30,7 @@ TEST_F(SceneCodec, AHeadAloneNamesTheLatestFrameAndNeverPassesForAnEmptyStreet) 
   for (const FrameNumber frame : {FrameNumber{7}, FrameNumber{8}}) {
     scene.frame = frame;
     encoder_.push(scene);
-    const Frame bare = decode_scene(encoder_.encode_head(), nullptr).value_or(HeldFrame{}).frame;
+    const Frame bare = decode_scene(encoder_.encode_head(), nullptr).value_or(DecodedFrame{}).frame;
     EXPECT_EQ(bare.head.number, frame);
     EXPECT_TRUE(bare.ids.empty() && bare.head.truncated);
   }
@@ -39,12 +39,12 @@ TEST_F(SceneCodec, AHeadAloneNamesTheLatestFrameAndNeverPassesForAnEmptyStreet) 
 TEST_F(SceneCodec, SigmasReachOnlyThoseWhoAskThroughAFrontToo) {
   Scene scene = samples::Street(30, 1).scene();
   for (SceneObject& object : scene.objects) object.sigma_m = 0.34F;
-  const HeldFrame plain = receive(scene);
+  const DecodedFrame plain = receive(scene);
   EXPECT_EQ(scene_of(plain.frame).objects.back().sigma_m, 0);
   SceneEncoder front;
   ASSERT_TRUE(front.push_encoded(encoder_.encode(std::nullopt, true)));
   EXPECT_TRUE(std::ranges::equal(front.encode(std::nullopt), encoded(nullptr)));
-  const HeldFrame asked = decode_scene(front.encode(std::nullopt, true), nullptr).value_or(HeldFrame{});
+  const DecodedFrame asked = decode_scene(front.encode(std::nullopt, true), nullptr).value_or(DecodedFrame{});
   EXPECT_FLOAT_EQ(scene_of(asked.frame).objects.at(0).sigma_m, 0.34F);
   EXPECT_EQ(asked.frame.head.digest, plain.frame.head.digest);
 }
@@ -53,7 +53,7 @@ TEST_F(SceneCodec, WhatIsBorneOutReachesOnlyThoseWhoAskThroughAFrontToo) {
   const auto bits_in = [](ByteView bytes) {
     std::vector<int> bits;
     for (const SceneObject& object :
-         scene_of(decode_scene(bytes, nullptr).value_or(HeldFrame{}).frame).objects)
+         scene_of(decode_scene(bytes, nullptr).value_or(DecodedFrame{}).frame).objects)
       bits.push_back(object.borne_out.bits());
     return bits;
   };
@@ -90,7 +90,7 @@ TEST_F(SceneCodec, AnEncoderThatIsPassedFramesEncodesThemAsTheFirstDoes) {
 
 TEST_F(SceneCodec, ASegmentThatIsRenamedStartsWithAWholeScene) {
   samples::Street street(30, 1);
-  const HeldFrame before = receive(street.advance(100ms));
+  const DecodedFrame before = receive(street.advance(100ms));
   encoder_.set({"quay-2", samples::kOrigin});
   EXPECT_EQ(receive(street.advance(100ms), &before).setting.segment_name, "quay-2");
 }
@@ -99,7 +99,7 @@ TEST_F(SceneCodec, AWholeSceneKeepsEveryFieldToItsStep) {
   for (const Vec2 centre : {Vec2{}, Vec2{1638, -1638}, Vec2{-40'000, 25'000}}) {
     Scene sent = samples::Street(300, 1, centre).advance(100ms);
     sent.degraded = true;
-    const HeldFrame held = receive(sent);
+    const DecodedFrame held = receive(sent);
     EXPECT_EQ(held.setting.segment_name, "quay-1");
     EXPECT_EQ(held.setting.origin, samples::kOrigin);
     const Scene read = scene_of(held.frame);
@@ -127,18 +127,18 @@ TEST_F(SceneCodec, AChainOfDeltasRebuildsExactlyWhatWholeScenesGive) {
     samples::Street street(objects, objects, {1638, 0});
     street.scene().frame = FrameNumber{1000 * objects};
     street.scene().time += objects * 1min;
-    HeldFrame held = receive(street.advance(100ms));
+    DecodedFrame held = receive(street.advance(100ms));
     for (int step = 0; step < 100; ++step) {
       held = receive(street.advance(step % 4 * 130ms), &held);
       EXPECT_EQ(encode(scene_of(held.frame)),
-                encode(scene_of(decode_scene(encoded(nullptr), nullptr).value_or(HeldFrame{}).frame)));
+                encode(scene_of(decode_scene(encoded(nullptr), nullptr).value_or(DecodedFrame{}).frame)));
     }
   }
 }
 
 TEST_F(SceneCodec, ADeltaOfFiveHundredObjectsFitsTwoDatagrams) {
   samples::Street street(500, 2);
-  const HeldFrame base = receive(street.advance(100ms));
+  const DecodedFrame base = receive(street.advance(100ms));
   encoder_.push(street.advance(100ms));
   EXPECT_LT(encoded(&base).size(), 2 * (kMaxDatagramBytes - 60));
 }
@@ -147,13 +147,13 @@ TEST_F(SceneCodec, OnlyAClientThatAsksGetsRunsAndOnlyPastOneDatagram) {
   for (const std::size_t objects : {100, 600}) {
     samples::Street street(objects, 8);
     street.scene().frame = FrameNumber{1000 * objects};
-    const HeldFrame base = receive(street.advance(100ms));
+    const DecodedFrame base = receive(street.advance(100ms));
     encoder_.push(street.advance(100ms));
     Bytes planes;
     const ByteView asked = encoded(&base);
     const ByteView unasked =
         encoder_.encode(Acknowledged{base.frame.head.segment, base.frame.head.number, false});
-    write_delta(base.frame, decode_scene(asked, &base).value_or(HeldFrame{}).frame, planes);
+    write_delta(base.frame, decode_scene(asked, &base).value_or(DecodedFrame{}).frame, planes);
     ASSERT_GT(unasked.size(), planes.size());
     EXPECT_TRUE(std::ranges::equal(unasked.last(planes.size()), planes));
     EXPECT_EQ(asked.size() < unasked.size(), objects == 600);
@@ -170,18 +170,18 @@ TEST(Acknowledged, AsksForRunsOnlyByTheTopBitOfItsFrame) {
 
 TEST_F(SceneCodec, EncodesOnceForEachBaseAndKeepsEarlierEncodingsValid) {
   samples::Street street(50, 3);
-  std::vector<HeldFrame> bases;
+  std::vector<DecodedFrame> bases;
   while (bases.size() < 20) bases.push_back(receive(street.advance(10ms)));
   encoder_.push(street.advance(10ms));
   const ByteView first = encoded(&bases.front());
-  for (const HeldFrame& base : bases) EXPECT_TRUE(decode_scene(encoded(&base), &base));
+  for (const DecodedFrame& base : bases) EXPECT_TRUE(decode_scene(encoded(&base), &base));
   EXPECT_EQ(encoded(&bases.front()).data(), first.data());
 }
 
 TEST_F(SceneCodec, AnOldOrForeignBaseGetsAWholeScene) {
   samples::Street street(50, 4);
-  const HeldFrame old = receive(street.advance(100ms));
-  HeldFrame foreign;
+  const DecodedFrame old = receive(street.advance(100ms));
+  DecodedFrame foreign;
   for (int step = 0; step < 10; ++step) foreign = receive(street.advance(100ms));
   foreign.frame.head.segment = SegmentId{9};
   EXPECT_TRUE(decode_scene(encoded(&old), nullptr));
@@ -190,7 +190,7 @@ TEST_F(SceneCodec, AnOldOrForeignBaseGetsAWholeScene) {
 
 TEST_F(SceneCodec, ADeltaOnTheWrongBaseIsRefused) {
   samples::Street street(50, 5);
-  HeldFrame base = receive(street.advance(100ms));
+  DecodedFrame base = receive(street.advance(100ms));
   encoder_.push(street.advance(100ms));
   const ByteView delta = encoded(&base);
   EXPECT_FALSE(decode_scene(delta, nullptr));
@@ -206,7 +206,7 @@ TEST_F(SceneCodec, RefusesEveryTruncation) {
 }
 
 TEST_F(SceneCodec, ASceneOverTheLimitSaysThatItIsTruncated) {
-  const HeldFrame held = receive(samples::Street(kMaxSceneObjects + 100, 7).scene());
+  const DecodedFrame held = receive(samples::Street(kMaxSceneObjects + 100, 7).scene());
   EXPECT_TRUE(held.frame.head.truncated);
   EXPECT_EQ(held.frame.ids.size(), kMaxSceneObjects);
 }

@@ -15,7 +15,7 @@ enum class Table : std::uint8_t {
   kRound,         // The format of the other tables. Releases up to 0.3.0 kept each round here too.
   kFlag,          // A flag raised here, with its evidence.
   kClearance,     // An operator's clearing of flags.
-  kHeld,          // Custody: the hop count of a dossier held here.
+  kResident,      // Custody: the hop count of a dossier held here.
   kHome,          // Custody: a pointer to a dossier's holder.
   kOutbox,        // Custody: a transfer not yet acknowledged.
   kChannel,       // Custody: sequence numbers to and from another region.

@@ -13,20 +13,20 @@ struct FlagOutcome {
   std::uint32_t serial = 0;  // With no mark, a clear also took the open flags before it that have none.
   FlagEventKind kind{};
   HoldCause hold = HoldCause::kNone;
-  FlagMark mark{};
+  FlagTag tag{};
 
-  FlagKey key() const { return {serial, mark}; }
+  FlagKey key() const { return {serial, tag}; }
   bool covers(FlagKey flag) const {
-    const bool takes_earlier = kind == FlagEventKind::kCleared && mark == FlagMark::kNone;
-    return flag.mark == mark && (takes_earlier ? flag.serial <= serial : flag.serial == serial);
+    const bool takes_earlier = kind == FlagEventKind::kCleared && tag == FlagTag::kNone;
+    return flag.tag == tag && (takes_earlier ? flag.serial <= serial : flag.serial == serial);
   }
   bool operator==(const FlagOutcome&) const = default;
-  void fields(auto& io) { io(Varint{serial}, kind, hold, mark); }
+  void fields(auto& io) { io(Varint{serial}, kind, hold, tag); }
 };
 
 inline std::vector<FlagOutcome> outcomes_of(const FlagEvent& event) {
   std::vector<FlagOutcome> outcomes;
-  for (const FlagKey flag : event.flags) outcomes.push_back({flag.serial, event.kind, event.hold, flag.mark});
+  for (const FlagKey flag : event.flags) outcomes.push_back({flag.serial, event.kind, event.hold, flag.tag});
   if (outcomes.empty()) outcomes.push_back({event.serial, event.kind, event.hold});
   return outcomes;
 }

@@ -71,19 +71,19 @@ constexpr std::string_view name_of(HoldCause cause) {
 }
 
 // Taken from the time at which a flag was raised. One from a migrated store may have none.
-enum class FlagMark : std::uint32_t { kNone };
+enum class FlagTag : std::uint32_t { kNone };
 
-inline FlagMark mark_at(WallTime raised) {
-  return static_cast<FlagMark>(static_cast<std::uint64_t>(raised.time_since_epoch() / 1us) % UINT32_MAX + 1);
+inline FlagTag tag_at(WallTime raised) {
+  return static_cast<FlagTag>(static_cast<std::uint64_t>(raised.time_since_epoch() / 1us) % UINT32_MAX + 1);
 }
 
 // One of a vehicle's flags. A dossier that has gone back gives a serial again, but with another mark.
 struct FlagKey {
   std::uint32_t serial = 0;
-  FlagMark mark{};
+  FlagTag tag{};
 
   auto operator<=>(const FlagKey&) const = default;
-  void fields(auto& io) { io(serial, mark); }
+  void fields(auto& io) { io(serial, tag); }
 };
 
 // A flag as it was raised. What happened to it later is in FlagEvents.
@@ -100,12 +100,12 @@ struct FlagRecord {
   MakeId make = kDefaultMake;
   GroupId group{};      // Zero if not known.
   std::string segment;  // Its name on the map of that time. Empty if not known.
-  FlagMark mark{};
+  FlagTag tag{};
 
-  FlagKey key() const { return {serial, mark}; }
+  FlagKey key() const { return {serial, tag}; }
   bool held() const { return hold != HoldCause::kNone; }
   void fields(auto& io) {
-    io(vehicle, serial, time, kind, object, position, witnessed_by, hold, make, group, segment, mark);
+    io(vehicle, serial, time, kind, object, position, witnessed_by, hold, make, group, segment, tag);
   }
 };
 
@@ -132,7 +132,7 @@ struct FlagEvent {
 
   bool covers(FlagKey flag) const {
     if (!flags.empty()) return contains(flags, flag);
-    return flag.mark == FlagMark::kNone && first_serial <= flag.serial && flag.serial <= serial;
+    return flag.tag == FlagTag::kNone && first_serial <= flag.serial && flag.serial <= serial;
   }
   bool closes() const { return kind == FlagEventKind::kCleared || kind == FlagEventKind::kWorkedOff; }
   bool operator==(const FlagEvent&) const = default;

@@ -29,7 +29,7 @@ namespace {
 constexpr std::size_t kWindowLines = 100'000;
 constexpr std::size_t kWindowBytes = 64 << 20;
 // A live pipe's line waits this long for those that show where it belongs. `drive` reads further ahead.
-constexpr Duration kLiveHold = 400ms;
+constexpr Duration kLiveDelay = 400ms;
 constexpr Duration kLivePoll = 100ms;
 // So many lines in a row that are too late for the service show that a pipe has gone back. In a live one,
 // fewer may be what one stalled link had queued.
@@ -225,7 +225,7 @@ class Pipe final : public RecordingLines::Source {
     dates_.keep_last(window_.size() + kWindowLines / 2);
     dates_.put_in_order(window_);
     const auto is_recent = [now = read_clocks().mono](const Entry& entry) {
-      return now - entry.read_at < kLiveHold;
+      return now - entry.read_at < kLiveDelay;
     };
     due_ = ended_      ? window_.size()
            : is_full() ? (window_.size() + 1) / 2

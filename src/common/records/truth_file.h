@@ -1,4 +1,4 @@
-// Ground truth as JSON Lines, one TruthFrame a line. docs/simulator.md has the format.
+// Ground truth as JSON Lines, one TruthFrame a line. docs/file-formats.md has the format.
 #pragma once
 
 #include "city/plane.h"

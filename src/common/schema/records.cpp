@@ -139,7 +139,7 @@ pb::Flag to_message(const FlagRecord& flag) {
   out.set_make(raw(flag.make));
   out.set_group(raw(flag.group));
   out.set_segment(flag.segment);
-  out.set_mark(raw(flag.mark));
+  out.set_tag(raw(flag.tag));
   return out;
 }
 
@@ -154,7 +154,7 @@ FlagRecord from_message(const pb::Flag& message) {
                   .make = MakeId{message.make()},
                   .group = GroupId{message.group()},
                   .segment = message.segment(),
-                  .mark = FlagMark{message.mark()}};
+                  .tag = FlagTag{message.tag()}};
   for (const std::uint64_t witness : message.witnessed_by()) flag.witnessed_by.push_back(VehicleId{witness});
   return flag;
 }
@@ -172,7 +172,7 @@ pb::FlagEvent to_message(const FlagEvent& event) {
   for (const FlagKey flag : event.flags) {
     pb::FlagKey& named = *out.add_flags();
     named.set_serial(flag.serial);
-    named.set_mark(raw(flag.mark));
+    named.set_tag(raw(flag.tag));
   }
   return out;
 }
@@ -180,7 +180,7 @@ pb::FlagEvent to_message(const FlagEvent& event) {
 // An event of an unknown kind must not close a flag.
 FlagEvent from_message(const pb::FlagEvent& message) {
   std::vector<FlagKey> flags;
-  for (const pb::FlagKey& named : message.flags()) flags.push_back({named.serial(), FlagMark{named.mark()}});
+  for (const pb::FlagKey& named : message.flags()) flags.push_back({named.serial(), FlagTag{named.tag()}});
   return {.vehicle = VehicleId{message.vehicle()},
           .serial = message.serial(),
           .time = time_of(message.time_us()),

@@ -12,7 +12,7 @@ Envelope as_bare_sdsm(ByteView bytes, std::string doubt) {
           std::move(doubt)};
 }
 
-Envelope by_its_mark(ByteView message) {
+Envelope by_its_header(ByteView message) {
   if (const auto station = cpm::station_of(message)) return {Syntax::kCpm, *station, message};
   if (const auto source = sdsm::source_of(message, sdsm::Framing::kFramed))
     return {Syntax::kFramedSdsm, *source, message};
@@ -22,10 +22,10 @@ Envelope by_its_mark(ByteView message) {
 
 Envelope likeliest_reading(ByteView bytes) try {
   if (bytes.size() > kMaxMessageBytes) return as_bare_sdsm({}, "it is over 256 KiB");
-  if (!geonet::looks_like_packet(bytes)) return by_its_mark(bytes);
+  if (!geonet::looks_like_packet(bytes)) return by_its_header(bytes);
   geonet::Packet packet = geonet::open_packet(bytes);
   if (packet.port != geonet::kCpmPort) return {Syntax::kOtherService};
-  Envelope envelope = by_its_mark(packet.message);
+  Envelope envelope = by_its_header(packet.message);
   envelope.fix = packet.fix;
   envelope.seal = std::move(packet.seal);
   return envelope;

@@ -17,7 +17,9 @@ struct Dismissal {
 Dismissal dismiss(const SigningKey& authority, const PublicKey& key);
 
 // Every answer has it, so that a vehicle can tell when to ask. Only none gives 0.
-constexpr std::uint8_t mark_of_dismissals(std::size_t count) { return count == 0 ? 0 : 1 + (count - 1) % 15; }
+constexpr std::uint8_t tally_of_dismissals(std::size_t count) {
+  return count == 0 ? 0 : 1 + (count - 1) % 15;
+}
 
 // For a vehicle that knows of fewer than its node does. It is not sealed.
 struct Dismissals {

@@ -174,11 +174,11 @@ struct Answer {
   std::uint32_t sequence = 0;
   bool stale = false;
   std::optional<Refusal> refusal;
-  std::optional<Steering> steering;  // Only when the client's is out of date.
-  ByteView scene;                    // From a SceneEncoder. Empty with a refusal.
-  std::optional<bool> held;          // Whether the vehicle has a held flag, if its dossier is at hand.
-  std::optional<CityId> city;        // Only for a client that asked.
-  std::uint8_t dismissals_mark = 0;  // Of those that the node has. It takes four bits.
+  std::optional<Steering> steering;   // Only when the client's is out of date.
+  ByteView scene;                     // From a SceneEncoder. Empty with a refusal.
+  std::optional<bool> held;           // Whether the vehicle has a held flag, if its dossier is at hand.
+  std::optional<CityId> city;         // Only for a client that asked.
+  std::uint8_t dismissals_tally = 0;  // Of those that the node has. It takes four bits.
 
   // What a node sends between the ticket and the scene.
   void head_fields(auto& io) {
@@ -186,9 +186,9 @@ struct Answer {
     bool is_held = held.value_or(false);
     bool names_city = city.has_value();
     auto flags = static_cast<std::uint8_t>(stale | held_known << 1 | is_held << 2 | names_city << 3 |
-                                           dismissals_mark << 4);
+                                           dismissals_tally << 4);
     io(sequence, flags, refusal, steering);
-    std::tie(stale, held_known, is_held, names_city, dismissals_mark) =
+    std::tie(stale, held_known, is_held, names_city, dismissals_tally) =
         std::tuple(flags & 1, flags & 2, flags & 4, flags & 8, flags >> 4);
     if (names_city) io(city.emplace(city.value_or(CityId{})));
     held = held_known ? std::optional(is_held) : std::nullopt;

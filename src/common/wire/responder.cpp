@@ -346,7 +346,7 @@ Volley Responder::seal(VehicleId vehicle, const Answer& answer, Bytes& out, Inst
   }
   Answer head = answer;
   // A client that asks for no flag may read their byte as a bool.
-  if (run.wants_held) head.dismissals_mark = dismissals_mark_;
+  if (run.wants_held) head.dismissals_tally = dismissals_tally_;
   if (!run.wants_held) head.held.reset();
   if (run.wants_city) head.city = decode<CityId>(ByteView(authority_).first(sizeof(CityId)));
   head.head_fields(writer);

@@ -42,7 +42,7 @@ class Responder {
   // it is not known here.
   Volley seal(VehicleId vehicle, const Answer& answer, Bytes& out, Instant now = {});
 
-  void set_dismissals_mark(std::uint8_t mark) { dismissals_mark_ = mark; }
+  void set_dismissals_tally(std::uint8_t tally) { dismissals_tally_ = tally; }
   // Asks `holder_of` again of every known sender.
   void revocations_changed();
   // Forgets idle senders. Call it about once a second.
@@ -96,7 +96,7 @@ class Responder {
   Request request_;
   PublicKey sender_key_{};
   RunId sender_run_{};
-  std::uint8_t dismissals_mark_ = 0;
+  std::uint8_t dismissals_tally_ = 0;
 };
 
 }  // namespace harborline::wire

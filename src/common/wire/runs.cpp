@@ -97,21 +97,21 @@ class CodeWriter {
     }
     for (const std::uint16_t number : numbers) put(number, order);
   }
-  std::uint8_t* end() const { return next_ + (held_bits_ > 0 ? 1 : 0); }
+  std::uint8_t* end() const { return next_ + (pending_bits_ > 0 ? 1 : 0); }
 
  private:
   void append(std::uint64_t bits, unsigned length) {
-    held_ |= bits << held_bits_;
-    held_bits_ += length;
-    std::memcpy(next_, &held_, sizeof held_);
-    next_ += held_bits_ / 8;
-    held_ >>= held_bits_ / 8 * 8;
-    held_bits_ %= 8;
+    pending_ |= bits << pending_bits_;
+    pending_bits_ += length;
+    std::memcpy(next_, &pending_, sizeof pending_);
+    next_ += pending_bits_ / 8;
+    pending_ >>= pending_bits_ / 8 * 8;
+    pending_bits_ %= 8;
   }
 
   std::uint8_t* next_;
-  std::uint64_t held_ = 0;
-  unsigned held_bits_ = 0;
+  std::uint64_t pending_ = 0;
+  unsigned pending_bits_ = 0;
 };
 
 // After a code that is too long, or runs past the end, its numbers mean nothing and ok() is false.

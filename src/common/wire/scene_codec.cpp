@@ -75,7 +75,7 @@ bool read_extras(ByteView bytes, Frame& frame) {
 }
 
 // A delta leaves the setting as it is, and asks `find_base` for the frame that it builds on.
-bool read_frame(ByteView bytes, HeldFrame& held, const auto& find_base) {
+bool read_frame(ByteView bytes, DecodedFrame& held, const auto& find_base) {
   Frame& frame = held.frame;
   Reader reader(bytes);
   Basis basis;
@@ -109,7 +109,7 @@ void SceneEncoder::push(const Scene& scene) {
 }
 
 bool SceneEncoder::push_encoded(ByteView bytes) {
-  HeldFrame held{setting_};
+  DecodedFrame held{setting_};
   if (!read_frame(bytes, held, [this](FrameNumber number) { return find(number); }) || held.window)
     return false;
   set(held.setting);
@@ -222,8 +222,8 @@ ByteView SceneEncoder::encode_head() {
   return head_;
 }
 
-std::optional<HeldFrame> decode_scene(ByteView bytes, const HeldFrame* base) {
-  HeldFrame held;
+std::optional<DecodedFrame> decode_scene(ByteView bytes, const DecodedFrame* base) {
+  DecodedFrame held;
   const bool whole = read_frame(bytes, held, [&](FrameNumber number) -> const Frame* {
     if (base == nullptr || base->frame.head.number != number) return nullptr;
     held.setting = base->setting;

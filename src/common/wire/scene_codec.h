@@ -62,13 +62,13 @@ class SceneEncoder {
 };
 
 // A frame as a client holds it.
-struct HeldFrame {
+struct DecodedFrame {
   Setting setting;
   Frame frame;
   std::optional<Window> window;  // If it was cropped. The digest in its head is still that of the whole.
 };
 
 // Empty if the bytes are malformed, or build on anything but `base`, which may be null.
-std::optional<HeldFrame> decode_scene(ByteView bytes, const HeldFrame* base);
+std::optional<DecodedFrame> decode_scene(ByteView bytes, const DecodedFrame* base);
 
 }  // namespace harborline::wire

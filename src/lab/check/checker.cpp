@@ -6,7 +6,7 @@ namespace harborline::check {
 namespace {
 
 // Bounds memory when times make no sense. Two seconds of 40,000 vehicles' reports and deliveries fit.
-constexpr std::size_t kMaxHeld = 2'000'000;
+constexpr std::size_t kMaxWaiting = 2'000'000;
 // Truth may be made well ahead of the log, but must not pile up where the log has no scenes.
 constexpr Duration kMaxTruthLead = 10s;
 // They take some milliseconds, which pays for their threads.
@@ -34,13 +34,13 @@ void Checker::add(Record record) {
   // A report's own time may be false, so only the service's times move the checks on.
   const bool moves_on = !std::holds_alternative<DeliveryRecord>(record);
   hold(time, std::move(record));
-  while (moves_on && held_.begin()->first.first < time - kMaxDisorder) release_first();
+  while (moves_on && waiting_.begin()->first.first < time - kMaxDisorder) release_first();
 }
 
 void Checker::add(TruthFrame frame) {
   const WallTime time = frame.time;
   hold(time, std::move(frame));
-  while (held_.begin()->first.first < time - kMaxTruthLead) release_first();
+  while (waiting_.begin()->first.first < time - kMaxTruthLead) release_first();
 }
 
 void Checker::add(const RecordedReport& report) {
@@ -52,13 +52,13 @@ void Checker::add(const RecordedReport& report) {
 void Checker::name(VehicleId vehicle, std::string_view name) { names_.try_emplace(vehicle, name); }
 
 void Checker::hold(WallTime time, Event event) {
-  if (held_.size() == kMaxHeld) release_first();
+  if (waiting_.size() == kMaxWaiting) release_first();
   const std::size_t kind = event.index();
-  held_.emplace(std::pair{time, kind}, std::move(event));
+  waiting_.emplace(std::pair{time, kind}, std::move(event));
 }
 
 void Checker::release_first() {
-  auto first = held_.extract(held_.begin());
+  auto first = waiting_.extract(waiting_.begin());
   gathered_.emplace_back(first.key().first);
   std::visit([this](auto& event) { take(std::move(event)); }, first.mapped());
   if (!has_threads_ || gathered_.size() >= kStepsInBatch) start_steps();
@@ -143,7 +143,7 @@ void Checker::take(Claims&& claims) {
 }
 
 Summary Checker::finish() {
-  while (!held_.empty()) release_first();
+  while (!waiting_.empty()) release_first();
   start_steps();
   await_steps();
   for (CoverCheck& cover : covers_) summary_.merge(cover.finish());

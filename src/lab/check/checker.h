@@ -63,7 +63,7 @@ class Checker {
   City city_;
   Summary summary_;
   WallTime warm_from_ = WallTime::max();
-  std::multimap<std::pair<WallTime, std::size_t>, Event> held_;  // By time, and then by kind.
+  std::multimap<std::pair<WallTime, std::size_t>, Event> waiting_;  // By time, and then by kind.
   absl::flat_hash_map<VehicleId, std::string> names_;
   absl::flat_hash_map<VehicleId, WallTime> last_arrivals_;
   FrameCheck frames_{summary_};

@@ -17,7 +17,7 @@ namespace harborline::check {
 
 using SceneObjects = Snapshot<SceneObject>;
 
-// An object this near stands for the reported one. It is the bound of docs/fusion.md.
+// An object this near stands for the reported one. It is the bound of docs/architecture.md.
 inline constexpr float kShownGateM = 3.6F;
 // A report may bear on scenes for this long: a vote's life, and a live report's way to the service.
 inline constexpr Duration kBearsOutFor = 700ms;

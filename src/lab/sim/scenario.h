@@ -1,4 +1,4 @@
-// A scenario: a city, its traffic, the vehicles' sensors and the liars among them. docs/simulator.md
+// A scenario: a city, its traffic, the vehicles' sensors and the liars among them. scenarios/reference.toml
 // describes each key of the TOML form.
 #pragma once
 

@@ -11,7 +11,8 @@ struct Arguments : OperatorOptions {
   std::string reason;
 };
 
-console::HeldDossier restored(console::Desk& desk, console::HeldDossier held, const std::string& reason) {
+console::FetchedDossier restored(console::Desk& desk, console::FetchedDossier held,
+                                 const std::string& reason) {
   if (!held.dossier.behind) throw Error("it needs no restoring: no later record of it is known to be lost");
   const console::Ledger ledger = desk.ledger();
   held.dossier = console::with_lost_flags(desk, ledger, held.vehicle, std::move(held.dossier));
@@ -31,7 +32,7 @@ Action declare(CLI::App& app) {
   arguments->add_to(app);
   return [arguments, restore] {
     console::Desk desk = arguments->desk();
-    console::HeldDossier held = desk.dossier(arguments->vehicle);
+    console::FetchedDossier held = desk.dossier(arguments->vehicle);
     if (!restore->empty()) held = restored(desk, held, arguments->reason);
     return arguments->print(console::Presenter(desk).dossier(held), console::dossier_report);
   };

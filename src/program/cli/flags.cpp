@@ -72,7 +72,7 @@ int export_bundle(const Arguments& arguments, console::Desk& desk) {
 int decide_one(const Arguments& arguments, console::Desk& desk) {
   const console::Outcome outcome = console::decide(desk, arguments.decision).front();
   if (!outcome.failure.empty()) throw Error("{}", admin::printable(outcome.flag + ": " + outcome.failure));
-  console::HeldDossier held;
+  console::FetchedDossier held;
   try {
     held = desk.dossier(outcome.flag.substr(0, outcome.flag.rfind('-')));
   } catch (const Error& error) {

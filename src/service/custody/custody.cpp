@@ -26,7 +26,8 @@ RegionId home_of(VehicleId vehicle, std::size_t region_count) {
 
 void Custody::restore(const State& synced, Instant now) {
   next_reminders_ = now + kRemindEvery;
-  for (const Table table : {Table::kHeld, Table::kHome, Table::kParked, Table::kChannel, Table::kOutbox}) {
+  for (const Table table :
+       {Table::kResident, Table::kHome, Table::kParked, Table::kChannel, Table::kOutbox}) {
     if (table == Table::kParked && shelf_) continue;
     for (const auto& [key, value] : entries_of(synced, table)) restore(key, value, now);
   }
@@ -35,8 +36,8 @@ void Custody::restore(const State& synced, Instant now) {
 void Custody::restore(const Key& key, ByteView value, Instant now) {
   const VehicleId vehicle{key.id};
   const auto peer = static_cast<RegionId>(key.id);
-  if (key.table == Table::kHeld) {
-    const pb::Holding& holding = held_[vehicle] = read_stored<pb::Holding>(key, value);
+  if (key.table == Table::kResident) {
+    const pb::Holding& holding = residents_[vehicle] = read_stored<pb::Holding>(key, value);
     if (!holding.noted() && home(vehicle) != self_)
       unanswered_[vehicle] = {claim_of(vehicle, holding.hop(), holding.flagged_version()), now};
   } else if (key.table == Table::kHome || key.table == Table::kParked) {
@@ -56,7 +57,7 @@ void Custody::restore(const Key& key, ByteView value, Instant now) {
 }
 
 void Custody::ask_homes_again(Instant now) {
-  for (const auto& [vehicle, holding] : held_) {
+  for (const auto& [vehicle, holding] : residents_) {
     if (home(vehicle) != self_)
       unanswered_[vehicle] = {claim_of(vehicle, holding.hop(), holding.flagged_version()), now};
   }
@@ -89,7 +90,7 @@ void Custody::park(VehicleId vehicle, ByteView dossier, Instant now) {
 }
 
 void Custody::note_flagged(VehicleId vehicle, std::uint64_t version) {
-  pb::Holding& holding = held_.at(vehicle);
+  pb::Holding& holding = residents_.at(vehicle);
   if (version <= holding.flagged_version()) return;
   holding.set_flagged_version(version);
   holding.set_noted(home(vehicle) == self_);
@@ -97,8 +98,8 @@ void Custody::note_flagged(VehicleId vehicle, std::uint64_t version) {
 }
 
 std::optional<Hop> Custody::hop_of(VehicleId vehicle) const {
-  const auto held = held_.find(vehicle);
-  return held == held_.end() ? std::nullopt : std::optional(held->second.hop());
+  const auto resident = residents_.find(vehicle);
+  return resident == residents_.end() ? std::nullopt : std::optional(resident->second.hop());
 }
 
 std::optional<RegionId> Custody::towards_holder(VehicleId vehicle) const {
@@ -119,8 +120,8 @@ std::optional<Received> Custody::receive(RegionId from, const pb::Letter& letter
   for (const pb::Claim& claim : letter.notice().claims()) {
     if (claim.hop() < kMaxCount) on_notice(from, claim);
   }
-  for (const pb::Claim& claim : letter.still_held().claims()) {
-    if (claim.hop() < kMaxCount) on_still_held(from, claim);
+  for (const pb::Claim& claim : letter.still_resident().claims()) {
+    if (claim.hop() < kMaxCount) on_still_resident(from, claim);
   }
   for (const pb::Claim& claim : letter.noted().claims()) on_homes_word(from, claim, false);
   for (const pb::Claim& claim : letter.reminder().claims()) on_homes_word(from, claim, true);
@@ -158,8 +159,9 @@ void Custody::synced(Instant now) {
   leave_parked_to_shelf();
   const Announcements safe = std::exchange(pending_, {});
   for (const auto& [about, claim] : safe.notices) {
-    const auto held = held_.find(about.second);
-    if (held != held_.end() && held->second.hop() == claim.hop()) unanswered_[about.second] = {claim, now};
+    const auto resident = residents_.find(about.second);
+    if (resident != residents_.end() && resident->second.hop() == claim.hop())
+      unanswered_[about.second] = {claim, now};
   }
   send_due_notices(now);
   send_claims(safe.noted, &pb::Letter::mutable_noted);
@@ -173,7 +175,7 @@ Channel& Custody::channel(RegionId peer) {
 }
 
 void Custody::hold(VehicleId vehicle, Hop hop, bool home_knows) {
-  pb::Holding& holding = held_[vehicle];
+  pb::Holding& holding = residents_[vehicle];
   holding.set_hop(hop);
   holding.set_noted(home_knows || home(vehicle) == self_);
   store_holding(vehicle);
@@ -181,19 +183,19 @@ void Custody::hold(VehicleId vehicle, Hop hop, bool home_knows) {
 }
 
 void Custody::store_holding(VehicleId vehicle) {
-  const pb::Holding& holding = held_.at(vehicle);
-  writes_[{Table::kHeld, raw(vehicle)}] = schema::serialize(holding);
+  const pb::Holding& holding = residents_.at(vehicle);
+  writes_[{Table::kResident, raw(vehicle)}] = schema::serialize(holding);
   if (!holding.noted())
     open_.notices[{home(vehicle), vehicle}] = claim_of(vehicle, holding.hop(), holding.flagged_version());
 }
 
 // Its next holder will tell the home of a higher hop, so this one's notice is no longer needed.
 Hop Custody::let_go(VehicleId vehicle) {
-  const auto held = held_.extract(vehicle);
-  invariant(!held.empty(), "only its holder releases or parks a dossier");
-  writes_[{Table::kHeld, raw(vehicle)}] = std::nullopt;
+  const auto resident = residents_.extract(vehicle);
+  invariant(!resident.empty(), "only its holder releases or parks a dossier");
+  writes_[{Table::kResident, raw(vehicle)}] = std::nullopt;
   unanswered_.erase(vehicle);
-  return held.mapped().hop();
+  return resident.mapped().hop();
 }
 
 void Custody::send(VehicleId vehicle, Hop hop, pb::Parcel::Purpose purpose, ByteView dossier, RegionId to) {
@@ -220,9 +222,9 @@ std::optional<Received> Custody::on_transfer(RegionId from, const pb::Transfer& 
   if (const auto watch = watches_.find(vehicle); watch != watches_.end()) watch->second.has_come = true;
 
   Received received{vehicle, Bytes(dossier.begin(), dossier.end())};
-  if (const auto held = held_.find(vehicle); held != held_.end()) {
+  if (const auto resident = residents_.find(vehicle); resident != residents_.end()) {
     note_rollback();
-    received.is_later = parcel.hop() > held->second.hop();
+    received.is_later = parcel.hop() > resident->second.hop();
     if (received.is_later) hold(vehicle, parcel.hop(), false);
     return received;
   }
@@ -241,9 +243,9 @@ std::optional<Received> Custody::on_transfer(RegionId from, const pb::Transfer& 
 
 void Custody::on_homes_word(RegionId from, const pb::Claim& claim, bool is_reminder) {
   const VehicleId vehicle{claim.vehicle()};
-  const auto held = held_.find(vehicle);
-  if (home(vehicle) != from || held == held_.end() || claim.hop() >= kMaxCount) return;
-  pb::Holding& holding = held->second;
+  const auto resident = residents_.find(vehicle);
+  if (home(vehicle) != from || resident == residents_.end() || claim.hop() >= kMaxCount) return;
+  pb::Holding& holding = resident->second;
   const auto order =
       std::pair(claim.hop(), claim.flagged_version()) <=> std::pair(holding.hop(), holding.flagged_version());
   if (std::is_lt(order) || (std::is_eq(order) && is_reminder)) return;
@@ -270,11 +272,11 @@ void Custody::send_due_notices(Instant now) {
 // A home that has forgotten one would make a second dossier, and operators' decisions would go to that.
 void Custody::remind_homes() {
   ClaimBook due;
-  for (const auto& [vehicle, holding] : held_) {
+  for (const auto& [vehicle, holding] : residents_) {
     if (holding.flagged_version() > 0 && holding.noted() && home(vehicle) != self_)
       due[{home(vehicle), vehicle}] = claim_of(vehicle, holding.hop(), holding.flagged_version());
   }
-  send_claims(due, &pb::Letter::mutable_still_held);
+  send_claims(due, &pb::Letter::mutable_still_resident);
 }
 
 void Custody::send_claims(const ClaimBook& book, pb::Claims* (pb::Letter::*kind)()) {

@@ -150,7 +150,7 @@ class Custody {
   void store_home(VehicleId vehicle);
   void leave_parked_to_shelf();
   void on_notice(RegionId from, const pb::Claim& claim);
-  void on_still_held(RegionId from, const pb::Claim& claim);
+  void on_still_resident(RegionId from, const pb::Claim& claim);
   void send_reminders();
 
   // search.cpp
@@ -163,7 +163,7 @@ class Custody {
   std::size_t region_count_;
   Merge merge_;
   Shelf shelf_;
-  absl::flat_hash_map<VehicleId, pb::Holding> held_;
+  absl::flat_hash_map<VehicleId, pb::Holding> residents_;
   absl::flat_hash_map<VehicleId, pb::Home> homes_;  // All pointers, and the parked dossiers that are at hand.
   absl::btree_set<VehicleId> parked_;               // Which those are.
   std::map<RegionId, Channel> channels_;

@@ -38,7 +38,7 @@ ByteView Custody::parked(VehicleId vehicle) const {
 }
 
 bool Custody::is_superseded(VehicleId vehicle) const {
-  return home(vehicle) == self_ && held_.contains(vehicle) &&
+  return home(vehicle) == self_ && residents_.contains(vehicle) &&
          towards_holder(vehicle).value_or(self_) != self_;
 }
 
@@ -100,7 +100,7 @@ void Custody::on_notice(RegionId from, const pb::Claim& claim) {
   open_.noted[{from, vehicle}] = claim_of(vehicle, record.hop(), record.flagged_version());
 }
 
-void Custody::on_still_held(RegionId from, const pb::Claim& claim) {
+void Custody::on_still_resident(RegionId from, const pb::Claim& claim) {
   if (!fetch(VehicleId{claim.vehicle()})) return;
   const auto record = homes_.find(VehicleId{claim.vehicle()});
   if (record == homes_.end() || claim.hop() > record->second.hop()) on_notice(from, claim);

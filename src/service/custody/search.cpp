@@ -16,7 +16,7 @@ void Custody::search_for(VehicleId vehicle, Instant now) {
 }
 
 bool Custody::has_any_copy(VehicleId vehicle) const {
-  return held_.contains(vehicle) ||
+  return residents_.contains(vehicle) ||
          std::ranges::any_of(busy_, [&](RegionId peer) { return channels_.at(peer).carries(vehicle); });
 }
 

@@ -71,7 +71,7 @@ struct Field {
 };
 using Fields = absl::InlinedVector<Field, 40>;
 
-constexpr std::array<std::uint8_t, 2> kDossierMark{0x80, 0x00};
+constexpr std::array<std::uint8_t, 2> kDossierMagic{0x80, 0x00};
 constexpr std::uint32_t kMarkTag = 7;
 
 bool equal(ByteView one, ByteView other) {
@@ -82,9 +82,9 @@ bool equal(ByteView one, ByteView other) {
 bool split(ByteView bytes, Fields& out) {
   const std::uint8_t* at = bytes.data();
   const std::uint8_t* end = at + bytes.size();
-  if (bytes.size() >= kDossierMark.size() && equal(bytes.first(kDossierMark.size()), kDossierMark)) {
+  if (bytes.size() >= kDossierMagic.size() && equal(bytes.first(kDossierMagic.size()), kDossierMagic)) {
     out.push_back({kMarkTag});
-    at += kDossierMark.size();
+    at += kDossierMagic.size();
   }
   while (at != end) {
     Number tag = 0;
@@ -103,7 +103,7 @@ bool split(ByteView bytes, Fields& out) {
 
 void join(const Field& field, Bytes& out) {
   if (field.tag == kMarkTag) {
-    out.insert(out.end(), kDossierMark.begin(), kDossierMark.end());
+    out.insert(out.end(), kDossierMagic.begin(), kDossierMagic.end());
   } else {
     put_varint(field.tag, out);
   }

@@ -63,7 +63,7 @@ void Engine::expect(VehicleId vehicle) {
   hint(*voter);
   hint_entry(sources_, vehicle);
   coverage_.hint_witness(vehicle);
-  hint_entry(held_, vehicle);
+  hint_entry(residents_, vehicle);
   hint_items(voter->subjects);
   hint_items(voter->misses);
   hint_items(voter->sightings);
@@ -88,12 +88,12 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                         Instant now) {
   const VehicleId vehicle = arrival.sender.vehicle;
   hint(dossier);
-  Held& held = held_[vehicle];
+  Resident& resident = residents_[vehicle];
   Source& source = sources_[vehicle];
   const float elapsed_s = source.count(arrival, dossier, now);
-  held.measured = arrival.measured;
-  held.standing.expect();
-  held.walls.expect();
+  resident.measured = arrival.measured;
+  resident.standing.expect();
+  resident.walls.expect();
   hint_items(dossier.pairs);
   judge_.expect(arrival.sender);
   area_.expect();
@@ -111,7 +111,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   const bool searching = dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS;
   tracker_.locate(view, searching, now, std::ref(recall));
   source.take(view, tracker_, upsets_, now, elapsed_s);
-  held.denials.begin(view, now);
+  resident.denials.begin(view, now);
   coverage_.take_back(vehicle, source, now);
   const bool lacks_witnesses =
       coverage_.could_see(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()), 1);
@@ -122,29 +122,29 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                  .position = view.standpoint,
                                  .ahead = arrival.report.heading() ? kDirections[view.ahead] : Vec2{},
                                  .elapsed_s = elapsed_s,
-                                 .looks = looks.fill(tracker_, view, area_, held.denials, now, focus),
-                                 .standing = &held.standing,
-                                 .walls = &held.walls,
+                                 .looks = looks.fill(tracker_, view, area_, resident.denials, now, focus),
+                                 .standing = &resident.standing,
+                                 .walls = &resident.walls,
                                  .unheard = coverage_};
   source.examine(examination, view, tracker_.tracks(), dossier, upsets_, now);
-  trust::follow_body(examination, held.body);
+  trust::follow_body(examination, resident.body);
   examination.fit = trust::fit_of(examination.looks);
-  examination.in_doubt = lacks_witnesses || std::ranges::any_of(examination.looks, is_denied_unheard);
+  examination.contestable = lacks_witnesses || std::ranges::any_of(examination.looks, is_denied_unheard);
   examination.listers = [&](const trust::Look& look) { return listers_of(tracker_, look, view.instant()); };
   examination.among_decks = trust::is_among_decks(city_.levels(), examination);
   examination.layouts = [this] { return layouts_near(tracker_, last_view_); };
   examination.regard = [&](const trust::Look& look) { return regard_of(tracker_, view, look, now); };
-  examination.clutter = &held.clutter;
-  held.clips.lapse_unnamed_refutations(dossier.pairs);
+  examination.clutter = &resident.clutter;
+  resident.clips.lapse_unnamed_refutations(dossier.pairs);
   trust::Verdict verdict = judge_.judge(examination, dossier);
   if (!source.take_mending(verdict.mending.shift.has_value())) verdict.mending.shift.reset();
   dossier.bearings.alignment = next_alignment(view, examination, verdict.mending, dossier.unsampled_s == 0);
-  held.load = load_of(verdict, dossier);
+  resident.load = load_of(verdict, dossier);
 
   const bool weightless =
       verdict.lost || view.alignment.is_mended() || arrival.weightless || source.is_excused_too_often();
   Judgement judgement{weightless && !committed.down_weighted() ? std::nullopt : std::optional(committed),
-                      held.clips.record({tracker_, examination, verdict, dossier, held.denials, now}),
+                      resident.clips.record({tracker_, examination, verdict, dossier, resident.denials, now}),
                       std::move(verdict.events)};
   if (!weightless && !committed.down_weighted()) looks.list_misses(view.misses);
   tracker_.update(view, judgement.stamp, now);
@@ -251,7 +251,8 @@ void Engine::write_denials(const tracker::View& view, RegionId holder, Instant n
 }
 
 void Engine::hear_denial(VehicleId vehicle, ByteView denial, Instant now) {
-  if (const auto held = held_.find(vehicle); held != held_.end()) held->second.denials.add(denial, now);
+  if (const auto resident = residents_.find(vehicle); resident != residents_.end())
+    resident->second.denials.add(denial, now);
 }
 
 void Engine::show_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured, Instant now) {
@@ -298,7 +299,7 @@ std::optional<Engine::Outlook> Engine::foreign_vote(VehicleId vehicle, Duration 
 }
 
 void Engine::close(VehicleId vehicle) {
-  held_.erase(vehicle);
+  residents_.erase(vehicle);
   coverage_.release(vehicle);
   if (const auto source = sources_.find(vehicle); source != sources_.end()) source->second.stop_counting();
 }
@@ -327,11 +328,11 @@ Load Engine::end_round(Instant now) {
   });
   coverage_.note_listing(slowest);
   Load load;
-  absl::erase_if(held_, [&](const auto& entry) {
-    const Held& held = entry.second;
-    if (now - held.measured > tracker::kTrackLifetime) return true;
-    load = {load.pairs + held.load.pairs, load.sums + held.load.sums,
-            load.second_tier + held.load.second_tier};
+  absl::erase_if(residents_, [&](const auto& entry) {
+    const Resident& resident = entry.second;
+    if (now - resident.measured > tracker::kTrackLifetime) return true;
+    load = {load.pairs + resident.load.pairs, load.sums + resident.load.sums,
+            load.second_tier + resident.load.second_tier};
     return false;
   });
   return load;
@@ -358,7 +359,7 @@ void Engine::retime(Duration later) {
 bool Engine::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   if (!tracker_.restore(saved, age, now, is_sure)) return false;
   backdrop_ = {};
-  held_.clear();
+  residents_.clear();
   sources_.clear();
   coverage_.forget_tracks();
   return true;

@@ -126,12 +126,12 @@ class Engine {
   // Adopts the tracks that an earlier leader saved, as committed. `age` is a guess, unless `is_sure`. False
   // if malformed.
   bool restore(ByteView saved, Duration age, Instant now, bool is_sure = false);
-  void doubt_restored_age() { tracker_.doubt_restored_age(); }
+  void distrust_restored_age() { tracker_.distrust_restored_age(); }
   void skip_ids_of(std::uint32_t leaders) { tracker_.skip_ids_of(leaders); }
 
  private:
   // What is kept beside a held dossier. Losing it loses no evidence.
-  struct Held {
+  struct Resident {
     Instant measured;
     ObjectId body{};  // As witnesses see it.
     Load load;
@@ -156,7 +156,7 @@ class Engine {
   absl::flat_hash_map<VehicleId, Source> sources_;
   Upsets upsets_;
   Rumours rumours_;
-  absl::flat_hash_map<VehicleId, Held> held_;
+  absl::flat_hash_map<VehicleId, Resident> residents_;
   Instant weighed_;
   std::uint32_t finds_proposed_ = 0;
   std::uint32_t finds_committed_ = 0;

@@ -68,12 +68,13 @@ bool holds(const Part& whole, const Part& part) {
            tracker::box_holds(whole.figure.size, whole.figure.axis, offset, kGroupMarginM);
   }
   if (!part.is_vehicle() || !move_alike(whole.figure, part.figure)) return false;
-  const auto is_held = [&](float share) {
+  const auto is_contained = [&](float share) {
     return whole.ground.distance_to(part.point(share)) < kPartMarginM;
   };
   if (whole.is_train() && std::abs(cross(whole.ground.axis, part.ground.axis)) < tracker::kCrossingSine)
-    return std::ranges::any_of(std::array{-0.4F, -0.2F, 0.0F, 0.2F, 0.4F}, is_held);
-  return is_held(0) && is_held(-0.2F) && is_held(0.2F) && (is_held(-0.4F) || is_held(0.4F));
+    return std::ranges::any_of(std::array{-0.4F, -0.2F, 0.0F, 0.2F, 0.4F}, is_contained);
+  return is_contained(0) && is_contained(-0.2F) && is_contained(0.2F) &&
+         (is_contained(-0.4F) || is_contained(0.4F));
 }
 
 bool has_girth_of(const Part& box, const Part& other) {

@@ -39,7 +39,7 @@ void Door::follow_cluster() {
   for (const auto& [key, signature] : context_.cluster->dismissals) {
     if (signature != wire::Signature{}) dismissals_.push_back({key, signature});
   }
-  responder_.set_dismissals_mark(wire::mark_of_dismissals(dismissals_.size()));
+  responder_.set_dismissals_tally(wire::tally_of_dismissals(dismissals_.size()));
   responder_.revocations_changed();
 }
 

@@ -99,7 +99,7 @@ Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::o
   }
   // Until an echo shows a slow network, a fast clock is the likelier, and the one that fresh scenes come of.
   const bool only_slow = after && bounds.allow(offset_, kLeaveBeyond);
-  if (!in_doubt(arrived) || only_slow) return {};
+  if (!is_unconfirmed(arrived) || only_slow) return {};
   const Duration guess = std::min(offset_, bounds.least + kTypicalDelay);
   return offset_ - std::max(guess, least_offset_.value_or(guess));
 }
@@ -138,7 +138,7 @@ FleetClock::Margin FleetClock::margin_at(Instant now) const {
 
 bool FleetClock::confirmed(Instant now) const { return now - last_confirmed_ <= kConfirmedFor; }
 
-bool FleetClock::in_doubt(Instant now) const {
+bool FleetClock::is_unconfirmed(Instant now) const {
   return !confirmed(now) && (offset_ != 0s || 4 * prompt_requests_ <= requests_ ||
                              4 * early_requests_ > requests_ || trips_are_slow());
 }

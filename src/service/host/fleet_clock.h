@@ -51,7 +51,7 @@ class FleetClock {
   // Whether vehicles or another leader have borne it out, and not long ago.
   bool confirmed(Instant now) const;
   // Whether the corrected time may be wrong, so that no scene that it dates can be called fresh.
-  bool in_doubt(Instant now) const;
+  bool is_unconfirmed(Instant now) const;
   // Whether a request shows the corrected time to be too far wrong for its vehicle, and may well be right.
   bool is_disputed_by(WallTime sent, std::optional<Instant> after, Instant arrived) const;
 

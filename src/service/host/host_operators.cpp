@@ -47,7 +47,7 @@ std::uint64_t revision_of(const region::Archive& archive) {
     add(event.vehicle, event.serial, event.time.time_since_epoch().count(), event.kind);
   for (const auto& [vehicle, outcomes] : archive.outcomes()) {
     for (const FlagOutcome& outcome : outcomes)
-      add(vehicle, outcome.serial, outcome.kind, outcome.hold, outcome.mark);
+      add(vehicle, outcome.serial, outcome.kind, outcome.hold, outcome.tag);
   }
   return revision;
 }
@@ -73,12 +73,12 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                  [&](const Subscribe& wanted) {
                    accesses_.subscribe(session, operator_name, wanted, now);
                    feed_.subscribe(session, request.id, wanted);
-                   feed_.mark(session, vitals_.uptime(now.mono), now.mono);
+                   feed_.progress(session, vitals_.uptime(now.mono), now.mono);
                    for (const auto& [region, leadership] : leaderships_)
                      leadership->publish_stored_flags(session);
                  },
                  [&](const AskStatus&) {
-                   feed_.mark(session, vitals_.uptime(now.mono), now.mono);
+                   feed_.progress(session, vitals_.uptime(now.mono), now.mono);
                    report_status(asker, now);
                  },
                  [&](const AskFlags& question) { report_flags(asker, question, now.mono); },
@@ -167,7 +167,7 @@ void Host::report_flags(const Asker& asker, const AskFlags& question, Instant no
       flags.outcomes = archive.outcomes();
       leave_out(archive.erased(), flags);
     }
-    flags.in_doubt = !leadership->region().has_majority(now);
+    flags.lacks_quorum = !leadership->region().has_majority(now);
     const State& state = registers_.state(region);
     for (auto item = state.lower_bound({Table::kVouch});
          item != state.end() && item->first.table == Table::kVouch; ++item) {

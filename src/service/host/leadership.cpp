@@ -112,7 +112,7 @@ void Leadership::stop(Now now) { region_.stop_leading(!had_rival_, now); }
 // tells its neighbours that they have all of the region's reports.
 void Leadership::watch_predecessors(Instant now) {
   const Instant led_until = services_.registers.others_led_until(id_);
-  region_.hold_frames_until(led_until + region::kAttestFor);
+  region_.delay_frames_until(led_until + region::kAttestFor);
   had_rival_ = now < led_until + replica::kSurelySilentAfter || !services_.registers.passed_over(id_).empty();
   if (now - started_ < replica::kLate) {
     region_.note_unheard_member(now);

@@ -50,7 +50,7 @@ class Leadership : private region::Outlet {
     return services_.router.stoppages().range_in_stopped(region, now);
   }
   bool watched() const override { return services_.feed.wants_scenes(id_); }
-  bool time_in_doubt(Instant now) const override { return services_.clock.in_doubt(now); }
+  bool time_is_unconfirmed(Instant now) const override { return services_.clock.is_unconfirmed(now); }
   bool time_confirmed(Instant now) const override { return services_.clock.confirmed(now); }
   bool time_untried(Instant now) const override { return !time_confirmed(now); }
   std::optional<WallTime> surely_past(Now now) const override { return services_.clock.surely_past(now); }

@@ -50,7 +50,7 @@ struct Subject {
   std::uint32_t serial = 0;
   std::string reason;
   trust::Seen seen;
-  FlagMark mark{};
+  FlagTag tag{};
 };
 
 void put(const Subject& subject, operators::Subject* out) {
@@ -59,7 +59,7 @@ void put(const Subject& subject, operators::Subject* out) {
   out->set_serial(subject.serial);
   out->set_reason(subject.reason);
   out->set_seen(field_of(encode(subject.seen)));
-  out->set_mark(raw(subject.mark));
+  out->set_tag(raw(subject.tag));
 }
 
 template <class Order>
@@ -175,7 +175,7 @@ void put(const FlagsReply& reply, operators::Flags* out) {
   for (const RegionFlags& stored : reply.regions) {
     operators::RegionFlags* region = out->add_regions();
     region->set_region(raw(stored.region));
-    region->set_in_doubt(stored.in_doubt);
+    region->set_lacks_quorum(stored.lacks_quorum);
     region->set_revision(stored.revision);
     region->set_unchanged(stored.unchanged);
     for (const FlagRecord& flag : stored.flags) *region->add_flags() = schema::to_message(flag);
@@ -193,7 +193,7 @@ std::optional<FlagsReply> flags_in(const operators::Flags& message) {
   FlagsReply reply;
   for (const operators::RegionFlags& region : message.regions()) {
     RegionFlags& stored = reply.regions.emplace_back(RegionFlags{.region = region_in(region),
-                                                                 .in_doubt = region.in_doubt(),
+                                                                 .lacks_quorum = region.lacks_quorum(),
                                                                  .revision = region.revision(),
                                                                  .unchanged = region.unchanged()});
     for (const auto& flag : region.flags()) stored.flags.push_back(schema::from_message(flag));
@@ -225,14 +225,14 @@ void put(const ArrivedReport& arrival, operators::ArrivedReport* out) {
   out->set_report(field_of(encode(arrival.report)));
 }
 
-void put(const FeedMark& mark, operators::FeedMark* out) {
-  out->set_lane(raw(mark.lane));
-  out->set_started_us(mark.started.time_since_epoch().count());
-  out->set_uptime_us(mark.uptime.count());
-  out->set_reports(mark.reports);
+void put(const FeedProgress& progress, operators::FeedProgress* out) {
+  out->set_lane(raw(progress.lane));
+  out->set_started_us(progress.started.time_since_epoch().count());
+  out->set_uptime_us(progress.uptime.count());
+  out->set_reports(progress.reports);
 }
 
-FeedMark mark_in(const operators::FeedMark& message) {
+FeedProgress progress_in(const operators::FeedProgress& message) {
   return {static_cast<RegionId>(message.lane()), Instant{schema::duration_of(message.started_us())},
           schema::duration_of(message.uptime_us()), message.reports()};
 }
@@ -292,7 +292,7 @@ std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request&
     case operators::Request::kAskEvidence:
       return AskEvidence{region_in(message.ask_evidence()),
                          VehicleId{message.ask_evidence().vehicle()},
-                         {message.ask_evidence().serial(), FlagMark{message.ask_evidence().mark()}}};
+                         {message.ask_evidence().serial(), FlagTag{message.ask_evidence().tag()}}};
     case operators::Request::kAskDossier:
       return AskDossier{VehicleId{message.ask_dossier().vehicle()}};
     case operators::Request::kClearFlags:
@@ -324,8 +324,8 @@ std::optional<decltype(OperatorReply::body)> body_of(const operators::Reply& mes
       return dossier_in(message.dossier());
     case operators::Reply::kReport:
       return arrival_in(message.report());
-    case operators::Reply::kMark:
-      return mark_in(message.mark());
+    case operators::Reply::kProgress:
+      return progress_in(message.progress());
     case operators::Reply::kPage:
       return page_in(message.page());
     case operators::Reply::kDone:
@@ -364,7 +364,7 @@ Bytes serialize_request(const OperatorRequest& request) {
                    put({.region = ask.region,
                         .vehicle = ask.vehicle,
                         .serial = ask.flag.serial,
-                        .mark = ask.flag.mark},
+                        .tag = ask.flag.tag},
                        out.mutable_ask_evidence());
                  },
                  [&](const AskDossier& ask) { put({.vehicle = ask.vehicle}, out.mutable_ask_dossier()); },
@@ -397,7 +397,7 @@ Bytes serialize_reply(const OperatorReply& reply) {
           [&](const FlagEvidence& evidence) { *out.mutable_evidence() = schema::to_message(evidence); },
           [&](const DossierReply& dossier) { put(dossier, out.mutable_dossier()); },
           [&](const ArrivedReport& arrival) { put(arrival, out.mutable_report()); },
-          [&](const FeedMark& mark) { put(mark, out.mutable_mark()); },
+          [&](const FeedProgress& progress) { put(progress, out.mutable_progress()); },
           [&](const RecordPage& page) { put(page, out.mutable_page()); },
           [&](const Done& done) { out.set_done(done.what); },
           [&](const Failed& failed) { out.set_failed(failed.cause); },

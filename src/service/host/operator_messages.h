@@ -146,7 +146,7 @@ struct RegionFlags {
   std::vector<FlagRecord> flags;
   std::vector<FlagEvent> events;
   std::vector<Bytes> vouches;  // The values of Table::kVouch.
-  bool in_doubt = false;       // Its leader has lost its majority, so another may know more.
+  bool lacks_quorum = false;   // Its leader has lost its majority, so another may know more.
   FlagOutcomes outcomes;       // Of the events that are no longer kept.
   std::uint64_t revision = 0;  // Of the flags, events and outcomes.
   bool unchanged = false;      // The asker has that revision, so those three are left out.
@@ -171,7 +171,7 @@ struct ArrivedReport {
 };
 
 // How far a lane's numbers have come. A subscriber to reports gets one at the start, and before each status.
-struct FeedMark {
+struct FeedProgress {
   RegionId lane{};
   Instant started;  // On the node's clock. It tells one run of the node from another.
   Duration uptime{};
@@ -202,7 +202,7 @@ struct OperatorReply {
   std::uint64_t id = 0;
   std::uint16_t lanes = 1;
   std::variant<Record, StatusReply, FlagsReply, FlagEvidence, DossierReply, ArrivedReport, Done, Failed,
-               FeedMark, RecordPage>
+               FeedProgress, RecordPage>
       body;
 };
 

@@ -65,7 +65,7 @@ peer::Message report_message(const PendingReport& report, bool from_front,
   out.set_hops(caller.hops + 1);
   out.set_waited((now - caller.arrived).count());
   out.set_from_front(from_front);
-  if (held) out.set_held_frame(field_of(encode(*held)));
+  if (held) out.set_base_frame(field_of(encode(*held)));
   out.set_sender(field_of(encode(request.sender)));
   out.set_region(raw(request.region));
   thread_local Bytes coded;
@@ -89,7 +89,7 @@ std::optional<PendingReport> report_in(const peer::Report& message, RegionId reg
        .arrived = now - schema::duration_of(message.waited()),
        .hops = static_cast<std::uint8_t>(message.hops()),
        .from_front = message.from_front(),
-       .held = decode<wire::Acknowledged>(bytes_in(message.held_frame()))}};
+       .held = decode<wire::Acknowledged>(bytes_in(message.base_frame()))}};
   Reader reader(bytes_in(message.request()));
   report.request.head_fields(reader);
   if (!reader.ok() || !wire::read_report(reader.rest(), report.request.report)) return std::nullopt;

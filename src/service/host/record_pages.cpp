@@ -9,7 +9,7 @@ constexpr std::size_t kPageBytes = 32 << 10;
 // Parked dossiers that the disk is asked for, beyond the page. More may hold up a commit for longer.
 constexpr std::size_t kReadAhead = 64;
 
-constexpr std::array kDossierTables{Table::kHome, Table::kParked, Table::kHeld, Table::kDossier};
+constexpr std::array kDossierTables{Table::kHome, Table::kParked, Table::kResident, Table::kDossier};
 constexpr std::array kArchiveTables{Table::kFlag, Table::kClearance, Table::kOutcomes, Table::kVouch,
                                     Table::kAccess};
 

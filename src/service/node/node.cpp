@@ -408,8 +408,8 @@ void run_node(const cluster::Directory& directory, const Options& options) try {
   if (!std::filesystem::exists(folder.key_path()))
     throw Error("{}: no such node: it has no key", folder.root().string());
   // A mark for each key, since a node that replaces this one may be given the same folder.
-  const std::filesystem::path mark = folder.revoked_path(folder.key().secret.public_key());
-  if (std::filesystem::exists(mark))
+  const std::filesystem::path note_file = folder.revoked_path(folder.key().secret.public_key());
+  if (std::filesystem::exists(note_file))
     throw StaysDown("{}: this node's key is revoked", folder.root().string());
   const BackgroundLog log(folder.name());
   const ProcessLock lock(folder);
@@ -428,7 +428,7 @@ void run_node(const cluster::Directory& directory, const Options& options) try {
   while ((ending = Node(keeper, folder, options).run()) == Ending::kDiskMended)
     spdlog::info("the disk works again: starting afresh");
   if (ending == Ending::kRevoked) {
-    replace_file(mark, {}, Readers::kAll);
+    replace_file(note_file, {}, Readers::kAll);
     throw StaysDown("this node's key is revoked");
   }
   require_format();

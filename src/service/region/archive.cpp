@@ -19,13 +19,13 @@ constexpr int kSyncsBetweenSweeps = 20;
 
 Key key_of(const FlagRecord& flag) { return Archive::flag_key(flag.vehicle, flag.key()); }
 
-struct UnmarkedOutcome : FlagOutcome {
+struct UntaggedOutcome : FlagOutcome {
   void fields(auto& io) { io(Varint{serial}, kind, hold); }
 };
 
 std::optional<std::vector<FlagOutcome>> outcomes_in(const pb::Outcomes& saved) {
-  if (const auto unmarked = decode<std::vector<UnmarkedOutcome>>(schema::bytes_in(saved.unmarked())))
-    return std::vector<FlagOutcome>(unmarked->begin(), unmarked->end());
+  if (const auto untagged = decode<std::vector<UntaggedOutcome>>(schema::bytes_in(saved.untagged())))
+    return std::vector<FlagOutcome>(untagged->begin(), untagged->end());
   return decode<std::vector<FlagOutcome>>(schema::bytes_in(saved.outcomes()));
 }
 
@@ -97,8 +97,8 @@ FlagOutcomes Archive::histories(const std::function<bool(VehicleId)>& wanted) co
   }
   for (const FlagRecord& flag : flags_) {
     if (!wanted(flag.vehicle)) continue;
-    known[flag.vehicle].push_back({flag.serial, FlagEventKind::kHeld, HoldCause::kNone, flag.mark});
-    if (flag.held()) known[flag.vehicle].push_back({flag.serial, FlagEventKind::kHeld, flag.hold, flag.mark});
+    known[flag.vehicle].push_back({flag.serial, FlagEventKind::kHeld, HoldCause::kNone, flag.tag});
+    if (flag.held()) known[flag.vehicle].push_back({flag.serial, FlagEventKind::kHeld, flag.hold, flag.tag});
   }
   for (const FlagEvent& event : events_) {
     if (wanted(event.vehicle))

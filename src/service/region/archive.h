@@ -33,7 +33,7 @@ class Archive {
   explicit Archive(const State& synced);
 
   static Key flag_key(VehicleId vehicle, FlagKey flag) {
-    return {Table::kFlag, raw(vehicle), std::uint64_t{raw(flag.mark)} << 32 | flag.serial};
+    return {Table::kFlag, raw(vehicle), std::uint64_t{raw(flag.tag)} << 32 | flag.serial};
   }
 
   void add(FlagEvidence evidence) { new_flags_.push_back(std::move(evidence)); }

@@ -7,7 +7,7 @@
 namespace harborline::region {
 
 // The change that gives a new region's state its format. Throws Error if the state has another.
-inline Changes mark_format(const State& state, RegionId region) {
+inline Changes label_format(const State& state, RegionId region) {
   const ByteView stored = value_of(state, kFormatKey);
   if (stored.empty()) return {{kFormatKey, encode(kFormat)}};
   if (decode<std::uint32_t>(stored) != kFormat)

@@ -10,7 +10,7 @@
 
 namespace harborline::region {
 
-struct Held {
+struct Resident {
   struct Leaving {
     RegionId to{};
     Instant heard;  // When that region last showed that it is up.
@@ -23,7 +23,7 @@ struct Held {
   }
   // Someone knows of this version, which the dossier has lost. It has no weight until an operator clears it.
   void fall_behind(std::uint64_t later_version);
-  bool is_believed() const { return !doubted && !dossier.behind; }
+  bool is_believed() const { return !quarantined && !dossier.behind; }
   // Whether the dossier should have known of this stamp, and doesn't.
   bool lacks(const Stamp& known) const;
 
@@ -37,10 +37,10 @@ struct Held {
   // The dossier leaves with the next commit, and is judged here until then. So a handoff leaves the vehicle
   // unjudged only while that one is being synced.
   std::optional<Leaving> leaving;
-  std::size_t desk = 0;   // Of the engine that had its last report.
-  bool doubted = false;   // It comes from a state that may lack commits. It has no weight, and stays here.
-  bool unsynced = false;  // The record lacks a change.
-  bool recorded = false;  // The record has some copy.
+  std::size_t desk = 0;      // Of the engine that had its last report.
+  bool quarantined = false;  // It comes from a state that may lack commits. It has no weight, and stays here.
+  bool unsynced = false;     // The record lacks a change.
+  bool recorded = false;     // The record has some copy.
 };
 
 // The later of two stored copies of a dossier, with the other's flags added.
@@ -51,11 +51,11 @@ class Holdings {
  public:
   explicit Holdings(bool durable) : durable_(durable) {}
   // Throws Error if the record can't be read.
-  void restore(const State& state, const custody::Custody& custody, bool doubted, Instant now);
+  void restore(const State& state, const custody::Custody& custody, bool quarantined, Instant now);
 
-  Held* find(VehicleId vehicle);
+  Resident* find(VehicleId vehicle);
   // Null if the dossier can't be read. It is then kept as it is, and its vehicle has no weight.
-  Held* take_in(const custody::Received& received, bool synced, Instant now);
+  Resident* take_in(const custody::Received& received, bool synced, Instant now);
 
   // For a dossier that comes from this region's own state, and so may lack flags that other regions list.
   void allow_for_loss(trust::Dossier& dossier) const;
@@ -65,16 +65,16 @@ class Holdings {
   void prepare_sync(custody::Custody& custody, Changes& out);
   void synced();
 
-  const absl::node_hash_map<VehicleId, Held>& all() const { return held_; }
-  std::span<const std::pair<VehicleId, Held*>> in_order() const { return order_; }
+  const absl::node_hash_map<VehicleId, Resident>& all() const { return residents_; }
+  std::span<const std::pair<VehicleId, Resident*>> in_order() const { return order_; }
 
  private:
-  Held* add(VehicleId vehicle, ByteView stored, Instant now);
+  Resident* add(VehicleId vehicle, ByteView stored, Instant now);
 
   bool durable_;
-  absl::node_hash_map<VehicleId, Held> held_;
+  absl::node_hash_map<VehicleId, Resident> residents_;
   // Each round goes through them several times, and a walk of a tree would wait for memory at each step.
-  std::vector<std::pair<VehicleId, Held*>> order_;
+  std::vector<std::pair<VehicleId, Resident*>> order_;
   std::optional<WallTime> loss_accepted_;
   Changes for_next_sync_;
 };

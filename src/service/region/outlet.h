@@ -37,7 +37,7 @@ class Outlet {
   // Whether anyone reads this region's scenes from the feed.
   virtual bool watched() const = 0;
   // Whether the time of day that the region is given may be wrong.
-  virtual bool time_in_doubt(Instant /*now*/) const { return false; }
+  virtual bool time_is_unconfirmed(Instant /*now*/) const { return false; }
   // Whether vehicles or other leaders have borne it out, which is more than the absence of doubt.
   virtual bool time_confirmed(Instant /*now*/) const { return false; }
   // Whether it is a node's own, which nothing has borne out yet.

@@ -46,7 +46,7 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
       neighbours_(setup.city, setup.id, post_, std::bind_front(&Region::standing_stamp, this), now.mono),
       framer_(setup.city.segments_of(setup.id), setup.epoch, counters),
       shedding_(setup.city, setup.id, now.mono),
-      upgrade_(mark_format(committed, setup.id)),
+      upgrade_(label_format(committed, setup.id)),
       lacks_commits_(committed.contains({Table::kLoss})),
       commit_sent_(commit_sent),
       led_at_(commit_sent),
@@ -81,15 +81,15 @@ void Region::restore(const State& committed, Now now) {
   if (!lacks_commits_) cross_check_ = {setup_.id, setup_.city.region_count(), setup_.restart, committed};
   if (cross_check_.is_open()) custody_.ask_homes_again(now.mono);
   holdings_.restore(committed, custody_, lacks_commits_, now.mono);
-  for (const auto& [vehicle, held] : holdings_.in_order()) doubt_until_checked(vehicle, *held);
+  for (const auto& [vehicle, resident] : holdings_.in_order()) quarantine_until_checked(vehicle, *resident);
   archive_ = Archive(committed);
   if (const ByteView stored = value_of(committed, kRollbackKey); !stored.empty())
     rollback_seen_ =
         schema::time_of(schema::parse<pb::Rollback>(stored).value_or(pb::Rollback{}).time_of_day_us());
 
   stamps_.restore(value_of(committed, kStampsKey), now.mono);
-  for (const auto& [vehicle, held] : holdings_.in_order())
-    stamps_.adopt(vehicle, held->synced.value_or(Stamp{}), now.mono);
+  for (const auto& [vehicle, resident] : holdings_.in_order())
+    stamps_.adopt(vehicle, resident->synced.value_or(Stamp{}), now.mono);
   const ByteView saved = value_of(committed, kTracksKey);
   const auto tracks = schema::parse<pb::SavedTracks>(saved);
   // Each takeover commits its epoch, so the ids that a leader skips to are its own before it shows one.
@@ -118,7 +118,7 @@ void Region::restore_tracks(const pb::SavedTracks& saved, Now now) {
   if (!saved.time_confirmed()) return;
   if (age <= tracker::kOutageLifetime) return;
   if (restored_by_) {
-    doubted_tracks_.assign(tracks.begin(), tracks.end());
+    undated_tracks_.assign(tracks.begin(), tracks.end());
   } else {
     panel_.restore(tracker::without_tracks(tracks), {}, now.mono, true);
   }
@@ -128,8 +128,9 @@ void Region::restore_tracks(const pb::SavedTracks& saved, Now now) {
 // shows one only if the first report bears it out.
 void Region::check_restored_age(WallTime date, Instant now) {
   check_clock_that_restored(date, now);
-  const Bytes doubted = std::exchange(doubted_tracks_, {});
-  if (!doubted.empty() && restored_by_) panel_.restore(tracker::without_tracks(doubted), {}, now, true);
+  const Bytes quarantined = std::exchange(undated_tracks_, {});
+  if (!quarantined.empty() && restored_by_)
+    panel_.restore(tracker::without_tracks(quarantined), {}, now, true);
 }
 
 // A clock that is wrong by enough to matter shows that in the first date that it meets.
@@ -138,7 +139,7 @@ void Region::check_clock_that_restored(WallTime date, Instant now) {
   const Duration age = restored_by_->wall + (now - restored_by_->mono) - date;
   if (age >= -2 * kMostMisdating && age <= kClockTolerance) return;
   restored_by_.reset();
-  panel_.each([](fusion::Engine& engine) { engine.doubt_restored_age(); });
+  panel_.each([](fusion::Engine& engine) { engine.distrust_restored_age(); });
 }
 
 void Region::note_rival(Instant now) {
@@ -159,20 +160,21 @@ void Region::note_unheard_member(Instant now) {
 // Those that were judged long before the rest had stopped by themselves.
 void Region::expect_members(Now now) {
   WallTime newest;
-  for (const auto& [vehicle, held] : holdings_.in_order()) {
-    if (held->dossier.bearings.position) newest = std::max(newest, held->dossier.judged_at());
+  for (const auto& [vehicle, resident] : holdings_.in_order()) {
+    if (resident->dossier.bearings.position) newest = std::max(newest, resident->dossier.judged_at());
   }
-  for (const auto& [vehicle, held] : holdings_.in_order()) {
-    if (held->dossier.judged_at() >= newest - fusion::kReportedWithin) expect_member(vehicle, *held, now);
+  for (const auto& [vehicle, resident] : holdings_.in_order()) {
+    if (resident->dossier.judged_at() >= newest - fusion::kReportedWithin)
+      expect_member(vehicle, *resident, now);
   }
 }
 
-void Region::expect_member(VehicleId vehicle, const Held& held, Now now) {
-  const trust::Bearings& bearings = held.dossier.bearings;
-  if (!bearings.position || held.dossier.stamp().down_weighted()) return;
+void Region::expect_member(VehicleId vehicle, const Resident& resident, Now now) {
+  const trust::Bearings& bearings = resident.dossier.bearings;
+  if (!bearings.position || resident.dossier.stamp().down_weighted()) return;
   coverage_.expect(
       {vehicle, *bearings.position, bearings.speed_mps, bearings.range_m.value_or(kExpectedRangeM),
-       std::max(now.wall - held.dossier.judged_at(), Duration{})},
+       std::max(now.wall - resident.dossier.judged_at(), Duration{})},
       now.mono);
 }
 
@@ -254,8 +256,8 @@ Instant Region::work(Now now) {
   if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
   const Attestation own = attest(now.mono);
   const bool own_complete = coverage_.is_whole(now.mono) && now.mono - attested_ <= kViewsDueWithin;
-  if (now.mono < frames_held_until_) {
-    next = frames_held_until_;
+  if (now.mono < frames_delayed_until_) {
+    next = frames_delayed_until_;
   } else if (now.mono < neighbours_due_ && own_complete && !neighbours_.complete(now.mono)) {
     next = neighbours_due_;
   } else if (!is_idle(now.mono)) {
@@ -264,7 +266,7 @@ Instant Region::work(Now now) {
         .degraded = !trusted(now.mono) || engine_.has_unsaved_belief(),
         .truncated = !complete,
         .stale = now.mono - newest_measured_ > kRound + kDeadline || outlet_.time_untried(now.mono),
-        .misdated = outlet_.time_in_doubt(now.mono) || !time_line_.agrees_with(now)};
+        .misdated = outlet_.time_is_unconfirmed(now.mono) || !time_line_.agrees_with(now)};
     next = framer_.cut_due(engine_, marks, outlet_, now);
   }
   next = std::min(next, neighbours_.flush(own, now));
@@ -313,9 +315,9 @@ Changes Region::prepare_commit(Now now) {
   commit_early_ = sync_now_ = false;
 
   Changes changes;
-  const bool held_any = !holdings_.all().empty();
+  const bool has_residents = !holdings_.all().empty();
   save_record(changes, now);
-  proposal_.has_round = active || (held_any && (proposal_.is_urgent || !changes.empty()));
+  proposal_.has_round = active || (has_residents && (proposal_.is_urgent || !changes.empty()));
   cross_check_.prepare_commit(changes);
   if (proposal_.has_round) save_round(changes, now);
   return changes;
@@ -324,7 +326,8 @@ Changes Region::prepare_commit(Now now) {
 void Region::save_record(Changes& changes, Now now) {
   changes = std::exchange(upgrade_, {});
   for (auto& [vehicle, finding] : std::exchange(open_inquiries_, {})) {
-    if (const Held* held = holdings_.find(vehicle)) finding.dossier = trust::stored(held->dossier);
+    if (const Resident* resident = holdings_.find(vehicle))
+      finding.dossier = trust::stored(resident->dossier);
     proposal_.findings.push_back(std::move(finding));
   }
   counters_.handoffs += holdings_.send_off(panel_, custody_, now.mono);
@@ -339,13 +342,13 @@ void Region::save_record(Changes& changes, Now now) {
 }
 
 void Region::save_round(Changes& changes, Now now) {
-  for (const auto& [vehicle, held] : holdings_.in_order()) {
-    if (const auto stamp = held->proposed ? held->proposed : held->synced)
+  for (const auto& [vehicle, resident] : holdings_.in_order()) {
+    if (const auto stamp = resident->proposed ? resident->proposed : resident->synced)
       stamps_.see(vehicle, *stamp, now.mono);
   }
   const bool stamps_changed = stamps_.prepare_commit(now.mono, [this](VehicleId vehicle) {
-    const Held* held = holdings_.find(vehicle);
-    return held != nullptr && held->recorded;
+    const Resident* resident = holdings_.find(vehicle);
+    return resident != nullptr && resident->recorded;
   });
   // The clock may have been corrected before any vehicle was heard.
   check_clock_that_restored(now.wall, now.mono);

@@ -71,7 +71,7 @@ class Region {
   // Sends the last views. If it had no rival, a prompt successor leaves the neighbours no gap.
   void stop_leading(bool had_no_rival, Now now);
   // No frame is cut before this instant, which may be brought forward.
-  void hold_frames_until(Instant instant) { frames_held_until_ = instant; }
+  void delay_frames_until(Instant instant) { frames_delayed_until_ = instant; }
   // A sensor of that range is enrolled.
   void expect_range(float range_m) { neighbours_.listen_as_far_as(range_m); }
   // Returns when the message left.
@@ -128,7 +128,7 @@ class Region {
 
     Treatment treatment{};
     ReportName name;
-    Held* held = nullptr;
+    Resident* resident = nullptr;
     Stamp weight;
     std::optional<SegmentId> segment;  // Whose frame answers it. None for a stray.
     Now now;
@@ -166,13 +166,13 @@ class Region {
   // region_reports.cpp
   Reception accept_unbound(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
                            Now now);
-  bool lacks_dossier(VehicleId vehicle, const Held* held) const;
-  std::optional<Refusal> fuse(fusion::Arrival arrival, Held* held, std::optional<SegmentId> segment,
+  bool lacks_dossier(VehicleId vehicle, const Resident* resident) const;
+  std::optional<Refusal> fuse(fusion::Arrival arrival, Resident* resident, std::optional<SegmentId> segment,
                               bool hurried, Now now);
   void assign(Case one, const fusion::Arrival& arrival, std::size_t desk);
   void conclude(Case& one, const fusion::Arrival& arrival);
   std::optional<Stamp> record_judgement(Case& one, VehicleId vehicle);
-  void note_member(const fusion::Arrival& arrival, Held* held, SegmentId segment, Instant now);
+  void note_member(const fusion::Arrival& arrival, Resident* resident, SegmentId segment, Instant now);
   void expect(VehicleId vehicle);
   void fuse_views(RegionId from, const pb::ViewBatch& batch, const Departure& departure, Now now);
   void fuse_view(RegionId from, const pb::View& view, Instant measured, Instant weight_until, Now now);
@@ -191,21 +191,21 @@ class Region {
   void pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> likely_holder, Now now);
   static void add_travel(pb::Envelope& envelope, Duration leg);
   void retry_unfetched(Now now);
-  void take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& held, Now now);
-  bool is_also_here(const fusion::Arrival& stray, bool judged, Held& held, Instant now);
-  void open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Held* held, Instant now);
-  std::string carry_out(const pb::Inquiry& inquiry, Held& held);
+  void take_stray(const pb::StrayReport& stray, VehicleId vehicle, Resident& resident, Now now);
+  bool is_also_here(const fusion::Arrival& stray, bool judged, Resident& resident, Instant now);
+  void open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Resident* resident, Instant now);
+  std::string carry_out(const pb::Inquiry& inquiry, Resident& resident);
   void take_letter(RegionId from, const custody::pb::Letter& letter, Now now);
-  Held* take_in(const custody::Received& received, bool synced, Instant now);
-  void fall_behind(Held& held, std::uint64_t later_version);
+  Resident* take_in(const custody::Received& received, bool synced, Instant now);
+  void fall_behind(Resident& resident, std::uint64_t later_version);
   void send_letters(Now now);
 
   // region_cross_check.cpp
   void continue_cross_check(Now now);
-  void doubt_until_checked(VehicleId vehicle, Held& held);
+  void quarantine_until_checked(VehicleId vehicle, Resident& resident);
   void take_cross_check_mail(RegionId from, const pb::Envelope& envelope, Now now);
   bool parked_has_lost(VehicleId vehicle, const pb::OnRecord& on_record) const;
-  void compare_with_record(const pb::ForHolder& message, Held* held, Now now);
+  void compare_with_record(const pb::ForHolder& message, Resident* resident, Now now);
 
   // region.cpp
   void restore(const State& committed, Now now);
@@ -214,7 +214,7 @@ class Region {
   void check_clock_that_restored(WallTime date, Instant now);
   bool is_idle(Instant now) const { return now - std::max(last_input_, last_unbound_) >= kIdleAfter; }
   void expect_members(Now now);
-  void expect_member(VehicleId vehicle, const Held& held, Now now);
+  void expect_member(VehicleId vehicle, const Resident& resident, Now now);
   Attestation attest(Instant now);
   bool may_sleep(Instant now) const;
   void wake(Instant now);
@@ -254,7 +254,7 @@ class Region {
   bool asleep_ = false;
   Instant confirmed_{-1h};
   Instant waking_until_;  // Or until a commit.
-  Instant frames_held_until_ = Instant::min();
+  Instant frames_delayed_until_ = Instant::min();
   Instant neighbours_due_ = Instant::min();  // To answer, since this region began to listen.
   bool commit_early_ = false;
   bool sync_now_ = false;
@@ -265,7 +265,7 @@ class Region {
 
   std::optional<Now> restored_by_;  // The clock that aged the inherited tracks, if nothing had confirmed it.
   std::optional<WallTime> inherited_past_;
-  Bytes doubted_tracks_;  // As saved, if that clock says they are too old. The first report's date decides.
+  Bytes undated_tracks_;  // As saved, if that clock says they are too old. The first report's date decides.
   Instant last_input_;
   Instant last_unbound_{-1h};  // Such senders keep frames coming, and give nothing to save.
   TimeLine time_line_;

@@ -18,15 +18,15 @@ void Region::continue_cross_check(Now now) {
   }
   std::erase_if(withheld_, [this](VehicleId vehicle) {
     if (cross_check_.withholds(vehicle)) return false;
-    if (Held* held = holdings_.find(vehicle)) held->doubted = false;
+    if (Resident* resident = holdings_.find(vehicle)) resident->quarantined = false;
     return true;
   });
   if (cross_check_.is_finished()) wake(now.mono);
 }
 
-void Region::doubt_until_checked(VehicleId vehicle, Held& held) {
+void Region::quarantine_until_checked(VehicleId vehicle, Resident& resident) {
   if (!cross_check_.withholds(vehicle)) return;
-  held.doubted = true;
+  resident.quarantined = true;
   withheld_.push_back(vehicle);
 }
 
@@ -62,10 +62,10 @@ bool Region::parked_has_lost(VehicleId vehicle, const pb::OnRecord& on_record) c
 
 // The home asks again until a dossier that has fallen behind is stored so. `held` is null for a sound one
 // that is parked.
-void Region::compare_with_record(const pb::ForHolder& message, Held* held, Now now) {
-  if (held != nullptr && has_lost(held->dossier, message.on_record())) {
-    if (!held->dossier.behind) fall_behind(*held, 0);
-    if (held->synced != held->dossier.stamp()) return;
+void Region::compare_with_record(const pb::ForHolder& message, Resident* resident, Now now) {
+  if (resident != nullptr && has_lost(resident->dossier, message.on_record())) {
+    if (!resident->dossier.behind) fall_behind(*resident, 0);
+    if (resident->synced != resident->dossier.stamp()) return;
   }
   const VehicleId vehicle{message.vehicle()};
   const RegionId home = custody::home_of(vehicle, setup_.city.region_count());

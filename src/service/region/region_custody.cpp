@@ -71,8 +71,8 @@ void Region::send_stray(const fusion::Arrival& arrival, std::optional<RegionId> 
 void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> likely_holder, Now now) {
   pb::ForHolder& message = *envelope.mutable_for_holder();
   const VehicleId vehicle{message.vehicle()};
-  Held* held = custody_.is_superseded(vehicle) ? nullptr : holdings_.find(vehicle);
-  if (held == nullptr) {
+  Resident* resident = custody_.is_superseded(vehicle) ? nullptr : holdings_.find(vehicle);
+  if (resident == nullptr) {
     if (const auto onward = likely_holder ? likely_holder : custody_.towards_holder(vehicle)) {
       const bool holder_missed =
           message.hops() > 1 || (message.has_stray() && message.stray().origin() == raw(*onward));
@@ -95,19 +95,19 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
     if (message.has_on_record() && !parked_has_lost(vehicle, message.on_record()))
       return compare_with_record(message, nullptr, now);
     if (const auto woken = custody_.wake(vehicle, creates)) {
-      held = take_in(*woken, false, now.mono);
-      if (held == nullptr) return;
-      held->doubted = lacks_commits_;
-      holdings_.allow_for_loss(held->dossier);
-      doubt_until_checked(vehicle, *held);
+      resident = take_in(*woken, false, now.mono);
+      if (resident == nullptr) return;
+      resident->quarantined = lacks_commits_;
+      holdings_.allow_for_loss(resident->dossier);
+      quarantine_until_checked(vehicle, *resident);
     }
   }
-  if (message.has_inquiry()) open_inquiry(vehicle, message.inquiry(), held, now.mono);
-  if (held == nullptr) return;
-  if (message.has_stray()) take_stray(message.stray(), vehicle, *held, now);
-  if (message.has_on_record()) compare_with_record(message, held, now);
-  if (message.has_later_stamp() && held->lacks(schema::from_message(message.later_stamp())))
-    fall_behind(*held, message.later_stamp().version());
+  if (message.has_inquiry()) open_inquiry(vehicle, message.inquiry(), resident, now.mono);
+  if (resident == nullptr) return;
+  if (message.has_stray()) take_stray(message.stray(), vehicle, *resident, now);
+  if (message.has_on_record()) compare_with_record(message, resident, now);
+  if (message.has_later_stamp() && resident->lacks(schema::from_message(message.later_stamp())))
+    fall_behind(*resident, message.later_stamp().version());
 }
 
 void Region::add_travel(pb::Envelope& envelope, Duration leg) {
@@ -129,7 +129,7 @@ void Region::retry_unfetched(Now now) {
   }
 }
 
-void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& held, Now now) {
+void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Resident& resident, Now now) {
   const City& city = setup_.city;
   const auto sender = decode<Identity>(schema::bytes_in(stray.sender()));
   const auto report = decode<Report>(schema::bytes_in(stray.report()));
@@ -143,7 +143,7 @@ void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& h
   // The stray itself shows that its origin is up, unless it lay long in a queue or on a link. A receipt says
   // that only the vehicle's own doing can keep its dossier here.
   const bool is_prompt = schema::duration_of(stray.travelled_us()) <= kOldestReport;
-  if (origin != setup_.id && is_prompt && setup_.durable && held.is_believed() && trusted(now.mono)) {
+  if (origin != setup_.id && is_prompt && setup_.durable && resident.is_believed() && trusted(now.mono)) {
     pb::Envelope receipt;
     receipt.set_stray_receipt(raw(vehicle));
     post_.send(origin, MessageKind::kStray, receipt, now);
@@ -153,19 +153,19 @@ void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Held& h
   const bool within_sight = city.tracked_area(setup_.id).contains(arrival.position);
   // A report from before the latest that was judged may be from before the vehicle got here.
   const bool outdated =
-      report->measured < held.dossier.judged && is_overtaken(report->measured, held.dossier.judged);
+      report->measured < resident.dossier.judged && is_overtaken(report->measured, resident.dossier.judged);
   if (within_sight && arrival.age_is_guessed)
     time_line_.note(report->measured, arrival.measured, false, now.mono);
-  if (within_sight) fuse(arrival, &held, std::nullopt, false, now);
+  if (within_sight) fuse(arrival, &resident, std::nullopt, false, now);
 
-  if (origin == setup_.id || !is_prompt || is_also_here(arrival, within_sight, held, now.mono)) return;
+  if (origin == setup_.id || !is_prompt || is_also_here(arrival, within_sight, resident, now.mono)) return;
   if (outdated || city.segment(*serving).region != origin) return;
-  held.leaving = {origin, now.mono};
-  sync_now_ |= !within_sight && !held.doubted;
+  resident.leaving = {origin, now.mono};
+  sync_now_ |= !within_sight && !resident.quarantined;
 }
 
 // A dossier that followed each of two stories would be on its way all the time, and neither would be judged.
-bool Region::is_also_here(const fusion::Arrival& stray, bool judged, Held& held, Instant now) {
+bool Region::is_also_here(const fusion::Arrival& stray, bool judged, Resident& resident, Instant now) {
   std::optional<Visitor::Presence>& here = admission_.visitor(stray.sender.vehicle).presence;
   if (!here) return false;
   const float apart_m = norm(stray.position - here->position);
@@ -174,35 +174,35 @@ bool Region::is_also_here(const fusion::Arrival& stray, bool judged, Held& held,
   if (!trust::is_leap(apart_m, apart_s)) return false;
   // The engine counts the leaps between the reports that it judges.
   if (!judged && !std::exchange(here->contradicted, true)) {
-    const Stamp before = held.dossier.stamp();
-    trust::note_travel(apart_m, apart_s, held.amend());
-    if (held.dossier.stamp() != before) held.dossier.version = before.version + 1;
+    const Stamp before = resident.dossier.stamp();
+    trust::note_travel(apart_m, apart_s, resident.amend());
+    if (resident.dossier.stamp() != before) resident.dossier.version = before.version + 1;
   }
   return now - here->arrived < kStillHereFor;
 }
 
-void Region::open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Held* held, Instant now) {
+void Region::open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Resident* resident, Instant now) {
   if (open_inquiries_.size() >= kMostOpenInquiries) return;
   const ByteView address = schema::bytes_in(inquiry.return_address());
   Finding finding{.return_address = {address.begin(), address.end()}};
-  if (held != nullptr) held->last_report = now;
-  if (held != nullptr && inquiry.strips()) {
-    strip(held->amend());
+  if (resident != nullptr) resident->last_report = now;
+  if (resident != nullptr && inquiry.strips()) {
+    strip(resident->amend());
     panel_.close(vehicle);
   }
   if (inquiry.has_order()) {
-    finding.refusal = held != nullptr ? carry_out(inquiry, *held) : "the vehicle has no open flag";
+    finding.refusal = resident != nullptr ? carry_out(inquiry, *resident) : "the vehicle has no open flag";
   }
   open_inquiries_.push_back({vehicle, std::move(finding)});
   sync_now_ = true;
 }
 
 // Returns why not, if it isn't.
-std::string Region::carry_out(const pb::Inquiry& inquiry, Held& held) {
+std::string Region::carry_out(const pb::Inquiry& inquiry, Resident& resident) {
   FlagEvent order = schema::from_message(inquiry.order());
   const auto seen = decode<trust::Seen>(schema::bytes_in(inquiry.seen()));
   if (!seen) return "the order is malformed";
-  trust::Ruling ruling = trust::carry_out(order, *seen, held.amend());
+  trust::Ruling ruling = trust::carry_out(order, *seen, resident.amend());
   if (!ruling.carried_out) return std::move(ruling.refusal);
   order.flags = std::move(ruling.flags);
   if (order.closes()) {
@@ -216,28 +216,29 @@ std::string Region::carry_out(const pb::Inquiry& inquiry, Held& held) {
 
 void Region::take_letter(RegionId from, const custody::pb::Letter& letter, Now now) {
   if (const auto received = custody_.receive(from, letter, now.mono)) {
-    const Held* held = take_in(*received, true, now.mono);
-    if (held != nullptr && now.wall - held->dossier.judged_at() <= fusion::kReportedWithin)
-      expect_member(received->vehicle, *held, now);
+    const Resident* resident = take_in(*received, true, now.mono);
+    if (resident != nullptr && now.wall - resident->dossier.judged_at() <= fusion::kReportedWithin)
+      expect_member(received->vehicle, *resident, now);
   }
   send_letters(now);
 }
 
-Held* Region::take_in(const custody::Received& received, bool synced, Instant now) {
+Resident* Region::take_in(const custody::Received& received, bool synced, Instant now) {
   const VehicleId vehicle = received.vehicle;
-  Held* held = holdings_.take_in(received, synced, now);
-  if (held == nullptr) return nullptr;
-  if (!synced) held->dossier.version = std::max(held->dossier.version, lowest_version_in(setup_.epoch));
+  Resident* resident = holdings_.take_in(received, synced, now);
+  if (resident == nullptr) return nullptr;
+  if (!synced)
+    resident->dossier.version = std::max(resident->dossier.version, lowest_version_in(setup_.epoch));
   coverage_.settle(vehicle);
-  if (const auto known = stamps_.highest(vehicle); known && held->lacks(*known))
-    fall_behind(*held, known->version);
+  if (const auto known = stamps_.highest(vehicle); known && resident->lacks(*known))
+    fall_behind(*resident, known->version);
   // Its vehicle has no weight until the next commit. The sync lets its sender go on with any backlog.
-  sync_now_ |= !held->synced || !stamps_.see(vehicle, *held->synced, now);
-  return held;
+  sync_now_ |= !resident->synced || !stamps_.see(vehicle, *resident->synced, now);
+  return resident;
 }
 
-void Region::fall_behind(Held& held, std::uint64_t later_version) {
-  held.fall_behind(later_version);
+void Region::fall_behind(Resident& resident, std::uint64_t later_version) {
+  resident.fall_behind(later_version);
   sync_now_ = rollback_noted_ = true;
 }
 
@@ -245,10 +246,10 @@ void Region::send_letters(Now now) {
   if (const auto rollback = custody_.take_rollback()) {
     sync_now_ = rollback_noted_ = true;
     for (const custody::Received& lost : rollback->lost) {
-      if (Held* held = take_in(lost, false, now.mono)) held->doubted = lacks_commits_;
+      if (Resident* resident = take_in(lost, false, now.mono)) resident->quarantined = lacks_commits_;
     }
     for (const auto& [vehicle, version] : rollback->behind) {
-      if (Held* held = holdings_.find(vehicle)) fall_behind(*held, version);
+      if (Resident* resident = holdings_.find(vehicle)) fall_behind(*resident, version);
     }
   }
   for (custody::Letter& letter : custody_.take_letters()) {

@@ -25,8 +25,8 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   wake(now.mono);
   shedding_.heed_drops(panel_, now.mono);
   if (is_unbound(sender.vehicle)) return accept_unbound(sender, report, waiter, now);
-  Held* held = holdings_.find(sender.vehicle);
-  if (held != nullptr) hint(*held);
+  Resident* resident = holdings_.find(sender.vehicle);
+  if (resident != nullptr) hint(*resident);
   expect(sender.vehicle);
 
   const City& city = setup_.city;
@@ -49,9 +49,9 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   const Duration age = now.wall - report.measured;
   const bool confirmed = outlet_.time_confirmed(now.mono);
   fusion::Arrival arrival{sender, report, position, now.mono - std::max(age, Duration{}), !confirmed};
-  if (confirmed && held != nullptr) engine_.date(arrival, held->dossier, now);
+  if (confirmed && resident != nullptr) engine_.date(arrival, resident->dossier, now);
   const SegmentId segment = is_here ? *serving : *left;
-  if (const auto refusal = fuse(arrival, held, segment, waiter && waiter->hurried, now)) {
+  if (const auto refusal = fuse(arrival, resident, segment, waiter && waiter->hurried, now)) {
     count_refusal(*refusal);
     // A sender that is always late shows no stall.
     if (refusal == Refusal::kLate && engine_.knows(sender.vehicle) &&
@@ -65,10 +65,10 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
     ++second_.reports;
     counters_.wrong_clock_reports += -age > kClockTolerance ? 1 : 0;
     if (is_here) visitor.presence = {position, report.measured, now.mono};
-    if (held == nullptr) {
+    if (resident == nullptr) {
       send_stray(arrival, likely_holder, now);
     } else if (!is_here && neighbours_.just_heard(next, now.mono)) {
-      held->leaving = {next, now.mono};
+      resident->leaving = {next, now.mono};
     }
   }
   last_input_ = now.mono;
@@ -78,7 +78,7 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
     return Refusal::kUnserved;
   }
   if (waiter) framer_.await(segment, *waiter);
-  const auto stamp = held != nullptr && held->is_believed() ? held->synced : std::nullopt;
+  const auto stamp = resident != nullptr && resident->is_believed() ? resident->synced : std::nullopt;
   return Accepted{next, stamp ? std::optional(stamp->held) : std::nullopt};
 }
 
@@ -110,8 +110,8 @@ Reception Region::accept_unbound(const Identity& sender, const Report& report, s
 }
 
 // One that is known to be down-weighted would have no vote anyway.
-bool Region::lacks_dossier(VehicleId vehicle, const Held* held) const {
-  if (held != nullptr) return !held->is_believed() && !held->dossier.stamp().down_weighted();
+bool Region::lacks_dossier(VehicleId vehicle, const Resident* resident) const {
+  if (resident != nullptr) return !resident->is_believed() && !resident->dossier.stamp().down_weighted();
   return setup_.durable && !is_down_weighted(vehicle);
 }
 
@@ -121,35 +121,37 @@ void Region::count_refusal(Refusal cause, bool located) {
   if (cause == Refusal::kOverloaded) shedding_.note_drop(located);
 }
 
-std::optional<Refusal> Region::fuse(fusion::Arrival arrival, Held* held, std::optional<SegmentId> segment,
-                                    bool hurried, Now now) {
+std::optional<Refusal> Region::fuse(fusion::Arrival arrival, Resident* resident,
+                                    std::optional<SegmentId> segment, bool hurried, Now now) {
   const VehicleId vehicle = arrival.sender.vehicle;
-  const bool judging = held != nullptr && held->is_believed() && held->synced && trusted(now.mono);
+  const bool judging =
+      resident != nullptr && resident->is_believed() && resident->synced && trusted(now.mono);
   const auto weight = judging ? stamps_.usable(vehicle) : std::nullopt;
   // Two gateways may fill in what one message lacks differently, so there the date alone names it.
   const ReportName name =
       arrival.sender.carried ? ReportName{arrival.report.measured} : name_of(arrival.report);
   const Candidate candidate{name, now.mono - arrival.measured, weight.has_value(),
-                            held != nullptr ? std::optional(held->dossier.judged) : std::nullopt};
+                            resident != nullptr ? std::optional(resident->dossier.judged) : std::nullopt};
   check_restored_age(arrival.report.measured, now.mono);
   const Verdict verdict = admission_.visitor(vehicle).admit(candidate, now.mono);
   if (const auto* refusal = std::get_if<Refusal>(&verdict)) return *refusal;
-  const Duration waited = held != nullptr ? now.mono - std::exchange(held->last_report, now.mono) : 0s;
+  const Duration waited =
+      resident != nullptr ? now.mono - std::exchange(resident->last_report, now.mono) : 0s;
   note_input(arrival.measured, now.mono);
   follow_time_line(arrival.report.measured, arrival.measured, arrival.age_is_guessed, now);
 
-  const bool may_judge = held != nullptr && weight && verdict != Verdict{Novelty::kShowOnly};
+  const bool may_judge = resident != nullptr && weight && verdict != Verdict{Novelty::kShowOnly};
   // What a thinned list has, its next will not.
   const bool only_shown = may_judge && hurried && !arrival.sender.thinned &&
-                          now.mono < held->judge_by + shedding_.respite(waited, now.mono) &&
-                          std::ranges::none_of(held->dossier.pairs, &trust::Pair::second_tier);
-  Case one{Case::Treatment::kFuseUnjudged, name, held, weight.value_or(Stamp{}), segment, now};
+                          now.mono < resident->judge_by + shedding_.respite(waited, now.mono) &&
+                          std::ranges::none_of(resident->dossier.pairs, &trust::Pair::second_tier);
+  Case one{Case::Treatment::kFuseUnjudged, name, resident, weight.value_or(Stamp{}), segment, now};
   if (only_shown) {
     ++counters_.unjudged_reports;
     one.treatment = Case::Treatment::kOnlyShow;
   } else if (may_judge) {
     one.treatment = Case::Treatment::kJudge;
-    held->judge_by = now.mono + kJudgeWithin;
+    resident->judge_by = now.mono + kJudgeWithin;
     arrival.time_of_day = now.wall;
     arrival.time_confirmed = outlet_.time_confirmed(now.mono);
     arrival.weightless = verdict == Verdict{Novelty::kWeightless};
@@ -158,7 +160,7 @@ std::optional<Refusal> Region::fuse(fusion::Arrival arrival, Held* held, std::op
     one.treatment = Case::Treatment::kShowOvertaken;
   }
   const std::size_t desk = panel_.desk_of(vehicle, now.mono);
-  if (held != nullptr && std::exchange(held->desk, desk) != desk) panel_.close(vehicle);
+  if (resident != nullptr && std::exchange(resident->desk, desk) != desk) panel_.close(vehicle);
   if (defers_ || panel_.size() > 1) {
     assign(std::move(one), arrival, desk);
     if (!defers_) conclude();
@@ -171,9 +173,9 @@ std::optional<Refusal> Region::fuse(fusion::Arrival arrival, Held* held, std::op
 
 void Region::Case::put_to(fusion::Engine& engine, const fusion::Arrival& arrival) {
   if (treatment == Treatment::kJudge) {
-    const bool was_flagged = held->dossier.stamp().flags > 0;
-    judgement = engine.judge(arrival, weight, held->amend(), now.mono);
-    is_first_flag = !was_flagged && held->dossier.stamp().flags > 0;
+    const bool was_flagged = resident->dossier.stamp().flags > 0;
+    judgement = engine.judge(arrival, weight, resident->amend(), now.mono);
+    is_first_flag = !was_flagged && resident->dossier.stamp().flags > 0;
   } else if (treatment == Treatment::kFuseUnjudged) {
     engine.fuse_unjudged(arrival, now.mono);
   } else {
@@ -243,22 +245,22 @@ void Region::conclude(Case& one, const fusion::Arrival& arrival) {
   if (!one.segment) return;
   counters_.null_trust_reports += stamp || only_shown ? 0 : 1;
   // Its dossier may have come since it was admitted.
-  note_member(arrival, one.held != nullptr ? one.held : holdings_.find(vehicle), *one.segment, now);
+  note_member(arrival, one.resident != nullptr ? one.resident : holdings_.find(vehicle), *one.segment, now);
 }
 
-void Region::note_member(const fusion::Arrival& arrival, Held* held, SegmentId segment, Instant now) {
+void Region::note_member(const fusion::Arrival& arrival, Resident* resident, SegmentId segment, Instant now) {
   const Identity& sender = arrival.sender;
   const Report& report = arrival.report;
   const float range_m = std::max(report.range_m, engine_.last_reach_m());
   neighbours_.note_range(range_m, arrival.position, now);
-  if (held != nullptr) {
-    held->range_m = std::max(held->range_m.value_or(0), std::ceil(range_m));
-    held->dossier.bearings.range_m = held->range_m;
+  if (resident != nullptr) {
+    resident->range_m = std::max(resident->range_m.value_or(0), std::ceil(range_m));
+    resident->dossier.bearings.range_m = resident->range_m;
   }
-  const bool lacking = lacks_dossier(sender.vehicle, held);
-  if (!sender.on_trial && (lacking || (held != nullptr && !held->dossier.stamp().down_weighted()))) {
+  const bool lacking = lacks_dossier(sender.vehicle, resident);
+  if (!sender.on_trial && (lacking || (resident != nullptr && !resident->dossier.stamp().down_weighted()))) {
     const float speed_mps =
-        held != nullptr ? held->dossier.bearings.speed_mps : std::abs(report.speed().value_or(0));
+        resident != nullptr ? resident->dossier.bearings.speed_mps : std::abs(report.speed().value_or(0));
     coverage_.hear({sender.vehicle, arrival.position, speed_mps, range_m, {}, lacking}, now);
   } else {
     panel_.each([vehicle = sender.vehicle](fusion::Engine& engine) { engine.coverage().dismiss(vehicle); });
@@ -268,14 +270,14 @@ void Region::note_member(const fusion::Arrival& arrival, Held* held, SegmentId s
 
 std::optional<Stamp> Region::record_judgement(Case& one, VehicleId vehicle) {
   fusion::Judgement& judgement = one.judgement;
-  Held& held = *one.held;
+  Resident& resident = *one.resident;
   const Stamp& weight = one.weight;
   const Now now = one.now;
   sync_now_ |= !judgement.flags.empty() || !judgement.events.empty();
   for (FlagEvidence& evidence : judgement.flags) {
     evidence.flag.time = now.wall;
-    evidence.flag.mark = mark_at(now.wall);
-    held.dossier.mark(evidence.flag.key());
+    evidence.flag.tag = tag_at(now.wall);
+    resident.dossier.tag(evidence.flag.key());
     if (const auto segment = setup_.city.segment_at(evidence.flag.position))
       evidence.flag.segment = setup_.city.segment(*segment).name;
     archive_.add(std::move(evidence));
@@ -286,10 +288,11 @@ std::optional<Stamp> Region::record_judgement(Case& one, VehicleId vehicle) {
     archive_.add(std::move(event));
   }
   // This region's own stamp may date from an earlier visit, and neighbours may have shown a newer one since.
-  if (judgement.stamp && held.synced && held.synced->version > weight.version) judgement.stamp = held.synced;
-  if (weight.down_weighted() || !discredits(held.dossier.stamp(), weight)) return judgement.stamp;
+  if (judgement.stamp && resident.synced && resident.synced->version > weight.version)
+    judgement.stamp = resident.synced;
+  if (weight.down_weighted() || !discredits(resident.dossier.stamp(), weight)) return judgement.stamp;
   // The new stamp can't be used yet, and the old one must not travel further.
-  sync_now_ |= held.dossier.stamp() != held.proposed;
+  sync_now_ |= resident.dossier.stamp() != resident.proposed;
   // Nor may it outlast this lease here. No commit replaces it if the dossier is handed off meanwhile.
   panel_.expire_by(vehicle, lease_from_ + kTrustLease);
   return std::nullopt;
@@ -371,17 +374,17 @@ std::optional<Stamp> Region::standing_stamp(VehicleId vehicle, Instant now) {
 }
 
 std::optional<Stamp> Region::own_stamp(VehicleId vehicle, Instant now) {
-  const Held* held = holdings_.find(vehicle);
+  const Resident* resident = holdings_.find(vehicle);
   std::optional<Stamp> stamp = stamps_.usable(vehicle);
-  if (held == nullptr || !held->is_believed() || !held->synced || !stamp || !trusted(now) ||
-      discredits(held->dossier.stamp(), *stamp))
+  if (resident == nullptr || !resident->is_believed() || !resident->synced || !stamp || !trusted(now) ||
+      discredits(resident->dossier.stamp(), *stamp))
     return std::nullopt;
-  return held->synced->version > stamp->version ? held->synced : stamp;
+  return resident->synced->version > stamp->version ? resident->synced : stamp;
 }
 
 // A slow vehicle's last holder has stopped renewing its votes, and its next report may be a second away.
 void Region::take_over_votes(Instant now) {
-  for (const auto& [vehicle, held] : holdings_.in_order()) {
+  for (const auto& [vehicle, resident] : holdings_.in_order()) {
     const auto outlook = engine_.foreign_vote(vehicle, kSlowInterval, now);
     // The dossier's own stamp may be newer than the one that its next report will be weighed by.
     const auto stamp = outlook && own_stamp(vehicle, now) ? stamps_.usable(vehicle) : std::nullopt;

@@ -26,7 +26,7 @@ std::tuple<Fields...> read(const Key& key, ByteView value) {
 
 void convert_custody(const State& state, Changes& out) {
   for (const auto& [key, value] : state) {
-    if (key.table == Table::kHeld) {
+    if (key.table == Table::kResident) {
       pb::Holding holding;
       holding.set_hop(std::get<0>(read<std::uint64_t>(key, value)));
       out.push_back({key, schema::serialize(holding)});

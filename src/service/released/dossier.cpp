@@ -11,7 +11,7 @@ namespace {
 using namespace trust;
 
 // No positional dossier begins so: its first field is a number in its shortest form, and this is a long zero.
-constexpr std::string_view kMark{"\x80\x00", 2};
+constexpr std::string_view kMagic{"\x80\x00", 2};
 
 // The evidence that convicted a pair, and the slow sum.
 constexpr float kPairNats = 12;
@@ -131,14 +131,14 @@ bool convert_pairs(google::protobuf::RepeatedField<std::int32_t>& column) {
 
 // Up to 0.5.0, a pair's place and velocity and the cues of distance and speed had finer steps.
 bool coarsen_pairs(google::protobuf::RepeatedField<std::int32_t>& column) {
-  constexpr int kInDoubt = 1 << 13;
+  constexpr int kHasProvisional = 1 << 13;
   constexpr int kHasPeak = 1 << 16;
   constexpr int kIsCoarse = 1 << 17;
   constexpr std::size_t kLength = 7, kNumbers = 13, kCuesOfAMiss = 28;
   if (column.empty() || (column[0] & kIsCoarse) != 0) return false;
   for (std::span<std::int32_t> rest(column.mutable_data(), column.size()); rest.size() >= kNumbers;) {
     const std::size_t head =
-        kNumbers + ((rest[0] & kInDoubt) != 0 ? 2 : 0) + ((rest[0] & kHasPeak) != 0 ? 1 : 0);
+        kNumbers + ((rest[0] & kHasProvisional) != 0 ? 2 : 0) + ((rest[0] & kHasPeak) != 0 ? 1 : 0);
     const std::size_t cues = rest[kLength] == 0 ? 0 : (rest[0] & 7) == raw(Lie::kHidden) ? kCuesOfAMiss : 1;
     if (rest.size() < head + cues) break;
     rest[0] |= kIsCoarse;
@@ -171,13 +171,13 @@ bool convert_pose(pb::Dossier& dossier) {
 }  // namespace
 
 void convert_dossier(std::string& stored) {
-  if (!stored.starts_with(kMark)) {
+  if (!stored.starts_with(kMagic)) {
     if (const auto old = read_positional(schema::bytes_in(stored)))
       stored = schema::field_of(trust::stored(*old));
-  } else if (auto message = schema::parse<pb::Dossier>(schema::bytes_in(stored).subspan(kMark.size()))) {
+  } else if (auto message = schema::parse<pb::Dossier>(schema::bytes_in(stored).subspan(kMagic.size()))) {
     const std::array changed{convert_pairs(*message->mutable_pairs()),
                              coarsen_pairs(*message->mutable_pairs()), convert_pose(*message)};
-    if (std::ranges::count(changed, true) > 0) stored = std::string(kMark) + message->SerializeAsString();
+    if (std::ranges::count(changed, true) > 0) stored = std::string(kMagic) + message->SerializeAsString();
   }
 }
 

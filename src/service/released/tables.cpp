@@ -14,7 +14,7 @@ namespace {
 constexpr Key kWorkingCopiesKey{Table::kWorking, 3};
 
 // The working copy of a dossier whose arrival was never recorded is left out. Its sender still has it.
-void convert_held(const State& state, Changes& out) {
+void convert_resident(const State& state, Changes& out) {
   const auto working = schema::parse<pb::WorkingCopies>(region::value_of(state, kWorkingCopiesKey))
                            .value_or(pb::WorkingCopies{});
   std::map<std::pair<std::uint64_t, std::uint64_t>, Bytes> by_vehicle_and_hop;
@@ -82,7 +82,7 @@ void convert_tracks(const State& state, Changes& out) {
 void convert_two_copy_tables(State& state) {
   if (decode<std::uint32_t>(region::value_of(state, region::kFormatKey)) != kTwoCopyFormat) return;
   Changes changes{{region::kFormatKey, encode(region::kFormat)}};
-  convert_held(state, changes);
+  convert_resident(state, changes);
   convert_parked(state, changes);
   convert_tracks(state, changes);
   apply_changes(std::move(changes), state);

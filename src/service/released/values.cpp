@@ -74,7 +74,7 @@ void convert_dossier_in(Bytes& value) {
   value = schema::serialize(*message);
 }
 
-void convert_held_dossier(Bytes& value) {
+void convert_resident_dossier(Bytes& value) {
   std::string dossier = schema::field_of(value);
   convert_dossier(dossier);
   value.assign(dossier.begin(), dossier.end());
@@ -93,7 +93,7 @@ void convert_values(replica::StoredReplica& replica, const City* map) {
     if (key.table == Table::kHome || key.table == Table::kParked)
       convert_dossier_in<custody::pb::Home>(value);
     if (key.table == Table::kOutbox) convert_dossier_in<custody::pb::Parcel>(value);
-    if (key.table == Table::kDossier) convert_held_dossier(value);
+    if (key.table == Table::kDossier) convert_resident_dossier(value);
   }
 }
 

@@ -13,9 +13,9 @@ Duration life_of(const pb::Doubt& endorsement) { return 3 * retry_after(endorsem
 
 // Of two that may stand, the lower does. Among disks in doubt that is the newest, whatever the preference.
 auto precedence(const Sender& sender, const pb::Doubt& doubt) {
-  const bool in_doubt = sender.recovery != Recovery::kRecovered;
-  const Version version = in_doubt ? read(doubt.version()) : Version{};
-  return std::tuple(sender.fitness, in_doubt, ~raw(version.epoch), ~version.sequence, ~version.round,
+  const bool recovering = sender.recovery != Recovery::kRecovered;
+  const Version version = recovering ? read(doubt.version()) : Version{};
+  return std::tuple(sender.fitness, recovering, ~raw(version.epoch), ~version.sequence, ~version.round,
                     doubt.rank(), sender.node);
 }
 

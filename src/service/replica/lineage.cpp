@@ -10,16 +10,16 @@ using Takeover = pb::Lineage::Takeover;
 // More let a member that returns later still see a loss, at 25 bytes each in every synced write. Only a
 // takeover that rests on disks in doubt can lose a commit, so the others never push one of those out.
 constexpr int kSureKept = 8;
-constexpr int kDoubtfulKept = 24;
+constexpr int kRiskyKept = 24;
 
-bool is_doubtful(const Takeover& takeover) { return takeover.ground() != pb::Lineage::RECOVERED; }
+bool is_risky(const Takeover& takeover) { return takeover.ground() != pb::Lineage::RECOVERED; }
 
 // The first epoch from which the lineage has every doubtful takeover.
 std::uint32_t complete_from(const pb::Lineage& lineage) {
   const auto& takeovers = lineage.takeovers();
-  return std::ranges::count_if(takeovers, is_doubtful) < kDoubtfulKept
+  return std::ranges::count_if(takeovers, is_risky) < kRiskyKept
              ? 0
-             : std::ranges::find_if(takeovers, is_doubtful)->epoch();
+             : std::ranges::find_if(takeovers, is_risky)->epoch();
 }
 
 bool loses(const Takeover& takeover, const Knowledge& known) {
@@ -33,7 +33,7 @@ bool loses(const Takeover& takeover, const Knowledge& known) {
   if (takeover.epoch() > raw(version.epoch)) return read(takeover.adopted()) < version;
   if (takeover.epoch() == raw(version.epoch)) return takeover.nonce() != known.committed.nonce();
   // The commit was made in a history that has no such takeover.
-  return is_doubtful(takeover) && takeover.epoch() >= complete_from(known.lineage) &&
+  return is_risky(takeover) && takeover.epoch() >= complete_from(known.lineage) &&
          !contains(known.lineage.takeovers(), takeover.nonce(), &Takeover::nonce);
 }
 
@@ -51,15 +51,15 @@ void add_takeover(Epoch epoch, std::uint64_t nonce, Version adopted, pb::Lineage
   takeover.set_ground(ground);
   write(adopted.record(), *takeover.mutable_adopted());
 
-  const bool doubtful = is_doubtful(takeover);
-  const auto is_alike = [doubtful](const Takeover& other) { return is_doubtful(other) == doubtful; };
+  const bool risky = is_risky(takeover);
+  const auto is_alike = [risky](const Takeover& other) { return is_risky(other) == risky; };
   auto& takeovers = *lineage.mutable_takeovers();
-  if (std::ranges::count_if(takeovers, is_alike) > (doubtful ? kDoubtfulKept : kSureKept))
+  if (std::ranges::count_if(takeovers, is_alike) > (risky ? kRiskyKept : kSureKept))
     takeovers.erase(std::ranges::find_if(takeovers, is_alike));
 }
 
 Restart latest_restart(const pb::Lineage& lineage) {
-  const auto latest = std::find_if(lineage.takeovers().rbegin(), lineage.takeovers().rend(), is_doubtful);
+  const auto latest = std::find_if(lineage.takeovers().rbegin(), lineage.takeovers().rend(), is_risky);
   if (latest == lineage.takeovers().rend()) return {};
   return {Epoch{latest->epoch()},
           latest->ground() == pb::Lineage::RESTARTED && latest->adopted().epoch() == 0};

@@ -11,8 +11,8 @@ namespace {
 
 // The other region of a handoff would miss custody's changes, and tracks are made again.
 bool would_be_lost_unseen(const Change& change) {
-  constexpr std::array kTables{Table::kHeld,   Table::kHome,    Table::kParked,
-                               Table::kOutbox, Table::kChannel, Table::kWorking};
+  constexpr std::array kTables{Table::kResident, Table::kHome,    Table::kParked,
+                               Table::kOutbox,   Table::kChannel, Table::kWorking};
   return !contains(kTables, change.key.table);
 }
 
@@ -143,9 +143,9 @@ void Replica::on_invite(NodeId from) {
 
 void Replica::synced() {
   if (!is_synced()) return;
-  for (Held& held : std::exchange(held_, {})) {
-    if (held.kind == pb::Message::kAccept && self().fitness != Fitness::kFit) continue;
-    context_.environment.send(held.to, region_, std::move(held.message));
+  for (Deferred& deferred : std::exchange(deferred_, {})) {
+    if (deferred.kind == pb::Message::kAccept && self().fitness != Fitness::kFit) continue;
+    context_.environment.send(deferred.to, region_, std::move(deferred.message));
   }
   if (auto* standing = std::get_if<Standing>(&role_)) return count_promises(*standing, false);
   if (auto* leading = std::get_if<Leading>(&role_)) progress(*leading);
@@ -153,7 +153,7 @@ void Replica::synced() {
 
 // Its doubts tell the others. It goes on saying what it has, which may complete their quorum.
 void Replica::disk_failed() {
-  held_.clear();
+  deferred_.clear();
   granted_.reset();
   vouching_.reset();
   if (std::holds_alternative<Out>(role_)) return;
@@ -345,8 +345,10 @@ void Replica::send(NodeId to, pb::Message message) { context_.environment.send(t
 // For whatever another replica will rely on: it must still be true after a restart.
 void Replica::send_once_synced(NodeId to, pb::Message message) {
   if (is_synced() || context_.disk.failure()) return send(to, std::move(message));
-  std::erase_if(held_, [&](const Held& held) { return held.to == to && held.kind == message.body_case(); });
-  held_.push_back({to, message.body_case(), sign(message)});
+  std::erase_if(deferred_, [&](const Deferred& deferred) {
+    return deferred.to == to && deferred.kind == message.body_case();
+  });
+  deferred_.push_back({to, message.body_case(), sign(message)});
 }
 
 void Replica::send_roster(NodeId to) {

@@ -78,7 +78,7 @@ class Replica {
 
  private:
   // It leaves once the disk has what it says.
-  struct Held {
+  struct Deferred {
     NodeId to;
     pb::Message::BodyCase kind;
     Bytes message;
@@ -246,7 +246,7 @@ class Replica {
   WriteId last_write_{};
   std::optional<Version> unmarked_;  // The disk has it, and should say that it is committed once it is.
   std::shared_ptr<const DiskWrite> superseded_;  // For the next write.
-  std::vector<Held> held_;                       // At most one of each kind for each node.
+  std::vector<Deferred> deferred_;               // At most one of each kind for each node.
   std::set<std::optional<Key>> reads_;           // That the disk has yet to answer.
   Instant shelve_at_ = Instant::max();
   bool owes_rescue_ = false;

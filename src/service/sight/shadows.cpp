@@ -186,8 +186,8 @@ Reals shade(std::span<const Shadow* const> shadows, const Shadow& target, float 
   hidden[kLoneCover] = covered & lone;
   hidden[kLoneWide] = widened & lone;
   hidden[kTallLone] = widened & lone & (tall | (rise_m > 0));
-  hidden[kDoubtful] = covered & is_of(Matter::kDoubtful) &
-                      (norm_squared(box[kShadow.place] - each(target.place)) > square(kSameGroundM));
+  hidden[kUnconfirmed] = covered & is_of(Matter::kUnconfirmed) &
+                         (norm_squared(box[kShadow.place] - each(target.place)) > square(kSameGroundM));
   hidden[kWallsWider] = wider & is_of(Matter::kWall);
 #pragma GCC unroll 8
   for (std::size_t rule = 0; rule < kInnerRuleCount; rule += kLanes) {

@@ -14,7 +14,7 @@ namespace harborline::sight {
 // What casts a shadow. A doubtful object is one that neither the sensor nor two witnesses have. A sweep
 // is all that a vehicle with no heading could fill, whichever way it lies. A lone person hides nothing that
 // is much taller, unless she stands so near that she covers most of it.
-enum class Matter : std::uint8_t { kNone, kDoubtful, kPerson, kVehicle, kWall, kSweep, kLonePerson };
+enum class Matter : std::uint8_t { kNone, kUnconfirmed, kPerson, kVehicle, kWall, kSweep, kLonePerson };
 
 struct Box {
   Vec2 centre;  // From the sensor.
@@ -42,7 +42,7 @@ enum Rule : std::uint8_t {
   kTopWider,     //
   kIfTaller,     // What would block the middle if it were a van, taller than it seems.
   kPeople,       // Any vehicle, wall or person.
-  kDoubtful,     // Any doubtful object.
+  kUnconfirmed,  // Any doubtful object.
   kWallsWider,   //
   kRuleCount
 };

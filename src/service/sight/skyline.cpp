@@ -105,7 +105,7 @@ void Skyline::add(const Box& box, float place_sigma_m, float height_sigma_m) {
     const float meets = crosses(0) * in_front;
     if (box.matter != Matter::kVehicle) {
       if (box.matter == Matter::kPerson) note_centre(kByPerson);
-      hide(box.matter == Matter::kPerson ? kByPerson : kByDoubtfulBox, meets);
+      hide(box.matter == Matter::kPerson ? kByPerson : kByUnconfirmedBox, meets);
       continue;
     }
     note_centre(kByAnyVehicle);

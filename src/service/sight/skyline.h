@@ -17,7 +17,7 @@ enum Screen : std::uint8_t {
   kByAnyVehicle,
   kByTallVehicle,
   kByPerson,
-  kByDoubtfulBox,
+  kByUnconfirmedBox,
   kByAnyNearby,   // With wide margins, like the next two.
   kByTallNearby,  //
   kByRoofNearby,

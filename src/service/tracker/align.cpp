@@ -202,8 +202,8 @@ void Aligner::choose_clock(View& view, Instant now) {
   if (age_s + best.lead_s < -kMaybeSlowClockS / 2) best.lead_s = 0;
   // Vehicles that share a wrong lead or shift bear each other out, so a tie goes to the report as it was
   // sent. Those that a shift would side against may have lost their weight for lack of this one.
-  const bool shifted = norm(best.shift) >= kDoubtfulShiftM;
-  if (shifted || std::abs(best.lead_s) >= kDoubtfulLeadS) {
+  const bool shifted = norm(best.shift) >= kSuspectShiftM;
+  if (shifted || std::abs(best.lead_s) >= kSuspectLeadS) {
     const auto count = shifted ? &Support::reporters : &Support::total;
     const int as_sent = support_with({}, view).*count;
     if (as_sent > 0 && as_sent >= support_with(best, view).*count) best = {};

@@ -6,7 +6,7 @@ namespace harborline::tracker {
 namespace {
 
 // A sender whose id has passed from one object to another numbers its list, and is not believed for so long.
-constexpr Duration kIdsDoubted = 10s;
+constexpr Duration kIdsDistrusted = 10s;
 // With more first sightings left behind than this, some three would line up by chance.
 constexpr std::size_t kMostStrays = 24;
 
@@ -136,8 +136,8 @@ void follow_strays(View& view, Voter& voter, const Tracks& tracks, Associator& m
   Trail& trail = voter.trail;
   std::vector<const SeenVote*> strays;
   if (step.span_s > 0 && step.span_s <= in_seconds(kLongestInterval)) {
-    if (has_passed_an_id_on(step)) trail.ids_doubted_until = view.measured + kIdsDoubted;
-    if (view.measured > trail.ids_doubted_until) follow_by_id(step);
+    if (has_passed_an_id_on(step)) trail.ids_distrusted_until = view.measured + kIdsDistrusted;
+    if (view.measured > trail.ids_distrusted_until) follow_by_id(step);
     for (const SeenVote& last : voter.sightings) {
       if (last.borrowed && step.is_left_behind(last) && last.claim.kind != ObjectClass::kPedestrian)
         strays.push_back(&last);

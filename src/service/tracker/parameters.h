@@ -1,4 +1,4 @@
-// Every number that tunes the tracker. docs/fusion.md says how they fit together.
+// Every number that tunes the tracker. docs/architecture.md outlines its steps.
 #pragma once
 
 #include "base/compass.h"
@@ -154,9 +154,9 @@ inline constexpr std::array<float, 3> kSearchTolerancesM{4, 2.5F, 1.5F};
 inline constexpr float kSearchSlackM = 2;
 // A report this old is also tried as a fresh one from a slow clock, and one with this lead as having none.
 inline constexpr float kMaybeSlowClockS = 0.2F;
-inline constexpr float kDoubtfulLeadS = 0.1F;
+inline constexpr float kSuspectLeadS = 0.1F;
 // One with this shift is tried as it was sent. Less matches more reports twice.
-inline constexpr float kDoubtfulShiftM = 1.2F;
+inline constexpr float kSuspectShiftM = 1.2F;
 
 // A sighting shows what its sender keeps from the judge if no vote has been on its track for this long.
 inline constexpr Duration kUnvotedFor = 250ms;
@@ -198,7 +198,7 @@ inline constexpr std::uint8_t kRoundsApart = 10;
 inline constexpr std::uint8_t kRoundsUnheaded = 13;
 
 // A track takes a neighbour's newer id once nobody has used its own for so many rounds.
-inline constexpr std::uint8_t kRoundsIdHeld = 4;
+inline constexpr std::uint8_t kRoundsIdKept = 4;
 
 // ---- Bounds
 
@@ -241,7 +241,7 @@ inline constexpr std::uint8_t kRoundsToShow = 2;
 // How long an object stays after its last sighting, if it was believed and if it wasn't. More bridges
 // occlusions, and keeps what has gone.
 inline constexpr Duration kBelievedLinger = 600ms;
-inline constexpr Duration kDoubtedLinger = 300ms;
+inline constexpr Duration kUnbelievedLinger = 300ms;
 // To be believed for that, it needs more than these rounds of one witness, which most ghosts never have.
 inline constexpr float kRoundsToLinger = 2;
 // The existence Beta's prior, and its memory, in rounds of one witness. More memory rides out a lapse, and is

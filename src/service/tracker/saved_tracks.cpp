@@ -156,7 +156,7 @@ void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
     // A track with no evidence starts again as it is, and one that has left the scenes is of little use.
     const bool gone = track.tally.reporters == 0 &&
                       Existence::of(track.belief.proposed).mean() <= kVerifiedAbove && !track.restored &&
-                      now - track.seen > kDoubtedLinger;
+                      now - track.seen > kUnbelievedLinger;
     if (existence == Existence::Packed{} || track.surplus || gone) continue;
     const Vec2 position = tracks.position(slot, now) * kStepsPerM;
     const Row row{raw(track.id), std::llround(position.x), std::llround(position.y)};

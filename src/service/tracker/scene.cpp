@@ -135,7 +135,7 @@ bool shows(const Track& track, Instant now) {
   const bool believed =
       (track.belief.committed > kVerifiedAbove) & (track.belief.working.affirmed > kRoundsToLinger);
   return (track.tally.reporters + track.rounds_to_show > 0) |
-         (now - track.seen <= kDoubtedLinger + believed * (kBelievedLinger - kDoubtedLinger));
+         (now - track.seen <= kUnbelievedLinger + believed * (kBelievedLinger - kUnbelievedLinger));
 }
 
 bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,

@@ -83,7 +83,7 @@ struct alignas(kCacheLineBytes) Track {
 
   std::uint8_t rounds = 0;  // Since birth. It saturates, as the next does.
   std::uint8_t rounds_corroborated = 0;
-  std::uint8_t rounds_id_held = 0;  // Counts down from a sighting that came here with its id, or with none.
+  std::uint8_t rounds_id_kept = 0;  // Counts down from a sighting that came here with its id, or with none.
   std::uint8_t rounds_to_show = 0;  // Counts down from a sighting's arrival, however late.
   std::uint8_t rounds_apart = 0;    // Counts down from a report that listed it and another on its spot.
   std::uint8_t yet_to_speak = 0;  // Witnesses near it that could not have denied it yet. All, until counted.

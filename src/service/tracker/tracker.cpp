@@ -336,7 +336,7 @@ void Tracker::retime(Duration later) {
   for (Watched& sighting : watched_) sighting.measured += later;
 }
 
-void Tracker::doubt_restored_age() {
+void Tracker::distrust_restored_age() {
   for (const Slot slot : tracks_.in_id_order()) tracks_[slot].misdated = true;
   some_are_misdated_ = true;
 }
@@ -357,7 +357,7 @@ bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   save_is_fresh_ = age <= kTimeToReturn;
   some_are_misdated_ =
       std::ranges::any_of(tracks_.in_id_order(), [&](Slot slot) { return tracks_[slot].misdated; });
-  if (!is_sure) doubt_restored_age();
+  if (!is_sure) distrust_restored_age();
   return true;
 }
 

@@ -29,7 +29,7 @@ class Tracker {
   void end_round(Instant now);
   // Adopts an earlier leader's tracks in place of all that it has. False, with no change, if malformed.
   bool restore(ByteView saved, Duration age, Instant now, bool is_sure = false);
-  void doubt_restored_age();
+  void distrust_restored_age();
   // Before any restore: so many leaders since the save may have given ids that nothing records.
   void skip_ids_of(std::uint32_t leaders) { tracks_.ids().skip_leaders(unsaved_leaders_ = leaders); }
   // Every sighting so far was made this much later than it was taken to be.

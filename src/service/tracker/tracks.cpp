@@ -63,7 +63,7 @@ void age(Track& track, Instant now, const auto& may_be_outvoted) {
       track.rounds_unheaded >= kRoundsUnheaded && track.has_heading && !track.axis_borne_out;
   count_down(track.rounds_to_show);
   count_down(track.rounds_apart);
-  count_down(track.rounds_id_held);
+  count_down(track.rounds_id_kept);
 }
 
 bool is_believed(const Track& track) { return track.belief.working.mean() > kVerifiedAbove; }
@@ -251,7 +251,7 @@ Slot Tracks::spawn(const Claim& claim, Heading ahead, Instant time) {
 bool Tracks::rename(Slot slot, ObjectId id) {
   const Track& track = tracks_[slot];
   // A region that has only a neighbour's sightings sends none back, so the neighbour can't learn its id.
-  if ((track.rounds_id_held > 0 && !IdSource::is_older(id, track.id)) || by_id_.contains(id)) return false;
+  if ((track.rounds_id_kept > 0 && !IdSource::is_older(id, track.id)) || by_id_.contains(id)) return false;
   leave(slot);
   enter(slot, id);
   return true;

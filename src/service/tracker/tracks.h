@@ -103,7 +103,7 @@ class Tracks {
   // one in use.
   void adopt(Slot slot, ObjectId id) {
     Track& track = tracks_[slot];
-    if ((id == ObjectId{}) | (id == track.id) || rename(slot, id)) track.rounds_id_held = kRoundsIdHeld;
+    if ((id == ObjectId{}) | (id == track.id) || rename(slot, id)) track.rounds_id_kept = kRoundsIdKept;
   }
   // Ends the lesser of two tracks of one object.
   void merge(Slot one, Slot other);

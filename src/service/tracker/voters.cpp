@@ -237,13 +237,13 @@ void Voters::expire(Instant now) {
 void Voters::prepare_for(VehicleId vehicle, const Recall& recall, Instant now) {
   Voter* const sender = find(vehicle);
   if (sender != nullptr && now > sender->overdue - kVoteGrace + kBunchWithin) {
-    sender->held_up_from = sender->heard;
-    sender->held_up_until = now;
+    sender->overdue_from = sender->heard;
+    sender->overdue_until = now;
   }
-  if (sender == nullptr || !recall || now - sender->held_up_until > kBunchWithin) return expire(now);
+  if (sender == nullptr || !recall || now - sender->overdue_until > kBunchWithin) return expire(now);
   for (Voter& voter : voters_) {
     const bool is_recalled = &voter != sender && voter.weighed_by && now > voter.expires &&
-                             voter.expires > sender->held_up_from &&
+                             voter.expires > sender->overdue_from &&
                              now - voter.heard <= kLongestInterval + kVoteGrace && recall(voter);
     if (!is_recalled) {
       expire(voter, now);

@@ -12,7 +12,7 @@ namespace harborline::tracker {
 struct Trail {
   std::vector<Vec2> places;  // Of first sightings in its last report but one, that its last did not renew.
   float span_s = 0;          // Between those two reports.
-  Instant ids_doubted_until = kLongAgo;
+  Instant ids_distrusted_until = kLongAgo;
 };
 
 struct Voter {
@@ -24,8 +24,8 @@ struct Voter {
   Instant measured = kLongAgo;  // The date of its last report.
   Instant instant = kLongAgo;   // What its votes describe.
   Instant heard;
-  Instant held_up_from = kLongAgo;  // The two ends of the last wait for a report that was due.
-  Instant held_up_until = kLongAgo;
+  Instant overdue_from = kLongAgo;  // The two ends of the last wait for a report that was due.
+  Instant overdue_until = kLongAgo;
   Instant overdue;  // No lease lets its votes keep their weight beyond this.
   Instant expires;  // Its votes then lose their weight.
   Instant fades =

@@ -110,7 +110,7 @@ Mending update_bearings(const Examination& examination, std::span<const Finding>
   if (!misfit)
     misfit = gross && !examination.among_decks ? whole_difference(examination.looks)
                                                : misfit_behind(examination, findings, strength, dossier);
-  const bool in_doubt = examination.in_doubt || examination.among_decks;
+  const bool contestable = examination.contestable || examination.among_decks;
   // A lost vehicle is no witness, so each newcomer would stand alone against a few that came first, unless
   // those without weight counted too.
   const int margin = !misfit ? -1 : examination.layouts ? outnumbered_by(*misfit, examination.layouts()) : 1;
@@ -118,7 +118,7 @@ Mending update_bearings(const Examination& examination, std::span<const Finding>
     // In doubt or in a tie, it may be the witnesses that are out. The report loses its weight, and the record
     // stands.
     const bool was_lost = std::exchange(bearings.recovery_s, kRecoveryS) > 0;
-    if (margin == 0 || in_doubt) return {.misfits = true};
+    if (margin == 0 || contestable) return {.misfits = true};
     const std::optional<Vec2> shift = misfit ? misfit->shift : std::nullopt;
     count_lost(was_lost || (shift && norm(*shift) < kDriftedM) ? step_s : kLossS, dossier);
     return {true, shift};
@@ -126,7 +126,7 @@ Mending update_bearings(const Examination& examination, std::span<const Finding>
   // A report may have too little astray to lose a position by, and too little that fits to find one.
   const bool fits = misfit || examination.among_decks || astray <= static_cast<float>(fit.close);
   if (fits) bearings.recovery_s = std::max(bearings.recovery_s - scales.heard_s, 0.0F);
-  if (in_doubt) return {};
+  if (contestable) return {};
   if (bearings.lost()) {
     count_lost(step_s, dossier);
   } else if (fits && fit.close >= kLeastAstray) {

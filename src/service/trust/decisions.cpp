@@ -20,7 +20,7 @@ FlagKey subject_of(const FlagEvent& order, const Seen& seen, const Dossier& doss
 // Copies of an order are dated by different nodes, so the time is left out.
 std::uint64_t digest_of(const FlagEvent& order, FlagKey subject) {
   return text_hash("decision:", fmt::format("{} {} {} {} {} {}", raw(order.kind), subject.serial,
-                                            raw(subject.mark), order.by.size(), order.by, order.reason));
+                                            raw(subject.tag), order.by.size(), order.by, order.reason));
 }
 
 bool needs_clearing(const Dossier& dossier) { return !dossier.open_flags.empty() || dossier.behind; }
@@ -67,7 +67,7 @@ Ruling clear(const FlagEvent& order, const Seen& seen, bool is_known, Dossier& d
 }
 
 Ruling put_back(FlagKey key, const LostFlag& lost, Dossier& dossier) {
-  const auto [serial, mark] = key;
+  const auto [serial, tag] = key;
   const auto own = std::ranges::find(dossier.open_flags, key, &OpenFlag::key);
   if (own != dossier.open_flags.end()) {
     if (!is_less_firm(*own, lost)) return {};
@@ -82,7 +82,7 @@ Ruling put_back(FlagKey key, const LostFlag& lost, Dossier& dossier) {
                                   .kind = lost.kind,
                                   .hold = HoldCause::kOperator,
                                   .confirmed = lost.confirmed ? Confirmed::kYes : Confirmed::kNo,
-                                  .mark = mark}}};
+                                  .tag = tag}}};
   if (serial > 1) only_it.skipped = {{0, serial - 1}};
   dossier.merge_flags(only_it);
   return {.carried_out = true, .flags = {key}};

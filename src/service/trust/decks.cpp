@@ -160,10 +160,10 @@ bool Decks::may_be_stacked(const Examination& examination, const Look& listed, c
 bool is_among_decks(const LevelIndex& map, const Examination& examination) {
   const Standpoint standpoint = standpoint_of(examination);
   if (map.at(standpoint.place, standpoint.direction).is_one()) return false;
-  const auto is_in_doubt = [&](const Look& look) {
+  const auto is_unsure = [&](const Look& look) {
     return claims(look) && !map.at(look.claim.position, standpoint.direction).is_one();
   };
-  return 2 * std::ranges::count_if(examination.looks, is_in_doubt) >
+  return 2 * std::ranges::count_if(examination.looks, is_unsure) >
          std::ranges::count_if(examination.looks, claims);
 }
 

@@ -55,7 +55,7 @@ bool Dossier::knows_of(FlagKey flag) const {
   // Every flag with a mark is listed until later ones push it out. Those of earlier releases never were.
   const bool may_be_forgotten =
       latest_flags.size() >= kFlagsRemembered && serial < latest_flags.front().serial;
-  if (flag.mark != FlagMark::kNone && !may_be_forgotten) return contains(open_flags, flag, &OpenFlag::key);
+  if (flag.tag != FlagTag::kNone && !may_be_forgotten) return contains(open_flags, flag, &OpenFlag::key);
   return serial <= flags_raised && std::ranges::none_of(skipped, [serial](const Skipped& range) {
            return range.after < serial && serial <= range.through;
          });
@@ -65,9 +65,9 @@ bool Dossier::has_closed(FlagKey flag) const {
   return knows_of(flag) && !contains(open_flags, flag, &OpenFlag::key);
 }
 
-void Dossier::mark(FlagKey flag) {
+void Dossier::tag(FlagKey flag) {
   for (OpenFlag& open : open_flags) {
-    if (open.serial == flag.serial) open.mark = flag.mark;
+    if (open.serial == flag.serial) open.tag = flag.tag;
   }
   remember(flag, latest_flags);
 }
@@ -111,7 +111,7 @@ void Dossier::merge_flags(const Dossier& rival) {
   std::ranges::sort(open_flags, {}, &OpenFlag::key);
   for (const FlagKey flag : learnt) {
     // Its own flag of that serial, from an earlier release, would otherwise seem to be lost from now on.
-    if (const FlagKey unmarked{flag.serial}; knows_of(unmarked)) remember(unmarked, latest_flags);
+    if (const FlagKey untagged{flag.serial}; knows_of(untagged)) remember(untagged, latest_flags);
     remember(flag, latest_flags);
   }
   skipped = unknown_to_both(*this, rival);

@@ -67,10 +67,10 @@ struct OpenFlag {
   HoldCause hold = HoldCause::kNone;
   float agreed_s = 0;  // Of witnessed agreement since. At kWorkOffS it is worked off, unless held.
   Confirmed confirmed = Confirmed::kNo;
-  FlagMark mark{};
+  FlagTag tag{};
   std::string unknown_fields{};  // As a later version stored them.
 
-  FlagKey key() const { return {serial, mark}; }
+  FlagKey key() const { return {serial, tag}; }
   bool held() const { return hold != HoldCause::kNone; }
   // By more than a setting, which may be turned off.
   bool held_until_cleared() const { return held() && hold != HoldCause::kSetting; }
@@ -138,7 +138,7 @@ struct Dossier {
   bool knows_of(FlagKey flag) const;
   bool has_closed(FlagKey flag) const;
   // Gives its mark to a flag that has just been raised.
-  void mark(FlagKey flag);
+  void tag(FlagKey flag);
   std::uint32_t count_of_flags() const;
 
   // An operator's act: holds the open flags with these serials. False if there is none.

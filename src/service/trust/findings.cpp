@@ -339,7 +339,7 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   // Each stall opens every object's hearing again, but one that is upheld has outlasted its deniers' say.
   finding.margin = lead - (look.upheld ? look.unheard_missed : look.yet_to_speak);
   finding.pace = is_witnessed(look.others) && lead > 0 && nats >= kLeastVoteNats ? 1 : 0;
-  if (family != Family::kLarge && survey_.is_hazy()) finding.pace *= kDoubtfulPace;
+  if (family != Family::kLarge && survey_.is_hazy()) finding.pace *= kAmbiguousPace;
 }
 
 void Finder::count_other_misses(const Examination& examination) {
@@ -401,7 +401,7 @@ void Finder::find_phantom(const Examination& examination, const Look& look, cons
        .velocity = velocity,
        .cues = {strength},
        .ago_s = ago_s,
-       .pace = std::lerp(1.0F, kDoubtfulPace, doubt),
+       .pace = std::lerp(1.0F, kAmbiguousPace, doubt),
        .isolation = isolation,
        .unanswered_s = !late && look.before == Before::kListed && look.others.seen == 0
                            ? std::min(look.tracked_s, kMostUnansweredS)
@@ -437,10 +437,10 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
     finding.dispute = {claim, reference};
     // Witnesses see only the larger of two vehicles that touch.
     if (lie == Lie::kResized && listed.listing == Listing::kOwnBody && family_of(claim) < family)
-      finding.pace = kDoubtfulPace;
+      finding.pace = kAmbiguousPace;
     if (lie == Lie::kMoved)
-      finding.pace =
-          std::lerp(1.0F, kDoubtfulPace, farness_of(reference.position - examination.position, false, rates));
+      finding.pace = std::lerp(1.0F, kAmbiguousPace,
+                               farness_of(reference.position - examination.position, false, rates));
     if (margin <= 0) finding.pace = 0;  // Short of a majority, it neither convicts nor clears.
   };
   const auto tally = [&](Rate rate, float variance) {

@@ -21,7 +21,7 @@ float update_broad(const Examination& examination, const Findings& findings, con
   BroadBeta& broad = dossier.broad;
   float disagreeing = 0;
   for (const Finding& finding : findings.against) {
-    if (finding.margin <= 0 || (examination.in_doubt && may_be_seconded(examination, finding))) continue;
+    if (finding.margin <= 0 || (examination.contestable && may_be_seconded(examination, finding))) continue;
     // Many misses at once in views that could have one thing in the way are a blocked view.
     const float doubt =
         finding.lie == Lie::kHidden ? kBroadMiss * (1 + finding.cues[kShownPastDiscs]) / 2 : 1;
@@ -33,11 +33,11 @@ float update_broad(const Examination& examination, const Findings& findings, con
   const float share = disagreeing / looks;
   const bool gross = disagreeing >= kGrossLooks && share >= kGrossShare;
   const float wrong = gross ? 1 : share;
-  if (!examination.in_doubt || 1 - wrong < broad.mean()) broad.add(witnessed_s / kReportS, wrong);
+  if (!examination.contestable || 1 - wrong < broad.mean()) broad.add(witnessed_s / kReportS, wrong);
   // Other misses excuse each of them in the second tier, so together they outweigh a good record here.
-  if (gross && !examination.in_doubt && broad.mean() >= kDownWeightedBelow && hides_in_bulk(dossier.pairs))
+  if (gross && !examination.contestable && broad.mean() >= kDownWeightedBelow && hides_in_bulk(dossier.pairs))
     broad.add(kBroadMemory, 1);
-  return share < kGrossShare && !examination.in_doubt ? witnessed_s : 0;
+  return share < kGrossShare && !examination.contestable ? witnessed_s : 0;
 }
 
 // A miss in the open teaches only once its run has ended with no flag, or hiders would excuse each other
@@ -102,7 +102,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     hold_flags_by_rule(sender.vehicle, examination.elapsed_s, model_.hold_all_flags, dossier, verdict.events);
     limit_creep(examination.moved_s, dossier.pairs);
     dossier.unsampled_s += scales.step_s;
-    const bool sampled = !examination.in_doubt && is_due_a_sample(dossier);
+    const bool sampled = !examination.contestable && is_due_a_sample(dossier);
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
     verdict.mending = update_bearings(examination, findings.against, scales, dossier);

@@ -280,7 +280,8 @@ struct Examination {
   // From the instant that its last judged report described to this one's. It may be negative.
   float moved_s = elapsed_s;
   const Unheard& unheard = kNobody;
-  bool in_doubt = false;  // Those could contradict something that it says, so it earns and teaches nothing.
+  bool contestable =
+      false;              // Those could contradict something that it says, so it earns and teaches nothing.
   bool resuming = false;  // The judging here has begun so lately that slow witnesses may have no votes yet.
   float unheard_s = 0;    // Of `elapsed_s`, in which it would have sent reports, and none was judged.
   float interval_s = 0;   // A gap between its reports that is usual of late, or that its rules allow.

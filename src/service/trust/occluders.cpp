@@ -67,7 +67,7 @@ Matter matter_of(const Look& look, Family family) {
   if (look.listing == Listing::kOwnBody || is_disproved(look)) return Matter::kNone;
   if (lists(look) || look.others.seen >= 2 || look.since_witnessed_s < kShadowLingersS)
     return is_small(family) ? Matter::kPerson : Matter::kVehicle;
-  return is_small(family) || look.others.missed > 0 ? Matter::kNone : Matter::kDoubtful;
+  return is_small(family) || look.others.missed > 0 ? Matter::kNone : Matter::kUnconfirmed;
 }
 
 Family largest_family(const Look& look, const Figure& likeliest, const Figure& own) {

@@ -29,16 +29,16 @@ struct Pair {
   bool relisted = false;     // Its phantom was back in the last judged report, and witnesses had yet to look.
   Vec2 position;             // At the vehicle's last judged report.
   Vec2 velocity;
-  Cues cues{};          // Means over the run's last limit. Old looks fade as new ones come.
-  float strength = 0;   // Of the run. At 1, it convicts once it has lasted its horizon.
-  float piece = 0;      // The run's evidence as one piece of a longer lie, which outlasts it.
-  float length_s = 0;   // Of the current run.
-  float limit_s = 1;    // That the run was last measured against.
-  float quiet_s = 0;    // Of reports since the vehicle last disagreed.
-  float doubted_s = 0;  // Of disagreement that counts only if all the witnesses uphold it.
-  float adrift_m = 0;   // How far from its place an absence may have left its object.
-  float kept = 0;       // The pieces of the runs that have ended.
-  float agreed_s = 0;   // Between those runs and since.
+  Cues cues{};              // Means over the run's last limit. Old looks fade as new ones come.
+  float strength = 0;       // Of the run. At 1, it convicts once it has lasted its horizon.
+  float piece = 0;          // The run's evidence as one piece of a longer lie, which outlasts it.
+  float length_s = 0;       // Of the current run.
+  float limit_s = 1;        // That the run was last measured against.
+  float quiet_s = 0;        // Of reports since the vehicle last disagreed.
+  float provisional_s = 0;  // Of disagreement that counts only if all the witnesses uphold it.
+  float adrift_m = 0;       // How far from its place an absence may have left its object.
+  float kept = 0;           // The pieces of the runs that have ended.
+  float agreed_s = 0;       // Between those runs and since.
   // The most guilt that it has had in the second tier, since the claim was last dropped or borne out. It sets
   // the score, and convicts of nothing.
   float peak = 0;

@@ -13,8 +13,8 @@ constexpr float kSwerveShare =
     0.15F;  // Of the way that an object goes unseen, by which it may leave its course.
 // A run that all the witnesses have upheld for this long goes on by the word of those that are left.
 constexpr float kUpheldS = 0.5F;
-constexpr float kMostDoubted = 0.75F;     // Of its limit, that a run gains once they are back and uphold it.
-constexpr float kSecondedWithinS = 1.5F;  // The longest interval, a report's grace and a round trip.
+constexpr float kMostProvisional = 0.75F;  // Of its limit, that a run gains once they are back and uphold it.
+constexpr float kSecondedWithinS = 1.5F;   // The longest interval, a report's grace and a round trip.
 // A pair's sum counts for so little clear disagreement that old lapses can't keep a new one out.
 constexpr float kSumWorthS = 0.2F;
 // An object's place is unknown after a longer absence than kLongestPauseS, or one whose length is unsure by
@@ -146,11 +146,11 @@ class Update {
       if (!tracks_[index]) follow(pairs_[index]);
       if (!witnessed_[index]) hear_deniers(pairs_[index]);
     }
-    const float agreeing = examination_.in_doubt ? 0 : findings.agreeing;
+    const float agreeing = examination_.contestable ? 0 : findings.agreeing;
     dossier_.slow_sum = std::max(dossier_.slow_sum - kSlowDrain * agreeing * scales_.heard_s, 0.0F);
     for (const Rate rate : {kLongLapses, kLongGhosts, kLongErrors})
       dossier_.tallies[rate].add(long_s_[rate], agreeing > 0 ? scales_.step_s : 0, kRateTraits[rate].memory);
-    if (!examination_.in_doubt)
+    if (!examination_.contestable)
       dossier_.tallies[kSlips].add(slips_, agreeing * scales_.step_s, kRateTraits[kSlips].memory);
 
     std::size_t kept = 0;
@@ -180,14 +180,14 @@ class Update {
 
   // A witness that has yet to report says nothing against a run that witnesses upheld before the outage.
   bool awaits_witnesses(const Pair& pair) const {
-    return examination_.resuming && pair.length_s > 0 && pair.length_s + pair.doubted_s >= kUpheldS &&
+    return examination_.resuming && pair.length_s > 0 && pair.length_s + pair.provisional_s >= kUpheldS &&
            pair.strength > kLoneRefusal;
   }
 
   // A phantom that witnesses have refuted does not wait for them to get another view of its place.
   bool stands_refuted(const Pair& pair) const {
     if (pair.lie != Lie::kPhantom || pair.uncontradicted_s > kRefutationStandsS || pair.run_guilt() < 1 ||
-        examination_.in_doubt)
+        examination_.contestable)
       return false;
     const Look* look = nearest_look(pair, 0);
     return look != nullptr && is_lone(*look) && look->since_witnessed_s >= kCorroboratedS;
@@ -302,8 +302,8 @@ class Update {
   }
 
   // Its finding may have lain a little way off.
-  bool is_in_doubt(const Pair& pair, const Look* nearest) const {
-    return examination_.in_doubt &&
+  bool is_contestable(const Pair& pair, const Look* nearest) const {
+    return examination_.contestable &&
            examination_.unheard.could_side(pair.lie == Lie::kHidden, pair.position, kFarthestMoveM,
                                            nearest != nullptr ? majority_of(*nearest) : 1);
   }
@@ -367,13 +367,13 @@ class Update {
       pair.cues[kUncountedS] = std::min(pair.cues[kUncountedS] + pair.quiet_s, kMostUncountedS);
     if (finding.stands || must_wait(pair, finding)) {
       witnessed_[index] = false;
-      pair.doubted_s += span_s;
+      pair.provisional_s += span_s;
       if (begins) lengthen(pair, finding.cues, kOpenedS);
     } else if (pair.lie == Lie::kPhantom && !witnessed_[index] && awaits_witnesses(pair)) {
       carry(pair, span_s);
     } else {
       if (witnessed_[index])
-        span_s += std::min(std::exchange(pair.doubted_s, 0), kMostDoubted * pair.limit_s);
+        span_s += std::min(std::exchange(pair.provisional_s, 0), kMostProvisional * pair.limit_s);
       lengthen(pair, finding.cues, std::max(span_s, kOpenedS));
     }
     pair.quiet_s = finding.pace > 0 || begins ? finding.ago_s : pair.quiet_s + scales_.heard_s;
@@ -435,12 +435,12 @@ class Update {
   bool waits(Pair& pair, const Look* nearest) const {
     const bool phantom = pair.lie == Lie::kPhantom;
     // In doubt, a pair keeps to its object and waits.
-    if (is_in_doubt(pair, nearest)) {
+    if (is_contestable(pair, nearest)) {
       pair.interrupted |= pair.length_s > 0;
       // Just after a gap, a report may go uncontradicted only because the witnesses have yet to be heard.
       const bool after_gap = examination_.resuming || examination_.elapsed_s > 2 * kReportS;
       if (!after_gap || speaks_for_vehicle(nearest, pair.lie))
-        pair.doubted_s = std::max(pair.doubted_s - scales_.heard_s, 0.0F);
+        pair.provisional_s = std::max(pair.provisional_s - scales_.heard_s, 0.0F);
       else if (pair.lie == Lie::kHidden && examination_.recalled && pair.quiet_s < kLongestBlipS)
         pair.quiet_s += scales_.heard_s;
       return true;
@@ -448,7 +448,7 @@ class Update {
     // So it does while those that contradicted it are not heard. The time counts if they then still do.
     if (!awaits_witnesses(pair) && lacks_its_accusers(pair, nearest)) {
       if (nearest == nullptr || pair.length_s == 0) return true;
-      pair.doubted_s += scales_.heard_s + (phantom ? std::exchange(pair.quiet_s, 0) : 0);
+      pair.provisional_s += scales_.heard_s + (phantom ? std::exchange(pair.quiet_s, 0) : 0);
       return true;
     }
     if (nearest != nullptr && awaits_witnesses(pair) &&
@@ -466,7 +466,7 @@ class Update {
     // again.
     if (is_alteration(pair.lie) && pair.length_s > 0 && pair.quiet_s == 0 && nearest != nullptr &&
         nearest->listing == Listing::kExcused) {
-      pair.doubted_s += scales_.heard_s;
+      pair.provisional_s += scales_.heard_s;
       return true;
     }
     return false;
@@ -488,7 +488,8 @@ class Update {
     }
     // An outage may take the witnesses' answer to a sighting, which has still ended the pause.
     const bool unanswered = std::exchange(pair.relisted, false) && returned_;
-    if (phantom && (unanswered || fell_due_unheard(pair))) pair.doubted_s += std::exchange(pair.quiet_s, 0);
+    if (phantom && (unanswered || fell_due_unheard(pair)))
+      pair.provisional_s += std::exchange(pair.quiet_s, 0);
     if (waits(pair, nearest)) return;
     // An earlier sighting that still stands says nothing new of a phantom.
     const bool listed = nearest != nullptr && nearest->listing != Listing::kNone &&
@@ -512,7 +513,7 @@ class Update {
       return;
     }
     // An object that is gone may be one that only the missing witnesses see.
-    if (nearest == nullptr && examination_.in_doubt && examination_.unheard.could_see(pair.position, 0, 1))
+    if (nearest == nullptr && examination_.contestable && examination_.unheard.could_see(pair.position, 0, 1))
       return;
     const float patience_s = pair.lie == Lie::kPhantom  ? (listed ? 0 : kLongestPauseS)
                              : !listed                  ? kPairMemoryS
@@ -540,7 +541,7 @@ class Update {
     if (look == nullptr || look->listing != Listing::kNone) return;
     const Ballot& others = look->others;
     if (others.seen < 2 || others.missed + 1 < others.seen) return;
-    pair.doubted_s = 0;
+    pair.provisional_s = 0;
     const bool denied = others.missed >= others.seen && others.miss_nats >= kCoveredNats * others.seen;
     if (!denied || (pair.sudden && pair.length_s >= kReportS / 2)) return;
     annul(pair);
@@ -577,7 +578,7 @@ class Update {
     pair.cues = {};
     pair.interrupted = false;
     pair.kept += pair.piece;
-    pair.strength = pair.piece = pair.length_s = pair.doubted_s = pair.adrift_m = 0;
+    pair.strength = pair.piece = pair.length_s = pair.provisional_s = pair.adrift_m = 0;
   }
 
   const Examination& examination_;

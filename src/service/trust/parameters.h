@@ -1,4 +1,4 @@
-// Every parameter of the judge. docs/trust-method.md has the equations.
+// Every parameter of the judge. docs/trust-method.md explains the method.
 #pragma once
 
 #include "model/report.h"
@@ -103,7 +103,7 @@ inline constexpr float kSharedNats =
 inline constexpr float kFarPhantomM[]{44, 58};  // Over which a sighting comes to be misplaced for long.
 inline constexpr float kPieceM[]{
     1, 2.6F};  // From a vehicle's side, within which a car may be a piece of it. A truck, within twice that.
-inline constexpr float kDoubtfulPace = 0.3F;  // At which such runs count.
+inline constexpr float kAmbiguousPace = 0.3F;  // At which such runs count.
 inline constexpr float kMoveNats = 6;  // Of its own miss, and of the others', for a far move's full strength.
 inline constexpr float kMoveSharedNats = 1.5F;        // Taken off each of those misses.
 inline constexpr float kSeconderNats = 2.5F;          // That a refusal needs more, for each that sees it too.
@@ -127,7 +127,7 @@ inline constexpr float kFlickerTimes[]{
     1.1F, 2};  // A make that misses so many times its usual vehicles in the open,
 inline constexpr float kSmallFlickerRates[]{0.012F, 0.025F};  // or so many people,
 inline constexpr float kFlickerSlowing = 2.6F;                // loses them for longer too.
-inline constexpr float kDoubtfulSlowing[]{1.15F, 1.3F};       // A run that those slow by this much,
+inline constexpr float kAmbiguousSlowing[]{1.15F, 1.3F};      // A run that those slow by this much,
 inline constexpr float kUnlikelyStrength[]{0.45F, 0.2F};      // and to which the trees give so little,
 inline constexpr float kUnlikelySlowing = 4;                  // is slowed by up to this much more.
 inline constexpr float kOrdinarySlips = 0.03F;                // That holds for a make that slips this often.
@@ -180,9 +180,9 @@ inline constexpr float kCrampedRates[]{0.004F, 0.008F};
 inline constexpr float kHardObjectShare = 0.4F;
 inline constexpr float kHardObjectMissing[]{0.02F, 0.07F};
 inline constexpr float kEasyObjectVotes = 8;
-inline constexpr float kUnknownOnset = 0.4F;    // What a vanishing counts for until those are known.
-inline constexpr float kUnlistedShare = 0.3F;   // And if it didn't begin with a vanishing.
-inline constexpr float kOtherMissDoubt = 0.3F;  // For each other miss in the same reports.
+inline constexpr float kUnknownOnset = 0.4F;       // What a vanishing counts for until those are known.
+inline constexpr float kUnlistedShare = 0.3F;      // And if it didn't begin with a vanishing.
+inline constexpr float kOtherMissDiscount = 0.3F;  // For each other miss in the same reports.
 
 // The slow sum, which gathers a vehicle's runs about all objects and flags at 1.
 // From which the miss of a vehicle counts towards the slow sum, and in full. Then the same for any other run.

@@ -127,7 +127,7 @@ float Scales::plain_strength(const Pair& pair) const {
   float slowing = slowing_of(pair, obvious || shown, known, model.usual);
   // Where something is already in doubt, the trees know whether sensors that slip lose such an object. They
   // never excuse a truck, since a liar picks its moment.
-  const float doubt = ramp(slowing, kDoubtfulSlowing[0], kDoubtfulSlowing[1]);
+  const float doubt = ramp(slowing, kAmbiguousSlowing[0], kAmbiguousSlowing[1]);
   if (doubt > 0 && learnt[kSlips] >= kOrdinarySlips && pair.family != Family::kLarge) {
     const float unlikely = ramp(fitted_strength(pair), kUnlikelyStrength[0], kUnlikelyStrength[1]);
     slowing *= std::lerp(1.0F, kUnlikelySlowing, doubt * unlikely);
@@ -143,7 +143,7 @@ float Scales::piece_of(const Pair& pair) const {
                      ramp(cues[kEvidence], kOpenNats[0], kOpenNats[1]);
   const float view = std::max(ramp(cues[kEvidence], kSteadyNats[0], kSteadyNats[1]) * cues[kShown], open) *
                      ramp(cues[kFirmness], kFirm[0], kFirm[1]) * (pair.sudden ? 1 : kUnlistedShare) /
-                     (1 + kOtherMissDoubt * cues[kOtherMisses]);
+                     (1 + kOtherMissDiscount * cues[kOtherMisses]);
   const float roomy =
       ramp(std::min(cues[kShownWider], cues[kShownPastDiscs]), kPlainShare[0], kPlainShare[1]);
   const float room =

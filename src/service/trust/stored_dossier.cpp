@@ -13,7 +13,7 @@
 namespace harborline::trust {
 namespace {
 
-constexpr std::array<std::uint8_t, 2> kMark{0x80, 0x00};
+constexpr std::array<std::uint8_t, 2> kMagic{0x80, 0x00};
 
 // A byte holds a float's exponent and three bits more, from 2^-20 to 2^11, to within 6%.
 constexpr int kLeastCode = (127 - 20) << 3;
@@ -54,7 +54,7 @@ constexpr std::array<std::pair<float Pair::*, Rounding>, 7> kPairNumbers{
 
 constexpr int kLayoutBits = 1 << 12 | 1 << 14 | 1 << 17;
 // Two more numbers follow, which only a fault leaves above zero.
-constexpr int kInDoubt = 1 << 13;
+constexpr int kHasProvisional = 1 << 13;
 constexpr int kRelisted = 1 << 15;
 constexpr int kHasPeak = 1 << 16;
 
@@ -83,18 +83,19 @@ Vec2 position_in(const pb::Dossier& in) {
 
 HARBORLINE_VECTORISED void write(const Pair& pair, Vec2 vehicle, Column& out) {
   const auto put = [&](auto... number) { out.Add(in_steps(number...)); };
-  const bool in_doubt = pair.doubted_s > 0 || pair.adrift_m > 0;
+  const bool has_provisional = pair.provisional_s > 0 || pair.adrift_m > 0;
   out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 | (pair.sudden ? 1 : 0) << 9 |
           (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11 | kLayoutBits |
-          (in_doubt ? kInDoubt : 0) | (pair.relisted ? kRelisted : 0) | (pair.peak > 0 ? kHasPeak : 0));
+          (has_provisional ? kHasProvisional : 0) | (pair.relisted ? kRelisted : 0) |
+          (pair.peak > 0 ? kHasPeak : 0));
   out.Add(static_cast<std::int32_t>(pair.serial));
   put(pair.position.x - vehicle.x, kPairStepsPerM);
   put(pair.position.y - vehicle.y, kPairStepsPerM);
   put(pair.velocity.x, kStepsPerMps);
   put(pair.velocity.y, kStepsPerMps);
   for (const auto& [number, rounding] : kPairNumbers) put(pair.*number, kStepsPerUnit, rounding);
-  if (in_doubt) {
-    put(pair.doubted_s, kStepsPerUnit);
+  if (has_provisional) {
+    put(pair.provisional_s, kStepsPerUnit);
     put(pair.adrift_m, kStepsPerM);
   }
   if (pair.peak > 0) put(pair.peak, kStepsPerUnit, Rounding::kUp);
@@ -161,8 +162,8 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
   pair.position = vehicle + Vec2{get(kPairStepsPerM), get(kPairStepsPerM)};
   pair.velocity = {get(kStepsPerMps), get(kStepsPerMps)};
   for (const auto& [number, rounding] : kPairNumbers) pair.*number = get(kStepsPerUnit);
-  if ((kinds & kInDoubt) != 0) {
-    pair.doubted_s = numbers.from_zero(get(kStepsPerUnit));
+  if ((kinds & kHasProvisional) != 0) {
+    pair.provisional_s = numbers.from_zero(get(kStepsPerUnit));
     pair.adrift_m = numbers.from_zero(get(kStepsPerM));
   }
   if ((kinds & kHasPeak) != 0) pair.peak = numbers.from_zero(get(kStepsPerUnit));
@@ -216,10 +217,10 @@ std::optional<Dossier> read(const pb::Dossier& in) {
     dossier.open_flags.push_back({flag.serial(), schema::enum_of<FlagKind>(flag.kind()),
                                   schema::enum_of(flag.hold(), HoldCause::kUpgrade),
                                   numbers.from_zero(flag.agreed_s()), confirmation_of(flag),
-                                  FlagMark{flag.mark()}, schema::unknown_fields_of(flag)});
+                                  FlagTag{flag.tag()}, schema::unknown_fields_of(flag)});
   }
-  for (int index = 0; index < std::min(in.latest_serials_size(), in.latest_marks_size()); ++index)
-    dossier.latest_flags.push_back({in.latest_serials(index), FlagMark{in.latest_marks(index)}});
+  for (int index = 0; index < std::min(in.latest_serials_size(), in.latest_tags_size()); ++index)
+    dossier.latest_flags.push_back({in.latest_serials(index), FlagTag{in.latest_tags(index)}});
   if (in.alignment_size() == std::ssize(kAlignmentSteps)) {
     const auto value = [&](int index) {
       return static_cast<float>(in.alignment(index)) / kAlignmentSteps.at(index);
@@ -255,7 +256,7 @@ std::size_t numbers_in_first_pair(std::span<const std::uint32_t> column) {
   if (column.size() <= kLeast) return column.size();
   const std::uint32_t kinds = column[0];
   const std::size_t cues = (kinds & 7) == raw(Lie::kHidden) ? std::size_t{kCueCount} : 1;
-  return std::min(kLeast + ((kinds & kInDoubt) != 0 ? 2 : 0) + ((kinds & kHasPeak) != 0 ? 1 : 0) +
+  return std::min(kLeast + ((kinds & kHasProvisional) != 0 ? 2 : 0) + ((kinds & kHasPeak) != 0 ? 1 : 0) +
                       (column[kBeforeNumbers + 1] != 0 ? cues : 0),
                   column.size());
 }
@@ -311,12 +312,12 @@ Bytes stored(const Dossier& dossier) {
     written.set_hold(raw(flag.hold));
     written.set_agreed_s(flag.agreed_s);
     if (flag.confirmed != Confirmed::kPerhaps) written.set_confirmed(flag.confirmed == Confirmed::kYes);
-    written.set_mark(raw(flag.mark));
+    written.set_tag(raw(flag.tag));
     if (!flag.unknown_fields.empty()) written.MergeFromString(flag.unknown_fields);
   }
   for (const FlagKey flag : dossier.latest_flags) {
     out.add_latest_serials(flag.serial);
-    out.add_latest_marks(raw(flag.mark));
+    out.add_latest_tags(raw(flag.tag));
   }
   out.set_decisions(dossier.decisions.count);
   out.mutable_latest_decisions()->Add(dossier.decisions.latest.begin(), dossier.decisions.latest.end());
@@ -335,15 +336,15 @@ Bytes stored(const Dossier& dossier) {
   out.set_lapses(sight::packed(dossier.precedent.lapses));
   if (!dossier.unknown_fields.empty()) out.MergeFromString(dossier.unknown_fields);
 
-  Bytes bytes(kMark.size() + out.ByteSizeLong());
-  out.SerializeWithCachedSizesToArray(std::ranges::copy(kMark, bytes.data()).out);
+  Bytes bytes(kMagic.size() + out.ByteSizeLong());
+  out.SerializeWithCachedSizesToArray(std::ranges::copy(kMagic, bytes.data()).out);
   return bytes;
 }
 
 std::optional<Dossier> read_dossier(ByteView bytes) {
-  if (bytes.size() < kMark.size() || !std::ranges::equal(bytes.first(kMark.size()), kMark))
+  if (bytes.size() < kMagic.size() || !std::ranges::equal(bytes.first(kMagic.size()), kMagic))
     return std::nullopt;
-  const auto message = schema::parse<pb::Dossier>(bytes.subspan(kMark.size()));
+  const auto message = schema::parse<pb::Dossier>(bytes.subspan(kMagic.size()));
   return message ? read(*message) : std::nullopt;
 }
 

@@ -68,7 +68,7 @@ Miss miss_of(const sight::View& view, float tallest_m, float nats) {
   const float plainly =
       view[kInsideListM] < 0
           ? 0
-          : std::min({view[kExpectedWider], view[kMiddleWider], view[kPeople], view[kDoubtful]});
+          : std::min({view[kExpectedWider], view[kMiddleWider], view[kPeople], view[kUnconfirmed]});
   const auto percent = [](float share) { return static_cast<std::uint8_t>(100 * share); };
   return {nats,
           {percent(view[kExpected]), percent(view[kExpectedWider]), percent(view[kExpectedCentre]),
@@ -328,7 +328,7 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
   }
   if (!missed) return;
   const float nats = std::min(sight::odds_nats(model.forest, view), kMostNats);
-  const bool open = std::min(view[sight::kExpected], view[sight::kDoubtful]) >= 0.9F;
+  const bool open = std::min(view[sight::kExpected], view[sight::kUnconfirmed]) >= 0.9F;
   if (open) visibility_.note_lack(examination, look);
   // What it answers for may rest on a closer look. Its vote against others never does.
   const bool closer = family == Family::kLarge && !model.truck_forest.empty() &&
@@ -393,16 +393,16 @@ void Survey::vote_past_denied_boxes(const Examination& examination, const MakeMo
     return look.listing != Listing::kNone || look.others.seen < 2 || !family_of(look.reference) ||
            may_be_flicker(look, pairs);
   });
-  const auto is_doubted_box = [&](std::size_t index) {
+  const auto is_contested_box = [&](std::size_t index) {
     return !is_small(looks[index].reference) && !is_settled(looks[index]);
   };
   if (std::ranges::none_of(chosen_, [&](std::size_t index) {
-        return misses_[index].nats >= kCoveredNats && is_doubted_box(index);
+        return misses_[index].nats >= kCoveredNats && is_contested_box(index);
       }))
     return;
   // All go at once, since boxes of unknown size or heading may each hide the other.
   for (const std::size_t index : chosen_) {
-    looks[index].contested = is_doubted_box(index);
+    looks[index].contested = is_contested_box(index);
     if (!looks[index].contested) continue;
     shadows_.remove_matter(index);
     shadows_.remove_matter(twins_[index]);

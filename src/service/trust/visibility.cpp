@@ -111,7 +111,7 @@ float horizon_m(const Poll& poll, const Poll::Asked& asked, float most_share = k
 
 }  // namespace
 
-HARBORLINE_VECTORISED Visibility::Mark Visibility::mark_of(const Look& look) const {
+HARBORLINE_VECTORISED Visibility::Landmark Visibility::landmark_of(const Look& look) const {
   const Vec2 offset = look.reference.position - sensor_;
   const float range_m = norm(offset);
   return {sight::bearing_of(offset), range_m,
@@ -131,18 +131,18 @@ void Visibility::seat(GroupId group) {
   for (Poll::Asked* asked : {&near_, &alike_, &near_alike_}) asked->resize(seats);
 }
 
-void Visibility::mark_listed(std::span<const Look> looks) {
+void Visibility::note_listed(std::span<const Look> looks) {
   listed_bearings_.clear();
   listed_near_m_.clear();
   seen_m_ = {};
   for (const Look& look : looks) {
     if (!lists(look) || look.others.seen == 0) continue;
-    const Mark mark = mark_of(look);
-    listed_bearings_.push_back(mark.bearing);
-    listed_near_m_.push_back(mark.near_m);
-    float& seen_m = seen_m_[raw(std::max(mark.family, family_of(look.claim).value_or(Family::kCar)))];
-    seen_m = std::max(seen_m, mark.near_m);
-    seen_m_[mark.point()] = std::max(seen_m_[mark.point()], mark.near_m);
+    const Landmark landmark = landmark_of(look);
+    listed_bearings_.push_back(landmark.bearing);
+    listed_near_m_.push_back(landmark.near_m);
+    float& seen_m = seen_m_[raw(std::max(landmark.family, family_of(look.claim).value_or(Family::kCar)))];
+    seen_m = std::max(seen_m, landmark.near_m);
+    seen_m_[landmark.point()] = std::max(seen_m_[landmark.point()], landmark.near_m);
   }
   for (std::size_t kind = 1; kind <= kFog; ++kind) seen_m_[kind] = std::max(seen_m_[kind], seen_m_[kind - 1]);
 }
@@ -150,7 +150,7 @@ void Visibility::mark_listed(std::span<const Look> looks) {
 void Visibility::open(const Examination& examination) {
   sensor_ = examination.position;
   lacked_.clear();
-  mark_listed(examination.looks.claimed());
+  note_listed(examination.looks.claimed());
   const Identity& sender = examination.sender;
   seat(sender.group);
   const Voice& voice = voices_[own_->seat];
@@ -207,25 +207,25 @@ void Visibility::poll(const Identity& sender) {
 }
 
 void Visibility::note_lack(const Examination& examination, const Look& look) {
-  Mark mark = mark_of(look);
-  if (examination.regard && !is_small(mark.family)) mark.regard = examination.regard(look);
-  if (look.others.sure >= 2 || mark.regard != Regard::kNone) lacked_.push_back(mark);
+  Landmark landmark = landmark_of(look);
+  if (examination.regard && !is_small(landmark.family)) landmark.regard = examination.regard(look);
+  if (look.others.sure >= 2 || landmark.regard != Regard::kNone) lacked_.push_back(landmark);
 }
 
 void Visibility::close(const Examination& examination, Dossier& dossier) {
   Ranges nearest_m;
   nearest_m.fill(INFINITY);
   int unseen = 0;
-  for (const Mark& mark : lacked_) {
+  for (const Landmark& landmark : lacked_) {
     const auto note = [&](std::size_t kind) {
-      if (mark.range_m > seen_m_[kind]) nearest_m[kind] = std::min(nearest_m[kind], mark.range_m);
+      if (landmark.range_m > seen_m_[kind]) nearest_m[kind] = std::min(nearest_m[kind], landmark.range_m);
     };
-    note(raw(mark.family));
+    note(raw(landmark.family));
     // Hiders pick trucks, and a few that face one way must not excuse each other.
-    if (mark.family != Family::kLarge) note(mark.point());
-    if (mark.regard != Regard::kNone) note(kFog);
-    if (mark.regard == Regard::kMisses) note(kPatches);
-    unseen += mark.regard == Regard::kMisses && mark.range_m > seen_m_[kFog] ? 1 : 0;
+    if (landmark.family != Family::kLarge) note(landmark.point());
+    if (landmark.regard != Regard::kNone) note(kFog);
+    if (landmark.regard == Regard::kMisses) note(kPatches);
+    unseen += landmark.regard == Regard::kMisses && landmark.range_m > seen_m_[kFog] ? 1 : 0;
   }
   const Identity& sender = examination.sender;
   const auto falls_short = [&](const Voice& other) {
@@ -271,110 +271,116 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
 }
 
 // What hides a larger thing hides a smaller one too.
-bool Visibility::is_beyond(const Mark& mark, const Ranges& limits_m, float seen_share) const {
-  for (std::size_t kind = raw(mark.family); kind <= kFog; ++kind) {
-    if (mark.range_m > std::max(limits_m[kind], seen_share * seen_m_[kind])) return true;
+bool Visibility::is_beyond(const Landmark& landmark, const Ranges& limits_m, float seen_share) const {
+  for (std::size_t kind = raw(landmark.family); kind <= kFog; ++kind) {
+    if (landmark.range_m > std::max(limits_m[kind], seen_share * seen_m_[kind])) return true;
   }
   return false;
 }
 
 // What hides a known object may reach round as far as the next thing that the vehicle sees so far off.
-Visibility::Side Visibility::side_of(const Mark& mark, bool as_excuse) const {
-  const auto turn_to = [&](const Mark& other) {
-    const int turn = sight::turn_between(mark.bearing, other.bearing);
+Visibility::Side Visibility::side_of(const Landmark& landmark, bool as_excuse) const {
+  const auto turn_to = [&](const Landmark& other) {
+    const int turn = sight::turn_between(landmark.bearing, other.bearing);
     return std::pair(turn > 0 ? 1 : 0, static_cast<float>(std::abs(turn)) / sight::kBearingsPerDegree);
   };
   const auto gaps_deg = [&](float range_m) {
-    return gaps_among(listed_bearings_, listed_near_m_.data(), mark.bearing, range_m - kSlackM);
+    return gaps_among(listed_bearings_, listed_near_m_.data(), landmark.bearing, range_m - kSlackM);
   };
-  const auto [right_deg, left_deg] = gaps_deg(mark.near_m);
-  for (const Mark& lacked : right_deg + left_deg < kNarrowestWallDeg ? std::span<const Mark>{} : lacked_) {
+  const auto [right_deg, left_deg] = gaps_deg(landmark.near_m);
+  for (const Landmark& lacked :
+       right_deg + left_deg < kNarrowestWallDeg ? std::span<const Landmark>{} : lacked_) {
     const bool mutual = lacked.regard != Regard::kNone;
     // Fog explains a lack by itself, and that says nothing of what is far nearer.
     const bool far_in_fog =
-        foggy_ && lacked.range_m > seen_m_[kFog] && mark.range_m < kUnshownShare * lacked.range_m;
+        foggy_ && lacked.range_m > seen_m_[kFog] && landmark.range_m < kUnshownShare * lacked.range_m;
     if ((as_excuse && (lacked.regard < Regard::kMisses || far_in_fog)) ||
-        lacked.family < std::min(mark.family, Family::kCar) || (lacked.object == mark.object && !mutual))
+        lacked.family < std::min(landmark.family, Family::kCar) ||
+        (lacked.object == landmark.object && !mutual))
       continue;
     const auto [side, off_deg] = turn_to(lacked);
     if (off_deg < (mutual ? kWallDeg : kScreenDeg) &&
-        off_deg <= gaps_deg(std::min(mark.near_m, lacked.range_m))[side])
+        off_deg <= gaps_deg(std::min(landmark.near_m, lacked.range_m))[side])
       return Side::kBlocked;
   }
   if (std::min(right_deg, left_deg) < kSameLineDeg) return Side::kSeenPast;
-  if (mark.near_m < kNoRoomM) return Side::kShown;
+  if (landmark.near_m < kNoRoomM) return Side::kShown;
   return std::min(right_deg, left_deg) <= kLineDeg || right_deg + left_deg <= kBracketDeg ? Side::kShown
                                                                                           : Side::kUnknown;
 }
 
-bool Visibility::is_in_haze(const Mark& mark) const {
-  return mark.range_m > std::max(haze_m_, kLuckyInHazeShare * seen_m_[kFog]);
+bool Visibility::is_in_haze(const Landmark& landmark) const {
+  return landmark.range_m > std::max(haze_m_, kLuckyInHazeShare * seen_m_[kFog]);
 }
 
-bool Visibility::is_against_the_sun(const Mark& mark) const {
+bool Visibility::is_against_the_sun(const Landmark& landmark) const {
   return std::ranges::any_of(std::array{-1, 0}, [&](int aside) {
-    const float seen_m = std::min(seen_m_[mark.point(aside)], seen_m_[mark.point(aside + 1)]);
-    return weather_.is_sunward(mark.point(aside) - kFirstPoint) &&
-           mark.range_m > std::max(kNoRoomM, kLuckyShare * seen_m);
+    const float seen_m = std::min(seen_m_[landmark.point(aside)], seen_m_[landmark.point(aside + 1)]);
+    return weather_.is_sunward(landmark.point(aside) - kFirstPoint) &&
+           landmark.range_m > std::max(kNoRoomM, kLuckyShare * seen_m);
   });
 }
 
-bool Visibility::is_in_fog(const Mark& mark) const {
-  return mark.range_m > std::max(horizon_m_[kFog] / kShownShare, seen_m_[kFog]);
+bool Visibility::is_in_fog(const Landmark& landmark) const {
+  return landmark.range_m > std::max(horizon_m_[kFog] / kShownShare, seen_m_[kFog]);
 }
 
 // Glare reaches into the points beside those that it fills.
-bool Visibility::is_in_glare(const Mark& mark) const {
-  return std::ranges::any_of(std::array{mark.point(-1), mark.point(), mark.point(1)}, [&](std::size_t point) {
-    return mark.range_m > std::max(horizon_m_[point], seen_m_[point]);
-  });
+bool Visibility::is_in_glare(const Landmark& landmark) const {
+  return std::ranges::any_of(
+      std::array{landmark.point(-1), landmark.point(), landmark.point(1)},
+      [&](std::size_t point) { return landmark.range_m > std::max(horizon_m_[point], seen_m_[point]); });
 }
 
 bool Visibility::is_out_of_sight(const Look& look) const {
-  const Mark mark = mark_of(look);
-  return is_in_haze(mark) || is_in_fog(mark) || is_in_glare(mark) || side_of(mark, true) == Side::kBlocked;
+  const Landmark landmark = landmark_of(look);
+  return is_in_haze(landmark) || is_in_fog(landmark) || is_in_glare(landmark) ||
+         side_of(landmark, true) == Side::kBlocked;
 }
 
 bool Visibility::excuses(const Look& look, const LookList& looks) const {
-  const Mark mark = mark_of(look);
-  const bool patchy = mark.range_m > horizon_m_[kPatches];
+  const Landmark landmark = landmark_of(look);
+  const bool patchy = landmark.range_m > horizon_m_[kPatches];
   // One other's word will do for this, since it takes away nobody's say.
-  const bool dark =
-      mark.family == Family::kPedestrian && mark.range_m > std::max(own_->dark_m, seen_m_[raw(mark.family)]);
-  return dark || is_lost_against_a_side(look, looks, sensor_) || is_in_haze(mark) ||
-         is_against_the_sun(mark) || is_in_glare(mark) || is_beyond(mark, horizon_m_, kLuckyShare) ||
-         ((patchy || !lacked_.empty()) && side_of(mark, true) < (patchy ? Side::kShown : Side::kUnknown));
+  const bool dark = landmark.family == Family::kPedestrian &&
+                    landmark.range_m > std::max(own_->dark_m, seen_m_[raw(landmark.family)]);
+  return dark || is_lost_against_a_side(look, looks, sensor_) || is_in_haze(landmark) ||
+         is_against_the_sun(landmark) || is_in_glare(landmark) ||
+         is_beyond(landmark, horizon_m_, kLuckyShare) ||
+         ((patchy || !lacked_.empty()) && side_of(landmark, true) < (patchy ? Side::kShown : Side::kUnknown));
 }
 
 // A vote in doubt still counts a head, or colluders' own phantom would take away all that could outvote it.
 void Visibility::weigh_votes(const LookList& looks) const {
   for (Look& look : looks) {
     if (look.miss_nats == 0) continue;
-    const Mark mark = mark_of(look);
-    if (is_in_fog(mark)) {
+    const Landmark landmark = landmark_of(look);
+    if (is_in_fog(landmark)) {
       look.miss_nats =
-          contains(lacked_, look.object, &Mark::object) && !is_small(mark.family) ? kNoteNats : 0;
+          contains(lacked_, look.object, &Landmark::object) && !is_small(landmark.family) ? kNoteNats : 0;
     } else if (look.miss_nats > kSharedNats) {
-      const bool dim =
-          is_in_glare(mark) || is_beyond(mark, horizon_m_, kLuckyShare) || is_beyond(mark, own_m_, 1);
+      const bool dim = is_in_glare(landmark) || is_beyond(landmark, horizon_m_, kLuckyShare) ||
+                       is_beyond(landmark, own_m_, 1);
       // Against one vehicle's word, it is able until it is seen not to be. Against several, it must show it.
       const bool several = look.others.seen >= 2;
-      const bool patchy = mark.range_m > std::min(horizon_m_[kPatches], kOtherSidesTimes * own_m_[kPatches]);
-      const Side side = side_of(mark, false);
-      if (side == Side::kSeenPast && !several && mark.family != Family::kLarge)
+      const bool patchy =
+          landmark.range_m > std::min(horizon_m_[kPatches], kOtherSidesTimes * own_m_[kPatches]);
+      const Side side = side_of(landmark, false);
+      if (side == Side::kSeenPast && !several && landmark.family != Family::kLarge)
         look.miss_nats += kSeenPastNats;
       if (!several && !look.plain) look.miss_nats = std::max(look.miss_nats - kSeenPastNats, kSharedNats);
       // What several list may be the very lack that made this lapse.
-      const bool screened = !several && kUnshownShare * (mark.range_m - kSlackM) > own_m_[mark.point()];
-      if (dim || screened || (several && mark.near_m - kSlackM > seen_m_[raw(mark.family)]) ||
+      const bool screened =
+          !several && kUnshownShare * (landmark.range_m - kSlackM) > own_m_[landmark.point()];
+      if (dim || screened || (several && landmark.near_m - kSlackM > seen_m_[raw(landmark.family)]) ||
           side < (several || patchy ? Side::kShown : Side::kUnknown) ||
           is_lost_against_a_side(look, looks, sensor_))
         look.miss_nats = kSharedNats;
     }
     // Cameras at night miss a lidar's person as they would a liar's. So that miss counts against her lister,
     // but no scene refutes her on it.
-    look.covered &= look.miss_nats >= kCoveredNats &&
-                    (mark.family != Family::kPedestrian || kShownShare * mark.range_m < own_->people_m);
+    look.covered &= look.miss_nats >= kCoveredNats && (landmark.family != Family::kPedestrian ||
+                                                       kShownShare * landmark.range_m < own_->people_m);
   }
 }
 

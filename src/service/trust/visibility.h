@@ -43,7 +43,7 @@ class Visibility {
   using Ranges = std::array<float, kFirstPoint + kPoints>;
 
   // A known object that the report lists or lacks.
-  struct Mark {
+  struct Landmark {
     sight::Bearing bearing = 0;
     float range_m = 0;
     float near_m = 0;  // A sensor may reach only its near end.
@@ -78,18 +78,18 @@ class Visibility {
   };
   enum class Side : std::uint8_t { kBlocked, kUnknown, kShown, kSeenPast };
 
-  Mark mark_of(const Look& look) const;
-  void mark_listed(std::span<const Look> looks);
+  Landmark landmark_of(const Look& look) const;
+  void note_listed(std::span<const Look> looks);
   bool counts_for(const Identity& sender, const Voice& voice) const;
   void seat(GroupId group);
   void poll(const Identity& sender);
-  bool is_beyond(const Mark& mark, const Ranges& limits_m, float seen_share) const;
-  bool is_in_haze(const Mark& mark) const;
-  bool is_against_the_sun(const Mark& mark) const;
-  bool is_in_fog(const Mark& mark) const;
-  bool is_in_glare(const Mark& mark) const;
+  bool is_beyond(const Landmark& landmark, const Ranges& limits_m, float seen_share) const;
+  bool is_in_haze(const Landmark& landmark) const;
+  bool is_against_the_sun(const Landmark& landmark) const;
+  bool is_in_fog(const Landmark& landmark) const;
+  bool is_in_glare(const Landmark& landmark) const;
   // An excuse rests on others' word alone.
-  Side side_of(const Mark& mark, bool as_excuse) const;
+  Side side_of(const Landmark& landmark, bool as_excuse) const;
 
   absl::flat_hash_map<GroupId, Outlook> outlooks_;
   std::vector<Voice> voices_;  // By seat.
@@ -103,7 +103,7 @@ class Visibility {
   bool foggy_ = false;  // By the poll.
   std::vector<int> listed_bearings_;
   std::vector<float> listed_near_m_;
-  std::vector<Mark> lacked_;
+  std::vector<Landmark> lacked_;
   Ranges seen_m_{};     // To its farthest confirmed sighting of that family or a smaller one.
   Ranges own_m_{};      // Up to which its own lapses leave it a say.
   Ranges horizon_m_{};  // Up to which others see.

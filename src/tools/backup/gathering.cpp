@@ -70,7 +70,7 @@ class Gatherer {
     custody::Hop hop = 0;
     for (const auto& [key, value] : entries) {
       Copy& copy = copies_[VehicleId{key.id}];
-      if (key.table == Table::kHeld) hop = parsed<custody::pb::Holding>(key, value).hop();
+      if (key.table == Table::kResident) hop = parsed<custody::pb::Holding>(key, value).hop();
       if (key.table == Table::kDossier) add(hop, value, copy);
       if (key.table != Table::kParked) continue;
       const auto home = parsed<custody::pb::Home>(key, value);

@@ -122,9 +122,9 @@ void list_own_operator(admin::Publication& next) {
   next.note("operator_added", draft.operators.back().name);
 }
 
-void leave_mark(const cluster::Directory& directory, const std::filesystem::path& mark) try {
+void leave_note(const cluster::Directory& directory, const std::filesystem::path& note_file) try {
   const std::string file = InputFile(directory.cluster_path()).read_all(cluster::kMaxJoinedFileBytes);
-  replace_file(mark, schema::bytes_in(file), Readers::kOwner);
+  replace_file(note_file, schema::bytes_in(file), Readers::kOwner);
 } catch (const Error& error) {
   fmt::print(stderr, "{}. So only this directory knows that the backup has been restored.\n", error.what());
 }
@@ -151,10 +151,10 @@ void furnish(const cluster::Directory& directory, const Backup& backup, const Pa
 }
 
 void restore(admin::Publication& next, const Backup& backup, std::vector<cluster::Node> nodes,
-             const std::filesystem::path& mark) {
+             const std::filesystem::path& note_file) {
   cluster::Cluster& draft = next.draft();
-  if (std::filesystem::exists(mark)) {
-    const cluster::ClusterFile earlier = opened(mark, draft.authority);
+  if (std::filesystem::exists(note_file)) {
+    const cluster::ClusterFile earlier = opened(note_file, draft.authority);
     cluster::take_revocations(draft, *earlier.cluster);
     next.registry().adopt(draft);
     draft.version = std::max(draft.version, earlier.cluster->version);
@@ -163,7 +163,7 @@ void restore(admin::Publication& next, const Backup& backup, std::vector<cluster
   draft.incarnation = incarnation_after(draft, backup);
   const WallTime now = std::max(read_clocks().wall, backup.began);
   next.note(cluster::kClusterRestored, "", loss_since(backup, now));
-  next.once_stored([&directory = next.directory(), mark] { leave_mark(directory, mark); });
+  next.once_stored([&directory = next.directory(), note_file] { leave_note(directory, note_file); });
 
   if (nodes.empty())
     std::ranges::remove_copy_if(draft.nodes, std::back_inserter(nodes), &cluster::Node::is_revoked);

@@ -13,7 +13,7 @@ void furnish(const cluster::Directory& directory, const Backup& backup, const Pa
 // Drafts the next incarnation, on `nodes` or else on the same machines, and writes their folders. The file
 // `mark` stays with the backup, and tells a directory that has missed this restore of it. Throws Error.
 void restore(admin::Publication& next, const Backup& backup, std::vector<cluster::Node> nodes,
-             const std::filesystem::path& mark);
+             const std::filesystem::path& note_file);
 
 // Says which records a restore loses.
 std::string loss_since(const Backup& backup, WallTime now);

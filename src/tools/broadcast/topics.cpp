@@ -18,7 +18,7 @@ namespace {
 constexpr int kMostQuadkeyLevels = 22;
 constexpr int kMostGeohashLevels = 9;
 // No finished topic has it.
-constexpr const char* kVehicleMark = "+";
+constexpr const char* kVehiclePlaceholder = "+";
 // Where the square map of Web Mercator ends.
 constexpr double kMercatorEdgeDeg = 85.05;
 
@@ -34,7 +34,7 @@ std::string quadkey_of(LatLon place, int levels) {
 
 std::string value_of(std::string_view field, LatLon place, std::string_view segment) {
   if (field == "segment") return mqtt::topic_level(segment);
-  if (field == "vehicle") return kVehicleMark;
+  if (field == "vehicle") return kVehiclePlaceholder;
   const std::pair<std::string, std::string> parts =
       absl::StrSplit(std::string(field), absl::MaxSplits(':', 1));
   const auto& [kind, count] = parts;
@@ -74,7 +74,7 @@ std::string TopicPattern::topic_at(LatLon place, std::string_view segment) const
 }
 
 std::string TopicPattern::for_vehicle(std::string_view topic, std::string_view vehicle) {
-  return absl::StrReplaceAll(std::string(topic), {{kVehicleMark, mqtt::topic_level(vehicle)}});
+  return absl::StrReplaceAll(std::string(topic), {{kVehiclePlaceholder, mqtt::topic_level(vehicle)}});
 }
 
 std::vector<std::string> TopicPattern::topics_of(const Segment& segment, const Plane& plane) const {

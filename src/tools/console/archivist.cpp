@@ -52,7 +52,7 @@ class Intake {
 
   void hear(NodeId node, link::Reply&& reply) {
     const std::scoped_lock lock(mutex_);
-    if (const auto* mark = std::get_if<host::FeedMark>(&reply)) add(node, *mark);
+    if (const auto* progress = std::get_if<host::FeedProgress>(&reply)) add(node, *progress);
     if (gathered_.objects > kMostWaitingObjects) return;
     if (auto* arrival = std::get_if<host::ArrivedReport>(&reply)) add(node, std::move(*arrival));
     if (auto* scene = std::get_if<SceneRecord>(std::get_if<Record>(&reply))) add(node, std::move(*scene));
@@ -128,10 +128,10 @@ class Intake {
     gathered_.regions[raw(city_.segment(*segment).region)].reports.push_back(std::move(arrival));
   }
 
-  void add(NodeId node, const host::FeedMark& mark) {
-    losses_.on_mark(node, mark, read_clocks().mono);
+  void add(NodeId node, const host::FeedProgress& progress) {
+    losses_.on_progress(node, progress, read_clocks().mono);
     Life& life = lives_[node];
-    life.starts.insert(mark.started);
+    life.starts.insert(progress.started);
     life.marked = read_clocks().wall;
   }
 

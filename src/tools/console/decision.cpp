@@ -144,7 +144,7 @@ void settle(const LedgerFlag& flag, const Decision& decision, const std::string&
 }
 
 std::vector<Order> orders_for(Desk& desk, const Decision& decision, std::vector<Outcome>& outcomes) {
-  std::map<std::tuple<VehicleId, std::uint32_t, std::optional<FlagMark>>, Order> orders;
+  std::map<std::tuple<VehicleId, std::uint32_t, std::optional<FlagTag>>, Order> orders;
   for (std::size_t index = 0; index < outcomes.size(); ++index) {
     Outcome& outcome = outcomes[index];
     const auto id = parse_flag_id(outcome.flag);
@@ -154,7 +154,7 @@ std::vector<Order> orders_for(Desk& desk, const Decision& decision, std::vector<
     }
     const VehicleId vehicle = desk.vehicle_named(id->name);
     const FlagId subject = decision.kind == FlagEventKind::kCleared ? FlagId{} : *id;
-    Order& order = orders[{vehicle, subject.serial, subject.mark}];
+    Order& order = orders[{vehicle, subject.serial, subject.tag}];
     order.vehicle = vehicle;
     order.covers.push_back({*id, decision.flags[index].seen, &outcome});
   }

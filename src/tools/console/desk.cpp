@@ -122,8 +122,8 @@ Desk::Answered Desk::ask_for_flags(Instant deadline) {
       for (host::RegionFlags& flags : lane->regions) {
         if (flags.unchanged && !fill_in(flags)) continue;
         const RegionId region = flags.region;
-        if (!flags.in_doubt || !sure.contains(region)) leaders_[region] = node;
-        if (!flags.in_doubt) sure.insert(region);
+        if (!flags.lacks_quorum || !sure.contains(region)) leaders_[region] = node;
+        if (!flags.lacks_quorum) sure.insert(region);
         answered.emplace(region, std::move(flags));
       }
     }
@@ -143,11 +143,12 @@ Ledger Desk::ledger(Wait wait) {
     for (const auto& [region, flags] : latest) {
       auto [earlier, end] = answered.equal_range(region);
       while (earlier != end)
-        earlier = earlier->second.in_doubt || !flags.in_doubt ? answered.erase(earlier) : std::next(earlier);
+        earlier = earlier->second.lacks_quorum || !flags.lacks_quorum ? answered.erase(earlier)
+                                                                      : std::next(earlier);
     }
     answered.merge(latest);
     for (const auto& [region, flags] : answered) {
-      if (!flags.in_doubt) std::erase(silent, region);
+      if (!flags.lacks_quorum) std::erase(silent, region);
     }
     return silent.empty();
   });
@@ -156,7 +157,7 @@ Ledger Desk::ledger(Wait wait) {
   std::erase_if(last_sure_, [&](const auto& item) { return !contains(silent, item.first); });
   answered.merge(last_sure_);
   std::ranges::copy_if(answered, std::inserter(last_sure_, last_sure_.end()),
-                       [](const auto& item) { return !item.second.in_doubt; });
+                       [](const auto& item) { return !item.second.lacks_quorum; });
   return join(answered, std::move(silent), flag_client().cluster()->hold_all_flags);
 }
 
@@ -214,8 +215,8 @@ void Desk::add_accesses(Ledger& ledger) {
   });
 }
 
-std::optional<HeldDossier> Desk::inquire(VehicleId vehicle, const link::Question& question,
-                                         std::string_view if_unanswered) {
+std::optional<FetchedDossier> Desk::inquire(VehicleId vehicle, const link::Question& question,
+                                            std::string_view if_unanswered) {
   const std::optional<link::Reply> reply = client_.ask_any(question, patience_);
   client_.require_accepted();
   if (const auto* failed = reply ? std::get_if<host::Failed>(&*reply) : nullptr)
@@ -227,27 +228,27 @@ std::optional<HeldDossier> Desk::inquire(VehicleId vehicle, const link::Question
   if (held->dossier.empty()) return std::nullopt;
   auto dossier = trust::read_dossier(held->dossier);
   if (!dossier) throw Error("the dossier is in a form that this version can't read");
-  return HeldDossier{vehicle, held->holder, std::move(*dossier)};
+  return FetchedDossier{vehicle, held->holder, std::move(*dossier)};
 }
 
-std::optional<HeldDossier> Desk::find_dossier(VehicleId vehicle) {
+std::optional<FetchedDossier> Desk::find_dossier(VehicleId vehicle) {
   return inquire(vehicle, host::AskDossier{vehicle}, "");
 }
 
-HeldDossier Desk::dossier(std::string_view name) {
+FetchedDossier Desk::dossier(std::string_view name) {
   auto held = find_dossier(vehicle_named(name));
   if (!held) throw Error("no vehicle named '{}' has reported", name);
   if (held->vehicle == vehicle_id(name)) learn_name(name);
   return std::move(*held);
 }
 
-HeldDossier Desk::flagged(VehicleId vehicle) {
+FetchedDossier Desk::flagged(VehicleId vehicle) {
   auto held = find_dossier(vehicle);
   if (!held) throw Error("there is no such flag");
   return std::move(*held);
 }
 
-HeldDossier Desk::order(VehicleId vehicle, const link::Question& order) {
+FetchedDossier Desk::order(VehicleId vehicle, const link::Question& order) {
   auto held = inquire(vehicle, order, ", so this may or may not be on the record. It is safe to try again");
   if (!held) throw Error("there is no such flag");
   return std::move(*held);

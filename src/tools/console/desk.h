@@ -10,7 +10,7 @@
 
 namespace harborline::console {
 
-struct HeldDossier {
+struct FetchedDossier {
   VehicleId vehicle{};
   RegionId holder{};
   trust::Dossier dossier;
@@ -52,11 +52,11 @@ class Desk {
   void add_accesses(Ledger& ledger);
   std::pair<LedgerFlag, FlagEvidence> evidence(std::string_view flag_id, const Ledger& ledger);
   FlagEvidence clip_of(const LedgerFlag& flag);
-  HeldDossier dossier(std::string_view name);
-  std::optional<HeldDossier> find_dossier(VehicleId vehicle);
-  HeldDossier flagged(VehicleId vehicle);  // The dossier of one that is said to have a flag.
+  FetchedDossier dossier(std::string_view name);
+  std::optional<FetchedDossier> find_dossier(VehicleId vehicle);
+  FetchedDossier flagged(VehicleId vehicle);  // The dossier of one that is said to have a flag.
   // A ClearFlags or a HoldFlag. It returns once that is committed.
-  HeldDossier order(VehicleId vehicle, const link::Question& order);
+  FetchedDossier order(VehicleId vehicle, const link::Question& order);
 
  private:
   using Answered = std::multimap<RegionId, host::RegionFlags>;
@@ -67,8 +67,8 @@ class Desk {
   Answered ask_for_flags(Instant deadline);
   template <class Answer>
   std::optional<Answer> ask_leader(RegionId region, const link::Question& question);
-  std::optional<HeldDossier> inquire(VehicleId vehicle, const link::Question& question,
-                                     std::string_view if_unanswered);
+  std::optional<FetchedDossier> inquire(VehicleId vehicle, const link::Question& question,
+                                        std::string_view if_unanswered);
 
   const Duration patience_;
   const Duration to_send_flags_;

@@ -16,14 +16,14 @@ std::optional<FlagId> parse_flag_id(std::string_view text) {
             whole_number<std::uint32_t>(number.substr(0, dot)).value_or(0)};
   if (id.serial == 0) return std::nullopt;
   if (dot == std::string_view::npos) return id;
-  const auto mark = whole_number<std::uint32_t>(number.substr(dot + 1), 16);
-  if (!mark) return std::nullopt;
-  id.mark = FlagMark{*mark};
+  const auto tag = whole_number<std::uint32_t>(number.substr(dot + 1), 16);
+  if (!tag) return std::nullopt;
+  id.tag = FlagTag{*tag};
   return id;
 }
 
 std::string id_of(std::string_view name, FlagKey flag, bool shares_serial) {
-  return shares_serial ? fmt::format("{}-{}.{:08x}", name, flag.serial, raw(flag.mark))
+  return shares_serial ? fmt::format("{}-{}.{:08x}", name, flag.serial, raw(flag.tag))
                        : fmt::format("{}-{}", name, flag.serial);
 }
 
@@ -43,13 +43,13 @@ std::set<FlagKey> flags_fitting(const FlagId& id, VehicleId vehicle, const Ledge
   for (const LedgerFlag& flag : ledger.flags) {
     if (flag.record.vehicle == vehicle) flags.insert(flag.record.key());
   }
-  std::erase_if(flags, [&](FlagKey flag) { return flag != FlagKey{id.serial, id.mark.value_or(flag.mark)}; });
+  std::erase_if(flags, [&](FlagKey flag) { return flag != FlagKey{id.serial, id.tag.value_or(flag.tag)}; });
   return flags;
 }
 
 FlagKey flag_meant(const FlagId& id, VehicleId vehicle, const Ledger& ledger, const trust::Dossier& dossier) {
   const std::set<FlagKey> flags = flags_fitting(id, vehicle, ledger, dossier);
-  if (id.mark && flags.empty()) throw Error("there is no such flag");
+  if (id.tag && flags.empty()) throw Error("there is no such flag");
   if (flags.size() <= 1) return flags.empty() ? FlagKey{id.serial} : *flags.begin();
   std::string ids;
   for (const FlagKey flag : flags) ids += (ids.empty() ? "" : " or ") + id_of(id.name, flag, true);

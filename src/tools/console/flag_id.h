@@ -12,7 +12,7 @@ namespace harborline::console {
 struct FlagId {
   std::string name;  // The vehicle's.
   std::uint32_t serial = 0;
-  std::optional<FlagMark> mark;
+  std::optional<FlagTag> tag;
 };
 
 // Nothing if it has no such form.

@@ -35,11 +35,11 @@ void apply(const Step& step, LedgerFlag& flag) {
 
 void add_steps(const FlagOutcomes& dropped, std::vector<Step>& steps) {
   for (const auto& [vehicle, outcomes] : dropped) {
-    for (const auto& [serial, kind, hold, mark] : outcomes) {
+    for (const auto& [serial, kind, hold, tag] : outcomes) {
       const std::uint32_t first = kind == FlagEventKind::kCleared ? 1 : serial;
       FlagEvent event{
           .vehicle = vehicle, .serial = serial, .kind = kind, .hold = hold, .first_serial = first};
-      if (mark != FlagMark::kNone) event.flags = {{serial, mark}};
+      if (tag != FlagTag::kNone) event.flags = {{serial, tag}};
       steps.push_back({std::move(event), false});
     }
   }
@@ -112,7 +112,7 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
   std::ranges::stable_sort(steps, {}, &Step::turn);
   for (const Step& step : steps) {
     const FlagEvent& event = step.event;
-    const auto last = std::pair(event.vehicle, FlagKey{event.serial, FlagMark{UINT32_MAX}});
+    const auto last = std::pair(event.vehicle, FlagKey{event.serial, FlagTag{UINT32_MAX}});
     for (auto flag = flags.lower_bound({event.vehicle, {event.first_serial}});
          flag != flags.end() && flag->first <= last; ++flag) {
       if (event.covers(flag->first.second)) apply(step, flag->second);

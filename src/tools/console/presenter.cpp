@@ -221,7 +221,7 @@ Json Presenter::pair(const trust::Pair& disagreement) const {
   return json;
 }
 
-Json Presenter::dossier(const HeldDossier& held) {
+Json Presenter::dossier(const FetchedDossier& held) {
   const Stamp stamp = held.dossier.stamp();
   const auto enrolment = registry_.find(held.vehicle);
   const auto sole_key = cluster_->sole_keys.find(held.vehicle);

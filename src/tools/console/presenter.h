@@ -29,7 +29,7 @@ class Presenter {
   // Those of the ledger's flags that `wanted` accepts, and its silent regions.
   Json flags(const Ledger& ledger, const std::function<bool(const LedgerFlag&)>& wanted);
   Json evidence(const LedgerFlag& flag, const FlagEvidence& clip);
-  Json dossier(const HeldDossier& held);
+  Json dossier(const FetchedDossier& held);
   // Every flag, its later events and every act of an operator, oldest first, and the silent regions.
   Json audit(const Ledger& ledger);
   // A flag with its evidence, its vehicle's dossier and rows of the audit, and the sensor model.

@@ -161,8 +161,8 @@ Recorded record(const cluster::Directory& directory, const RecordingPlan& plan,
   intake.emplace(desk.registry(), plan.max_bytes);
   desk.client().follow(wanted, [&](NodeId node, link::Reply&& reply) {
     if (auto* arrival = std::get_if<host::ArrivedReport>(&reply)) intake->add(node, std::move(*arrival));
-    if (const auto* mark = std::get_if<host::FeedMark>(&reply))
-      intake->account([&](ReportLosses& losses) { losses.on_mark(node, *mark, read_clocks().mono); });
+    if (const auto* progress = std::get_if<host::FeedProgress>(&reply))
+      intake->account([&](ReportLosses& losses) { losses.on_progress(node, *progress, read_clocks().mono); });
   });
   intake->account([](ReportLosses& losses) { losses.begin(read_clocks().mono); });
   on_started();

@@ -9,17 +9,17 @@ void ReportLosses::advance(Lane& lane, std::uint64_t reports) {
   lane.reports = reports;
 }
 
-void ReportLosses::on_mark(NodeId node, const host::FeedMark& mark, Instant now) {
-  const auto [entry, is_new] = lanes_.try_emplace({node, mark.lane});
+void ReportLosses::on_progress(NodeId node, const host::FeedProgress& progress, Instant now) {
+  const auto [entry, is_new] = lanes_.try_emplace({node, progress.lane});
   Lane& lane = entry->second;
-  if (is_new || lane.started != mark.started) {
+  if (is_new || lane.started != progress.started) {
     const bool was_serving = !is_new && serving_.contains(node);
     if (was_serving || doubted_.contains(node) || (began_ && now - all_heard_ > kLongestFailover))
       forgetful_.insert(node);
-    const bool started_since = began_ && mark.uptime < now - *began_;
-    lane = {mark.started, started_since ? 0 : mark.reports};
+    const bool started_since = began_ && progress.uptime < now - *began_;
+    lane = {progress.started, started_since ? 0 : progress.reports};
   }
-  advance(lane, mark.reports);
+  advance(lane, progress.reports);
 }
 
 void ReportLosses::on_report(NodeId node, const host::ArrivedReport& report) {

@@ -24,7 +24,7 @@ class ReportLosses {
 
   // Reports from before this are not missed.
   void begin(Instant now) { began_ = all_heard_ = now; }
-  void on_mark(NodeId node, const host::FeedMark& mark, Instant now);
+  void on_progress(NodeId node, const host::FeedProgress& progress, Instant now);
   void on_report(NodeId node, const host::ArrivedReport& report);
   void on_survey(const Survey& survey, Instant now);
 

@@ -25,11 +25,11 @@ void FeedGaps::Losses::add_hole(Duration hole) {
 
 // The time between two leaders is no service, since nobody made scenes then. Nor is a leader's stall, which
 // shows as an answer that was held up, and whose frame closely follows the last.
-void FeedGaps::Segment::serve(FrameNumber frame, WallTime time, bool was_held_up) {
+void FeedGaps::Segment::serve(FrameNumber frame, WallTime time, bool was_delayed) {
   if (have_one_maker(frame, answered) && time > answered_at) {
     Duration service = std::min(time - answered_at, kLongestQuiet);
     const auto frames = static_cast<Duration::rep>(raw(frame) - raw(answered));
-    if (was_held_up) service = std::min(service, frames * region::kFeedGap);
+    if (was_delayed) service = std::min(service, frames * region::kFeedGap);
     served += service;
   }
   answered = frame;

@@ -46,7 +46,7 @@ class FeedGaps {
     Duration served{};  // In all, as far as the answers show.
     std::deque<Answer> unheard;
 
-    void serve(FrameNumber frame, WallTime time, bool was_held_up);
+    void serve(FrameNumber frame, WallTime time, bool was_delayed);
     Duration hole_before(FrameNumber frame) const;
   };
 

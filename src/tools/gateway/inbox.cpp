@@ -40,7 +40,7 @@ Inbox::Queue& Inbox::queue_for(const Parcel& parcel) {
   const bool is_one_of_many = waiting != waiting_.end() && waiting->second == kManyOfOneSender;
   const bool is_suspect =
       parcel.envelope.seal && parcel.arrived < suspect_until_[hash_of(parcel.origin) % suspect_until_.size()];
-  return is_one_of_many || is_suspect ? doubtful_ : bound_;
+  return is_one_of_many || is_suspect ? suspect_ : bound_;
 }
 
 void Inbox::suspect(const Origin& origin, Instant now) {
@@ -52,7 +52,7 @@ void Inbox::take(std::size_t most, Instant now, std::vector<Parcel>& out) {
   out.clear();
   const std::lock_guard lock(mutex_);
   bound_.longest_wait = now - behind_since_ > kLongestWait ? kShortWait : kLongestWait;
-  for (Queue* queue : {&bound_, &doubtful_, &unbound_}) {
+  for (Queue* queue : {&bound_, &suspect_, &unbound_}) {
     for (; !queue->parcels.empty(); queue->parcels.pop_front()) {
       Parcel& parcel = queue->parcels.front();
       const bool is_overdue = now - parcel.arrived > queue->longest_wait;
@@ -66,7 +66,7 @@ void Inbox::take(std::size_t most, Instant now, std::vector<Parcel>& out) {
 
 bool Inbox::is_empty() const {
   const std::lock_guard lock(mutex_);
-  return bound_.parcels.empty() && doubtful_.parcels.empty() && unbound_.parcels.empty();
+  return bound_.parcels.empty() && suspect_.parcels.empty() && unbound_.parcels.empty();
 }
 
 void Inbox::shed(const Parcel& parcel, Instant now) {

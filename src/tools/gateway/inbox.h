@@ -45,7 +45,7 @@ class Inbox {
   Losses& losses_;
   mutable std::mutex mutex_;
   Queue bound_{64 << 20, kLongestWait};  // About what a shard can translate in that time.
-  Queue doubtful_{4 << 20, kShortWait};
+  Queue suspect_{4 << 20, kShortWait};
   Queue unbound_{4 << 20, kLongestWait};
   Instant behind_since_;                         // bound_ has not been empty since.
   std::array<Instant, 4096> suspect_until_{};    // By a hash of the origin.

@@ -137,7 +137,7 @@ void unpack_scenes(ByteView block, records::VehicleNames& names, std::vector<Sce
   auto packed = unsqueezed<PackedScenes>(block);
   for (const std::string& name : packed.names) names.add(name);
   for (std::vector<PackedScene>& own : packed.by_segment) {
-    std::optional<wire::HeldFrame> held;
+    std::optional<wire::DecodedFrame> held;
     for (PackedScene& one : own) {
       held = wire::decode_scene(one.frame, held ? &*held : nullptr);
       if (!held) return require(false);

@@ -51,7 +51,7 @@ PlacedObject place_object(const SceneObject& object, const Plane& plane, const L
 }
 
 PlacedScene place_scene(const Delivered& delivered, const Plane& plane) {
-  const wire::HeldFrame& held = *delivered.held;
+  const wire::DecodedFrame& held = *delivered.held;
   const Scene scene = wire::scene_of(held.frame);
   PlacedScene placed{.segment = held.setting.segment_name,
                      .frame = scene.frame,

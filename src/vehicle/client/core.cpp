@@ -102,7 +102,7 @@ void Core::on_datagram(ByteView datagram, Instant now) {
                          opened ? std::optional(opened->cover.receipt) : std::nullopt, now);
   if (!opened) return;
   const wire::Answer& answer = opened->answer;
-  note_dismissals_mark(*opened, now);
+  note_dismissals_tally(*opened, now);
   const auto pending = std::ranges::find(pending_, answer.sequence, &Pending::sequence);
   if (pending == pending_.end()) {
     // Another contact was quicker with the latest report, but this one is alive.
@@ -299,15 +299,15 @@ void Core::ask_seeds_for_dismissals(Instant now) {
   }
 }
 
-void Core::note_dismissals_mark(const Sealer::Opened& opened, Instant now) {
-  const std::uint8_t mark = opened.answer.dismissals_mark;
-  if (!options_.revoked_keys || mark == 0 || mark == wire::mark_of_dismissals(sealer_.revoked().size()) ||
-      now < heed_marks_from_)
+void Core::note_dismissals_tally(const Sealer::Opened& opened, Instant now) {
+  const std::uint8_t tally = opened.answer.dismissals_tally;
+  if (!options_.revoked_keys || tally == 0 || tally == wire::tally_of_dismissals(sealer_.revoked().size()) ||
+      now < heed_tallies_from_)
     return;
   const auto& contacts = contacts_.steering().contacts;
   const auto contact = std::ranges::find(contacts, opened.node, &wire::Contact::node);
   if (contact == contacts.end()) return;
-  heed_marks_from_ = now + kAskForDismissalsAgain;
+  heed_tallies_from_ = now + kAskForDismissalsAgain;
   ask_for_dismissals(*contact);
 }
 
@@ -359,7 +359,7 @@ void Core::on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, I
 }
 
 void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
-  const wire::HeldFrame* base = pending.base.held.get();
+  const wire::DecodedFrame* base = pending.base.held.get();
   SharedFrame decoded = options_.scenes != nullptr ? options_.scenes->decode(opened.answer.scene, base)
                                                    : decode_shared(opened.answer.scene, base);
   if (!decoded) {
@@ -425,7 +425,7 @@ Core::Order& Core::order_of(const std::string& segment) {
 }
 
 void Core::deliver(const Delivered& scene, Order& order) {
-  const wire::HeldFrame& frame = *scene.held;
+  const wire::DecodedFrame& frame = *scene.held;
   const FrameNumber number = frame.frame.head.number;
   const bool new_source = order.uncertain || !order.last ||
                           raw(*order.last) >> kBitsOfOneSource != raw(number) >> kBitsOfOneSource;

@@ -22,7 +22,7 @@ namespace harborline::client {
 
 // A scene for the application. Its frame number is above all that came before it for its segment.
 struct Delivered {
-  std::shared_ptr<const wire::HeldFrame> held;
+  std::shared_ptr<const wire::DecodedFrame> held;
   Freshness freshness;
 };
 
@@ -101,7 +101,7 @@ class Core {
 
   // A frame to acknowledge.
   struct Echo {
-    std::shared_ptr<const wire::HeldFrame> held;
+    std::shared_ptr<const wire::DecodedFrame> held;
     Instant asked;
     Instant arrived;
   };
@@ -148,7 +148,7 @@ class Core {
   void on_notice(const wire::Notice& notice);
   void ask_for_dismissals(const wire::Contact& node);
   void ask_seeds_for_dismissals(Instant now);
-  void note_dismissals_mark(const Sealer::Opened& opened, Instant now);
+  void note_dismissals_tally(const Sealer::Opened& opened, Instant now);
   void on_dismissals(const wire::Dismissals& dismissals);
   void note_answer(Pending& pending, const Sealer::Opened& opened, Instant now);
   void on_refusal(Pending& pending, Sealer::Opened& opened, Refusal cause, Instant now);
@@ -180,7 +180,7 @@ class Core {
   Now clocks_;  // At the last report, for the time of day at a resend.
   Instant introduce_at_ = Instant::max();
   Instant ask_seeds_for_dismissals_at_ = Instant::min();
-  Instant heed_marks_from_ = Instant::min();
+  Instant heed_tallies_from_ = Instant::min();
   Instant ask_seed_at_ = Instant::max();
   Duration seed_gap_{};
   Instant seeds_ignored_until_ = Instant::min();  // Shortly after the last scene, degraded or not.

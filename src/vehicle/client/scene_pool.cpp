@@ -13,12 +13,12 @@ constexpr std::size_t kShortestPooled = 1000;
 
 }  // namespace
 
-SharedFrame decode_shared(ByteView bytes, const wire::HeldFrame* base) {
-  std::optional<wire::HeldFrame> decoded = wire::decode_scene(bytes, base);
-  return decoded ? std::make_shared<const wire::HeldFrame>(std::move(*decoded)) : nullptr;
+SharedFrame decode_shared(ByteView bytes, const wire::DecodedFrame* base) {
+  std::optional<wire::DecodedFrame> decoded = wire::decode_scene(bytes, base);
+  return decoded ? std::make_shared<const wire::DecodedFrame>(std::move(*decoded)) : nullptr;
 }
 
-SharedFrame ScenePool::decode(ByteView bytes, const wire::HeldFrame* base) {
+SharedFrame ScenePool::decode(ByteView bytes, const wire::DecodedFrame* base) {
   if (bytes.size() < kShortestPooled) return decode_shared(bytes, base);
   std::optional<BaseName> name;
   if (base != nullptr) {

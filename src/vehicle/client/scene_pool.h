@@ -7,17 +7,17 @@
 
 namespace harborline::client {
 
-using SharedFrame = std::shared_ptr<const wire::HeldFrame>;
+using SharedFrame = std::shared_ptr<const wire::DecodedFrame>;
 
 // As wire::decode_scene, with null for a failure.
-SharedFrame decode_shared(ByteView bytes, const wire::HeldFrame* base);
+SharedFrame decode_shared(ByteView bytes, const wire::DecodedFrame* base);
 
 // Decodes a scene once for all of a fleet's vehicles that got the same bytes and hold the same base. Safe
 // across threads.
 class ScenePool {
  public:
   // The same result as decode_shared.
-  SharedFrame decode(ByteView bytes, const wire::HeldFrame* base);
+  SharedFrame decode(ByteView bytes, const wire::DecodedFrame* base);
 
  private:
   // A base was checked against its digest when it was decoded, so these stand for all of it.
