@@ -38,12 +38,23 @@ trust::SensorModel with_every_limit(float limit_s) {
 }
 
 TEST(Findings, HoldOnlyWithEnoughDrivingAndSayHowMuchMoreItTakes) {
-  EXPECT_EQ((Findings{{32 * kHourS, 1}, kAllCaught}.verdict()), Findings::kHolds);
+  EXPECT_EQ((Findings{{40 * kHourS, 1}, kAllCaught}.verdict()), Findings::kHolds);
   const Findings brief{{4 * kHourS, 0}, kAllCaught};
   EXPECT_EQ(brief.verdict(), Findings::kNotShown);
-  EXPECT_THAT(text_of(brief), HasSubstr("about 10 more hours"));
-  EXPECT_EQ((Findings{{14 * kHourS, 0}, kAllCaught}.verdict()), Findings::kHolds);
+  EXPECT_THAT(text_of(brief), HasSubstr("about 21 more hours"));
+  EXPECT_EQ((Findings{{25 * kHourS, 0}, kAllCaught}.verdict()), Findings::kHolds);
   EXPECT_THAT(text_of({}), HasSubstr("not yet shown"));
+}
+
+TEST(Findings, PassAMakeThatBreaksThePromiseAtMostOnceInTwenty) {
+  for (int hours = 1; hours <= 300; ++hours) {
+    const double mean = -std::log(1 - 0.0201) * 6 * hours;
+    double passed = 0;
+    double chance = std::exp(-mean);
+    for (int count = 0; count < 100; chance *= mean / ++count)
+      passed += Findings{{hours * kHourS, count}, kAllCaught}.verdict() == Findings::kHolds ? chance : 0;
+    EXPECT_LE(passed, 0.05) << hours;
+  }
 }
 
 TEST(Findings, FailOnTooManyAccusedOrOnAnyOneLieButNotOnOneStrayFlag) {

@@ -10,18 +10,20 @@ namespace {
 constexpr double kDriveS = 600;
 constexpr double kHourS = 3600;
 constexpr double kPromised = 0.02;
-// How many standard deviations make a figure sure, on one side: four times in five.
-constexpr double kSureSigmas = 0.84;
+// How many standard deviations make a figure sure, on one side. A pass gives flags their consequences, so it
+// must be right 19 times in 20. A failure only keeps a make on trial, and four in five will do.
+constexpr double kPassSigmas = 1.645;
+constexpr double kFailSigmas = 0.84;
 constexpr int kLeastLies = 20;
 constexpr int kBarWidth = 40;
 constexpr double kWidestAccused = 0.06;
 
 // Bounds on the mean of a Poisson count, by Wilson and Hilferty's approximation.
 double most_for(double count) {
-  return (count + 1) * std::pow(1 - 1 / (9 * (count + 1)) + kSureSigmas / (3 * std::sqrt(count + 1)), 3);
+  return (count + 1) * std::pow(1 - 1 / (9 * (count + 1)) + kPassSigmas / (3 * std::sqrt(count + 1)), 3);
 }
 double least_for(double count) {
-  return count == 0 ? 0 : count * std::pow(1 - 1 / (9 * count) - kSureSigmas / (3 * std::sqrt(count)), 3);
+  return count == 0 ? 0 : count * std::pow(1 - 1 / (9 * count) - kFailSigmas / (3 * std::sqrt(count)), 3);
 }
 
 double share_of(double count, double driven_s) { return 1 - std::exp(-count * kDriveS / driven_s); }

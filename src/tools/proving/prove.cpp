@@ -9,7 +9,7 @@ namespace harborline::proving {
 namespace {
 
 // No make can pass in less.
-constexpr Duration kLeastDriving = 14h;
+constexpr Duration kLeastDriving = 25h;
 // The regions are chosen anew for each spell, so that the sample follows the fleet to many streets.
 constexpr Duration kScouting = 2s;
 constexpr Duration kSpell = 2min;
