@@ -5,6 +5,9 @@
 namespace harborline::trust {
 namespace {
 
+// The say of a make's own odds of seeing a truck, beside that of the built-in trees over runs, which doubt
+// every view that any make finds poor. More trusts one recording's streets further.
+constexpr float kOwnTreesShare = 0.3F;
 // From these odds of seeing, a plain view is none of those in which its make loses trucks.
 constexpr float kSureNats = 7;
 
@@ -99,8 +102,10 @@ float Scales::fitted_strength(const Pair& pair) const {
   const float gone_s = pair.length_s + (pair.sudden ? std::min(pair.cues[kUncountedS], kMostPoorViewS) : 0);
   const float early_nats =
       pair.family == Family::kLarge ? kEarlyNats * ramp(gone_s / pair.limit_s, kTimelyLimits, 1) : 0;
-  const float odds_nats =
+  float odds_nats =
       sight::odds_nats(run_forest(pair.family), pair.features(rates)) + (pair.sudden ? 0 : kUnlistedNats);
+  if (pair.family == Family::kLarge && !model.truck_forest.empty())
+    odds_nats = std::lerp(odds_nats, pair.cues[kEvidence], kOwnTreesShare);
   return std::exp((odds_nats - late_nats - early_nats - model.bar_nats[raw(pair.family)]) / kNatsPerStrength);
 }
 
