@@ -343,8 +343,13 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
   }
   const Miss miss = miss_of(view, exposure_.tallest_m, own_nats < kLeastVoteNats ? 0 : own_nats);
   const float unknown_nats = lone && nats >= kCoveredNats ? kClutterNats : 0;
-  const StandingView seen{
-      .open = open, .vote_nats = known && nats >= kLeastVoteNats ? nats : unknown_nats, .miss = miss};
+  // A make's own trees learn from what two others see, so they are too sure of what only one can.
+  const float vote_nats = lone && &model != &built_in_model()
+                              ? std::min(nats, sight::odds_nats(built_in_model().forest, view))
+                              : nats;
+  const StandingView seen{.open = open,
+                          .vote_nats = known && vote_nats >= kLeastVoteNats ? vote_nats : unknown_nats,
+                          .miss = miss};
   let_stand(look, family, seen);
   vote(look, index, seen);
 }
