@@ -64,3 +64,5 @@ The run with no result was not traced. The rest is within the noise of such a lo
 Joined runs may still pay in the whole port after a zone is lost, where sending is about a tenth of a node. A virtual network may lose such a run as a whole.
 
 Fewer empty batches to neighbours, only coded bytes to followers, and bases kept as columns were not built. Rebuilding a report from its delta is 1.3% of a node, which bounds the last.
+
+None of the three changes is in the product. The cipher is worth taking up again, with a quiet machine to time it.
