@@ -21,3 +21,5 @@ For the third, dividing by the whole rate was measured. By arithmetic it would l
 - **A real car that witnesses call a truck** for a moment, whose long, weak run is then judged as a truck's: three.
 - **Senders at 1 Hz,** for which three missed reports are 3 s.
 - **Ghosts and plumes that last 2.8 s.** A plume may be a pedestrian at 13 m/s. We did not excuse that, since a liar chooses its phantom's speed.
+
+Four drives before these changes accused 9% and 38% in a low sun, 4% and 18% with lossy thinned senders, and 3% and 13% in fine weather. Those were neither traced nor measured again.
