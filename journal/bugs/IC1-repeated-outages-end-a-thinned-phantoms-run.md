@@ -5,7 +5,7 @@ Found by the independent check of 0.6.0. It is open.
 **The promise.** No failure raises trust, and an outage adds at most half a second to a catch.
 
 **How it showed.** Vehicles sent thinned CPMs through two gateways, and both were killed about once a second. Four inventors of a car had weight for 5.5 to 5.8 s of a 6 s lie, and were never flagged.
-Three of them sent whole lists, and two of their three steady witnesses used the gateways. Under mixed faults of nodes and gateways, four more liars went free.
+All four sent whole lists, and had thinned witnesses that used the gateways. Under mixed faults of nodes and gateways, four more liars went free.
 
 The engine alone shows the case of a thinned liar, which lists a phantom car once a second. Each outage lasts 300 ms. The first comes 1.8 s into the lie, and the second 200 ms after the first has ended.
 
