@@ -193,8 +193,8 @@ void Replica::win(Standing standing, const Promises& promises) {
   for (Peer& peer : leading.peers) {
     const auto promise = standing.promises.find(peer.node);
     peer.refresh_at = context_.now + kWarmUp;
-    peer.led_until = last_append_of(peer.node);
     if (promise == standing.promises.end()) {
+      peer.led_until = last_append_of(peer.node);
       peer.late_until = context_.now + kLate;
       continue;
     }

@@ -138,7 +138,7 @@ void Replica::try_change(Leading& leading) {
   // A revoked member leaves at once, so the state must tell the next members of a lease that still runs.
   Changes changes;
   for (const Peer& peer : leading.peers) {
-    if (peer.version || context_.now >= peer.led_until + kSurelySilentAfter) continue;
+    if (context_.now >= peer.led_until + kSurelySilentAfter) continue;
     changes.push_back({{Table::kPassedOver, raw(peer.node)}, encode(true)});
     leading.leases_from = std::max(leading.leases_from, peer.led_until);
   }

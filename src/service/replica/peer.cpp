@@ -32,6 +32,7 @@ void Peer::answered(std::optional<Version> held, Instant now) {
   answered_serial = serial;
   version = held;
   only_heard = false;
+  led_until = Instant::min();
 }
 
 std::optional<Instant> Peer::unheard_since() const {

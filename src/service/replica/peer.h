@@ -39,10 +39,12 @@ struct Peer {
   Instant remind_at;
   Instant refresh_at;  // When it is next asked, if it is a standby.
   Instant late_until;
-  Instant led_until = Instant::min();  // Its own `led_until`, as an earlier leader, is no later.
-  bool told_standby = false;           // By the latest Append, with no promotion since.
-  bool may_be_active = true;           // In its own belief.
-  bool only_heard = false;             // It has recovered and has spoken, but may not hear this leader.
+  // Its own `led_until`, as an earlier leader, is no later. Only an answer in this epoch shows that it has
+  // stopped: anything else may have been on its way since before it led.
+  Instant led_until = Instant::min();
+  bool told_standby = false;  // By the latest Append, with no promotion since.
+  bool may_be_active = true;  // In its own belief.
+  bool only_heard = false;    // It has recovered and has spoken, but may not hear this leader.
   bool is_revoked = false;
   Fitness fitness{};
   Instant last_well;                    // When it last answered with a sound disk.

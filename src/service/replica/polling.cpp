@@ -75,12 +75,9 @@ Instant Replica::last_confirmed() const {
   return leading ? std::max(leading->confirmed_at, last_commit_started()) : Instant{};
 }
 
-// One that has told this leader its version has stopped leading.
 Instant Replica::others_led_until() const {
   Instant until = Instant::min();
-  for (const Peer& peer : all_peers()) {
-    if (!peer.version) until = std::max(until, peer.led_until);
-  }
+  for (const Peer& peer : all_peers()) until = std::max(until, peer.led_until);
   return until;
 }
 

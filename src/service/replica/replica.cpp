@@ -65,11 +65,10 @@ void Replica::receive(NodeId from, const pb::Message& message) {
   generations_[from] = roster.generation;
   if (auto* leading = std::get_if<Leading>(&role_); leading && roster.is_twin_of(roster_))
     leading->has_twin_roster = true;
-  if (!roster_.is_newer_than(roster)) {
-    dispatch(sender, message);
-  } else if (!message.has_news()) {
-    send_roster(from);  // It will ask again, once it knows whom.
-  }
+  // One that is behind will ask again, once it knows whom. An Ack says what is stored, whatever the roster.
+  const bool is_behind = roster_.is_newer_than(roster);
+  if (is_behind && !message.has_news()) send_roster(from);
+  if (!is_behind || message.has_ack()) dispatch(sender, message);
 }
 
 void Replica::learn(const Roster& roster) {
@@ -84,7 +83,7 @@ void Replica::learn(const Roster& roster) {
   }
 }
 
-// The sender has the same roster. Only a joining node's answers come from outside it.
+// Only a joining node's answers come from outside the roster.
 void Replica::dispatch(const Sender& sender, const pb::Message& message) {
   auto* following = std::get_if<Following>(&role_);
   auto* standing = std::get_if<Standing>(&role_);
