@@ -54,8 +54,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [An honest car was charged with a liar's phantom](an-honest-car-charged-with-a-liars-phantom.md)
 - [Why a mixed fleet was accused, and its liars were late](unlike-makes-and-thinned-lists.md)
 - [People between the lanes of a yard](people-between-lanes.md)
-- [Should metres of error of position cost weight, and not the record?](echoes-cost-weight-not-record.md)
+- [Metres of error of position cost weight, and the mended report is judged](echoes-cost-weight-not-record.md)
 - [A closer look at trucks](a-closer-look-at-trucks.md)
+- [What gets honest vehicles accused in rain, fog and jams](what-rain-and-jams-accuse.md)
 
 ## Calibration
 
@@ -64,6 +65,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Trees over a make's own runs](trees-over-a-makes-own-runs.md)
 - [Proving a make on its live traffic](proving-a-make.md)
 - [Diagnosing a recording by votes](diagnosis-by-votes.md)
+- [What a make's own trees may say, and when a make passes](what-a-makes-own-trees-may-say.md)
 
 ## Replication and storage
 
@@ -127,6 +129,10 @@ Each entry records one design decision: the problem, the options with their numb
 - [The port's first run, and what limits it](the-ports-first-run.md)
 - [Reading and writing JSON Lines](reading-json-lines.md)
 - [The slow commands](the-slow-commands.md)
+- [A second pass at what a node spends around its engine](a-second-pass-around-the-engine.md)
+- [The engine's cost in the port, and in overload](the-engine-in-the-port.md)
+- [The port for ten minutes](the-port-for-ten-minutes.md)
+- [The figures of 0.4.0, on up to 1,000 machines](figures-of-0.4.0.md)
 
 ## The radio and standard messages
 
@@ -178,3 +184,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [An independent check of the gateway and the store](independent-check-of-the-gateway-and-store.md)
 - [The tests that were changed after 0.4.0](tests-changed-since-0.4.md)
 - [Four tests that the account of sight had loosened](tests-that-the-account-of-sight-changed.md)
+- [The floors on large samples](the-floors-on-large-samples.md)
