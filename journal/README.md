@@ -185,3 +185,5 @@ Each entry records one design decision: the problem, the options with their numb
 - [The tests that were changed after 0.4.0](tests-changed-since-0.4.md)
 - [Four tests that the account of sight had loosened](tests-that-the-account-of-sight-changed.md)
 - [The floors on large samples](the-floors-on-large-samples.md)
+- [The fault checks for 0.6.0](fault-checks-for-0.6.0.md)
+- [An independent check of 0.6.0](independent-check-0.6.md)

@@ -35,7 +35,7 @@ def test_a_member_that_wakes_alone_answers_nothing_that_whole_scenes_lack(tmp_pa
         # Both park, and the region sleeps. Its leader then calls its followers on the clock's whole seconds.
         time.sleep(14)
         for client in (watcher, seer):
-            client.read(timeout=0)  # An answer that took over 50 ms leaves a scene from before the cut unread.
+            client.read(timeout=0)  # A slow answer leaves a scene from before the cut unread.
         time.sleep(1.02 - time.clock_gettime(time.CLOCK_BOOTTIME) % 1)
         with cluster.split([lone], [*cluster.others(lone), VEHICLES]):
             answered = []
