@@ -65,4 +65,4 @@ Joined runs may still pay in the whole port after a zone is lost, where sending 
 
 Fewer empty batches to neighbours, only coded bytes to followers, and bases kept as columns were not built. Rebuilding a report from its delta is 1.3% of a node, which bounds the last.
 
-None of the three changes is in the product. The cipher is worth taking up again, with a quiet machine to time it.
+None of the three changes is in the product. Their commits come just before "Take out three changes that showed no gain". The cipher is worth taking up again, with a quiet machine to time it.

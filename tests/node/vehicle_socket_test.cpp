@@ -48,28 +48,6 @@ TEST_F(VehicleSocketTest, CutsALongRunIntoFullDatagrams) {
   EXPECT_EQ(datagrams.back().size(), 5);
 }
 
-TEST_F(VehicleSocketTest, InAHurryEachDatagramStillReachesItsOwnVehicleAsItWas) {
-  const std::array receivers{bind(), bind()};
-  std::array<std::vector<Bytes>, 2> sent;
-  sender->set_hurried(true);
-  std::uint8_t mark = 0;
-  for (const auto& [to, size] : std::vector<std::pair<std::size_t, std::size_t>>{{0, 300},
-                                                                                 {0, 300},
-                                                                                 {1, 300},
-                                                                                 {0, 300},
-                                                                                 {0, 200},
-                                                                                 {0, 200},
-                                                                                 {0, 200},
-                                                                                 {1, 1200},
-                                                                                 {1, 1200},
-                                                                                 {1, 1}}) {
-    sender->send(address_of(*receivers.at(to)), sent.at(to).emplace_back(size, ++mark));
-  }
-  sender->flush();
-  for (const std::size_t to : {0, 1}) EXPECT_EQ(take(*receivers.at(to), sent.at(to).size()), sent.at(to));
-  EXPECT_EQ(sender->counters().datagrams_sent, mark);
-}
-
 TEST_F(VehicleSocketTest, CarriesOnPastAnAddressThatItCannotSendTo) {
   const auto receiver = bind();
   Endpoint no_port = address_of(*receiver);

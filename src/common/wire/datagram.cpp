@@ -9,16 +9,15 @@
 namespace harborline::wire {
 namespace {
 
-constexpr std::size_t kSaltBytes = sizeof(Aead::Nonce);
+constexpr std::size_t kSaltBytes = crypto_aead_chacha20poly1305_ietf_NPUBBYTES;
 constexpr std::size_t kCounterBytes = sizeof(Piece::counter);
-constexpr std::size_t kTagBytes = Aead::kTagBytes;
+constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
 constexpr int kVersionShift = 4;
 
 // The first version's pieces have no padding.
 std::size_t piece_header_bytes(Version version) {
   return kCounterBytes + (version == Version::kFirst ? 2 : 3);
 }
-std::size_t clear_counter_bytes(Version version) { return version == Version::kFirst ? 0 : kCounterBytes; }
 std::size_t seal_bytes(Version version) { return kSaltBytes + piece_header_bytes(version) + kTagBytes; }
 
 void write_header(const Header& header, Version version, Bytes& out) {
@@ -37,20 +36,15 @@ void write_header(const Header& header, Version version, Bytes& out) {
   }
 }
 
-// The second version's nonce is the start of the header, then the salt and the counter. Its first byte is
-// above the number of any block of a datagram, so the two versions never run the cipher on one input, and can
-// share a key.
+// The start of the header, then the salt and the counter. Its first byte is above the number of any block of
+// a datagram, so the two versions never run the cipher on one input, and can share a key.
+using LongNonce = std::array<std::uint8_t, crypto_aead_xchacha20poly1305_ietf_NPUBBYTES>;
 static_assert(raw(Version::kSecond) << kVersionShift > kMaxDatagramBytes / 64 + 1);
-Aead aead_for(Version version, const CipherKey& key, const std::uint8_t* header, const std::uint8_t* salt) {
-  if (version == Version::kFirst) {
-    Aead::Nonce nonce{};
-    std::copy_n(salt, kSaltBytes, nonce.begin());
-    return {key, nonce};
-  }
-  Aead::LongNonce nonce{};
+LongNonce long_nonce(const std::uint8_t* header, const std::uint8_t* salt) {
+  LongNonce nonce{};
   std::copy_n(salt, kSaltBytes + kCounterBytes,
               std::copy_n(header, nonce.size() - kSaltBytes - kCounterBytes, nonce.begin()));
-  return {key, nonce};
+  return nonce;
 }
 
 // In place. The salt is a hash of the datagram under a random key. So it is random, and two machines that
@@ -63,18 +57,32 @@ void seal(std::span<std::uint8_t> datagram, std::size_t header_size, Version ver
                               reinterpret_cast<const std::uint8_t*>(drawn.data()));
   std::uint8_t* const salt = &datagram[header_size];
   std::copy_n(hash.begin(), kSaltBytes, salt);
-  aead_for(version, key, datagram.data(), salt)
-      .seal(datagram.first(header_size),
-            datagram.subspan(header_size + kSaltBytes + clear_counter_bytes(version)));
+  auto secret = datagram.first(datagram.size() - kTagBytes).subspan(header_size + kSaltBytes);
+  if (version == Version::kFirst) {
+    crypto_aead_chacha20poly1305_ietf_encrypt(secret.data(), nullptr, secret.data(), secret.size(),
+                                              datagram.data(), header_size, nullptr, salt, key.data());
+    return;
+  }
+  secret = secret.subspan(kCounterBytes);
+  crypto_aead_xchacha20poly1305_ietf_encrypt(secret.data(), nullptr, secret.data(), secret.size(),
+                                             datagram.data(), header_size, nullptr,
+                                             long_nonce(datagram.data(), salt).data(), key.data());
 }
 
 // Leaves the counter and all after it in the buffer.
 bool unseal(const Sealed& sealed, const CipherKey& key, OpenBuffer& buffer) {
+  const ByteView header = sealed.header_bytes;
   const ByteView piece = sealed.rest.subspan(kSaltBytes);
-  const std::size_t clear_bytes = clear_counter_bytes(sealed.version);
-  std::copy_n(piece.begin(), clear_bytes, buffer.begin());
-  return aead_for(sealed.version, key, sealed.header_bytes.data(), sealed.rest.data())
-      .open(sealed.header_bytes, piece.subspan(clear_bytes), &buffer[clear_bytes]);
+  if (sealed.version == Version::kFirst) {
+    return crypto_aead_chacha20poly1305_ietf_decrypt(buffer.data(), nullptr, nullptr, piece.data(),
+                                                     piece.size(), header.data(), header.size(),
+                                                     sealed.rest.data(), key.data()) == 0;
+  }
+  std::copy_n(piece.begin(), kCounterBytes, buffer.begin());
+  const ByteView secret = piece.subspan(kCounterBytes);
+  return crypto_aead_xchacha20poly1305_ietf_decrypt(
+             &buffer[kCounterBytes], nullptr, nullptr, secret.data(), secret.size(), header.data(),
+             header.size(), long_nonce(header.data(), sealed.rest.data()).data(), key.data()) == 0;
 }
 
 // The message, padded to `count` equal pieces, and then their spares. Valid until this thread's next call.

@@ -5,7 +5,6 @@
 #include <variant>
 
 #include "base/codec.h"
-#include "wire/aead.h"
 #include "wire/certificate.h"
 #include "wire/protection.h"
 
@@ -58,6 +57,8 @@ struct AnswerHeader {
 };
 
 using Header = std::variant<CertifiedHeader, TicketedHeader, AnswerHeader>;
+
+using CipherKey = std::array<std::uint8_t, 32>;
 
 // One key for each direction, so that a datagram can't be turned back on its sender.
 struct SharedKeys {

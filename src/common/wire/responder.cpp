@@ -152,10 +152,10 @@ Responder::Opened Responder::open_ticketed(const TicketedHeader& header, const S
   const auto known = tickets_.find(header.ticket);
   if (known == tickets_.end()) return Refusal::kUnauthenticated;
   Sender& sender = *known->second;
-  hint(sender);
   if (sender.is_spent(now)) return Refusal::kTooFrequent;
   Run& run = *std::ranges::find(sender.runs, header.ticket, &Run::ticket);
-  hint_items(run.recent);  // They come back while the cipher runs.
+  // The likely base has left the cache, and comes back while the cipher runs.
+  if (const Run::Recent* last = run.find(run.last_sequence.value_or(0))) hint_items(last->request);
   const std::optional<Piece> piece = open_piece(sealed, sender.keys.receive, buffer_);
   if (!piece) return Refusal::kUnauthenticated;
   if (!run.window.accept(piece->counter)) return Refusal::kRepeated;
@@ -288,7 +288,6 @@ Responder::Opened Responder::accept(Sender& sender, Run& run, const Sealed& seal
     // So many later reports have overtaken it that it would be refused anyway.
     const Run::Recent* base = run.find(*cover.base);
     if (base == nullptr) return Refusal::kLate;
-    hint_items(base->request);
     if (!read_request_delta(base->request, message, rebuilt_)) return Refusal::kMalformed;
     message = rebuilt_;
   }
@@ -330,7 +329,6 @@ Volley Responder::seal(VehicleId vehicle, const Answer& answer, Bytes& out, Inst
   const Sender* asker = nullptr;
   Run* nearest = nullptr;
   for (const std::unique_ptr<Sender>& sender : known->second) {
-    hint(*sender);
     for (Run& run : sender->runs) {
       if (nearest == nullptr || distance(run) < distance(*nearest))
         std::tie(asker, nearest) = std::pair(sender.get(), &run);

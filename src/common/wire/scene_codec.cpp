@@ -3,7 +3,6 @@
 #include <utility>
 
 #include "base/error.h"
-#include "base/prefetch.h"
 #include "wire/crop.h"
 #include "wire/delta.h"
 
@@ -101,13 +100,6 @@ void SceneEncoder::set(const Setting& setting) {
   if (setting == setting_) return;
   setting_ = setting;
   frames_.clear();
-}
-
-void SceneEncoder::expect(const SceneOrder& order) const {
-  const Frame* base = frames_.empty() ? nullptr : base_of(order);
-  if (base == nullptr) return;
-  hint_items(base->ids);
-  hint(base->columns.values().data(), base->columns.values().size_bytes());
 }
 
 void SceneEncoder::push(const Scene& scene) {

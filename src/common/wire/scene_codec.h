@@ -19,8 +19,6 @@ class SceneEncoder {
 
   // Forgets the frames of any other setting, as after a change of map.
   void set(const Setting& setting);
-  // Starts to fetch the order's base, which has left the cache since it was sent.
-  void expect(const SceneOrder& order) const;
   void push(const Scene& scene);
   // The same, for a frame that another node encoded. False if it is malformed, or builds on none here.
   bool push_encoded(ByteView bytes);

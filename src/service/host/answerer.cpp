@@ -99,7 +99,6 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
                       std::span<const region::Waiter> waiters, Now now) {
   wire::SceneEncoder& encoder = services_.door.encoder(scene.segment, now.mono);
   encoder.set({city_.segment(scene.segment).name, city_.plane().origin()});
-  if (!waiters.empty()) encoder.expect(pending_.at(waiters.front().ticket).order);
   encoder.push(scene);
   arrange(region, now.mono);
   for (const region::Waiter& waiter : waiters) {

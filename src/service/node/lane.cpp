@@ -20,9 +20,6 @@ constexpr Duration kVigil = 100ms;
 // A busy lane goes on napping until it has had no input for this many beats. More wakes a quiet lane for
 // nothing, and fewer wakes a busy one between its beats.
 constexpr int kQuietBeats = 3;
-// A lane that has worked this long without a rest is short of time. Less saves more of the kernel's work, and
-// lets a virtual network lose more answers together with their spares.
-constexpr Duration kHurryAfter = region::kFrameGap;
 // A napping lane gathers scenes for the feed this long, since each batch wakes the thread that sends them.
 constexpr Duration kFeedBatchGap = 100ms;
 
@@ -74,11 +71,8 @@ void Lane::run(const std::stop_token& stop) {
   if (shared_.crowd_limit < SIZE_MAX) touch_spare_memory();
   bool busy = false;
   Instant last_input;
-  Instant woke = Instant::max();
   while (!stop.stop_requested()) {
     const Instant began = clocks().mono;
-    woke = std::min(woke, began);
-    socket_.set_hurried(began - woke >= kHurryAfter);
     const Intake intake = take_input();
     if (intake.count > 0) last_input = began;
     const bool heeds_links = host_->heeds_links(began);
@@ -91,7 +85,6 @@ void Lane::run(const std::stop_token& stop) {
     const Instant ended = clocks().mono;
     counters_.turn_time.add(ended - began);
     if (intake.more_waiting || due <= ended) continue;
-    woke = Instant::max();
     // Waking costs as much as a report does, so while input keeps coming the lane takes it on a beat.
     const Duration beat = host_->beat(ended);
     if (heeds_links || mesh_.is_backed_up()) {

@@ -13,7 +13,7 @@ constexpr int kBufferBytes = 4 << 20;
 // What the kernel takes in one send.
 constexpr std::size_t kMaxRunBytes = 48 * wire::kMaxDatagramBytes;
 // A message's pieces and spares go to the kernel as one run from this many on. A virtual network may lose a
-// run as a whole, so a lone spare is worth its own way through, unless the lane is short of time.
+// run as a whole, so a lone spare is worth its own way through.
 constexpr std::size_t kShortestJoinedRun = 5;
 // Each address is kept for at least this long, or through this many other senders. An answer takes far less.
 constexpr Duration kKeepLocalAddressFor = 5s;
@@ -192,19 +192,16 @@ msghdr VehicleSocket::describe(const Outgoing& outgoing, Slot& slot) {
 }
 
 void VehicleSocket::join_runs() {
-  auto kept = outgoing_.begin();
-  for (auto next = outgoing_.begin(); next != outgoing_.end();) {
-    Outgoing run = *next;
-    const auto end = std::find_if(next, outgoing_.end(), [&](const Outgoing& one) {
-      return one.size != run.size || one.to != run.to || one.offset + one.size > run.offset + kMaxRunBytes;
+  for (auto first = outgoing_.begin(); first != outgoing_.end(); ++first) {
+    const auto end = std::find_if(first, outgoing_.end(), [&](const Outgoing& one) {
+      return one.size != first->size || one.to != first->to ||
+             one.offset + one.size > first->offset + kMaxRunBytes;
     });
-    const auto count = static_cast<std::size_t>(end - next);
-    const bool joins = run.datagrams() == 1 && (hurried_ || count >= kShortestJoinedRun);
-    if (joins) run.datagram_bytes = std::exchange(run.size, count * run.size);
-    next = joins ? end : next + 1;
-    *kept++ = run;
+    const auto count = static_cast<std::size_t>(end - first);
+    if (count < kShortestJoinedRun || first->datagrams() > 1) continue;
+    first->datagram_bytes = std::exchange(first->size, count * first->size);
+    outgoing_.erase(first + 1, end);
   }
-  outgoing_.erase(kept, outgoing_.end());
 }
 
 void VehicleSocket::flush() {

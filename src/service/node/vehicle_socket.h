@@ -44,8 +44,6 @@ class VehicleSocket {
   // As Driver::send_datagrams. They leave when kBatch have gathered, or at the next flush.
   void send(const Endpoint& to, ByteView datagrams);
   void flush();
-  // In a hurry, even a short message goes to the kernel as one run with its spares.
-  void set_hurried(bool hurried) { hurried_ = hurried; }
 
   SocketCounters counters();
   std::uint16_t port() const { return socket_.local_endpoint().port(); }
@@ -87,7 +85,6 @@ class VehicleSocket {
 
   asio::ip::udp::socket socket_;
   bool waking_ = false;
-  bool hurried_ = false;
   // The kernel cuts a run of datagrams apart, which some network devices don't allow.
   bool segmenting_ = true;
   Instant last_found_empty_ = read_clocks().mono;
