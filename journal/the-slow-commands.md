@@ -21,6 +21,9 @@ later, where it met only earlier ones. Of 4,000 sound vehicles, two lost a false
 
 Its output was identical. The check of the truth is still one thread, of about 4 s, and is what limits it. Keeping the map's squares in tiles gained little.
 
+Later, the search for each reported object's true one, which changes nothing, was run side by side for all reports between two frames of the truth. The output is again identical.
+In five pairs of runs at a load average of about 30, it took 5.6, 11.5, 6.1, 5.3 and 5.3 s, against 7.7, 8.6, 9.2, 7.1 and 6.6. The run of 11.5 s was not traced.
+
 ## enrol and revoke
 
 | option | result |

@@ -1,5 +1,7 @@
 #include "check/checker.h"
 
+#include <oneapi/tbb/parallel_for.h>
+
 #include "base/overloaded.h"
 
 namespace harborline::check {
@@ -89,11 +91,32 @@ void Checker::run_steps(CoverCheck& cover) const {
 }
 
 void Checker::run_steps(TruthCheck& truth) {
+  const TruthCheck::Matches* matched = nullptr;
   const Overloaded run{[](WallTime /*time*/) {}, [&](TruthFrame& frame) { truth.add(std::move(frame)); },
-                       [&](const Claimed& claimed) { truth.add(claimed.claims, claimed.honest); },
+                       [&](const Claimed& claimed) { truth.add(claimed.claims, claimed.honest, *matched); },
                        [&](const Shown& shown) { truth.add(shown.record, *shown.objects); },
                        [](const DeliveryRecord& /*delivery*/) {}};
-  for (Step& step : running_) std::visit(run, step);
+  const auto is_frame = [](const Step& step) { return std::holds_alternative<TruthFrame>(step); };
+  for (std::span<Step> left(running_); !left.empty();) {
+    // Reports up to the next frame are matched against the same truth.
+    const std::size_t count =
+        std::min<std::size_t>(std::ranges::find_if(left, is_frame) - left.begin() + 1, left.size());
+    matches_.resize(std::max(matches_.size(), count));
+    const auto match = [&](std::size_t index) {
+      if (const auto* claimed = std::get_if<Claimed>(&left[index]))
+        matches_[index] = truth.match(*claimed->claims);
+    };
+    if (count == 1) {
+      match(0);
+    } else {
+      tbb::parallel_for(std::size_t{0}, count, match);
+    }
+    for (std::size_t index = 0; index < count; ++index) {
+      matched = &matches_[index];
+      std::visit(run, left[index]);
+    }
+    left = left.subspan(count);
+  }
 }
 
 void Checker::take(Record&& record) {

@@ -71,6 +71,7 @@ class Checker {
   DeliveryCheck deliveries_{summary_};
   std::deque<CoverCheck> covers_;
   TruthCheck truth_{city_};
+  std::vector<TruthCheck::Matches> matches_;
   bool has_threads_;
   std::vector<Step> gathered_;
   std::vector<Step> running_;

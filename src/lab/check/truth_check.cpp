@@ -77,26 +77,36 @@ void TruthCheck::note_report(const TrueObject& object, GroupId group, WallTime t
   if (dropped->time < time) *dropped = {group, time};
 }
 
-void TruthCheck::add(const std::shared_ptr<const Claims>& shared, bool honest) {
+TruthCheck::Matches TruthCheck::match(const Claims& claims) const {
+  Matches matches;
+  if (!objects_ || std::chrono::abs(claims.measured - time_) > 2 * kTruthStep) return matches;
+  const auto is_sender = [&](const TrueObject& object) { return object.vehicle == claims.vehicle; };
+  matches.sender = objects_->nearest(claims.position, claims.measured, kMatchGateM, is_sender);
+  for (const Vec2 place : claims.objects) {
+    if (const TrueObject* object = objects_->nearest(place, claims.measured, kMatchGateM)) {
+      matches.objects.emplace_back(object - first_object_,
+                                   norm_squared(objects_->position_of(*object, claims.measured) - place));
+    }
+  }
+  return matches;
+}
+
+void TruthCheck::add(const std::shared_ptr<const Claims>& shared, bool honest, const Matches& matches) {
   const Claims& claims = *shared;
   if (objects_)
     recent_.push_back({claims.position, claims.farthest_m, claims.measured, claims.arrives, shared});
   while (!recent_.empty() &&
          recent_.front().arrives + recent_.front().claims->unrepeated < claims.arrives - kBearsOutFor)
     recent_.pop_front();
-  if (!objects_ || std::chrono::abs(claims.measured - time_) > 2 * kTruthStep) return;
-  const auto is_sender = [&](const TrueObject& object) { return object.vehicle == claims.vehicle; };
-  if (const TrueObject* sender = objects_->nearest(claims.position, claims.measured, kMatchGateM, is_sender))
-    note_report(*sender, claims.group, claims.arrives + claims.unrepeated);
+  if (matches.sender != nullptr)
+    note_report(*matches.sender, claims.group, claims.arrives + claims.unrepeated);
   // Of two places near one object, the nearer is its error.
   absl::InlinedVector<std::pair<const TrueObject*, float>, 64> errors;
-  for (const Vec2 place : claims.objects) {
-    const TrueObject* object = objects_->nearest(place, claims.measured, kMatchGateM);
-    if (object == nullptr) continue;
+  for (const auto& [index, error] : matches.objects) {
+    const TrueObject* object = first_object_ + index;
     note_report(*object, claims.group, claims.arrives + claims.unrepeated);
     if (!honest) continue;
-    const float error = norm_squared(objects_->position_of(*object, claims.measured) - place);
-    std::size_t& slot = error_slots_[object - objects_->objects().data()];
+    std::size_t& slot = error_slots_[index];
     if (slot < errors.size() && errors[slot].first == object) {
       errors[slot].second = std::min(errors[slot].second, error);
     } else {

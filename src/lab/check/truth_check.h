@@ -10,10 +10,17 @@ namespace harborline::check {
 
 class TruthCheck {
  public:
+  struct Matches {
+    const TrueObject* sender = nullptr;
+    absl::InlinedVector<std::pair<std::uint32_t, float>, 64> objects;  // A true one, and the squared error.
+  };
+
   explicit TruthCheck(const City& city) : city_(city) {}
 
   void add(TruthFrame frame);
-  void add(const std::shared_ptr<const Claims>& shared, bool honest);
+  // What a report's sender and objects really are, as of the last frame. Many threads may ask at once.
+  Matches match(const Claims& claims) const;
+  void add(const std::shared_ptr<const Claims>& shared, bool honest, const Matches& matches);
   void add(const SceneRecord& record, const SceneObjects& shown);
 
   // Call it last.
