@@ -114,9 +114,21 @@ def test_a_model_that_is_updated_in_place_survives_a_crash(tmp_path):
     harborline(*calibrate, "--out", model)
     whole = json.loads(model.read_text())
     model.write_text(json.dumps(whole, indent=8))  # So the new text is shorter.
+    (tmp_path / "link").hardlink_to(model)  # So no new file can stand for it.
     command = [PROGRAM, *calibrate, "--keep", model, "--out", model]
     assert subprocess.run(command, preexec_fn=die_at_the_first_truncation).returncode == -signal.SIGSYS
     assert [json.loads(spare.read_text()) for spare in tmp_path.glob("model.*")] == [whole]
+
+
+def test_an_earlier_output_is_replaced_in_one_step(tmp_path, city):
+    network = tmp_path / "a.net.xml"
+    network.write_text('<net><edge id="quay" shape="0,0 200,0"><lane/></edge></net>')
+    before = city.read_bytes()
+    with city.open("rb") as earlier:
+        command = [PROGRAM, "city", "import", network, "--origin", "53,9", "--out", city]
+        subprocess.run(command, preexec_fn=die_at_the_first_truncation)
+        assert len(json.loads(city.read_text())["features"]) == 1
+        assert earlier.read() == before
 
 
 def test_an_earlier_city_survives_a_failed_import(tmp_path, city):

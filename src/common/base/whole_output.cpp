@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -44,29 +45,46 @@ int overwrite(int file, off_t old_size, std::string_view text) {
   return ftruncate(file, size) == 0 ? sync_error(file) : errno;
 }
 
+// Whether a new file in its place would pass for it. One that is named as /dev/stdout is open elsewhere.
+bool is_replaceable(const std::filesystem::path& path, const struct stat& old) {
+  const std::string named = std::filesystem::absolute(path).lexically_normal();
+  return old.st_nlink == 1 && listxattr(path.c_str(), nullptr, 0) <= 0 && !named.starts_with("/dev/") &&
+         !named.starts_with("/proc/");
+}
+
+// It fails for another user's file, and for one that is mounted.
+bool take_place(const std::filesystem::path& spare, const std::filesystem::path& real,
+                const struct stat& old) {
+  const int file = open(spare.c_str(), O_RDONLY | O_NOFOLLOW | O_CLOEXEC);
+  const bool is_alike = file >= 0 && fchown(file, old.st_uid, old.st_gid) == 0 &&
+                        fchmod(file, old.st_mode & ALLPERMS) == 0 && sync_error(file) == 0;
+  if (file >= 0) close(file);
+  return is_alike && rename(spare.c_str(), real.c_str()) == 0;
+}
+
 }  // namespace
 
 void write_whole_output(const std::filesystem::path& path, std::string_view text) {
   struct stat old {};
-  if (path != "-" && stat(path.c_str(), &old) == 0 && S_ISREG(old.st_mode) && old.st_size > 0) {
-    const int file = open(path.c_str(), O_WRONLY | O_CLOEXEC);
-    const int error = file < 0 ? errno : overwrite(file, old.st_size, text);
-    if (file >= 0) close(file);
-    if (error != 0) throw Error("{}: {}", path.string(), std::strerror(error));
-    return;
+  if (path == "-" || stat(path.c_str(), &old) != 0 || !S_ISREG(old.st_mode) || old.st_size == 0) {
+    OutputFile file(path);
+    file.write(text);
+    return file.flush();
   }
-  OutputFile file(path);
-  file.write(text);
-  file.flush();
-}
-
-void update_whole_output(const std::filesystem::path& path, std::string_view text) {
-  const std::filesystem::path spare = std::filesystem::canonical(path) += ".harborline-new";
-  if (spare.filename().native().size() > NAME_MAX || access(spare.parent_path().c_str(), R_OK | W_OK) != 0)
-    return write_whole_output(path, text);
-  replace_file(spare, Bytes(text.begin(), text.end()), Readers::kOwner);
-  write_whole_output(path, text);
-  std::filesystem::remove(spare);
+  std::error_code has_no_name;
+  const std::filesystem::path real = std::filesystem::canonical(path, has_no_name);
+  const std::filesystem::path spare = real.string() + ".harborline-new";
+  const bool has_spare = spare.filename().native().size() <= NAME_MAX && access(real.c_str(), W_OK) == 0 &&
+                         access(real.parent_path().c_str(), R_OK | W_OK) == 0;
+  if (has_spare) {
+    replace_file(spare, Bytes(text.begin(), text.end()), Readers::kOwner);
+    if (is_replaceable(path, old) && take_place(spare, real, old)) return sync_path(real.parent_path());
+  }
+  const int file = open(path.c_str(), O_WRONLY | O_CLOEXEC);
+  const int error = file < 0 ? errno : overwrite(file, old.st_size, text);
+  if (file >= 0) close(file);
+  if (error != 0) throw Error("{}: {}", path.string(), std::strerror(error));
+  if (has_spare) std::filesystem::remove(spare);
 }
 
 }  // namespace harborline

@@ -5,12 +5,9 @@
 
 namespace harborline {
 
-// Writes all of an output that a user names, as OutputFile does. If there is no room for it, a file that
-// was there is as it was. Throws Error.
+// Writes all of an output that a user names, as OutputFile does. An earlier file is replaced in one step, and
+// keeps its owner and mode. If no new file can stand for it, as when it has a second name, it is written
+// over, and a crash may leave the whole text only beside it, as NAME.harborline-new. Throws Error.
 void write_whole_output(const std::filesystem::path& path, std::string_view text);
-
-// For a file that holds the only copy of something. If its folder can be written, the text is first stored
-// beside it as NAME.harborline-new, which is left there if the writing fails or is cut short. Throws Error.
-void update_whole_output(const std::filesystem::path& path, std::string_view text);
 
 }  // namespace harborline

@@ -50,8 +50,7 @@ Action declare(CLI::App& app) {
       std::erase_if(model.makes, [&](const auto& kept) { return folded(kept.second.name) == name; });
       model.put(make);
     }
-    const bool is_in_place = arguments->out != "-" && is_one_file(arguments->out, arguments->keep);
-    (is_in_place ? update_whole_output : write_whole_output)(arguments->out, trust::to_json(model));
+    write_whole_output(arguments->out, trust::to_json(model));
     return 0;
   };
 }
