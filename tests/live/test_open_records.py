@@ -3,8 +3,9 @@
 import json
 
 import convoy
+import pytest
 from liars import catch
-from open_bug import open_bug, with_control
+from open_bug import open_bug
 from rig import Cluster, eventually
 from test_after_operators import dossier
 from test_lost_dossiers import members_of
@@ -34,7 +35,7 @@ def test_a_vehicle_is_restored_without_clearing_its_confirmed_flag(tmp_path):
         assert (dossier(cluster, "bus35")["behind"], dossier(cluster, "bus35")["flags"]) == (False, 1)
 
 
-@with_control("KS4: a flag keeps only the hash of its group")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_flag_names_a_group_that_has_no_vehicles_left(tmp_path, city, trigger):
     with Cluster(tmp_path, city, nodes=3) as cluster:
         cluster.settle()

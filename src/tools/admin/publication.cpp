@@ -1,5 +1,7 @@
 #include "admin/publication.h"
 
+#include <regex>
+
 #include "admin/application.h"
 #include "admin/founding.h"
 #include "base/contains.h"
@@ -257,6 +259,13 @@ Published Publication::publish(Risk risk) {
 std::string description_of(const cluster::Enrolment& enrolment) {
   return fmt::format("group \"{}\", make \"{}\", {}{}", enrolment.group, enrolment.make,
                      name_of(enrolment.station), enrolment.thinned ? ", thinned" : "");
+}
+
+std::optional<cluster::Enrolment> names_in(const cluster::Act& act) {
+  static const std::regex kDescription(R"re(group "(.*)", make "(.*)", .*)re");
+  std::smatch found;
+  if (!std::regex_match(act.detail, found, kDescription)) return std::nullopt;
+  return cluster::Enrolment{act.subject, found[1], found[2]};
 }
 
 void spell_as_enrolled(trust::SensorModel& model, cluster::Registry& registry) {

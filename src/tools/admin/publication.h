@@ -78,6 +78,8 @@ class Publication {
 
 // An enrolment in the audit.
 std::string description_of(const cluster::Enrolment& enrolment);
+// The vehicle, group and make of an act whose detail is such a description.
+std::optional<cluster::Enrolment> names_in(const cluster::Act& act);
 
 // A model is found by its make's id, which only the enrolled spelling is sure to give.
 void spell_as_enrolled(trust::SensorModel& model, cluster::Registry& registry);

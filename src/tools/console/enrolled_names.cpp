@@ -4,6 +4,8 @@
 
 #include <utility>
 
+#include "admin/publication.h"
+
 namespace harborline::console {
 
 std::string EnrolledNames::make(MakeId id, VehicleId vehicle) { return name_in(makes_, id, vehicle); }
@@ -19,6 +21,7 @@ std::string EnrolledNames::name_in(const std::map<Id, std::string>& names, Id id
   if (!names.contains(id) && !std::exchange(has_read_all_, true)) {
     for (const auto& [other, enrolment] : registry_.all()) learn(enrolment);
   }
+  if (!names.contains(id) && cluster_ != nullptr) learn_former(*std::exchange(cluster_, nullptr));
   return names.contains(id) ? names.at(id) : fmt::format("{:016x}", raw(id));
 }
 
@@ -27,6 +30,12 @@ void EnrolledNames::learn(const cluster::Enrolment& enrolment) {
   makes_[identity.make] = enrolment.make;
   groups_[identity.group] = enrolment.group;
   groups_[group_id("", enrolment.name)] = "";
+}
+
+void EnrolledNames::learn_former(const cluster::Cluster& cluster) {
+  for (const cluster::Act& act : cluster.history) {
+    if (const auto enrolment = admin::names_in(act)) learn(*enrolment);
+  }
 }
 
 }  // namespace harborline::console

@@ -49,7 +49,7 @@ class Presenter {
   Desk& desk_;
   std::shared_ptr<const cluster::Cluster> cluster_;
   cluster::Registry& registry_;
-  EnrolledNames enrolled_{registry_};
+  EnrolledNames enrolled_{registry_, cluster_.get()};
   records::VehicleNames names_;
   records::LogFormat format_;
 };
