@@ -1,13 +1,14 @@
 """Who has weight, through real gateways."""
 
+import csv
 import json
 import socket
 import time
 
 import convoy
 import pytest
-from exchange import Exchange
-from rig import BASE_PORT, harborline, read_log
+from exchange import Exchange, page
+from rig import BASE_PORT, eventually, harborline, read_log
 from standard_fleet import bind, town, weights_in
 
 
@@ -124,6 +125,31 @@ def test_signed_senders_have_weight_once_a_running_gateway_has_their_bindings(tm
         assert len(weights_in(send("mqtt"))) == 10  # Those that sign nothing are bound by their topics.
         bind(cluster)
         assert len(weights_in(send("udp"))) == 40
+
+
+def test_a_gateway_with_old_bindings_gives_a_withdrawn_pseudonym_no_weight(tmp_path):
+    small = ("--set", "liars=[]", "--set", "traffic.connected=8", "--duration", 3)
+    with town(tmp_path, *small) as (cluster, send):
+        bind(cluster)
+        signing = set(weights_in(send("udp")))
+        with open(tmp_path / "kit" / "pseudonyms.csv") as listed:
+            stolen = [row for row in csv.DictReader(listed) if row["vehicle"] == min(signing)]
+
+        def withdraw(rows, folder):
+            lines = "".join(f"{row['vehicle']},{row['pseudonym']},2020-01-01\n" for row in rows)
+            cluster.run("bind", "--csv", "-", "--out", folder, stdin="vehicle,pseudonym,expires\n" + lines)
+
+        # With the new file, the vehicle's other pseudonyms count.
+        before = page(BASE_PORT + 50)["bindings"]
+        withdraw(stolen[:1], tmp_path)
+        eventually(lambda: page(BASE_PORT + 50)["bindings"] == before - 1)
+        time.sleep(2)  # Scenes go on naming a thinned sender for a second.
+        assert set(weights_in(send("udp"))) == signing
+
+        # It is left with the last file, as if it had been restored.
+        withdraw(stolen, tmp_path / "elsewhere")
+        time.sleep(2)
+        assert set(weights_in(send("udp"))) == signing - {min(signing)}
 
 
 def test_a_fleet_that_changes_pseudonyms_in_mid_lie_is_judged_as_it_is_natively(tmp_path):

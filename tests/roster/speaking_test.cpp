@@ -78,6 +78,26 @@ TEST_F(Speaking, WhoAVehicleIsComesFromItsEnrolmentAndNotFromItsGateway) {
   EXPECT_TRUE(last_.sender.thinned && last_.sender.carried);
 }
 
+TEST_F(Speaking, BindingsFromBeforeAWithdrawalSpeakForEveryVehicleButThatOne) {
+  const auto outcome_with = [&](std::uint64_t withdrawal) {
+    wire::Credentials credentials = depot_.credentials_of(bus_);
+    credentials.certificate.withdrawal = withdrawal;
+    return outcome(credentials);
+  };
+  EXPECT_EQ(outcome_with(7), "accepted");
+  EXPECT_EQ(outcome_with(6), "accepted");
+  cluster::Cluster later = cluster_;
+  later.withdrawals[bus_] = 7;
+  EXPECT_FALSE(cluster::has_revocations_of(cluster_, later));
+  cluster::take_revocations(cluster_, later);
+  node_.revocations_changed();
+  EXPECT_EQ(outcome_with(6), "revoked");
+  EXPECT_EQ(outcome_with(7), "accepted");
+  EXPECT_EQ(outcome_with(6), "revoked");
+  EXPECT_EQ(outcome(depot_.credentials_of(vehicle_id("tram"))), "accepted");
+  EXPECT_EQ(outcome(samples::credentials("bus")), "accepted");
+}
+
 TEST_F(Speaking, OnlyAGatewayMayPleadALoss) {
   report_.follows_loss = true;
   ASSERT_EQ(outcome(samples::credentials("bus")), "accepted");

@@ -42,11 +42,20 @@ Bindings::Bindings(const std::filesystem::path& path, const GatewayKey& key) {
   for (std::size_t index = 0; index < key.members.size(); ++index) members[key.members[index].id()] = index;
   serial_ = list->serial;
   bound_.reserve(list->bindings.size());
+  withdrawals_.assign(key.members.size(), UINT64_MAX);
+  absl::flat_hash_map<VehicleId, std::uint64_t> latest;
+  for (const auto& [vehicle, number] : list->withdrawals) latest[vehicle] = number;
   for (const Binding& binding : list->bindings) {
     // The key's file may be older, and lack a vehicle that was added since.
-    if (const auto member = members.find(binding.vehicle); member != members.end())
-      bound_[binding.pseudonym] = {member->second, binding.expires};
+    const auto member = members.find(binding.vehicle);
+    if (member == members.end()) continue;
+    bound_[binding.pseudonym] = {member->second, binding.expires};
+    withdrawals_[member->second] = latest[binding.vehicle];
   }
+}
+
+std::uint64_t Bindings::withdrawal_of(std::size_t member) const {
+  return member < withdrawals_.size() ? withdrawals_[member] : UINT64_MAX;
 }
 
 std::optional<std::size_t> Bindings::by_pseudonym(geonet::CertificateId pseudonym, WallTime now) const {

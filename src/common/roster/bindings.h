@@ -18,12 +18,21 @@ struct Binding {
   void fields(auto& io) { io(pseudonym, vehicle, expires); }
 };
 
+// The last time that the expiry of one of a vehicle's pseudonyms was brought forward.
+struct Withdrawal {
+  VehicleId vehicle{};
+  std::uint64_t number = 0;  // A later one has a higher.
+
+  void fields(auto& io) { io(vehicle, number); }
+};
+
 struct BindingList {
   wire::PublicKey gateway{};
   std::uint64_t serial = 0;  // A later list has no lower one.
   std::vector<Binding> bindings;
+  std::vector<Withdrawal> withdrawals;
 
-  void fields(auto& io) { io(gateway, serial, bindings); }
+  void fields(auto& io) { io(gateway, serial, bindings, withdrawals); }
 };
 
 // Replaces the file whole. It links pseudonyms to vehicles, so its owner alone may read it.
@@ -39,6 +48,9 @@ class Bindings {
 
   // The member's index, for a pseudonym whose signature has been verified. Nothing if it is unbound by then.
   std::optional<std::size_t> by_pseudonym(geonet::CertificateId pseudonym, WallTime now) const;
+  // The number of the member's latest withdrawal that these allow for. With none of its pseudonyms, that is
+  // any.
+  std::uint64_t withdrawal_of(std::size_t member) const;
   std::uint64_t serial() const { return serial_; }
   std::size_t size() const { return bound_.size(); }
 
@@ -50,6 +62,7 @@ class Bindings {
 
   std::uint64_t serial_ = 0;
   absl::flat_hash_map<geonet::CertificateId, Bound> bound_;
+  std::vector<std::uint64_t> withdrawals_;  // By member.
 };
 
 }  // namespace harborline::roster

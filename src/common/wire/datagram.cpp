@@ -27,7 +27,7 @@ void write_header(const Header& header, Version version, Bytes& out) {
   Writer writer(out);
   const auto* certified = std::get_if<CertifiedHeader>(&header);
   if (certified != nullptr && certified->certificate.is_gateways) {
-    writer(first_byte(CertifiedHeader::kGatewaysType), *certified);
+    writer(first_byte(CertifiedHeader::kGatewaysType), *certified, certified->certificate.withdrawal);
   } else if (certified != nullptr && certified->certificate.is_version_2()) {
     writer(first_byte(CertifiedHeader::kSensorsType), *certified);
     Certificate(certified->certificate).sensor_fields(writer);
@@ -154,6 +154,7 @@ std::optional<Sealed> parse_datagram(ByteView datagram) {
     case CertifiedHeader::kGatewaysType:
       reader(sealed.header.emplace<CertifiedHeader>());
       std::get<CertifiedHeader>(sealed.header).certificate.is_gateways = true;
+      reader(std::get<CertifiedHeader>(sealed.header).certificate.withdrawal);
       break;
     case TicketedHeader::kType:
       reader(sealed.header.emplace<TicketedHeader>());

@@ -181,11 +181,16 @@ std::variant<Responder::Sender*, Refusal> Responder::admit(const Certificate& ce
   Sender* sender = find(certificate);
   if (sender != nullptr && sender->is_spent(now)) return Refusal::kTooFrequent;
   // The identity that counts is the stored one, and only the stored key's owner can seal for it.
-  if (sender != nullptr &&
-      (certificate.is_gateways || sender->certificate.signature == certificate.signature))
+  if (sender != nullptr && (certificate.is_gateways ? sender->certificate.withdrawal <= certificate.withdrawal
+                                                    : sender->certificate.signature == certificate.signature))
     return sender;
   const std::optional<Identity> holder = holder_of_(certificate);
   if (!holder) return Refusal::kRevoked;
+  if (certificate.is_gateways && sender != nullptr) {
+    // Two machines may share a key, and the next withdrawal must find the one with the older bindings.
+    sender->certificate.withdrawal = certificate.withdrawal;
+    return sender;
+  }
   if (certificate.is_gateways) return admit_carried(certificate, *holder, sealed, now);
 
   // A listed certificate costs one key agreement however often it is copied, so it needs no budget, and no

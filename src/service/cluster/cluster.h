@@ -102,7 +102,10 @@ struct Cluster {
   std::shared_ptr<const Bytes> origin;
   std::map<wire::PublicKey, Gateway> gateways;  // Revoked ones stay, so that no rival file brings one back.
   std::uint64_t ledger_entries = 0;  // Of the authority's ledger of pseudonyms, so that an old copy shows.
-  std::uint32_t incarnation = 0;     // Rises with each restore from a backup.
+  // The number of the latest withdrawal of one of a vehicle's pseudonyms. A gateway whose bindings are from
+  // before that may not speak for the vehicle.
+  std::map<VehicleId, std::uint64_t> withdrawals;
+  std::uint32_t incarnation = 0;  // Rises with each restore from a backup.
 
   // Brings `placement` in line with the city and the active nodes, moving as little as it can.
   void place_regions();

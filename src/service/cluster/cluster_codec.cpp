@@ -144,6 +144,11 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
   }
   for (const auto& [key, gateway] : cluster.gateways) write(key, gateway, *message.add_gateways());
   message.set_ledger_entries(cluster.ledger_entries);
+  for (const auto& [vehicle, number] : cluster.withdrawals) {
+    pb::Withdrawal& entry = *message.add_withdrawals();
+    entry.set_vehicle(raw(vehicle));
+    entry.set_number(number);
+  }
   message.set_incarnation(cluster.incarnation);
   message.set_hold_all_flags(cluster.hold_all_flags);
   for (const auto& [id, name] : cluster.trial_makes) message.add_trial_makes(name);
@@ -183,6 +188,8 @@ std::optional<Content> decode_content(ByteView bytes) {
     cluster.dismissals[key_in(entry.key())] = key_in<wire::Signature>(entry.signature());
   for (const pb::Gateway& entry : message.gateways()) cluster.gateways[key_in(entry.key())] = read(entry);
   cluster.ledger_entries = message.ledger_entries();
+  for (const pb::Withdrawal& entry : message.withdrawals())
+    cluster.withdrawals[VehicleId{entry.vehicle()}] = entry.number();
   cluster.incarnation = message.incarnation();
   cluster.hold_all_flags = message.hold_all_flags();
   for (const std::string& name : message.trial_makes()) cluster.trial_makes[make_id(name)] = name;

@@ -66,6 +66,8 @@ void take_gateways(Cluster& cluster, const Cluster& other) {
   for (const auto& [key, gateway] : other.gateways) {
     if (gateway.is_revoked) cluster.gateways[key] = gateway;
   }
+  for (const auto& [vehicle, number] : other.withdrawals)
+    cluster.withdrawals[vehicle] = std::max(cluster.withdrawals[vehicle], number);
   const Acts known = revoking_acts(cluster);
   for (const Act& act : revoking_acts(other)) {
     if (act.kind != kGatewayNarrowed || !act.nameless || known.contains(act)) continue;
@@ -125,7 +127,11 @@ bool has_revocations_of(const Cluster& cluster, const Cluster& other) {
   const auto is_let_in = [&](const Node& node) {
     return node.is_revoked() && cluster.node_with(node.key) != nullptr;
   };
-  return cluster.format >= other.format &&
+  const auto is_known = [&](const auto& withdrawal) {
+    const auto own = cluster.withdrawals.find(withdrawal.first);
+    return own != cluster.withdrawals.end() && own->second >= withdrawal.second;
+  };
+  return cluster.format >= other.format && std::ranges::all_of(other.withdrawals, is_known) &&
          std::ranges::includes(revoking_acts(cluster), revoking_acts(other)) &&
          std::ranges::includes(cluster.revoked_keys, other.revoked_keys) &&
          std::ranges::none_of(other.nodes, is_let_in) &&

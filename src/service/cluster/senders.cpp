@@ -19,6 +19,9 @@ std::optional<Identity> Cluster::holder_of(const wire::Certificate& certificate)
   const auto gateway = gateways.find(certificate.key);
   if (certificate.is_gateways != (gateway != gateways.end()) || is_revoked(vehicle, certificate.key))
     return std::nullopt;
+  if (const auto latest = withdrawals.find(vehicle);
+      certificate.is_gateways && latest != withdrawals.end() && certificate.withdrawal < latest->second)
+    return std::nullopt;
   const auto listed = vehicles.find(vehicle);
   Identity identity = certificate.is_gateways ? Identity{vehicle} : certificate.identity;
   if (listed != vehicles.end()) identity = listed->second.identity();

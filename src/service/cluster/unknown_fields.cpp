@@ -37,6 +37,7 @@ void keep_unknown_fields(pb::Cluster earlier, pb::Cluster& next) {
   keep(earlier.operators(), *next.mutable_operators(), &pb::Operator::key);
   keep(earlier.vehicles(), *next.mutable_vehicles(), &pb::Enrolment::name);
   keep(earlier.gateways(), *next.mutable_gateways(), &pb::Gateway::key);
+  keep(earlier.withdrawals(), *next.mutable_withdrawals(), &pb::Withdrawal::vehicle);
   keep(earlier.sole_keys(), *next.mutable_sole_keys(), &pb::VehicleKey::vehicle);
   keep(earlier.revoked_keys(), *next.mutable_revoked_keys(), &pb::VehicleKey::key);
   keep(earlier.dismissals(), *next.mutable_dismissals(), &pb::Dismissal::key);

@@ -40,6 +40,9 @@ std::filesystem::path write_bindings_of(const wire::PublicKey& gateway, const cl
   std::ranges::copy_if(all, std::back_inserter(own.bindings), [&](const roster::Binding& binding) {
     return listed.vehicles.contains(binding.vehicle);
   });
+  for (const auto& [vehicle, number] : cluster.withdrawals) {
+    if (listed.vehicles.contains(vehicle)) own.withdrawals.push_back({vehicle, number});
+  }
   std::filesystem::path file = folder / (listed.name + ".bindings");
   roster::write_bindings(file, own, authority);
   return file;
@@ -58,6 +61,8 @@ Bound bind(const cluster::Directory& directory, const PseudonymList& list,
   ledger.commit();
   Bound bound{ledger.entries() - before};
   const std::uint64_t audited = std::exchange(next.draft().ledger_entries, ledger.entries());
+  for (const auto& [vehicle, number] : ledger.withdrawals())
+    next.draft().withdrawals[vehicle] = std::max(next.draft().withdrawals[vehicle], number);
   if (before < audited)
     next.note("ledger_restored", "", fmt::format("{} entries are lost", audited - before));
   if (ledger.entries() > std::min(before, audited))

@@ -19,6 +19,12 @@ node::Database opened(const std::filesystem::path& path) {
                   "CREATE TABLE IF NOT EXISTS bindings (pseudonym INTEGER PRIMARY KEY, vehicle, expires_us);",
                   kFormat)
           .c_str());
+  // The numbers follow the time of day, so that they go on rising in an old copy.
+  database.execute(
+      "CREATE TABLE IF NOT EXISTS withdrawals (vehicle INTEGER PRIMARY KEY, number);"
+      "CREATE TRIGGER IF NOT EXISTS withdraw AFTER UPDATE ON bindings WHEN new.expires_us < old.expires_us "
+      "BEGIN INSERT INTO withdrawals VALUES (new.vehicle, CAST(strftime('%s') AS INTEGER)) "
+      "ON CONFLICT DO UPDATE SET number = max(number + 1, excluded.number); END");
   return database;
 }
 
@@ -64,6 +70,14 @@ std::vector<roster::Binding> Ledger::in_force(WallTime now) const {
                         static_cast<VehicleId>(rows.number(1)), WallTime{Duration{rows.number(2)}}});
   }
   return bindings;
+}
+
+std::vector<roster::Withdrawal> Ledger::withdrawals() const {
+  node::Statement rows(database_, "SELECT * FROM withdrawals");
+  std::vector<roster::Withdrawal> all;
+  while (rows.next_row())
+    all.push_back({static_cast<VehicleId>(rows.number(0)), static_cast<std::uint64_t>(rows.number(1))});
+  return all;
 }
 
 }  // namespace harborline::binding

@@ -18,6 +18,7 @@ class Ledger {
   // Counts the changes of all time, so an old copy has fewer.
   std::uint64_t entries() const { return entries_; }
   std::vector<roster::Binding> in_force(WallTime now) const;
+  std::vector<roster::Withdrawal> withdrawals() const;
 
  private:
   node::Database database_;

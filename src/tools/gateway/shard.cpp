@@ -54,6 +54,12 @@ struct Shard::Sender final : client::Driver {
         translator(member != nullptr ? std::optional(member->outfit) : std::nullopt),
         reported(owner.now_.mono - kBreak) {}
 
+  wire::Credentials credentials() const {
+    wire::Credentials own = shard.key_.credentials_of(id);
+    own.certificate.withdrawal = withdrawal;
+    return own;
+  }
+
   void send(const Endpoint& to, ByteView datagram) override { shard.outlet_.send(to, datagram); }
   std::uint64_t random() override { return shard.outlet_.random(); }
   void deliver(const client::Delivered& scene) override { shard.on_scene(*this, scene); }
@@ -77,6 +83,7 @@ struct Shard::Sender final : client::Driver {
   v2x::Omissions omissions;
   std::size_t incomplete_lists = 0;
   std::unique_ptr<client::Core> core;     // From its first report.
+  std::uint64_t withdrawal = 0;           // That its core tells the nodes of.
   Instant alarm = Instant::max();         // Its earliest entry in alarms_.
   std::array<std::size_t, 16> digests{};  // Of its last messages, so that copies cost no check of a seal.
   std::size_t messages = 0;
@@ -130,6 +137,7 @@ Shard::Outcome Shard::receive(const Parcel& parcel) {
   }
   auto newcomer = known == senders_.end() ? std::make_unique<Sender>(*this, parcel.sender) : nullptr;
   Sender& sender = newcomer ? *newcomer : *known->second;
+  if (std::exchange(sender.withdrawal, parcel.withdrawal) != parcel.withdrawal) end_run(sender);
   Outcome outcome = translate(parcel, sender);
   // Noise must not take a sender's room.
   const bool deserves_room = outcome.fate != Fate::kMalformed && tally_.unbound_senders < most_unbound_;
@@ -222,12 +230,19 @@ bool Shard::follows_loss(const Sender& sender) const {
 std::optional<std::string_view> Shard::submit(const Report& report, Instant due, Sender& sender) {
   if (!sender.core) {
     const client::CoreOptions options{.declines_objects = true, .revoked_keys = revoked_keys_};
-    sender.core = std::make_unique<client::Core>(key_.credentials_of(sender.id), sender, options);
+    sender.core = std::make_unique<client::Core>(sender.credentials(), sender, options);
     by_run_[sender.core->run()] = &sender;
   }
   const auto fault = sender.core->submit(report, due, corrected_now());
   set_alarm(sender);
   return fault;
+}
+
+void Shard::end_run(Sender& sender) {
+  if (sender.core) by_run_.erase(sender.core->run());
+  sender.core.reset();
+  sender.alarm = Instant::max();
+  sender.came_late.reset();
 }
 
 // If the clock here is wrong, no message passes, and so none brings the frame that would show it.
@@ -293,11 +308,11 @@ Instant Shard::next_deadline() const {
 void Shard::sweep() {
   sweep_at_ = now_.mono + kSweepEvery;
   absl::erase_if(senders_, [&](const auto& entry) {
-    const Sender& sender = *entry.second;
+    Sender& sender = *entry.second;
     if (now_.mono - sender.heard < (sender.member != nullptr ? kBoundAreKeptFor : kUnboundAreKeptFor))
       return false;
     --(sender.member != nullptr ? tally_.bound_senders : tally_.unbound_senders);
-    if (sender.core) by_run_.erase(sender.core->run());
+    end_run(sender);
     return true;
   });
   tally_.complaints = complaints_.current(now_.mono);

@@ -63,6 +63,7 @@ class Shard {
   Outcome report(v2x::Translation& translation, Instant arrived, Sender& sender);
   bool follows_loss(const Sender& sender) const;
   std::optional<std::string_view> submit(const Report& report, Instant due, Sender& sender);
+  void end_run(Sender& sender);
   void ask_the_time(WallTime rumoured);
   void on_scene(const Sender& sender, const client::Delivered& scene);
   void set_alarm(Sender& sender);

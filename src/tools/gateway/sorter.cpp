@@ -18,9 +18,10 @@ std::shared_ptr<const roster::Bindings> Sorter::bindings() const {
 Parcel Sorter::sort(ByteView bytes, Origin origin, Now now) const {
   bytes = bytes.first(std::min(bytes.size(), v2x::kMaxMessageBytes + 1));
   auto kept = std::make_unique<const Bytes>(bytes.begin(), bytes.end());
+  const auto pseudonyms = bindings();
   v2x::Envelope envelope =
       v2x::open_envelope(*kept, [&](const v2x::Envelope& reading) -> std::optional<v2x::KnownSender> {
-        const auto member = member_of(reading, origin, now.wall);
+        const auto member = member_of(reading, origin, *pseudonyms, now.wall);
         if (!member) return std::nullopt;
         return v2x::KnownSender{*member, key_.members[*member].outfit.format};
       });
@@ -28,14 +29,15 @@ Parcel Sorter::sort(ByteView bytes, Origin origin, Now now) const {
   const SenderKey sender = envelope.sender ? SenderKey{SenderKey::kMember, *envelope.sender}
                            : envelope.seal ? SenderKey{SenderKey::kPseudonym, raw(envelope.seal->signer)}
                                            : SenderKey{SenderKey::kStation, envelope.station_id};
-  return {std::move(kept), std::move(envelope), sender, std::move(origin), now.mono};
+  const std::uint64_t withdrawal = sender.is_bound() ? pseudonyms->withdrawal_of(sender.number) : 0;
+  return {std::move(kept), std::move(envelope), sender, std::move(origin), now.mono, withdrawal};
 }
 
 std::optional<std::size_t> Sorter::member_of(const v2x::Envelope& envelope, const Origin& origin,
-                                             WallTime now) const {
+                                             const roster::Bindings& pseudonyms, WallTime now) const {
   if (envelope.seal && checks_seals_) {
     if (const auto member =
-            bindings()->by_pseudonym(envelope.seal->signer, std::max(now, envelope.seal->made)))
+            pseudonyms.by_pseudonym(envelope.seal->signer, std::max(now, envelope.seal->made)))
       return member;
   }
   const auto* topic = std::get_if<std::string>(&origin);

@@ -33,6 +33,7 @@ struct Parcel {
   SenderKey sender;  // With a seal, only a claim until that is verified.
   Origin origin;
   Instant arrived;
+  std::uint64_t withdrawal = 0;  // Its sender's latest, by the bindings that it was sorted by.
 };
 
 class Sorter {
@@ -47,7 +48,7 @@ class Sorter {
 
  private:
   std::optional<std::size_t> member_of(const v2x::Envelope& envelope, const Origin& origin,
-                                       WallTime now) const;
+                                       const roster::Bindings& pseudonyms, WallTime now) const;
 
   const roster::GatewayKey& key_;
   roster::Channels channels_;
