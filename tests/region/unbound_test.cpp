@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "base/contains.h"
 #include "tests/region/cast.h"
 
 namespace harborline::region {
@@ -102,6 +103,28 @@ TEST_F(Unbound, WhatOneListsShowsBeyondABoundaryUntilAThinnedListWouldHaveItAgai
   say({listener_id(1)}, kBeyond, {});
   wait(50ms);
   EXPECT_TRUE(sites[1].answers.at(0).second.objects.empty());
+}
+
+TEST(UnboundInATakeover, WhatOneListsOnceASecondIsInEverySceneThatIsNotMarked) {
+  for (const int takeovers : {1, 2}) {
+    Town town;
+    for (int step = 0; step < 70; ++step, town.wait(100ms)) {
+      if (step == 42 || (step == 44 && takeovers == 2)) town.fail_over(0);
+      if (step % 10 == 0) town.say({unbound_id(1)}, kPlace + Vec2{9, 0}, {{ObjectClass::kTruck, kPlace}});
+      town.say({listener_id(1)}, kPlace, {});
+    }
+    for (const auto& [ticket, scene] : town.sites[0].answers)
+      EXPECT_TRUE(scene.truncated || contains(scene.objects, ObjectClass::kTruck, &SceneObject::kind));
+    EXPECT_FALSE(town.sites[0].answers.back().second.truncated);
+  }
+}
+
+TEST_F(Unbound, OnceTheyHaveGoneATakeoverMarksScenesNoLonger) {
+  say({unbound_id(1)}, kPlace, {});
+  wait(2s);
+  fail_over(0);
+  for (int step = 0; step < 6; ++step, wait(100ms)) say({listener_id(1)}, kPlace, {});
+  EXPECT_FALSE(sites[0].answers.back().second.truncated);
 }
 
 TEST_F(Unbound, AListenerGetsWholeScenesOfAnEmptyRegionWhichThenWritesNothing) {

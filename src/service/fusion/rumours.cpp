@@ -13,7 +13,7 @@ constexpr float kSameWithinM = 2.5F;
 // Any sender may be thinned, and then lists an object again after so long or so far.
 constexpr float kRelistedAfterS = 1;
 constexpr float kRelistedAfterM = 4;
-constexpr float kGraceS = 0.3F;
+constexpr float kGraceS = std::chrono::duration<float>(Rumours::kLongestLife).count() - kRelistedAfterS;
 
 }  // namespace
 

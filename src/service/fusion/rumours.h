@@ -15,6 +15,8 @@ class Rumours {
   static constexpr int kMostOfOneSender = 64;
   // Within this, the regions concerned already listen to each other.
   static constexpr float kFarthestM = 250;
+  // None lasts longer without being listed again.
+  static constexpr Duration kLongestLife = 1300ms;
 
   // False if a limit left some of it out. Claims that are too far are taken out of the view.
   bool hear(tracker::View& view, const Area& area, tracker::Tracks& tracks, Instant now);

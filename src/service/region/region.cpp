@@ -102,6 +102,12 @@ void Region::restore(const State& committed, Now now) {
     return;
   }
   coverage_.inherit_listing(schema::duration_of(tracks->slowest_listing_us()));
+  saved_rumours_ = tracks->has_rumours();
+  if (saved_rumours_) {
+    rumours_until_ = now.mono + fusion::Rumours::kLongestLife;
+    for (const SegmentId segment : setup_.city.segments_of(setup_.id))
+      framer_.note_lack(segment, rumours_until_);
+  }
   for (const auto& member : tracks->absentees().members()) coverage_.expect(member_in(member), now.mono);
   neighbours_.restore(tracks->absentees());
   if (tracks->has_surely_past_us()) inherited_past_ = schema::time_of(tracks->surely_past_us());
@@ -317,7 +323,8 @@ Changes Region::prepare_commit(Now now) {
   Changes changes;
   const bool has_residents = !holdings_.all().empty();
   save_record(changes, now);
-  proposal_.has_round = active || (has_residents && (proposal_.is_urgent || !changes.empty()));
+  proposal_.has_round = active || (has_residents && (proposal_.is_urgent || !changes.empty())) ||
+                        saved_rumours_ != (now.mono < rumours_until_);
   cross_check_.prepare_commit(changes);
   if (proposal_.has_round) save_round(changes, now);
   return changes;
@@ -356,6 +363,7 @@ void Region::save_round(Changes& changes, Now now) {
   panel_.together([&](fusion::Engine& engine) {
     engine.prepare_commit(now.mono, setup_.durable && &engine == &engine_ ? &packed : nullptr);
   });
+  saved_rumours_ = now.mono < rumours_until_;
   if (!setup_.durable) return;
   if (stamps_changed) changes.push_back({kStampsKey, stamps_.save()});
   pb::SavedTracks tracks;
@@ -364,6 +372,7 @@ void Region::save_round(Changes& changes, Now now) {
   tracks.set_time_confirmed(outlet_.time_confirmed(now.mono) && time_line_.agrees_with(now));
   if (const auto past = outlet_.surely_past(now)) tracks.set_surely_past_us(schema::microseconds_of(*past));
   tracks.set_misplaced_for_us(std::max(time_line_.in_error_until(now) - now.mono, Duration{}).count());
+  tracks.set_has_rumours(saved_rumours_);
   tracks.set_slowest_listing_us(coverage_.slowest_listing(now.mono).count());
   for (const auto& member : coverage_.to_hand_on(now.mono))
     write(member, *tracks.mutable_absentees()->add_members());

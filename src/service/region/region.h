@@ -267,7 +267,9 @@ class Region {
   std::optional<WallTime> inherited_past_;
   Bytes undated_tracks_;  // As saved, if that clock says they are too old. The first report's date decides.
   Instant last_input_;
-  Instant last_unbound_{-1h};  // Such senders keep frames coming, and give nothing to save.
+  Instant last_unbound_{-1h};   // Such senders keep frames coming, and give nothing to save.
+  Instant rumours_until_;       // Its own, or an earlier leader's.
+  bool saved_rumours_ = false;  // That there are some.
   TimeLine time_line_;
   Instant newest_measured_;
   Instant attested_{-1h};  // It had no rival for the reports that it accepted before this.

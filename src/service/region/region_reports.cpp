@@ -444,6 +444,8 @@ void Region::retime(Duration later) {
 void Region::note_rumours(Instant measured, Instant now) {
   newest_measured_ = std::max(newest_measured_, measured);
   last_unbound_ = now;
+  rumours_until_ = now + fusion::Rumours::kLongestLife;
+  commit_early_ |= setup_.durable && !saved_rumours_;
   framer_.note_input();
 }
 
