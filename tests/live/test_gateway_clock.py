@@ -9,7 +9,7 @@ PORT = BASE_PORT + 50
 
 
 @pytest.mark.parametrize("trigger", [False, True])
-def test_a_fast_gateway_with_no_senders_publishes_or_says_why_not(trio, tmp_path, trigger):
+def test_a_fast_gateway_with_no_senders_publishes_with_true_deadlines(trio, tmp_path, trigger):
     config = tmp_path / "gateway.toml"
     config.write_text(f'key = "city.key"\nmetrics = "127.0.0.1:{PORT}"\n[[scenes]]\nbroker = "{BROKER}"\n')
     clock = (f"LD_PRELOAD={preloadable(tmp_path, SHIFTED_CLOCK)}", f"SHIFT={int(trigger)}")
@@ -18,5 +18,5 @@ def test_a_fast_gateway_with_no_senders_publishes_or_says_why_not(trio, tmp_path
         heard = exchange.subscribe("harborline/scenes/#")
         exchange.add_key("city", "--no-senders")
         exchange.start("env", *clock, trio.program, "gateway", "--config", config)
-        eventually(lambda: page(PORT) and "just started" not in str(page(PORT)["troubles"]))
-        eventually(lambda: len(heard()) > 60 or page(PORT)["troubles"], timeout=5 if trigger else 30)
+        eventually(lambda: len(heard()) > 60 and page(PORT)["troubles"] == [])
+        assert all(scene["t"] < scene["late_after"] <= scene["heard"] + 0.15 for scene in heard())

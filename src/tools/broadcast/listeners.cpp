@@ -21,15 +21,19 @@ Listeners::Listeners(const roster::GatewayKey& key, std::span<const roster::Road
   }
 }
 
-void Listeners::on_datagram(ByteView datagram, Instant now) {
+void Listeners::on_datagram(ByteView datagram, Now now) {
   const std::optional<wire::RunId> run = client::run_of(datagram);
   const auto known = run ? by_run_.find(*run) : by_run_.end();
   if (known == by_run_.end()) return;
   receiving_ = known->second;
-  listeners_[receiving_].core->on_datagram(datagram, now);
+  received_ = now;
+  listeners_[receiving_].core->on_datagram(datagram, now.mono);
 }
 
 void Listeners::deliver(const client::Delivered& scene) {
+  const auto& contacts = listeners_[receiving_].core->steering().contacts;
+  if (const wire::FrameHead& head = scene.held->frame.head; !head.degraded && !contacts.empty())
+    time_.hear(contacts.front().node, head.time, scene.freshness.due, received_);
   // After a change of map its post may belong to another road, which has a listener of its own.
   if (scene.held->setting.segment_name == listeners_[receiving_].road.name) world_.deliver(receiving_, scene);
 }
@@ -37,6 +41,8 @@ void Listeners::deliver(const client::Delivered& scene) {
 Instant Listeners::tick(Now now) {
   if (now.mono < next_slot_) return next_slot_;
   for (Listener& listener : listeners_) listener.core->tick(now.mono);
+  time_.decide(now.mono);
+  now.wall -= time_.lead();
   // After a pause, each road is asked for only once.
   for (next_slot_ = std::max(next_slot_, now.mono - kPeriod + kSlot); next_slot_ <= now.mono;
        next_slot_ += kSlot) {

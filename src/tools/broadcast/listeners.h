@@ -4,6 +4,7 @@
 
 #include <functional>
 
+#include "broadcast/leaders_time.h"
 #include "client/core.h"
 #include "roster/gateway_key.h"
 
@@ -23,7 +24,7 @@ class Listeners final : client::Driver {
 
   Listeners(const roster::GatewayKey& key, std::span<const roster::Road> roads, World world);
 
-  void on_datagram(ByteView datagram, Instant now);
+  void on_datagram(ByteView datagram, Now now);
   // Returns when to call it next.
   Instant tick(Now now);
 
@@ -41,6 +42,8 @@ class Listeners final : client::Driver {
   std::vector<Listener> listeners_;
   absl::flat_hash_map<wire::RunId, std::size_t> by_run_;
   std::size_t receiving_ = 0;
+  Now received_;
+  LeadersTime time_;
   std::size_t slot_ = 0;
   Instant next_slot_;
 };

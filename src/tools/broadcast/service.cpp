@@ -59,7 +59,7 @@ void Service::run(const std::stop_token& stop, const roster::GatewayKey& key) {
                       {.send = [&](const Endpoint& to, ByteView datagram) { socket.send(to, datagram); },
                        .random = wire::random_number,
                        .deliver = std::bind_front(&Service::publish, this)});
-  const auto on_datagram = [&](ByteView datagram) { listeners.on_datagram(datagram, BootClock::now()); };
+  const auto on_datagram = [&](ByteView datagram) { listeners.on_datagram(datagram, now()); };
   while (!stop.stop_requested()) {
     for (int batch = 0; batch < kBatchesInATurn && socket.receive(on_datagram); ++batch) {
     }
