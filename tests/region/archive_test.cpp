@@ -66,6 +66,41 @@ class FullArchive : public testing::Test {
   std::uint32_t crowd_serial = 0;
 };
 
+TEST_F(FullArchive, KeepsTheSignedMessagesOfAClipForAsLongAsThat) {
+  const auto stored = [&] { return std::ranges::distance(entries_of(state, Table::kOriginal)); };
+  const VehicleId cleared{1};
+  const VehicleId erased{2};
+  raise(cleared, 1);
+  raise(erased, 1);
+  sync();
+  EXPECT_TRUE(archive.wants_originals(cleared, time));
+  EXPECT_FALSE(archive.wants_originals(cleared, time + 1min) || archive.wants_originals(kCrowd, time));
+  const std::vector<Original> sent{{time - 1min, {1}}, {time - 2s, {2}}, {time - 2s, {3}}};
+  EXPECT_TRUE(archive.keep(kCrowd, sent));
+  for (const VehicleId vehicle : {cleared, cleared, erased}) EXPECT_FALSE(archive.keep(vehicle, sent));
+  sync();
+  archive = Archive(state);
+  EXPECT_TRUE(archive.keep(cleared, sent));
+  EXPECT_EQ(stored(), 4);
+
+  archive.keep(erased, std::vector<Original>{{time, {4}}});
+  archive.forget(erased);
+  sync();
+  EXPECT_EQ(stored(), 2);
+  archive.add(FlagEvent{.vehicle = cleared, .serial = 1, .kind = FlagEventKind::kCleared});
+  raise_many(Archive::kMostClips);
+  EXPECT_EQ(stored(), 0);
+}
+
+TEST_F(FullArchive, BoundsTheSignedMessagesOfOneVehicle) {
+  raise(kCrowd, 1);
+  sync();
+  for (std::uint8_t count = 0; count < 200; ++count)
+    archive.keep(kCrowd, std::vector<Original>{{time, Bytes(5000, count)}});
+  sync();
+  EXPECT_LE(5000 * std::ranges::distance(entries_of(state, Table::kOriginal)), Originals::kMostBytes);
+}
+
 TEST_F(FullArchive, KeepsAnOldFlagUntilItIsClosed) {
   for (const std::uint64_t vehicle : {1, 2, 3, 4}) raise(VehicleId{vehicle}, 1);
   archive.add(FlagEvent{.vehicle = VehicleId{1}, .serial = 2, .kind = FlagEventKind::kCleared});

@@ -29,7 +29,8 @@ enum class Table : std::uint8_t {
   kAcceptedLoss,  // When an operator last accepted that this state lacks commits.
   kParked,        // Custody: a parked dossier.
   kAccess,        // An operator has recorded or exported some of the region.
-  kLast = kAccess,
+  kOriginal,      // A signed message of a vehicle that was flagged here.
+  kLast = kOriginal,
 };
 
 struct Key {

@@ -33,6 +33,8 @@ class Verifier {
 
   // It does not judge the seal's age, or know a repeat.
   Verdict verify(const Seal& seal, WallTime now);
+  // Of a seal that it has just found valid.
+  const Certificate& signer_of(const Seal& seal) const { return recent_.at(seal.signer).certificate; }
 
  private:
   // Its time is cut down to that of the certificates above it.

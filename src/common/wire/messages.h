@@ -3,6 +3,7 @@
 
 #include "base/codec.h"
 #include "base/endpoint.h"
+#include "model/original.h"
 #include "model/refusal.h"
 #include "model/report.h"
 #include "model/route.h"
@@ -98,6 +99,9 @@ struct Request {
   bool reads_rice = false;
   std::uint16_t crop_m = 0;  // If not zero, it wants only the objects within this of the vehicle.
   std::optional<Window> acknowledged_window;  // With that, what the acknowledged scene was cropped to.
+  // From a gateway. With these, the report only says where they go. It is refused as repeated once they are
+  // stored or not wanted, and until then as too frequent.
+  std::vector<Original> originals;
 
   static constexpr int kHighestNodeTold = 15;
   static constexpr Duration kEchoStep = 10ms;
@@ -134,11 +138,14 @@ struct Request {
     io(sequence, sent, route_digest, flags);
     bool echoes = echoed.has_value();
     bool crops = crop_m > 0;
-    flag_byte(io, echoes, wants_borne_out, declines_objects, reads_rice, crops);
+    bool has_originals = !originals.empty();
+    flag_byte(io, echoes, wants_borne_out, declines_objects, reads_rice, crops, has_originals);
     echoed = echoes ? std::optional(echoed.value_or(Acknowledged{})) : std::nullopt;
     if (echoed) io(*echoed);
     if (crops) io(Varint{crop_m}, acknowledged_window);
+    if (has_originals) io(originals);
     if constexpr (std::is_same_v<decltype(io), Reader&>) {
+      if (!has_originals) originals.clear();
       if (!crops) std::tie(crop_m, acknowledged_window) = std::tuple(0, std::nullopt);
       std::tie(resent, wants_held, wants_uncertainty, wants_city) =
           std::tuple(flags & 1, flags & 2, flags & 4, flags & 8);
@@ -179,6 +186,7 @@ struct Answer {
   std::optional<bool> held;           // Whether the vehicle has a held flag, if its dossier is at hand.
   std::optional<CityId> city;         // Only for a client that asked.
   std::uint8_t dismissals_tally = 0;  // Of those that the node has. It takes four bits.
+  bool wants_originals = false;       // Only a gateway is told, in a byte after the head.
 
   // What a node sends between the ticket and the scene.
   void head_fields(auto& io) {

@@ -309,6 +309,7 @@ Responder::Opened Responder::read_request(Sender& sender, Run& run, ByteView mes
   Reader reader(message);
   request_.head_fields(reader);
   if (!read_report(reader.rest(), request_.report)) return Refusal::kMalformed;
+  if (!request_.originals.empty() && !sender.certificate.is_gateways) return Refusal::kMalformed;
   request_.sender = sender.identity;
   request_.report.follows_loss &= sender.certificate.is_gateways;  // No vehicle writes its own excuse.
   // Nothing is enrolled of a stranger, so its gateway shows by a length that it is a vehicle.
@@ -355,6 +356,7 @@ Volley Responder::seal(VehicleId vehicle, const Answer& answer, Bytes& out, Inst
   if (!run.wants_held) head.held.reset();
   if (run.wants_city) head.city = decode<CityId>(ByteView(authority_).first(sizeof(CityId)));
   head.head_fields(writer);
+  if (asker->certificate.is_gateways) writer(head.wants_originals);
   writer.append(answer.scene.data(), answer.scene.size());
   return seal_message(AnswerHeader{self_, run.id}, answer_, asker->keys.send, run.counter, random_, out,
                       has_cover ? run.protection : Protection{}, run.version);

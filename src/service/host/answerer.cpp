@@ -16,6 +16,13 @@ constexpr Duration kReintroduceFor = 300ms;
 
 std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Request& request,
                                         const Caller& caller, Now now) {
+  if (!request.originals.empty()) {
+    const bool is_kept = region.keep(request.sender.vehicle, request.originals, now.mono);
+    services_.door.answer(
+        request.sender.vehicle, caller.path,
+        {.sequence = request.sequence, .refusal = is_kept ? Refusal::kRepeated : Refusal::kTooFrequent});
+    return std::nullopt;
+  }
   const WallTime arrival = now.wall - (now.mono - caller.arrived);
   const bool is_bound = !is_unbound(request.sender.vehicle);
   // Of an unbound sender's two dates, only its gateway's says anything.
@@ -34,14 +41,16 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                    contains(std::array{Refusal::kLate, Refusal::kUnserved}, std::get<Refusal>(reception))))
     services_.feed.tap(id_, request.sender, request.report, arrival);
   if (caller.unanswered) return std::nullopt;
-  const Pending pending{request.sender.vehicle,
-                        caller,
-                        request.sequence,
-                        request.route_digest,
-                        accepted != nullptr ? accepted->next : id_,
-                        order_of(request),
-                        accepted != nullptr ? accepted->held : std::nullopt,
-                        observed.disputes_time};
+  const Pending pending{
+      request.sender.vehicle,
+      caller,
+      request.sequence,
+      request.route_digest,
+      accepted != nullptr ? accepted->next : id_,
+      order_of(request),
+      accepted != nullptr ? accepted->held : std::nullopt,
+      observed.disputes_time,
+      request.sender.carried && region.archive().wants_originals(request.sender.vehicle, now.wall)};
   if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
     if (is_bound) crowd_.count(pending.vehicle);
@@ -108,6 +117,7 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
                         .stale = waiter.stale || pending.disputes_time,
                         .steering = steering_for(pending, now.mono)};
     answer.held = pending.flag_held;
+    answer.wants_originals = pending.wants_originals && pending.next == id_;
     if (caller.from_front && crowd_.gathered()) {
       Bundle& bundle = bundle_of(caller, scene.segment);
       bundle.with_sigmas |= pending.order.with_sigmas;

@@ -54,6 +54,7 @@ class Answerer {
     wire::SceneOrder order;
     std::optional<bool> flag_held;
     bool disputes_time = false;
+    bool wants_originals = false;
   };
 
   // The answers that go through one front, as one frame.

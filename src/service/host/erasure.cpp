@@ -27,7 +27,7 @@ bool has_unstripped(VehicleId vehicle, const State& state) {
 
 Changes erasure_of(VehicleId vehicle, const State& state) {
   Changes changes;
-  for (const Table table : {Table::kFlag, Table::kClearance, Table::kOutcomes}) {
+  for (const Table table : {Table::kFlag, Table::kClearance, Table::kOutcomes, Table::kOriginal}) {
     const auto end = state.upper_bound({table, raw(vehicle), UINT64_MAX});
     for (auto own = state.lower_bound({table, raw(vehicle)}); own != end; ++own)
       changes.push_back({own->first});

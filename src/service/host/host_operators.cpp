@@ -87,9 +87,12 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                    report_evidence(asker, question);
                  },
                  [&](const AskRecords& question) {
-                   const bool is_audit = question.part == AskRecords::Part::kAccesses;
+                   using enum AskRecords::Part;
                    accesses_.note(question.region, operator_name,
-                                  is_audit ? Access::Kind::kAudit : Access::Kind::kBackup, now);
+                                  question.part == kAccesses    ? Access::Kind::kAudit
+                                  : question.part == kOriginals ? Access::Kind::kEvidence
+                                                                : Access::Kind::kBackup,
+                                  now);
                    if (context_.lane.has(question.region))
                      feed_.reply(asker, read_page(registers_, question, now.mono));
                  },

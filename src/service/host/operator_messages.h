@@ -76,7 +76,14 @@ struct RestartNode {};
 
 // For a page of a region's record, from its leader. Nearly all ids are vehicles'.
 struct AskRecords {
-  enum class Part : std::uint8_t { kDossiers, kArchive, kArchiveKeys, kAccesses, kLast = kAccesses };
+  enum class Part : std::uint8_t {
+    kDossiers,
+    kArchive,
+    kArchiveKeys,
+    kAccesses,
+    kOriginals,
+    kLast = kOriginals
+  };
 
   RegionId region{};
   Part part{};

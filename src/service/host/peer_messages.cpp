@@ -106,6 +106,7 @@ peer::Answers::Recipient& add_recipient(peer::Answers& answers, VehicleId vehicl
   if (answer.refusal) recipient.set_refusal(raw(*answer.refusal));
   if (answer.steering) recipient.set_steering(field_of(encode(*answer.steering)));
   if (answer.held) recipient.set_held(*answer.held);
+  recipient.set_wants_originals(answer.wants_originals);
   return recipient;
 }
 
@@ -115,6 +116,7 @@ wire::Answer answer_in(const peer::Answers::Recipient& recipient) {
                       .steering = decode<wire::Steering>(bytes_in(recipient.steering()))};
   if (recipient.has_refusal()) answer.refusal = schema::enum_of(recipient.refusal(), Refusal::kUnserved);
   if (recipient.has_held()) answer.held = recipient.held();
+  answer.wants_originals = recipient.wants_originals();
   return answer;
 }
 

@@ -20,6 +20,8 @@ cluster::Role role_for(const RequestBody& request) {
                         [](const ClearFlags&) { return kReviewer; },
                         [](const HoldFlag&) { return kReviewer; },
                         [](const AskRecords& ask) {
+                          // They link a pseudonym to its vehicle.
+                          if (ask.part == AskRecords::Part::kOriginals) return kReviewer;
                           return ask.part == AskRecords::Part::kAccesses ? kViewer : kAdministrator;
                         },
                         [](const Vouch&) { return kAdministrator; },

@@ -10,8 +10,8 @@ constexpr std::size_t kPageBytes = 32 << 10;
 constexpr std::size_t kReadAhead = 64;
 
 constexpr std::array kDossierTables{Table::kHome, Table::kParked, Table::kResident, Table::kDossier};
-constexpr std::array kArchiveTables{Table::kFlag, Table::kClearance, Table::kOutcomes, Table::kVouch,
-                                    Table::kAccess};
+constexpr std::array kArchiveTables{Table::kOriginal, Table::kFlag,  Table::kClearance,
+                                    Table::kOutcomes, Table::kVouch, Table::kAccess};
 
 std::optional<std::uint64_t> first_id_from(std::uint64_t id, std::span<const Table> tables,
                                            const State& state) {
@@ -44,6 +44,7 @@ ReplyBody read_page(replica::Registers& registers, const AskRecords& question, I
 
   auto tables = wants_dossiers ? std::span<const Table>(kDossierTables) : kArchiveTables;
   if (question.part == AskRecords::Part::kAccesses) tables = tables.last(1);
+  if (question.part == AskRecords::Part::kOriginals) tables = tables.first(1);
   RecordPage page{*epoch, now, registers.last_commit_started(region)};
   std::size_t bytes = 0;
   for (auto id = first_id_from(question.first, tables, state); id && *id <= question.last;

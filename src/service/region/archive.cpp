@@ -49,7 +49,7 @@ void leave_out(const std::set<VehicleId>& witnesses, FlagEvidence& evidence) {
     std::erase_if(sample.witnesses, [&](const Testimony& one) { return witnesses.contains(one.vehicle); });
 }
 
-Archive::Archive(const State& synced) {
+Archive::Archive(const State& synced) : originals_(synced) {
   std::multimap<WallTime, std::pair<Key, FlagEvent>> events;
   for (const auto& [key, value] : synced) {
     if (key.table == Table::kFlag) {
@@ -69,6 +69,32 @@ Archive::Archive(const State& synced) {
     event_keys_.push_back(entry.first);
     events_.push_back(std::move(entry.second));
   }
+}
+
+bool Archive::wants_originals(VehicleId vehicle, WallTime now) const {
+  for (auto flag = flags_.rbegin();
+       flag != flags_.rend() && std::chrono::abs(now - flag->time) < Original::kWantedFor; ++flag) {
+    if (flag->vehicle == vehicle) return true;
+  }
+  return false;
+}
+
+std::function<bool(WallTime)> Archive::beside_clips_of(VehicleId vehicle) const {
+  std::vector<WallTime> times;
+  for (const FlagRecord& flag : flags_) {
+    if (flag.vehicle == vehicle && clips_.contains(key_of(flag))) times.push_back(flag.time);
+  }
+  return [times](WallTime date) {
+    return std::ranges::none_of(times, [=](WallTime flag) { return Original::bears_on(flag, date); });
+  };
+}
+
+bool Archive::keep(VehicleId vehicle, std::span<const Original> originals) {
+  const auto is_unwanted = beside_clips_of(vehicle);
+  bool synced = true;
+  for (const Original& original : originals)
+    synced &= is_unwanted(original.date) || originals_.keep(vehicle, original);
+  return synced;
 }
 
 // The flag's serial, and above it a count of the flag's events.
@@ -122,6 +148,7 @@ void Archive::sweep(const IsClosed& shows_closed, Changes& out) {
     if (!is_very_old && !clips_.contains(key)) continue;
     if (!shows_closed(flag) && (known.empty() || !is_closed(flag.key(), known.at(flag.vehicle)))) continue;
     clips_.erase(key);
+    if (originals_.has_any(flag.vehicle)) originals_.drop_if(flag.vehicle, beside_clips_of(flag.vehicle));
     if (is_very_old) dropped.insert(key);
     out.push_back(
         {key, is_very_old ? std::nullopt : std::optional(schema::stored(FlagEvidence{.flag = flag}))});
@@ -139,6 +166,7 @@ void Archive::drop_forgotten() {
     std::erase_if(event_keys_, is_own);
     std::erase_if(clips_, is_own);
     outcomes_.erase(vehicle);
+    originals_.drop_if(vehicle, [](WallTime /*date*/) { return true; });
   }
 }
 
@@ -146,6 +174,7 @@ void Archive::prepare_sync(const IsClosed& shows_closed, Changes& out) {
   std::ranges::move(std::exchange(carried_, {}), std::back_inserter(out));
   drop_forgotten();
   if (has_news_ || ++syncs_unswept_ == kSyncsBetweenSweeps) sweep(shows_closed, out);
+  originals_.prepare_sync(out);
   for (FlagEvidence& evidence : std::exchange(new_flags_, {})) {
     leave_out(erased_, evidence);
     out.push_back({key_of(evidence.flag), schema::stored(evidence)});
@@ -162,6 +191,7 @@ void Archive::prepare_sync(const IsClosed& shows_closed, Changes& out) {
 }
 
 std::vector<Record> Archive::synced() {
+  originals_.synced();
   std::vector<Record> records;
   has_news_ |= !proposed_flags_.empty() || !proposed_events_.empty();
   for (FlagRecord& flag : std::exchange(proposed_flags_, {}))

@@ -8,6 +8,7 @@
 #include "base/state.h"
 #include "model/evidence.h"
 #include "model/flag_outcome.h"
+#include "region/originals.h"
 
 namespace harborline::region {
 
@@ -46,6 +47,11 @@ class Archive {
   void set_erased(std::set<VehicleId> erased) { erased_ = std::move(erased); }
   const std::set<VehicleId>& erased() const { return erased_; }
 
+  // It has just been flagged here.
+  bool wants_originals(VehicleId vehicle, WallTime now) const;
+  // Stores those that bear on a clip of the vehicle's, for as long as that. True once they are synced.
+  bool keep(VehicleId vehicle, std::span<const Original> originals);
+
   // Whether a flag's dossier is at hand, and shows it closed. That may have happened in any region.
   using IsClosed = std::function<bool(const FlagRecord&)>;
   // Appends all that is new to `out`.
@@ -64,12 +70,15 @@ class Archive {
   Key new_key_for(const FlagEvent& event) const;
   void keep_outcome(const FlagEvent& event, Changes& out);
   void drop_forgotten();
+  // Tells the dates that bear on no clip of the vehicle's.
+  std::function<bool(WallTime)> beside_clips_of(VehicleId vehicle) const;
   void sweep(const IsClosed& shows_closed, Changes& out);
 
   std::deque<FlagRecord> flags_;
   std::deque<FlagEvent> events_;
   std::deque<Key> event_keys_;  // Of those, and then of the proposed ones.
   FlagOutcomes outcomes_;
+  Originals originals_;
   std::set<Key> clips_;    // The flags that are stored with their evidence.
   bool has_news_ = false;  // Flags or events, since the last sweep.
   int syncs_unswept_ = 0;

@@ -108,6 +108,10 @@ class Region {
   const Archive& archive() const { return archive_; }
   // For a change that the next commit must have.
   Archive& amend_archive(Instant now);
+  bool keep(VehicleId vehicle, std::span<const Original> originals, Instant now) {
+    wake(now);
+    return archive_.keep(vehicle, originals);
+  }
   void set_erased(const std::set<VehicleId>& erased) { archive_.set_erased(erased); }
   const Holdings& holdings() const { return holdings_; }
   const fusion::Load& load() const { return load_; }

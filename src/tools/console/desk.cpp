@@ -197,6 +197,25 @@ FlagEvidence Desk::clip_of(const LedgerFlag& flag) {
   return std::move(*clip);
 }
 
+std::optional<std::vector<Original>> Desk::originals_of(const LedgerFlag& flag) {
+  const auto cluster = client_.cluster();
+  if (const cluster::Operator* own = cluster->operator_with(key_);
+      own == nullptr || own->role == cluster::Role::kViewer)
+    return std::nullopt;
+  const std::uint64_t vehicle = raw(flag.record.vehicle);
+  const auto page = ask_leader<host::RecordPage>(
+      flag.region, host::AskRecords{flag.region, host::AskRecords::Part::kOriginals, vehicle, vehicle});
+  if (!page)
+    throw Error("region {}, which keeps the signed messages, did not answer", region_name(flag.region));
+  std::vector<Original> originals;
+  for (const auto& [key, value] : page->entries) {
+    if (auto one = decode<Original>(value); one && Original::bears_on(flag.record.time, one->date))
+      originals.push_back(std::move(*one));
+  }
+  std::ranges::sort(originals, {}, &Original::date);
+  return originals;
+}
+
 void Desk::add_accesses(Ledger& ledger) {
   const std::vector<RegionId> silent = ledger.silent;
   admin::side_by_side(city().region_count(), kRegionsAtOnce, [&](std::size_t index) {

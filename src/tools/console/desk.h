@@ -6,6 +6,7 @@
 #include "cluster/registry.h"
 #include "console/ledger.h"
 #include "link/operator_client.h"
+#include "model/original.h"
 #include "trust/dossier.h"
 
 namespace harborline::console {
@@ -52,6 +53,8 @@ class Desk {
   void add_accesses(Ledger& ledger);
   std::pair<LedgerFlag, FlagEvidence> evidence(std::string_view flag_id, const Ledger& ledger);
   FlagEvidence clip_of(const LedgerFlag& flag);
+  // Oldest first. Nothing if this operator may not read them.
+  std::optional<std::vector<Original>> originals_of(const LedgerFlag& flag);
   FetchedDossier dossier(std::string_view name);
   std::optional<FetchedDossier> find_dossier(VehicleId vehicle);
   FetchedDossier flagged(VehicleId vehicle);  // The dossier of one that is said to have a flag.

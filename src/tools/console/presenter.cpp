@@ -308,7 +308,15 @@ Json Presenter::bundle(const Ledger& ledger, const LedgerFlag& entry, const Flag
   });
   json.update({{"exported_by", desk_.operator_name()},
                {"cluster_version", cluster_->version},
-               {"sensor_model", Json::parse(trust::to_json(cluster_->sensor_model))}});
+               {"sensor_model", Json::parse(trust::to_json(cluster_->sensor_model))},
+               {"signed_messages", nullptr}});
+  if (const auto originals = desk_.originals_of(entry)) {
+    const auto hex = [](const Bytes& bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); };
+    Json& messages = json["signed_messages"] = Json::array();
+    for (const auto& [date, packet, certificate] : *originals)
+      messages.push_back(
+          {{"t", unix_seconds(date)}, {"hex", hex(packet)}, {"certificate", hex(certificate)}});
+  }
   return json;
 }
 

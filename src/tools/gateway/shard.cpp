@@ -63,6 +63,9 @@ struct Shard::Sender final : client::Driver {
   void send(const Endpoint& to, ByteView datagram) override { shard.outlet_.send(to, datagram); }
   std::uint64_t random() override { return shard.outlet_.random(); }
   void deliver(const client::Delivered& scene) override { shard.on_scene(*this, scene); }
+  void asked_for_originals() override {
+    shard.couriers_.send(trail, {credentials(), core->steering(), position, shard.revoked_keys_});
+  }
   void settle(const DeliveryRecord& record) override {
     if (is_listener(id)) return;
     ++(record.latency && !record.stale && !record.degraded ? shard.tally_.answered : shard.tally_.unanswered);
@@ -81,6 +84,7 @@ struct Shard::Sender final : client::Driver {
   VehicleId id;
   v2x::SenderTranslator translator;
   v2x::Omissions omissions;
+  Trail trail;
   std::size_t incomplete_lists = 0;
   std::unique_ptr<client::Core> core;     // From its first report.
   std::uint64_t withdrawal = 0;           // That its core tells the nodes of.
@@ -88,8 +92,9 @@ struct Shard::Sender final : client::Driver {
   std::array<std::size_t, 16> digests{};  // Of its last messages, so that copies cost no check of a seal.
   std::size_t messages = 0;
   Instant heard;
-  Instant reported;  // These two are of its last report.
+  Instant reported;  // These three are of its last report.
   WallTime date;
+  LatLon position;
   std::optional<Instant> came_late;  // Since then.
   Instant distrusted_until;
 };
@@ -167,6 +172,8 @@ Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
       sender.translator.translate(parcel.envelope, time_.time_at(now_), [&](WallTime date) {
         // An SDSM may give only its seconds, which come round again.
         untimely = check_date(seal && seal->made + kMostMisdating < date ? seal->made : date, sender);
+        if (!untimely && seal && sender.member != nullptr)
+          sender.trail.add(date, *parcel.bytes, verifier_.signer_of(*seal).bytes, now_.mono);
         return !untimely;
       });
   if (untimely) return *untimely;
@@ -215,6 +222,7 @@ Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sen
   tally_.unbound_reports += sender.member == nullptr ? 1 : 0;
   tally_.reports_after_loss += report.follows_loss ? 1 : 0;
   sender.reported = arrived;
+  sender.position = report.position;
   sender.date = std::max(sender.date, report.measured);
   sender.came_late.reset();
   return {Fate::kReported};
@@ -262,8 +270,9 @@ void Shard::ask_the_time(WallTime rumoured) {
 void Shard::on_datagram(ByteView datagram, Now now) {
   now_ = now;
   const auto run = client::run_of(datagram);
-  const auto known = run ? by_run_.find(*run) : by_run_.end();
-  if (known == by_run_.end()) return;
+  if (!run) return;
+  const auto known = by_run_.find(*run);
+  if (known == by_run_.end()) return couriers_.on_datagram(*run, datagram, now.mono);
   client::Core& core = *known->second->core;
   core.on_datagram(datagram, now.mono);
   if (core.revoked_keys().size() > revoked_keys_.size())
@@ -298,11 +307,12 @@ void Shard::tick(Now now) {
     known->second->core->tick(now.mono);
     set_alarm(*known->second);
   }
+  couriers_.tick(corrected_now());
   if (now.mono >= sweep_at_) sweep();
 }
 
 Instant Shard::next_deadline() const {
-  return alarms_.empty() ? sweep_at_ : std::min(sweep_at_, alarms_.top().first);
+  return std::min({sweep_at_, couriers_.next_deadline(), alarms_.empty() ? sweep_at_ : alarms_.top().first});
 }
 
 void Shard::sweep() {
@@ -318,6 +328,7 @@ void Shard::sweep() {
   tally_.complaints = complaints_.current(now_.mono);
   for (const auto& [key, sender] : senders_) {
     if (sender->member == nullptr) continue;
+    sender->trail.forget_old(now_.mono);
     for (std::string& phrase : sender->omissions.phrases(sender->translator))
       tally_.complaints.push_back({sender->member->name, true, "omission", std::move(phrase)});
     // One list may only be on its way.

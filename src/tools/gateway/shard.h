@@ -4,6 +4,7 @@
 #include <queue>
 
 #include "client/core.h"
+#include "gateway/couriers.h"
 #include "gateway/losses.h"
 #include "gateway/sorter.h"
 #include "gateway/tally.h"
@@ -15,16 +16,6 @@ struct Translation;
 }  // namespace harborline::v2x
 
 namespace harborline::gateway {
-
-// A shard's way to the world. No call may re-enter the shard.
-class Outlet {
- public:
-  virtual ~Outlet() = default;
-
-  virtual void send(const Endpoint& to, ByteView datagram) = 0;
-  virtual std::uint64_t random() = 0;
-  virtual void locate(std::size_t member, SegmentId segment, Instant now) = 0;
-};
 
 // Checks each message's seal and date, translates it, and reports it as its sender's own client would.
 class Shard {
@@ -86,6 +77,7 @@ class Shard {
   absl::flat_hash_map<wire::RunId, Sender*> by_run_;
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
   std::vector<wire::PublicKey> revoked_keys_;  // The most that any sender has learnt of.
+  Couriers couriers_{outlet_};
   Complaints complaints_;
   Tally tally_;
 };

@@ -208,7 +208,8 @@ wire::Request Core::head_of(const Pending& pending, Instant now) const {
                      .wants_borne_out = options_.wants_borne_out,
                      .declines_objects = options_.declines_objects || pending.wish != Wish::kScene,
                      .reads_rice = true,
-                     .crop_m = options_.crop_m};
+                     .crop_m = options_.crop_m,
+                     .originals = options_.originals};
   if (const auto& base = pending.base.held; base && (head.crop_m > 0 || !base->window)) {
     head.acknowledged = {base->frame.head.segment, base->frame.head.number};
     head.acknowledged_window = base->window;
@@ -385,6 +386,7 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
 
   const Freshness freshness{pending.due, opened.answer.stale};
   if (opened.answer.held) driver_.told_held(*opened.answer.held);
+  if (opened.answer.wants_originals) driver_.asked_for_originals();
   if (head.number > order.last) {
     latest_ = {std::move(decoded), pending.due, now};
     if (pending.wish == Wish::kScene) {

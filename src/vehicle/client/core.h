@@ -39,6 +39,8 @@ class Driver {
   virtual void refused(Refusal /*cause*/) {}
   virtual void resent() {}
   virtual void told_held(bool /*held*/) {}
+  // By the region that it is now steered to.
+  virtual void asked_for_originals() {}
 };
 
 struct CoreOptions {
@@ -58,6 +60,8 @@ struct CoreOptions {
   std::uint16_t crop_m = 0;   // If not zero, scenes have only the objects within this of the vehicle.
   Duration scene_interval{};  // If not zero, scenes come only this often. Every report is still answered.
   ScenePool* scenes = nullptr;
+  std::vector<Original>
+      originals;  // Each of its requests then carries these, in place of a report that counts.
 };
 
 // Of the Core that a node's datagram is for.
