@@ -29,7 +29,7 @@ constexpr std::size_t kMostStrangers = 32;
 }  // namespace
 
 std::optional<Refusal> ReportQueue::add(PendingReport report) {
-  if (is_stranger(report.request.sender.vehicle)) {
+  if (is_stranger(report.request.sender.vehicle) || !report.request.originals.empty()) {
     if (strangers_.size() == kMostStrangers) return Refusal::kTooFrequent;
     strangers_.push_back(std::move(report));
     return std::nullopt;
