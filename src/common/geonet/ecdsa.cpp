@@ -73,11 +73,16 @@ Key Key::of_secret(Curve curve, ByteView secret) {
 
 Key Key::generate(Curve curve) { return {curve, EVP_PKEY_Q_keygen(nullptr, nullptr, "EC", name_of(curve))}; }
 
-Bytes Key::point() const {
+Bytes Key::coordinates() const {
   Bytes point(1 + 2 * width_of(curve_));
   EVP_PKEY_get_octet_string_param(key_.get(), OSSL_PKEY_PARAM_ENCODED_PUBLIC_KEY, point.data(), point.size(),
                                   nullptr);
-  point.front() = 2 + point.back() % 2;
+  return {point.begin() + 1, point.end()};
+}
+
+Bytes Key::point() const {
+  Bytes point = coordinates();
+  point.insert(point.begin(), 2 + point.back() % 2);
   point.resize(1 + width_of(curve_));
   return point;
 }
@@ -91,11 +96,14 @@ Bytes Key::digest_of(ByteView data, ByteView context) const {
 }
 
 bool Key::verifies(ByteView data, ByteView context, const Signature& signature) const {
+  return verifies(digest_of(data, context), signature);
+}
+
+bool Key::verifies(ByteView digest, const Signature& signature) const {
   if (signature.curve != curve_) return false;
   const Pair pair(ECDSA_SIG_new(), ECDSA_SIG_free);
   ECDSA_SIG_set0(pair.get(), number_of(signature.r), number_of(signature.s));
   const Bytes der = der_of(pair.get(), i2d_ECDSA_SIG);
-  const Bytes digest = digest_of(data, context);
   return EVP_PKEY_verify(verifying_.get(), der.data(), der.size(), digest.data(), digest.size()) == 1;
 }
 

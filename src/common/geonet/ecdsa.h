@@ -34,13 +34,15 @@ class Key {
 
   Curve curve() const { return curve_; }
   Bytes point() const;
+  Bytes coordinates() const;  // x, and then y.
   Bytes secret() const;
+  Bytes digest_of(ByteView data, ByteView context) const;
+  bool verifies(ByteView digest, const Signature& signature) const;
   bool verifies(ByteView data, ByteView context, const Signature& signature) const;
   Signature sign(ByteView data, ByteView context) const;
 
  private:
   Key(Curve curve, EVP_PKEY* owned);
-  Bytes digest_of(ByteView data, ByteView context) const;
 
   Curve curve_;
   std::shared_ptr<EVP_PKEY> key_;

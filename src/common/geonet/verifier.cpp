@@ -7,6 +7,10 @@
 namespace harborline::geonet {
 namespace {
 
+// More speeds up more senders of one thread, for 10 KB each.
+constexpr std::size_t kMostTables = 8192;
+constexpr Duration kIdleTablesLast = 3s;
+
 bool may_issue(const Certificate& issuer, const Certificate& subject) {
   const auto is_granted = [&](Service service) { return contains(issuer.issues, service); };
   return issuer.issues_all || (!subject.issues_all && std::ranges::all_of(subject.issues, is_granted) &&
@@ -58,11 +62,28 @@ Verdict Verifier::verify(const Seal& seal, WallTime now) {
       return verdict;
     }
   }
-  const auto& [signer, key] = recent_.at(seal.signer);
+  const Trusted& trusted = recent_.at(seal.signer);
+  const Certificate& signer = trusted.certificate;
   if (!signer.is_valid_at(now) || !signer.is_valid_at(seal.made)) return Verdict::kOutOfDate;
   const bool is_perception = seal.service == Service::kCpm || seal.service == Service::kSdsm;
   if (!is_perception || !contains(signer.services, seal.service)) return Verdict::kNotPermitted;
-  return key.verifies(seal.covered, signer.hash, seal.signature) ? Verdict::kValid : Verdict::kBadSignature;
+  return bears_out(trusted, seal, now) ? Verdict::kValid : Verdict::kBadSignature;
+}
+
+bool Verifier::bears_out(const Trusted& signer, const Seal& seal, WallTime now) {
+  if (std::chrono::abs(now - tables_swept_) > kIdleTablesLast) {
+    tables_swept_ = now;
+    absl::erase_if(tables_, [](auto& entry) { return !std::exchange(entry.second.was_used, false); });
+  }
+  const Bytes digest = signer.key.digest_of(seal.covered, signer.certificate.hash);
+  if (const auto table = tables_.find(seal.signer); table != tables_.end()) {
+    table->second.was_used = true;
+    return table->second.key->verifies(digest, seal.signature);
+  }
+  if (!signer.key.verifies(digest, seal.signature)) return false;
+  if (auto table = tables_.size() < kMostTables ? TabledKey::of(signer.key) : nullptr)
+    tables_[seal.signer].key = std::move(table);
+  return true;
 }
 
 }  // namespace harborline::geonet

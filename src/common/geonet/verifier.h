@@ -6,6 +6,7 @@
 #include <array>
 
 #include "geonet/packet.h"
+#include "geonet/tabled_key.h"
 
 namespace harborline::geonet {
 
@@ -42,13 +43,20 @@ class Verifier {
     Certificate certificate;
     Key key;
   };
+  struct Table {
+    std::unique_ptr<const TabledKey> key;
+    bool was_used = true;  // Since the last sweep.
+  };
   using ById = absl::flat_hash_map<CertificateId, Trusted>;
 
   Verdict learn(Certificate certificate, ById& into) const;
+  bool bears_out(const Trusted& signer, const Seal& seal, WallTime now);
 
   ById issuers_;
   ById recent_, earlier_;
   std::size_t remembered_;
+  absl::flat_hash_map<CertificateId, Table> tables_;
+  WallTime tables_swept_;
 };
 
 }  // namespace harborline::geonet
