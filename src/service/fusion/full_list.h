@@ -38,12 +38,6 @@ class FullList {
   // Whether the next view may be shifted as the last one needed. Its standing sightings would then be void,
   // and its omissions excused. So a thinned list must have needed that for as long as they stand.
   bool take_mending(bool needed);
-  // The date of the last view that came after a longer gap than is usual, and the last date by which the list
-  // had gone through all its objects with no such gap.
-  Instant last_gap() const { return last_gap_; }
-  Instant heard_whole() const { return heard_whole_; }
-  // What it omits is unknown until it has been heard whole.
-  void excuse_last_gap() { after_drop_ = std::max(after_drop_, last_gap_); }
   bool denies_nothing() const { return may_lack_listings() && !is_inherited(); }
   std::span<const tracker::Subject> unknown() const { return unknown_; }
   // Of the tracks that were here by `heard`, its omissions answer those that were by this instant.
@@ -76,8 +70,6 @@ class FullList {
   Instant first_date_ = tracker::kLongAgo;  // Of those that have come without a break.
   Instant after_drop_ =
       tracker::kLongAgo;  // The date of the last that may follow one which the node dropped.
-  Instant last_gap_ = tracker::kLongAgo;
-  Instant heard_whole_ = tracker::kLongAgo;
   Instant silent_from_ = tracker::kLongAgo;
   Instant silent_to_ = tracker::kLongAgo;
   Duration habitual_gap_ =

@@ -29,8 +29,6 @@ constexpr int kCostOfExcuse = 4;
 constexpr Duration kMostOwedWithWeight = 6s;
 constexpr Duration kMostOwed = 12s;
 
-float knob(const char* name, float usual) { return getenv(name) ? atof(getenv(name)) : usual; }
-const float kGuilt = knob("GUILT", 0.3F), kAll = knob("ALL", 0), kCarried = knob("CARRIED", 0);
 Duration as_interval(Duration gap) { return std::clamp(gap, kShortestInterval, kLongestInterval); }
 
 Duration postdating_of(const Arrival& arrival) {
@@ -76,12 +74,6 @@ float Source::count(const Arrival& arrival, trust::Dossier& dossier, Instant now
   const Duration slack = now - counted_->to > kLongStall ? kLongestBunch : kDateSlack;
   const Instant to = std::clamp(counted_->to + dated, now - slack, now);
   const Duration elapsed = to - std::exchange(counted_->to, to);
-  suspect_since_ = kAll ? Instant::max() : tracker::kLongAgo;
-  if (arrival.sender.carried || kCarried)
-    for (const trust::Pair& pair : dossier.pairs) {
-      if (pair.lie == trust::Lie::kHidden && pair.length_s > 0 && pair.serial == 0 && pair.sum() >= kGuilt)
-        suspect_since_ = std::max(suspect_since_, measured_ - from_seconds(pair.length_s));
-    }
   dossier.judged = arrival.report.measured;
   dossier.counted_beyond = arrival.time_of_day - (now - to) - dossier.judged;
   dossier.postdated = arrival.time_confirmed ? std::optional(postdating_of(arrival)) : std::nullopt;
@@ -144,13 +136,8 @@ void Source::take(tracker::View& view, tracker::Tracker& tracker, const Upsets& 
     view.interval = as_interval(std::max(longest_gap(), view.interval));
   const bool has_gap = 2 * gap > 3 * kShortestInterval;
   list_.complete(view, tracker, (view.follows_loss || may_lack_some) && has_gap);
-  const Instant gap_at = now - (view.measured - list_.last_gap());
-  const bool unproven =
-      suspect_since_ > list_.heard_whole() && now - gap_at < kSightingStands && gap_at > pleaded_ + 50ms;
-  if (unproven) list_.excuse_last_gap();
-  if ((view.follows_loss && has_gap) || unproven) {
-    const Instant at = unproven ? gap_at : now;
-    const Duration excused = std::min<Duration>(at - std::exchange(pleaded_, at), kSightingStands);
+  if (view.follows_loss && has_gap) {
+    const Duration excused = std::min<Duration>(now - std::exchange(pleaded_, now), kSightingStands);
     owes_until_ = std::min(std::max(owes_until_, now) + kCostOfExcuse * excused, now + kMostOwed);
   }
   if (!std::isinf(elapsed_s)) return;

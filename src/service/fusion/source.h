@@ -97,7 +97,6 @@ class Source {
   Instant resumed_;  // Since then its reports have come, and been judged, without a break.
   Instant pleaded_ = tracker::kLongAgo;
   Instant owes_until_ = tracker::kLongAgo;
-  Instant suspect_since_ = tracker::kLongAgo;
   bool is_foreign_ = false;
   bool was_unjudged_ = false;
   FullList list_;
