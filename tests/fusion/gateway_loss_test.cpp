@@ -44,6 +44,39 @@ TEST_F(GatewayLoss, PassesForHidingUnlessTheGatewayOwnsToIt) {
   EXPECT_FALSE(flags.empty());
 }
 
+TEST_F(GatewayLoss, BeforeTheGatewayGetsNobodyFlaggedAndFreesNoHiderAfterwards) {
+  liar().identity.carried = true;
+  lose_listings_of(liar(), false);
+  run(2s);
+  EXPECT_TRUE(flags.empty());
+  ASSERT_TRUE(liar().weight && !liar().weight->down_weighted());
+  liar().tamper = [this](Report& report, int) { hide(report, kTruck); };
+  EXPECT_TRUE(time_to_catch(3s));
+}
+
+TEST(ACarriedHiderThatLeavesGaps, KeepsItsWeightHalfASecondLongerAtMostAndIsFlaggedOnceTheyEnd) {
+  const auto weighed_rounds = [](int period) {
+    Junction junction;
+    Driver& hider = junction.liar();
+    hider.identity.thinned = hider.identity.carried = true;
+    junction.run(3s);
+    hider.tamper = [&](Report& report, int) { junction.hide(report, Junction::kTruck); };
+    int weighed = 0;
+    for (int round = 1; round < 200; ++round) {
+      hider.every = round % period == 0 ? 1000 : 1;
+      junction.run(100ms);
+      weighed += hider.weight && !hider.weight->down_weighted() ? 1 : 0;
+    }
+    hider.every = 1;
+    junction.run(3s);
+    EXPECT_TRUE(hider.dossier.stamp().down_weighted()) << period;
+    return weighed;
+  };
+  const int with_no_gap = weighed_rounds(1000);
+  for (const int period : {3, 5, 10, 11, 12, 13, 14, 16, 20, 30})
+    EXPECT_LE(weighed_rounds(period), with_no_gap + 5) << "a gap every " << period << " rounds";
+}
+
 TEST_F(GatewayLoss, ExcusesNoSenderWhoseDatesHaveNoGap) {
   liar().identity.thinned = true;
   run(3s);

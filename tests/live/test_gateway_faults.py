@@ -74,6 +74,25 @@ def test_a_gateway_that_keeps_losing_a_thinned_list_frames_nobody(tmp_path, faul
         assert fault == "restarted" or page(PORT)["messages"]["late"] >= 2 * len(FAULTS)
 
 
+@pytest.mark.parametrize("trigger", [False, True], ids=["all senders", "one sender"])
+def test_messages_that_never_reach_the_gateway_frame_nobody(tmp_path, trigger):
+    street = Street([thinned(WITNESSES[0]), *WITNESSES[1:]], [TRUCK, *PARKED], seconds=11)
+    write_files(tmp_path, street)
+    with (Cluster(tmp_path, tmp_path / "city.geojson", nodes=3) as cluster, Exchange(cluster) as exchange,
+          socket.socket(type=socket.SOCK_DGRAM) as air):
+        exchange.add_key("city", "--senders", tmp_path / "senders.csv", "--independent")
+        exchange.gateway("city", PORT)
+        start = time.time() + 2
+        for at, message in messages(tmp_path, street, start):
+            time.sleep(max(0, at - time.time()))
+            station = int.from_bytes(message[2:6], "big")
+            if trigger and station != 0 or at < start + 1.9 or (at - start + 0.02) % 1 > 0.3:
+                air.sendto(message, ("127.0.0.1", PORT))
+        if page(PORT)["answered"] == 0:
+            pytest.fail("no report was answered")
+        assert json.loads(cluster.run("flags list", "--json").stdout)["flags"] == []
+
+
 def test_a_gateway_with_a_wrong_clock_takes_fresh_messages_and_no_delayed_ones(tmp_path):
     street = Street(WITNESSES, [TRUCK], seconds=3)
     write_files(tmp_path, street)

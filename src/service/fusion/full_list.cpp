@@ -160,6 +160,7 @@ void FullList::note_lost(const View& view, const tracker::Tracker& tracker) {
       std::clamp(std::min(gap_, usual_gap_ + usual_gap_ / kGapGrowth), kShortestInterval, kLongestInterval));
   if (2 * gap_ < 3 * usual || gap_ > 2 * kLongestInterval) return;
 
+  after_gap_ = date_;
   const Instant last_date = view.measured - gap_;
   for (const SeenVote& last : tracker.voter().sightings) {
     if (!is_omitted(last, tracker) || contains(dues_, last.slot, &Due::slot)) continue;
@@ -182,6 +183,7 @@ void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) 
   if (!thinned_) return;
   if (after_drop || voided_) after_drop_ = date_;
   note_lost(view, tracker);
+  if (!is_recent(after_gap_) && !is_recent(first_date_)) heard_whole_ = date_;
   if (!std::exchange(voided_, false)) add_standing_sightings(view, tracker);
   // What is absent when it is due once more has been dropped.
   std::erase_if(dues_, [&](const Due& due) {
@@ -193,6 +195,12 @@ void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) 
     dropped_.push_back(due);
     return true;
   });
+}
+
+void FullList::doubt_misses_since(Instant date) {
+  if (date <= heard_whole_) return;
+  unproven_after_ = after_gap_;
+  after_drop_ = std::max(after_drop_, after_gap_);
 }
 
 bool FullList::take_mending(bool needed) {
@@ -296,7 +304,8 @@ void FullList::keep_shown(const View& view, tracker::Tracks& tracks) {
 }
 
 void FullList::retime(Duration later) {
-  for (Instant* date : {&date_, &first_date_, &after_drop_}) *date += later;
+  for (Instant* date : {&date_, &first_date_, &after_drop_, &after_gap_, &unproven_after_, &heard_whole_})
+    *date += later;
 }
 
 }  // namespace harborline::fusion

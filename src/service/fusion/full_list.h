@@ -38,6 +38,10 @@ class FullList {
   // Whether the next view may be shifted as the last one needed. Its standing sightings would then be void,
   // and its omissions excused. So a thinned list must have needed that for as long as they stand.
   bool take_mending(bool needed);
+  // Misses have gone on since that date. Unless the list has gone through all its objects with no gap since
+  // then, they are unknown until it has, and it is unproven for as long.
+  void doubt_misses_since(Instant date);
+  bool is_unproven() const { return is_recent(unproven_after_); }
   bool denies_nothing() const { return may_lack_listings() && !is_inherited(); }
   std::span<const tracker::Subject> unknown() const { return unknown_; }
   // Of the tracks that were here by `heard`, its omissions answer those that were by this instant.
@@ -69,7 +73,10 @@ class FullList {
   Duration astray_{};                       // For which its views have lately needed a shift.
   Instant first_date_ = tracker::kLongAgo;  // Of those that have come without a break.
   Instant after_drop_ =
-      tracker::kLongAgo;  // The date of the last that may follow one which the node dropped.
+      tracker::kLongAgo;                   // The date of the last that may follow one which the node dropped.
+  Instant after_gap_ = tracker::kLongAgo;  // Of the last that came later than is usual.
+  Instant unproven_after_ = tracker::kLongAgo;  // Of the last such that may explain a run of misses.
+  Instant heard_whole_ = tracker::kLongAgo;
   Instant silent_from_ = tracker::kLongAgo;
   Instant silent_to_ = tracker::kLongAgo;
   Duration habitual_gap_ =

@@ -74,6 +74,14 @@ float Source::count(const Arrival& arrival, trust::Dossier& dossier, Instant now
   const Duration slack = now - counted_->to > kLongStall ? kLongestBunch : kDateSlack;
   const Instant to = std::clamp(counted_->to + dated, now - slack, now);
   const Duration elapsed = to - std::exchange(counted_->to, to);
+  // Nothing resends a standard message, nor numbers it, so only its dates can show that one was lost.
+  if (arrival.sender.carried) {
+    for (const trust::Pair& pair : dossier.pairs) {
+      if (pair.lie == trust::Lie::kHidden && pair.length_s > 0 && pair.serial == 0 &&
+          pair.sum() >= trust::kPromotion)
+        missing_since_ = std::max(missing_since_, measured_ - from_seconds(pair.length_s));
+    }
+  }
   dossier.judged = arrival.report.measured;
   dossier.counted_beyond = arrival.time_of_day - (now - to) - dossier.judged;
   dossier.postdated = arrival.time_confirmed ? std::optional(postdating_of(arrival)) : std::nullopt;
@@ -136,6 +144,7 @@ void Source::take(tracker::View& view, tracker::Tracker& tracker, const Upsets& 
     view.interval = as_interval(std::max(longest_gap(), view.interval));
   const bool has_gap = 2 * gap > 3 * kShortestInterval;
   list_.complete(view, tracker, (view.follows_loss || may_lack_some) && has_gap);
+  list_.doubt_misses_since(std::exchange(missing_since_, tracker::kLongAgo));
   if (view.follows_loss && has_gap) {
     const Duration excused = std::min<Duration>(now - std::exchange(pleaded_, now), kSightingStands);
     owes_until_ = std::min(std::max(owes_until_, now) + kCostOfExcuse * excused, now + kMostOwed);
@@ -159,7 +168,9 @@ Duration Source::slowest_listing(Instant now) const {
   return now - heard_ <= 2 * kLongestInterval ? lists_within_ : 0s;
 }
 
-bool Source::is_excused_too_often() const { return owes_until_ - heard_ > kMostOwedWithWeight; }
+bool Source::is_excused_too_often() const {
+  return list_.is_unproven() || owes_until_ - heard_ > kMostOwedWithWeight;
+}
 
 bool Source::is_gone(Instant now) const {
   return now - std::max(heard_, counted_ ? counted_->to : heard_) > kMemory;

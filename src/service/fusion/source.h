@@ -54,7 +54,7 @@ class Source {
   std::span<const tracker::Subject> unknown() const { return list_.unknown(); }
   // How long it takes to list all that it sees. One that is overdue may be slower than it has yet shown.
   Duration slowest_listing(Instant now) const;
-  // Its gateway keeps pleading loss, so a hider could not be caught.
+  // Its gateway keeps pleading loss, or gaps may explain its misses, so a hider could not be caught.
   bool is_excused_too_often() const;
   bool is_gone(Instant now) const;
 
@@ -97,6 +97,8 @@ class Source {
   Instant resumed_;  // Since then its reports have come, and been judged, without a break.
   Instant pleaded_ = tracker::kLongAgo;
   Instant owes_until_ = tracker::kLongAgo;
+  Instant missing_since_ =
+      tracker::kLongAgo;  // The start of a carried sender's latest suspect run of misses.
   bool is_foreign_ = false;
   bool was_unjudged_ = false;
   FullList list_;
