@@ -46,8 +46,18 @@ Every new flag now leaves out the erased. And a restore forgot an erasure that a
 ## A restore that knows of no erasure
 
 With only `authority.key` and an older backup, a restore brought the evidence back. When an operator's later cluster file then reached the nodes, they shut the vehicle out and went on showing it.
-Now `restore --erase-vehicle` names such vehicles, and a leader leaves the erased out of every list of flags and piece of evidence that it is asked for. The bytes stay on the disks until `erase` is run again.
-Erasing at each takeover was not built: it searches all evidence for each erased vehicle, while vehicles wait.
+Now `restore --erase-vehicle` names such vehicles, and a leader leaves the erased out of every list of flags and piece of evidence that it is asked for. The bytes stayed on the disks until `erase` was run again, and nothing told anyone to.
+
+| option | why, or why not |
+| --- | --- |
+| the command that brings the file also erases | Not built. It may be a viewer's `status` |
+| erase at each takeover | Not built. It searches all evidence for each erased vehicle, while vehicles wait |
+| a key in each region for each erased vehicle | Not built. It costs memory for vehicles times regions |
+| **one key in each region, for the whole set of the erased** | Chosen |
+
+A leader whose key differs from its cluster file's set works through the set, at eight searches a second for each lane, and then commits the key. The key follows the erasure through the register, so
+each store takes it as its cue to write over old data, and does so again at each start. The price is that every erasure looks again for all the earlier ones.
+Each region strips the dossiers that it has itself, since an order that crosses regions needs an operator's key. A vehicle that was erased and then rekeyed is not in the set, so only `restore` erases that one's old evidence.
 
 ## Not done
 

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 
 import convoy
 from client_kit import enrol
@@ -100,3 +101,28 @@ def test_an_erasure_holds_through_a_restore_that_has_only_an_older_cluster_file(
     assert trio.run("flags show", "hider-1", check=False).returncode == 2
     trio.run("erase", *erased)
     assert_only_its_flag_is_left(trio, witnesses)
+
+
+def test_an_erasure_that_comes_after_a_restore_leaves_the_disks_with_no_command(trio, tmp_path):
+    convoy.catch_liars(trio)
+    backup, _ = back_up(trio)
+    witnesses = witnesses_against_the_inventor(trio) - {"hider"}
+    erased = ("hider", witnesses.pop())
+    trio.run("erase", *erased)
+    operator = shutil.copytree(trio.dir, tmp_path / "operator", ignore=shutil.ignore_patterns("nodes"))
+    trio.run("down")
+    keep_only_the_authority(trio)
+    trio.run("restore", "--from", backup)
+    restored_pages = pages_of_logs(trio)
+    trio.run("up")
+    assert "hider-1" in flags_of(trio) and restored_pages & pages_of_logs(trio)
+
+    eventually(lambda: harborline("status", "--dir", operator) and set(flags_of(trio)) == {"inventor-1"})
+    eventually(lambda: not restored_pages & pages_of_logs(trio))
+    time.sleep(3)  # The first region to finish sets that off, and the others may be a step or two behind.
+    # Nothing is hidden once they are admitted again, so whatever is left would show.
+    for name in erased:
+        trio.run("rekey", name, "--out", tmp_path)
+    assert set(flags_of(trio)) == {"inventor-1"}
+    assert witnesses_against_the_inventor(trio) == witnesses
+    assert json.loads(trio.run("dossier", "hider", "--json").stdout)["pairs"] == []

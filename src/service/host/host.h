@@ -5,6 +5,7 @@
 #include "host/access_log.h"
 #include "host/balancer.h"
 #include "host/check_ins.h"
+#include "host/eraser.h"
 #include "host/fleet_clock.h"
 #include "host/leadership.h"
 #include "host/relay.h"
@@ -125,6 +126,7 @@ class Host : private replica::Environment {
   Vitals vitals_;
   std::map<RegionId, std::unique_ptr<Leadership>> leaderships_;
   AccessLog accesses_{leaderships_, registers_};
+  Eraser eraser_{leaderships_, registers_};
   std::map<RegionId, std::string> unservable_;  // Why regions that were won here could not start.
   std::vector<Leadership*> deferring_;          // Within one slice of the queue.
   Duration processor_time_{};                   // At the last sweep.

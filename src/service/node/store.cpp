@@ -1,7 +1,9 @@
 #include "node/store.h"
 
+#include "base/contains.h"
 #include "base/replace_file.h"
 #include "base/time.h"
+#include "region/keys.h"
 #include "released/log.h"
 #include "released/store.h"
 #include "replica/stubs.h"
@@ -91,7 +93,10 @@ Store::Store(const std::filesystem::path& folder, const wire::PublicKey& owner, 
       label_(open_label(folder, owner, map)),
       log_(folder, static_cast<Format>(read_format(label_, owner).value_or(0))),
       shelf_(folder) {
-  for (const auto& [region, replica] : log_.replicas()) loaded_.push_back(shelf_.with_stubs(replica));
+  for (const auto& [region, replica] : log_.replicas()) {
+    loaded_.push_back(shelf_.with_stubs(replica));
+    if (replica.state.contains(region::kErasedKey)) begin_scrub();  // The last may have been cut short.
+  }
   sync_path(folder);
 }
 
@@ -105,6 +110,9 @@ void Store::commit(std::span<const replica::DiskWrite> writes) {
   // A turn would copy a long backlog just before it is dropped.
   if (Shelf::backlog(log_.replicas()) < Shelf::kLongBacklog) log_.turn_if_full();
   log_.append(shelf_.to_log(writes, log_.replicas()));
+  for (const replica::DiskWrite& write : writes) {
+    if (write.changes && contains(*write.changes, region::kErasedKey, &Change::key)) begin_scrub();
+  }
 }
 
 void Store::keep_superseded(std::span<const replica::DiskWrite> writes) {

@@ -11,6 +11,8 @@ inline constexpr Key kFormatKey{Table::kRound, 3};
 inline constexpr Key kRollbackKey{Table::kRound, 5};
 // The time of the latest accepted loss after which a cross-check has finished.
 inline constexpr Key kLossCheckedKey{Table::kRound, 6};
+// Stands for the erased vehicles that the state is rid of. A store that is given it writes over its old data.
+inline constexpr Key kErasedKey{Table::kRound, 7};
 inline constexpr Key kStampsKey{Table::kWorking, 1};
 inline constexpr Key kTracksKey{Table::kWorking, 2};
 inline constexpr Key kCrossCheckedKey{Table::kWorking, 4};
