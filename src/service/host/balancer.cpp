@@ -109,7 +109,7 @@ bool Balancer::grant(RegionId region, NodeId bidder, float bid) {
   return true;
 }
 
-bool Balancer::note_declined(NodeId node, RegionId region, Instant now) {
+bool Balancer::note_declined(NodeId node, RegionId region, Instant now, float /*load*/) {
   return declined_.insert_or_assign({region, node}, now).second;
 }
 

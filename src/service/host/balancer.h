@@ -53,7 +53,7 @@ class Balancer {
   bool grant(RegionId region, NodeId bidder, float bid);
 
   // A node, which may be this one, declines the region. These two return whether any order has changed.
-  bool note_declined(NodeId node, RegionId region, Instant now);
+  bool note_declined(NodeId node, RegionId region, Instant now, float load = 0);
   bool refresh(Instant now);
   // Moves those that decline the region behind the rest of its first `members` preferred nodes. A region
   // that is led here as a guest stays until its own leader takes it back, and a crowd until it disperses.

@@ -274,7 +274,8 @@ void Host::on_region_message(NodeId from, RegionId region, peer::Message& messag
       if (leadership != nullptr) leadership->region().note_shed();
       return;
     case peer::Message::kDeclined:
-      if (balancer_.note_declined(from, region, now.mono)) follow_placement(now.mono);
+      if (balancer_.note_declined(from, region, now.mono, message.declined().load()))
+        follow_placement(now.mono);
       return;
     case peer::Message::kBid:
       return on_bid(from, region, message.bid(), now.mono);
@@ -305,6 +306,7 @@ void Host::take_mail(NodeId from, RegionId region, peer::Message& message, Now n
     // An operator's inquiry comes from no region, and starts as the receiver's own.
     const region::Departure departure = leadership->region().receive(origin == kNoRegion ? region : origin,
                                                                      schema::bytes_in(mail.body()), now);
+    if (mail.has_suspect()) leadership->note_suspect(now.mono);
     if (mail.has_surely_past()) clock_.note_past(schema::time_of(mail.surely_past()), now.mono);
     if (mail.has_time_margin())
       clock_.hear_leader(departure.time_of_day, departure.earliest, now.mono, margin_in(mail.time_margin()));
