@@ -305,11 +305,10 @@ void Engine::close(VehicleId vehicle) {
 }
 
 bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<SceneObject>& objects) {
-  tracker_.voters().expire(now);
-  const bool whole = cut_scene(tracker_.tracks(), city_.scene_area(segment), now, degraded, objects);
+  const bool whole = tracker_.cut(city_.scene_area(segment), now, degraded, objects);
   coverage_.qualify(objects);
   rumours_.add_to(objects, city_.scene_area(segment), tracker_.tracks(), now);
-  return whole && !tracker_.overflows(now);
+  return whole;
 }
 
 void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributor>& out) {

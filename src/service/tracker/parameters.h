@@ -228,7 +228,7 @@ inline constexpr float kMovedWithinM = 6.5F;
 // A scene has an object this near each reported one: at first, and after the track has moved on. Less shows
 // more objects twice.
 inline constexpr float kShownWithinM = 2.9F;
-inline constexpr float kStaysWithinM = 3.6F;
+inline constexpr float kStaysWithinM = 3.5F;  // The promised 3.6 m, less the rounding of views and scenes.
 // An object's sigma allows for an error that all its witnesses share. The most is what a client can be told.
 inline constexpr float kSharedSigmaM = 0.1F;
 inline constexpr float kMostSigmaM = 5;

@@ -34,6 +34,7 @@ Tracker::Tracker(RegionId region, std::size_t regions, RollCall& roll)
     : region_(region), regions_(regions), tracks_(region, regions), roll_(roll) {}
 
 void Tracker::begin(const View& view, const Recall& recall, Instant now) {
+  strays_shown_ = kLongAgo;
   voters_.prepare_for(view.sender.vehicle, recall, now);
   voter_ = &voters_.enter(view.sender, now);
   if (views_to_date_ == 0 || !some_are_misdated_ || now >= dating_until_) return;
@@ -53,7 +54,7 @@ void Tracker::locate(View& view, bool searching, Instant now, const Recall& reca
   follow_strays(view, voter, tracks_, associator_);
   spawn_unmatched(view, now);
   note_rivals(view);
-  associator_.join_parts(view);
+  join_parts(view);
 }
 
 void Tracker::locate_aligned(View& view, Instant now) {
@@ -69,7 +70,7 @@ void Tracker::locate_aligned(View& view, Instant now) {
   associator_.match(view);
   spawn_unmatched(view, now);
   note_rivals(view);
-  associator_.join_parts(view);
+  join_parts(view);
   for (const Claim& claim : view.claims) {
     if (claim.slot != kNoSlot && claim.apart) tracks_[claim.slot].rounds_apart |= kRoundsToShow;
   }
@@ -167,6 +168,26 @@ void Tracker::note_rivals(const View& view) {
   }
 }
 
+// The box round them casts the vote. They stay in the view as repeats do, since scenes owe each of them.
+void Tracker::join_parts(View& view) {
+  parts_.clear();
+  for (const Claim& claim : view.claims) {
+    if (claim.slot == kNoSlot) continue;
+    const Claim& first = view.claims[associator_.claim_on(claim.slot)];
+    if (&first == &claim) continue;
+    if (!contains(parts_, claim.slot, &Claim::slot)) parts_.push_back(first);
+    parts_.push_back(claim);
+  }
+  associator_.join_parts(view);
+  parts_.resize(std::min(parts_.size(), kMaxClaims - view.claims.size()));
+  for (Claim& part : parts_) {
+    part.slot = kNoSlot;
+    part.object = {};
+    part.own_body = false;
+    view.claims.push_back(part);
+  }
+}
+
 // The established vehicle keeps a spot that two claim.
 void Tracker::take_spot(View& view, const std::optional<Stamp>& stamp, Instant now) {
   const auto own = std::ranges::find_if(view.claims, &Claim::own_body);
@@ -245,12 +266,13 @@ bool Tracker::show(View& view, Instant now) {
 }
 
 // A long vehicle's box shows what may be a part of it, but not a person.
-bool Tracker::stands_for(Slot slot, ObjectClass kind, Vec2 place, Instant time, float within_m) const {
-  const Vec2 offset = place - tracks_.position(slot, time);
+bool Tracker::stands_for(Slot slot, const Watched& sighting, float within_m) const {
+  const Vec2 offset = sighting.claim.position - tracks_.position(slot, sighting.measured);
+  if (norm_squared(offset) < square(within_m)) return true;
   const Track& track = tracks_[slot];
-  return norm_squared(offset) < square(within_m) ||
-         (track.is_long() && (kind == ObjectClass::kUnknown || !is_small(family_of(kind))) &&
-          track.tally.reporters > 1 && box_holds(track.size, track.axis(), offset, 1));
+  const ObjectClass kind = sighting.claim.kind;
+  return track.is_long() && (kind == ObjectClass::kUnknown || !is_small(family_of(kind))) &&
+         track.tally.reporters > 1 && box_holds(track.shown_size, track.axis(), offset, 1);
 }
 
 // Alignment and a gate together may put an object far from where it was reported, and other vehicles may
@@ -270,39 +292,42 @@ void Tracker::keep_shown(const View& view, Instant now) {
     end -= (tracks[claim.slot].tally.ballot.seen >= 3) &
            (norm_squared(as_reported(claim.position) - forecast[claim.slot]) < square(kSafelyShownM));
   }
-  for (const Claim* each : std::span(doubtful.data(), end)) {
-    const Claim& claim = *each;
-    const Vec2 place = as_reported(claim.position);
-    if (claim.slot == kNoSlot) {
-      show_as_reported(claim, place, view.measured, voter_, now);
-      continue;
-    }
-    const Track& track = tracks_[claim.slot];
-    if (track.tally.ballot.seen >= 3 &&
-        stands_for(claim.slot, claim.kind, place, view.measured, kSafelyShownM))
-      continue;
-    if (stands_for(claim.slot, claim.kind, place, view.measured, kShownWithinM)) {
-      watched_.emplace_back(claim, place, view, track.generation);
-    } else if (const Slot other = show_as_reported(claim, place, view.measured, voter_, now);
-               other != kNoSlot) {
-      watched_.emplace_back(claim, place, view, tracks_[other].generation).claim.slot = other;
-    }
+  for (const Claim* claim : std::span(doubtful.data(), end)) {
+    Watched& sighting = watched_.emplace_back(*claim, view);
+    sighting.claim.position = as_reported(claim->position);
+    if (claim->slot == kNoSlot || !stands_for(claim->slot, sighting, kShownWithinM))
+      show_as_reported(sighting, now);
   }
 }
 
-Slot Tracker::show_as_reported(Claim claim, Vec2 place, Instant measured, Voter* sender, Instant now) {
-  claim.position = place;
-  tracks_.near(Bounds::around(claim.position, kShownWithinM), measured, near_);
+void Tracker::show_as_reported(Watched& sighting, Instant now) {
+  Claim& claim = sighting.claim;
+  tracks_.near(Bounds::around(claim.position, kShownWithinM), sighting.measured, near_);
   const auto found = std::ranges::find_if(near_, [&](Slot slot) {
     return (shows(tracks_[slot], now) || tracks_[slot].belief.working.evidence() == 0) &&
-           stands_for(slot, claim.kind, claim.position, measured, kShownWithinM);
+           stands_for(slot, sighting, kShownWithinM);
   });
   claim.object = {};
-  const Slot slot = found != near_.end() ? *found : spawn(claim, claim.heading, measured, sender, now);
-  if (slot == kNoSlot) return slot;
-  tracks_[slot].rounds_to_show = kRoundsToShow;
-  if (tracks_[slot].tally.reporters == 0) tracks_[slot].seen = std::max(tracks_[slot].seen, measured);
-  return slot;
+  claim.slot = found != near_.end()
+                   ? *found
+                   : spawn(claim, claim.heading, sighting.measured, voters_.find(sighting.vehicle), now);
+  if (claim.slot == kNoSlot) return;
+  Track& track = tracks_[claim.slot];
+  track.rounds_to_show = std::max(track.rounds_to_show, kRoundsToShow);
+  if (track.tally.reporters == 0) track.seen = std::max(track.seen, sighting.measured);
+}
+
+void Tracker::show_strays(Instant now) {
+  for (Watched& sighting : watched_) {
+    if (sighting.claim.slot != kNoSlot && !stands_for(sighting.claim.slot, sighting, kStaysWithinM))
+      show_as_reported(sighting, now);
+  }
+}
+
+bool Tracker::cut(const Area& area, Instant now, bool degraded, std::vector<SceneObject>& objects) {
+  voters_.expire(now);
+  if (std::exchange(strays_shown_, now) != now) show_strays(now);
+  return cut_scene(tracks_, area, now, degraded, objects) && !overflows(now);
 }
 
 void Tracker::end_round(Instant now) {
@@ -315,14 +340,8 @@ void Tracker::end_round(Instant now) {
       tracks_.merge(slots.taken, slots.other);
   }
   duplicates_.clear();
-  std::erase_if(watched_, [&](Watched& sighting) {
-    const Slot slot = sighting.claim.slot;
-    if (tracks_.holds(slot, sighting.generation) &&
-        stands_for(slot, sighting.claim.kind, sighting.place, sighting.measured, kStaysWithinM))
-      return --sighting.rounds == 0;
-    show_as_reported(sighting.claim, sighting.place, sighting.measured, voters_.find(sighting.vehicle), now);
-    return true;
-  });
+  show_strays(now);
+  std::erase_if(watched_, [](Watched& sighting) { return --sighting.rounds == 0; });
   roll_.call(now);
   tracks_.end_round(now, roll_);
   accounts_.gather(voters_, tracks_, now);

@@ -24,6 +24,8 @@ class Tracker {
   // Sees that the next scenes show the sightings of a view that casts no votes. True if it keeps alive
   // an object that no report with votes has had of late.
   bool show(View& view, Instant now);
+  // The objects in `area`, among which is one for each recent sighting. False if some found no room.
+  bool cut(const Area& area, Instant now, bool degraded, std::vector<SceneObject>& objects);
 
   // Merges, prunes and ages the tracks, about every 100 ms.
   void end_round(Instant now);
@@ -53,18 +55,12 @@ class Tracker {
  private:
   // A sighting as it was reported, whose track may yet stray from it.
   struct Watched {
-    Watched(const Claim& sighting, Vec2 reported, const View& view, std::uint16_t of_its_track)
-        : claim(sighting),
-          place(reported),
-          measured(view.measured),
-          vehicle(view.sender.vehicle),
-          generation(of_its_track) {}
+    Watched(const Claim& sighting, const View& view)
+        : claim(sighting), measured(view.measured), vehicle(view.sender.vehicle) {}
 
-    Claim claim;
-    Vec2 place;
+    Claim claim;  // Its slot is of the track that shows it, or none if there was no room for one.
     Instant measured;
     VehicleId vehicle{};
-    std::uint16_t generation = 0;
     std::uint8_t rounds = kRoundsToShow;
   };
   struct Duplicates {
@@ -77,11 +73,13 @@ class Tracker {
   void note_found(Slot slot, Instant now);
   Slot spawn(const Claim& claim, Heading ahead, Instant time, Voter* sender, Instant now);
   void note_rivals(const View& view);
+  void join_parts(View& view);
   void locate_misses(View& view);
   void take_spot(View& view, const std::optional<Stamp>& stamp, Instant now);
-  bool stands_for(Slot slot, ObjectClass kind, Vec2 place, Instant time, float within_m) const;
+  bool stands_for(Slot slot, const Watched& sighting, float within_m) const;
   void keep_shown(const View& view, Instant now);
-  Slot show_as_reported(Claim claim, Vec2 place, Instant measured, Voter* sender, Instant now);
+  void show_strays(Instant now);
+  void show_as_reported(Watched& sighting, Instant now);
 
   RegionId region_;
   std::size_t regions_;
@@ -95,6 +93,7 @@ class Tracker {
   Voter* voter_ = nullptr;
   std::vector<Duplicates> duplicates_;
   std::vector<Watched> watched_;
+  Instant strays_shown_ = kLongAgo;  // Unless a view has come since.
   Instant overflow_until_ = kLongAgo;
   Instant dating_until_ = kLongAgo;
   bool some_are_misdated_ = false;  // Of the restored tracks.
@@ -103,6 +102,7 @@ class Tracker {
   std::uint32_t hard_finds_ = 0;
 
   std::vector<Rivals> rivals_;
+  std::vector<Claim> parts_;
   std::vector<Slot> near_;
 };
 
