@@ -14,13 +14,6 @@ constexpr std::uint32_t kIdsUnsaved = 4096;
 // A vouch leaps a thousand epochs, and skipping for all would carry a large city's count half way round.
 constexpr std::uint32_t kMostLeadersSkipped = 64;
 
-HARBORLINE_VECTORISED void find_cells(const Forecast tracks, const Area& area,
-                                      std::int32_t* __restrict cells) {
-  const auto* motion = reinterpret_cast<const float*>(tracks.motions);
-  for (std::size_t slot = 0; slot < tracks.reaches_m.size(); ++slot, motion += 4)
-    cells[slot] = area.cell_at(Vec2{motion[0], motion[1]} + Vec2{motion[2], motion[3]} * tracks.time_s);
-}
-
 void count_up(std::uint8_t& rounds) { rounds += rounds < UINT8_MAX; }
 void count_down(std::uint8_t& rounds) { rounds -= rounds > 0; }
 
@@ -152,13 +145,6 @@ void Tracks::within(Vec2 centre, float radius_m, Instant time, std::vector<Slot>
   std::fill_n(wanted.begin(), slots(), true);
   for (const Claim& claim : but) wanted[std::min<std::size_t>(claim.slot, kMaxTracks)] = false;
   keep_if(out, [&](Slot slot) { return wanted[slot]; });
-}
-
-Tracks::Inside Tracks::inside(const Area& area, Instant time) {
-  area.expect();
-  cells_.resize(motions_.size());
-  find_cells(forecast(time), area, cells_.data());
-  return {area, cells_.data()};
 }
 
 void Tracks::update_shape(Slot slot, Instant now) {

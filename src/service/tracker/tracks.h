@@ -80,14 +80,6 @@ class Tracks {
   // The same for those whose centres are within `radius_m`, apart from the tracks of these claims.
   void within(Vec2 centre, float radius_m, Instant time, std::vector<Slot>& out,
               std::span<const Claim> but = {}) const;
-  // Tells whether a slot's track is in `area` at that time. Valid until the next call.
-  struct Inside {
-    const Area& area;
-    const std::int32_t* cells;
-
-    bool operator()(Slot slot) const { return area.has_cell(cells[slot]); }
-  };
-  Inside inside(const Area& area, Instant time);
 
   void place(Slot slot, Vec2 position, Vec2 velocity, Instant time) {
     motions_[slot] = carried(lanes_of(position, velocity), in_seconds(epoch_ - time));
@@ -132,7 +124,6 @@ class Tracks {
   absl::flat_hash_map<ObjectId, Slot> by_id_;
   std::vector<Slot> order_;
   std::vector<Slot> free_;
-  std::vector<std::int32_t> cells_;
 };
 
 inline void Tracks::update_motion(Slot slot, Track& track) {
