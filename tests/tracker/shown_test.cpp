@@ -73,6 +73,13 @@ TEST_F(Shown, APersonWhoseTrackIsDrawnAwayBetweenTwoEndsOfRounds) {
   EXPECT_TRUE(shows({0, 0}));
 }
 
+TEST_F(Shown, APersonWhoseTrackIsDrawnAwayThoughThreeSawIt) {
+  establish(person(2));
+  send({person(0)});
+  for (int witness = 0; witness < 20; ++witness) send({person(4.2F)});
+  EXPECT_TRUE(shows({0, 0}));
+}
+
 TEST_F(Shown, APersonWhoseSecondTrackIsDrawnAwayToo) {
   send({person(0), person(-2)}, false);
   send({person(2), person(-2)});

@@ -19,8 +19,11 @@ constexpr int kViewsToDate = 3;
 // A miss from a neighbour is of the track with its id, if that is this near, or else of one nearer still.
 constexpr float kNamedMissGateM = 5;
 constexpr float kMissGateM = 1;
-// A sighting this near a track that three witnesses hold in place is not watched.
-constexpr float kSafelyShownM = 2.2F;
+// Sightings this near a track that so many list are watched together. A wider disc, or one for fewer, costs
+// less time and shows more objects twice.
+constexpr float kPooledWithinM = 2.2F;
+constexpr int kPooledFrom = 3;
+constexpr std::uint32_t kNoPool = UINT32_MAX;
 
 // A track that an outage has carried on for long may have come to anything's place.
 bool is_coincidence(const Claim& claim, const Track& track, Instant time) {
@@ -268,36 +271,47 @@ bool Tracker::show(View& view, Instant now) {
 // A long vehicle's box shows what may be a part of it, but not a person.
 bool Tracker::stands_for(Slot slot, const Watched& sighting, float within_m) const {
   const Vec2 offset = sighting.claim.position - tracks_.position(slot, sighting.measured);
-  if (norm_squared(offset) < square(within_m)) return true;
+  if (norm_squared(offset) < square(within_m - sighting.radius_m)) return true;
   const Track& track = tracks_[slot];
   const ObjectClass kind = sighting.claim.kind;
-  return track.is_long() && (kind == ObjectClass::kUnknown || !is_small(family_of(kind))) &&
-         track.tally.reporters > 1 && box_holds(track.shown_size, track.axis(), offset, 1);
+  return sighting.radius_m == 0 && track.is_long() &&
+         (kind == ObjectClass::kUnknown || !is_small(family_of(kind))) && track.tally.reporters > 1 &&
+         box_holds(track.shown_size, track.axis(), offset, 1);
 }
 
 // Alignment and a gate together may put an object far from where it was reported, and other vehicles may
 // draw a thinly held track away. Such a sighting gets a track there too, so nothing reported is ever missing.
 void Tracker::keep_shown(const View& view, Instant now) {
-  // Most lie so near a track that three witnesses hold in place that they are not even watched.
   const View::Unaligner as_reported = view.unaligner();
-  const Tracks::Forecast forecast = tracks_.forecast(view.measured);
-  Track* const tracks = tracks_.data();
-  std::array<const Claim*, kMaxClaims + 1> doubtful;
-  const Claim** end = doubtful.data();
+  pools_.resize(tracks_.slots(), kNoPool);
   for (const Claim& claim : view.claims) {
     if (claim.age_s > 0) continue;
-    *end++ = &claim;
-    if (claim.slot == kNoSlot) continue;
-    tracks[claim.slot].rounds_to_show = kRoundsToShow;
-    end -= (tracks[claim.slot].tally.ballot.seen >= 3) &
-           (norm_squared(as_reported(claim.position) - forecast[claim.slot]) < square(kSafelyShownM));
-  }
-  for (const Claim* claim : std::span(doubtful.data(), end)) {
-    Watched& sighting = watched_.emplace_back(*claim, view);
-    sighting.claim.position = as_reported(claim->position);
-    if (claim->slot == kNoSlot || !stands_for(claim->slot, sighting, kShownWithinM))
+    const Vec2 place = as_reported(claim.position);
+    if (claim.slot != kNoSlot) {
+      Track& track = tracks_[claim.slot];
+      track.rounds_to_show = kRoundsToShow;
+      if (track.tally.reporters >= kPooledFrom && pool(claim, place, view)) continue;
+    }
+    Watched& sighting = watched_.emplace_back(claim, place, view);
+    if (claim.slot == kNoSlot || !stands_for(claim.slot, sighting, kShownWithinM))
       show_as_reported(sighting, now);
   }
+}
+
+// A round's sightings near one track are watched together, as a disc round where the track was. False if this
+// one is too far off for that.
+inline bool Tracker::pool(const Claim& claim, Vec2 place, const View& view) {
+  if (pools_[claim.slot] == kNoPool) {
+    pools_[claim.slot] = watched_.size();
+    watched_.emplace_back(claim, tracks_.position(claim.slot, view.measured), view).claim.velocity =
+        tracks_.velocity(claim.slot);
+  }
+  Watched& disc = watched_[pools_[claim.slot]];
+  const float off_m =
+      norm(place - disc.claim.position - disc.claim.velocity * in_seconds(view.measured - disc.measured));
+  if (off_m >= kPooledWithinM) return false;
+  disc.radius_m = std::max(disc.radius_m, off_m);
+  return true;
 }
 
 void Tracker::show_as_reported(Watched& sighting, Instant now) {
@@ -342,6 +356,7 @@ void Tracker::end_round(Instant now) {
   duplicates_.clear();
   show_strays(now);
   std::erase_if(watched_, [](Watched& sighting) { return --sighting.rounds == 0; });
+  pools_.clear();
   roll_.call(now);
   tracks_.end_round(now, roll_);
   accounts_.gather(voters_, tracks_, now);
@@ -370,6 +385,7 @@ bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   voters_.clear();
   duplicates_.clear();
   watched_.clear();
+  pools_.clear();
   tracks_ = std::move(tracks);
   views_to_date_ = tracks_.in_id_order().empty() ? 0 : kViewsToDate;
   dating_until_ = now + kOutageLifetime;

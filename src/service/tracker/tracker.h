@@ -55,11 +55,14 @@ class Tracker {
  private:
   // A sighting as it was reported, whose track may yet stray from it.
   struct Watched {
-    Watched(const Claim& sighting, const View& view)
-        : claim(sighting), measured(view.measured), vehicle(view.sender.vehicle) {}
+    Watched(const Claim& sighting, Vec2 place, const View& view)
+        : measured(view.measured), claim(sighting), vehicle(view.sender.vehicle) {
+      claim.position = place;
+    }
 
-    Claim claim;  // Its slot is of the track that shows it, or none if there was no room for one.
     Instant measured;
+    float radius_m = 0;  // Other sightings that it stands for lie within this.
+    Claim claim;         // Its slot is of the track that shows it, or none if there was no room for one.
     VehicleId vehicle{};
     std::uint8_t rounds = kRoundsToShow;
   };
@@ -78,6 +81,7 @@ class Tracker {
   void take_spot(View& view, const std::optional<Stamp>& stamp, Instant now);
   bool stands_for(Slot slot, const Watched& sighting, float within_m) const;
   void keep_shown(const View& view, Instant now);
+  bool pool(const Claim& claim, Vec2 place, const View& view);
   void show_strays(Instant now);
   void show_as_reported(Watched& sighting, Instant now);
 
@@ -93,7 +97,8 @@ class Tracker {
   Voter* voter_ = nullptr;
   std::vector<Duplicates> duplicates_;
   std::vector<Watched> watched_;
-  Instant strays_shown_ = kLongAgo;  // Unless a view has come since.
+  std::vector<std::uint32_t> pools_;  // By slot: the index of this round's disc in `watched_`.
+  Instant strays_shown_ = kLongAgo;   // Unless a view has come since.
   Instant overflow_until_ = kLongAgo;
   Instant dating_until_ = kLongAgo;
   bool some_are_misdated_ = false;  // Of the restored tracks.
