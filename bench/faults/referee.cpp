@@ -18,6 +18,8 @@ constexpr float kStrongBelief = 0.9F;
 constexpr float kNearPrior = 0.6F;
 constexpr Duration kInheritWithin = 350ms;
 constexpr Duration kInheritShownWithin = 250ms;
+// A track that nobody has seen for this long ends, with or without a takeover.
+constexpr Duration kTrackEndsAfter = 1300ms;
 // A track may cross the edge of a segment's area this far from its truck.
 constexpr float kTrackErrorM = 0.5F;
 // A track that starts afresh from a sighting of the truck is nearer to it than this.
@@ -162,7 +164,11 @@ void Referee::check_objects(const Scene& scene, Stream& stream) {
 void Referee::check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last) {
   if (last && truck.frame < last->frame) return;
   // Beliefs are working state, which a disk that is replaced may take with it.
-  if (last && ledger_.lost_working_state_since(city_.segment(segment).region, last->seen)) last.reset();
+  const RegionId region = city_.segment(segment).region;
+  if (last && ledger_.lost_working_state_since(region, last->seen)) last.reset();
+  // A leader that still committed after the track's end had no belief to hand on.
+  if (last && ledger_.confirmed_at(region, leader_of(last->frame)) - last->seen > kTrackEndsAfter)
+    last.reset();
   if (last && last->existence >= kStrongBelief &&
       (world_.now() - last->seen <= kInheritWithin || world_.now() - last->shown <= kInheritShownWithin) &&
       leader_of(last->frame) != leader_of(truck.frame)) {
