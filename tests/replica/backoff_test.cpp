@@ -67,5 +67,56 @@ TEST(Backoff, StandbysAreLeftOutWhenTheyAreAsSlowAsTheFollowers) {
   EXPECT_LT(5 * (sent_to[3] + sent_to[4]), sent_to[1] + sent_to[2]);
 }
 
+std::size_t messages_in(Rig& rig, Duration span) {
+  rig.traffic = {};
+  rig.run(span);
+  return rig.traffic.messages;
+}
+
+TEST(Backoff, AMemberThatCannotHearItsLeaderDrawsFewMessagesFromTheOthers) {
+  Rig rig(5);
+  rig.run(5s);
+  rig.block(0, 4);
+  rig.kill(4);
+  rig.start(4);
+  rig.run(1s);
+  EXPECT_LT(messages_in(rig, 1s), 130);
+}
+
+TEST(Backoff, ALeaderSendsADeadFollowerFewRepeats) {
+  Rig rig(5);
+  for (int node = 0; node < 5; ++node) rig.set_sync_time(node, 30ms);
+  rig.cut_power(1);
+  rig.run(2s);
+  int sent = 0;
+  rig.on_send = [&](int /*from*/, int to, const Bytes&) { sent += to == 1 ? 1 : 0; };
+  rig.run(1s);
+  EXPECT_LE(sent, 5);
+}
+
+// Two members are back from a cut, and have yet to hear the leader. Its link to a third is held up.
+TEST(Backoff, OneSuddenDoubtDeposesNoLeaderWithTheVotesOfThoseThatWereAway) {
+  Rig rig(5);
+  rig.clients_complain = true;
+  for (const int away : {3, 4}) rig.block(0, away);
+  rig.run(250ms);
+  rig.block(0, 1);
+  rig.run(90ms);
+  EXPECT_EQ(rig.epoch(), 1);
+  EXPECT_LT(rig.run_until_led_by(1), 200ms);
+}
+
+TEST(Backoff, WhatStandbysLastHeardOfSlowCommitsSlowsNoLaterFailover) {
+  for (const Duration slow_for : {3s, 4s, 5s}) {
+    Rig rig(5);
+    for (int node = 0; node < 5; ++node) rig.set_sync_time(node, 70ms);
+    rig.run(slow_for);
+    for (int node = 0; node < 5; ++node) rig.set_sync_time(node, 2ms);
+    rig.run(1s);
+    rig.kill(2);
+    EXPECT_LT(failover(rig), 20ms) << slow_for / 1s;
+  }
+}
+
 }  // namespace
 }  // namespace harborline::replica

@@ -11,6 +11,13 @@ namespace {
 // An endorsement is repeated for as long as it holds.
 Duration life_of(const pb::Doubt& endorsement) { return 3 * retry_after(endorsement.backoff_ms() * 1ms); }
 
+// A leader's failure makes its followers give up together. When a cut heals, those that were beyond it gave
+// up long ago, and its backlog may make one more do so for a moment. So the two kinds make no quorum
+// together.
+bool are_alike(const pb::Doubt& one, const pb::Doubt& other) {
+  return !one.has_sudden() || !other.has_sudden() || one.sudden() == other.sudden();
+}
+
 // Of two that may stand, the lower does. Among disks in doubt that is the newest, whatever the preference.
 auto precedence(const Sender& sender, const pb::Doubt& doubt) {
   const bool recovering = sender.recovery != Recovery::kRecovered;
@@ -31,20 +38,27 @@ Following& Replica::follow(NodeId leader, Epoch epoch) {
 
 void Replica::lose_leader(Duration stand_delay) {
   leader_.reset();
-  role_ = Following{.given_up = true, .stand_after = context_.now + stand_delay, .wake_at = context_.now};
+  role_ = Following{.given_up = true,
+                    .given_up_at = context_.now,
+                    .stand_after = context_.now + stand_delay,
+                    .wake_at = context_.now};
 }
 
-// A sign of life. If the leader is busy and not stalled, the next probe waits for `silence`.
-void Replica::hear_leader(NodeId leader, const pb::Alive& alive, Duration silence) {
+void Replica::hear_leader(NodeId leader, const pb::Alive& alive) {
   const Epoch epoch{alive.epoch()};
   if (epoch < promise_ || std::holds_alternative<Out>(role_)) return;
   // A leader that sleeps would not miss this follower before its next call.
   leader_heard_ = context_.now + (alive.pace() == pb::PACE_IDLE ? kPulse : 0s);
   auto* following = std::get_if<Following>(&role_);
   if (!alive.stalled()) {
-    unrest_.served(alive.slow(), context_.now);
+    if (alive.has_slow_by_ms()) {
+      unrest_.slowed(alive.slow_by_ms() * 1ms, context_.now);
+    } else {
+      unrest_.served(alive.slow(), context_.now);
+    }
     standby_ = alive.pace() == pb::PACE_STANDBY;
-    if (alive.pace() != pb::PACE_ACTIVE) silence = kSilence + kPulse + (standby_ ? kStandbyInterval : 0s);
+    Duration silence = kSilence;
+    if (alive.pace() != pb::PACE_ACTIVE) silence += kPulse + (standby_ ? kStandbyInterval : 0s);
     follow(leader, epoch) = {.heard_at = context_.now, .wake_at = context_.now + silence + forbearance()};
     return;
   }
@@ -67,7 +81,7 @@ void Replica::on_append(NodeId from, const pb::Append& append) {
   if (epoch < promise_) return refuse(from, epoch);
   granted_.reset();
   note_question(from, append.far());
-  hear_leader(from, append.alive(), kSilence);
+  hear_leader(from, append.alive());
   stand_backoff_ = {};
   // The region is served again, so a vouch that still waits would only let a later cut fork it.
   if (!append.alive().stalled() && read(append.committed().version()).epoch == epoch) vouching_.reset();
@@ -138,6 +152,7 @@ void Replica::link_lost(NodeId peer) {
   if (auto* following = std::get_if<Following>(&role_);
       following && leader_ == peer && !following->given_up) {
     following->given_up = true;
+    following->given_up_at = context_.now;
     probe(*following, true);
   } else if (auto* leading = std::get_if<Leading>(&role_)) {
     // Asking it afresh shows whether it is there. Meanwhile a standby takes its place.
@@ -163,10 +178,13 @@ void Replica::on_doubt(Following& following, const Sender& sender, const pb::Dou
     if (is_news) send_doubt(sender.node, following);
     return consider_standing(following);
   }
-  // The sender's first probe went to the leader alone, and counts here too.
+  // One that has restarted or was cut off knows less of the leader than one that has just heard it.
+  if (doubt.has_sudden() && !doubt.sudden() && context_.now - leader_spoke_ < kSilence) return;
+  // The sender's first probe went to the leader alone, and counts here too. It has told the others itself.
   const bool was_calm = following.probes == 0;
   suspect_leader();
   if (was_calm && following.probes == 1) ++following.probes;
+  following.told_others = following.probes > 0;
 }
 
 // Probes are counted, not timed. A pause of this node, however long, then counts as one, and the answers that
@@ -174,7 +192,8 @@ void Replica::on_doubt(Following& following, const Sender& sender, const pb::Dou
 void Replica::probe(Following& following, bool tell_others) {
   if (!following.given_up) {
     if (following.probes == 0 && leader_) tolerance_.probed(*leader_, context_.now);
-    following.given_up = following.probes++ >= tolerance_.probes(context_.now);
+    following.given_up = following.ran_out_of_probes = following.probes++ >= tolerance_.probes(context_.now);
+    following.given_up_at = context_.now;
   }
   // One that has just started waits for the others to start, which is no trouble.
   if (following.given_up && (leader_ || leader_heard_ != Instant{})) unrest_.troubled(context_.now);
@@ -182,7 +201,8 @@ void Replica::probe(Following& following, bool tell_others) {
   const bool meets_silence =
       following.endorsements.empty() || (leader_ && context_.now - leader_spoke_ > kSpeaksWithin);
   const Duration usual = meets_silence ? kRetry : retry_after(unrest_.backoff(context_.now));
-  const Duration retry = knows_no_member() ? kLongestRetry : usual;
+  const Duration waited = std::min(context_.now - following.given_up_at, kLongestDoubt);
+  const Duration retry = knows_no_member() ? kLongestRetry : std::max(usual, waited);
   following.wake_at = context_.now + (following.given_up ? retry : kProbeInterval);
   // The others are told once. On a network that may be full, later probes are only counted.
   const bool tells = tell_others && !std::exchange(following.told_others, true);
@@ -203,6 +223,8 @@ void Replica::probe(Following& following, bool tell_others) {
 pb::Doubt Replica::own_doubt(const Following& following) const {
   pb::Doubt doubt;
   doubt.set_given_up(following.given_up);
+  if (following.given_up)
+    doubt.set_sudden(following.ran_out_of_probes && context_.now - following.given_up_at < kSudden);
   doubt.set_may_stand(has_copy_ && self().fitness < Fitness::kRetiring &&
                       membership().may_lead(context_.self));
   doubt.set_rank(rank_of(context_.self, preferred_));
@@ -222,13 +244,15 @@ void Replica::consider_standing(Following& following) {
   std::erase_if(following.endorsements, [this](const auto& entry) {
     return context_.now - entry.second.heard_at > life_of(entry.second.doubt) || !roster_.has(entry.first);
   });
+  const pb::Doubt own = own_doubt(following);
   std::vector votes{self().vote()};
+  std::vector alike = votes;
   Epoch highest = std::max(promise_, outbid_by_);
   for (const auto& [node, endorsement] : following.endorsements) {
     votes.push_back(endorsement.sender.vote());
+    if (are_alike(own, endorsement.doubt)) alike.push_back(votes.back());
     highest = std::max(highest, Epoch{endorsement.doubt.promise()});
   }
-  const pb::Doubt own = own_doubt(following);
   if (!own.may_stand() || !roster_.is_quorum(votes) || !awaited_outsiders().empty())
     return following.agreed_at.reset();
 
@@ -242,6 +266,7 @@ void Replica::consider_standing(Following& following) {
   }
   const Instant agreed_at = following.agreed_at.value_or(context_.now);
   following.agreed_at = agreed_at;
+  if (!roster_.is_quorum(alike)) return;
   const Instant stand_at =
       std::max(following.stand_after,
                end_of_backoff(following, agreed_at) + deference(following, own) + wait_for(to_consult));

@@ -84,8 +84,8 @@ Duration Replica::quorum_time(const Leading& leading) const {
 }
 
 // A long way is no sign of a full network, so this goes by the best that the node has seen.
-bool Replica::is_slowed(const Leading& leading) const {
-  return !leading.last_commit_started || quorum_time(leading) > context_.quickest_quorum + kSlowedBy;
+Duration Replica::slowed_by(const Leading& leading) const {
+  return std::max<Duration>(quorum_time(leading) - context_.quickest_quorum - kSlowedBy, 0s);
 }
 
 // Standbys double what a leader sends, and help only if they are quicker than a follower. When all are slow,
@@ -186,7 +186,7 @@ void Replica::count_acks(Leading& leading) {
   if (!leading.peers.empty())
     context_.quickest_quorum =
         std::min(context_.quickest_quorum, context_.now - *leading.last_commit_started);
-  unrest_.served(is_slowed(leading), context_.now);
+  unrest_.slowed(slowed_by(leading), context_.now);
   ++commits_;
   if (!to_confirm || context_.now - *leading.last_commit_started >= kConfirmWithin) return;
   start_commit(leading, true);
@@ -262,7 +262,8 @@ void Replica::ask(Leading& leading, Peer& peer, bool with_changes) {
     peer.offered = with_changes ? version() : std::nullopt;
     copy_.keep_trail_to(versions_offered(leading));
   }
-  peer.remind_at = context_.now + retry_after(unrest_.backoff(context_.now));
+  const Duration waited = std::min(2 * (context_.now - *peer.asked_at), kLongestReminder);
+  peer.remind_at = context_.now + std::max(retry_after(unrest_.backoff(context_.now)), waited);
   append.set_serial(peer.serial);
   append.set_beat(leading.beat);
   append.set_far(leading.far);
@@ -314,7 +315,9 @@ void Replica::on_doubt(Leading& leading, const Sender& sender, const pb::Doubt& 
 
 void Replica::describe(const Leading& leading, NodeId follower, pb::Alive& alive) const {
   alive.set_epoch(raw(promise_));
-  alive.set_slow(is_slowed(leading));
+  const Duration slow_by = slowed_by(leading);
+  alive.set_slow(!leading.last_commit_started || slow_by > 0s);
+  if (leading.last_commit_started && slow_by > 0s) alive.set_slow_by_ms(slow_by / 1ms);
   alive.set_stalled(leading.pending && context_.now - leading.pending->started >= kStall);
   if (const auto peer = std::ranges::find(peers(), follower, &Peer::node);
       peer == peers().end() || peer->fitness == Fitness::kFailedDisk) {

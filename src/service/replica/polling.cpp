@@ -21,6 +21,7 @@ void Replica::poll(Leading& leading) {
   message.mutable_poll()->set_far(leading.far);
   for (Peer& peer : leading.peers) {
     if (!peer.may_be_active && !peer.asked_at) continue;
+    if (peer.asked_at && peer.polled_at - std::max(*peer.asked_at, peer.reached_at) > kPollWindow) continue;
     peer.polled_at = context_.now;
     send(peer.node, message);
   }

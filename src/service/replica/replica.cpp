@@ -110,7 +110,7 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
   if (message.has_release()) return on_release(message.release());
   if (message.has_rescue()) return on_rescue(message.rescue());
   if (message.has_served()) return vouching_.reset();
-  if (following && message.has_alive()) return hear_leader(from, message.alive(), kRetry);
+  if (following && message.has_alive()) return hear_leader(from, message.alive());
   if (following && message.has_doubt()) return on_doubt(*following, sender, message.doubt());
   if (leading && message.has_doubt()) return on_doubt(*leading, sender, message.doubt());
   if (standing && message.has_doubt()) {

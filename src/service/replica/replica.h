@@ -143,7 +143,7 @@ class Replica {
   // following.cpp
   Following& follow(NodeId leader, Epoch epoch);
   void lose_leader(Duration stand_delay = {});
-  void hear_leader(NodeId leader, const pb::Alive& alive, Duration silence);
+  void hear_leader(NodeId leader, const pb::Alive& alive);
   void on_append(NodeId from, const pb::Append& append);
   Loss accept(const pb::Append& append);
   bool is_active_follower() const;
@@ -179,7 +179,7 @@ class Replica {
   Leading& lead(Changes opening);
   void seat_peers(Leading& leading);
   Duration quorum_time(const Leading& leading) const;
-  bool is_slowed(const Leading& leading) const;
+  Duration slowed_by(const Leading& leading) const;
   Duration late_after(const Leading& leading) const;
   void rank_peers(Leading& leading) const;
   void start_commit(Leading& leading, bool proposed);

@@ -25,6 +25,8 @@ struct Following {
   int probes = 0;                   // Counted since then.
   bool told_others = false;
   bool given_up = false;  // It has given up on the leader, or has none.
+  Instant given_up_at;
+  bool ran_out_of_probes = false;
   bool tested_disk = false;
   std::map<NodeId, Endorsement> endorsements;
   std::optional<Instant> agreed_at;  // When it first found that a quorum had given up.

@@ -73,6 +73,17 @@ inline constexpr Duration kSurelySilentAfter = kAloneFor + 20ms;
 inline constexpr Duration kRetry = 50ms;
 // The same for a replica that has backed off. Longer is later to find that a fault is over.
 constexpr Duration retry_after(Duration backoff) { return kRetry + std::min<Duration>(backoff / 2, 250ms); }
+// A link loses nothing until it breaks, so most repeats only add to the queue that holds the answer up. Each
+// waits longer than the last, up to this. Longer is later to find that a member is back.
+inline constexpr Duration kLongestReminder = 200ms;
+// The same for a follower that has given up. It must be under the three retries for which its word stands.
+inline constexpr Duration kLongestDoubt = 2 * kRetry;
+// A follower's giving up is sudden for this long. Longer rides out the backlog of a cut that heals, and is
+// later to replace a leader with the vote of a member that was away.
+inline constexpr Duration kSudden = 2 * kRetry;
+// A follower is polled no further than this beyond its last answer. It must exceed any round trip that can
+// renew a lease.
+inline constexpr Duration kPollWindow = 250ms;
 // The wait between the questions of a node that knows no roster, and the longest after a failed candidacy.
 inline constexpr Duration kLongestRetry = 400ms;
 // A follower that has backed off waits this much longer to probe its leader, and again to replace it. It must

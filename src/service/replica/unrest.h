@@ -12,8 +12,13 @@ namespace harborline::replica {
 class Unrest {
  public:
   void troubled(Instant now) { head_for(kHighest, now); }
-  // Slow commits show that the cause is still there.
+  // A leader that has yet to commit doesn't show that the cause is gone.
   void served(bool slowly, Instant now) { head_for(slowly ? kWary : 0s, now); }
+  // A queue grows within a round, so the backoff is at once twice what the commits are slowed by.
+  void slowed(Duration by, Instant now) {
+    head_for(by > 0s ? std::min(kOrdinary + 4 * by, kWary) : 0s, now);
+    level_ = std::max(level_, goal_);
+  }
   // This replica has promised a new epoch.
   void takeover_began(Instant now) {
     troubled(now);
@@ -34,11 +39,17 @@ class Unrest {
   static constexpr Duration kWary = kOrdinary + 2 * 200ms;
   // It then falls this many times more slowly.
   static constexpr int kSlowFading = 8;
+  // Commits count as slow for this long after word of one. A standby may hear no other for seconds.
+  static constexpr Duration kSlowFor = 300ms;
   // More lets a leader catch its followers up over a narrower link, and lingers for longer.
   static constexpr Duration kHighest = kOrdinary + 2 * 1500ms;
 
   Duration level(Instant now) const {
     const Duration passed = std::max<Duration>(now - since_, 0s);
+    const Duration held = goal_ == kHighest ? passed : std::min(passed, kSlowFor);
+    return std::max<Duration>(level_after(held) - (passed - held), 0s);
+  }
+  Duration level_after(Duration passed) const {
     if (goal_ >= level_) return std::min(level_ + passed, goal_);
     return std::max(level_ - (goal_ > 0s ? passed / kSlowFading : passed), goal_);
   }
