@@ -174,7 +174,8 @@ class Bench:
             *("--duration", options.warm_up + options.duration, "--warm-up", options.warm_up),
             *("--summary", self.folder / "summary", "--effort", self.folder / "effort.json"),
             *("--threads", options.fleet_threads or max(3 * cores // 4, 1)),
-            *("--sensor-threads", (cores + 1) // 2),
+            *("--sensor-threads", cores if options.ahead else (cores + 1) // 2),
+            *(("--ahead", options.ahead) if options.ahead else ()),
         )
         with subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True) as fleet:
             assert fleet.stderr
@@ -286,6 +287,7 @@ def parse_options() -> argparse.Namespace:
     sharing("--cores-per-node", type=int, help="give each node so many of its own instead")
     add("--fleet-cores", type=int, help="kept from the nodes (default: three eighths, and at most 8)")
     add("--fleet-threads", type=int, help="for its clients (default: three for every four cores)")
+    add("--ahead", type=float, metavar="S", help="the fleet makes S seconds of reports before it starts")
     add("--scratch", type=Path, help="a folder on the disk to measure (default: the temporary folder)")
     add("--program", type=Path, default=ROOT / "build" / "harborline")
     add("--timeline", type=int, metavar="S", help="also print a row of figures for every S seconds")

@@ -9,6 +9,7 @@
 #include "drive/feed_log.h"
 #include "drive/garage.h"
 #include "fleet/scorer.h"
+#include "fleet/stock.h"
 #include "link/operator_client.h"
 
 namespace harborline::fleet {
@@ -63,6 +64,7 @@ class Run {
         cluster_(directory_.cluster_file().cluster),
         registry_(directory_),
         world_(scenario, in_city(options.world, *cluster_->city)),
+        stock_(world_, from_seconds(scenario.duration_s), options.ahead),
         scorer_(*cluster_->city, {.live = true, .clocks_right = options.clocks_right}),
         clients_(options.clients, directory_.frames_path()),
         garage_(directory_, cluster_, registry_, clients_) {
@@ -115,7 +117,7 @@ class Run {
     const double cpu_before_s = own_cpu_s();
     std::jthread collector([this](const std::stop_token& stop) { keep_collecting(stop); });
     for (sim::Step& step : opening) submit(step);
-    for (sim::Step step; world_.advance(step);) {
+    for (sim::Step step; stock_.advance(step);) {
       const Duration played = step.truth.time - options_.world.start;
       submit(step);
 
@@ -134,7 +136,7 @@ class Run {
   // Enrolling takes far longer than reporting, so the first vehicles are enrolled before the clock starts.
   std::vector<sim::Step> make_opening() {
     std::vector<sim::Step> steps;
-    for (sim::Step step; kTruthStep * std::ssize(steps) < kLookAhead && world_.advance(step); step = {}) {
+    for (sim::Step step; kTruthStep * std::ssize(steps) < kLookAhead && stock_.advance(step); step = {}) {
       for (const RecordedReport& recorded : step.reports) {
         if (!standard_) garage_.enrol(recorded);
       }
@@ -197,6 +199,7 @@ class Run {
   std::shared_ptr<const cluster::Cluster> cluster_;
   cluster::Registry registry_;
   sim::World world_;
+  Stock stock_;
   Scorer scorer_;
   std::optional<drive::FeedLog> log_;
   client::Fleet clients_;

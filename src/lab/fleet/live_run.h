@@ -15,6 +15,7 @@ struct Options {
   client::FleetOptions clients;
   std::optional<WallTime> start;  // Shards must share one. Without it, the run starts as soon as it is ready.
   Duration warm_up{};             // Reports before it are sent, but not counted in the latency.
+  Duration ahead{};               // So much of the scenario is made before the start.
   bool own_nodes_only = false;    // Reads the feed only from the nodes preferred for the shard's regions.
   bool clocks_right = true;
   std::filesystem::path log;  // If named, with its times shifted to those that `simulate` gives.

@@ -72,6 +72,8 @@ Action declare(CLI::App& app) {
          "When the first report leaves, in Unix seconds (default: once ready)")
       ->check(CLI::Range(0.0, 1e10));
   add_seconds(app, "--warm-up", options.warm_up, "Leave the first seconds out of the latency");
+  add_seconds(app, "--ahead", options.ahead,
+              "Make so much of the run before it starts, in 700 bytes a report");
   app.add_option("--name-prefix", options.world.name_prefix, "Another prefix gives vehicles with no record")
       ->capture_default_str();
   app.add_option("--summary", arguments->summary, "Where to write the scores, for `check --summaries`");

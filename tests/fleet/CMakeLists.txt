@@ -1,0 +1,1 @@
+harborline_test(fleet hl_fleet)
