@@ -16,10 +16,21 @@ enum class Lie : std::uint8_t {
   kResized,
   kVelocity,
   kClass,
-  kFlashing
+  kFlashing,
+  kNone,
+  kTwoGhosts
 };
 enum class Sending : std::uint8_t { kWhole, kThinned, kSlow };
-enum class Fault : std::uint8_t { kNone, kTakeover, kPause, kUnjudged };
+enum class Fault : std::uint8_t {
+  kNone,
+  kTakeover,
+  kPause,
+  kUnjudged,
+  kTakeoverInDoubt,  // The new leader waits for the witnesses, as a region's does.
+  kAllLost,          // In the last three the node runs on, and reports are lost on their way.
+  kLiarLost,
+  kWitnessesLost
+};
 
 struct Case {
   Lie lie{};
@@ -31,9 +42,13 @@ struct Case {
   Duration period = 1h;  // The fault comes again at each multiple of this in the lie's judged time.
 };
 
+constexpr Duration kLongestTrial = 20s;
+
 struct Outcome {
   Duration to_catch{};  // With weight.
   bool rose = false;
+  int outages = 0;
+  bool witness_accused = false;
 };
 
 class Trial : Junction {
@@ -60,15 +75,34 @@ class Trial : Junction {
     run(4s);
     lying_ = true;
     run(1800ms);
-    float least = liar().dossier.stamp().trust;
     interrupt();
     Outcome outcome{1800ms};
     for (; outcome.to_catch < 9s && !liar().dossier.stamp().down_weighted(); outcome.to_catch += 100ms) {
       if (outcome.to_catch % case_.period == 0s) interrupt();
-      run(100ms);
-      outcome.rose |= liar().dossier.stamp().trust > least;
-      least = std::min(least, liar().dossier.stamp().trust);
+      outcome.rose |= rises_in_a_round();
     }
+    return outcome;
+  }
+
+  // Outages of 0.2 to 3.3 s come 0.2 to 2 s apart, from the start of the lie until it is caught.
+  Outcome through_outages(std::mt19937& random, std::span<const Fault> faults) {
+    run(4s);
+    lying_ = true;
+    Outcome outcome;
+    for (Duration next{}; outcome.to_catch < kLongestTrial && !liar().dossier.stamp().down_weighted();
+         outcome.to_catch += 100ms) {
+      if (outcome.to_catch == next) {
+        case_.fault = faults[random() % faults.size()];
+        case_.outage = 100ms * (2 + random() % (random() % 4 == 0 ? 32 : 8));
+        if (next > 0s) interrupt();
+        outcome.outages += next > 0s ? 1 : 0;
+        next += 100ms * (2 + random() % (random() % 2 == 0 ? 19 : 8));
+      }
+      outcome.rose |= rises_in_a_round();
+    }
+    outcome.witness_accused = std::ranges::any_of(drivers, [](const auto& entry) {
+      return entry.first != "liar" && entry.second.dossier.stamp().down_weighted();
+    });
     return outcome;
   }
 
@@ -83,10 +117,18 @@ class Trial : Junction {
     });
   }
 
+  // An honest sensor has a ghost for a second, and another on the same spot 2.2 s later.
+  static bool is_haunted(int round) { return round < 50 || (round >= 72 && round < 82); }
+
   void lie(Report& report, int round) {
     switch (case_.lie) {
       case Lie::kFlashing:
         if ((round + case_.phase) % 10 < 3) report.objects.push_back(phantom(kEmptyPlace));
+        return;
+      case Lie::kNone:
+        return;
+      case Lie::kTwoGhosts:
+        if (is_haunted(round)) report.objects.push_back(phantom(kEmptyPlace));
         return;
       case Lie::kPhantom:
         return report.objects.push_back(phantom(kEmptyPlace));
@@ -112,18 +154,45 @@ class Trial : Junction {
     }
   }
 
+  bool rises_in_a_round() {
+    const float before = std::min(least_, liar().dossier.stamp().trust);
+    run(100ms);
+    least_ = std::min(before, liar().dossier.stamp().trust);
+    return liar().dossier.stamp().trust > before;
+  }
+
+  void take_over_in_doubt() {
+    fail_over({}, case_.outage);
+    for (const auto& [name, driver] : drivers)
+      engine->coverage().expect({vehicle_id(name), driver.place}, now);
+    engine->coverage().note_takeover(now);
+  }
+
+  void lose_reports() {
+    std::map<std::string, int> usual;
+    for (auto& [name, driver] : drivers) {
+      if (case_.fault != (name == "liar" ? Fault::kWitnessesLost : Fault::kLiarLost))
+        usual[name] = std::exchange(driver.every, INT_MAX);
+    }
+    run(case_.outage);
+    for (const auto& [name, every] : usual) drivers[name].every = every;
+  }
+
   void interrupt() {
     if (case_.fault == Fault::kNone) return;
+    if (case_.fault >= Fault::kAllLost) return lose_reports();
     judging = case_.fault != Fault::kUnjudged;
     hearing = !judging;
     run(case_.outage);
     if (case_.fault == Fault::kTakeover) fail_over({}, case_.outage);
+    if (case_.fault == Fault::kTakeoverInDoubt) take_over_in_doubt();
     if (case_.fault == Fault::kPause) engine->note_outage(now);
     judging = hearing = true;
   }
 
   Case case_;
   bool lying_ = false;
+  float least_ = 1;
 };
 
 constexpr int kPhases[]{0, 3, 4, 7};
@@ -170,17 +239,74 @@ Outcome thinned_phantom_through(Fault fault, Duration period) {
   return Trial({Lie::kPhantomCar, Sending::kThinned, Sending::kWhole, 3, fault, 300ms, period}).outcome();
 }
 
-// These two are expected to fail: journal/bugs/IC1-repeated-outages-end-a-thinned-phantoms-run.md.
 TEST(RepeatedOutages, RaiseNoThinnedLiarsTrust) {
   ASSERT_FALSE(thinned_phantom_through(Fault::kPause, 1h).rose);
-  const bool rose = thinned_phantom_through(Fault::kPause, 2s).rose;
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(rose), "rose");
+  EXPECT_FALSE(thinned_phantom_through(Fault::kPause, 2s).rose);
 }
 
 TEST(RepeatedOutages, FreeNoThinnedLiar) {
   ASSERT_LE(seconds(thinned_phantom_through(Fault::kNone, 1s).to_catch), 3);
-  const bool caught = thinned_phantom_through(Fault::kTakeover, 1s).to_catch < 9s;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+  EXPECT_LT(seconds(thinned_phantom_through(Fault::kTakeover, 1s).to_catch), 9);
+}
+
+constexpr Sending kSendings[]{Sending::kWhole, Sending::kThinned, Sending::kSlow};
+constexpr Fault kFaultsOfNodes[]{Fault::kTakeover, Fault::kUnjudged, Fault::kTakeoverInDoubt};
+
+// The seeds take one kind of fault each, and then a mixture.
+Outcome draw_outages(Case given, std::span<const Fault> faults, std::uint32_t seed) {
+  std::mt19937 random(seed);
+  given.phase = static_cast<int>(random() % 10);
+  const std::size_t kind = seed % (faults.size() + 1);
+  return Trial(given).through_outages(random, kind < faults.size() ? faults.subspan(kind, 1) : faults);
+}
+
+TEST_P(Outage, AgainAndAgainRaisesNoTrustAndAccusesNoWitness) {
+  std::uint32_t seed = 1000 * raw(GetParam());
+  for (const Sending liar : kSendings) {
+    for (const Sending witnesses : kSendings) {
+      for (int draw = 0; draw < 15; ++draw) {
+        const Outcome outcome = draw_outages({GetParam(), liar, witnesses}, kFaultsOfNodes, ++seed);
+        EXPECT_FALSE(outcome.rose) << seed;
+        EXPECT_FALSE(outcome.witness_accused) << seed;
+      }
+    }
+  }
+}
+
+// Each outage may swallow one listing, which is worth a second.
+TEST(RepeatedOutages, CostAThinnedPhantomsRunOnlyTheListingsThatTheySwallow) {
+  for (std::uint32_t seed = 0; seed < 300; ++seed) {
+    const Case given{seed % 7 < 2 ? Lie::kPhantom : Lie::kPhantomCar, Sending::kThinned, kSendings[seed % 3]};
+    const Outcome outcome = draw_outages(given, kFaultsOfNodes, seed);
+    EXPECT_LE(seconds(outcome.to_catch), 3 + outcome.outages) << seed;
+  }
+}
+
+int honest_accused_through(std::span<const Fault> faults, Lie error, Sending sending) {
+  int accused = 0;
+  for (std::uint32_t seed = 0; seed < 60; ++seed) {
+    const Outcome outcome = draw_outages({error, sending, sending}, faults, seed);
+    accused += outcome.witness_accused || outcome.to_catch < kLongestTrial ? 1 : 0;
+  }
+  return accused;
+}
+
+TEST(RepeatedOutages, AccuseNoHonestSender) {
+  for (const Sending sending : kSendings)
+    EXPECT_EQ(honest_accused_through(kFaultsOfNodes, Lie::kNone, sending), 0) << int{raw(sending)};
+}
+
+// These two are expected to fail: journal/bugs/IC1-repeated-outages-end-a-thinned-phantoms-run.md.
+TEST(RepeatedOutages, JoinNoTwoGhosts) {
+  ASSERT_EQ(honest_accused_through({{Fault::kNone}}, Lie::kTwoGhosts, Sending::kWhole), 0);
+  const int accused = honest_accused_through(kFaultsOfNodes, Lie::kTwoGhosts, Sending::kWhole);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accused, 0), "accused");
+}
+
+TEST(RepeatedOutages, OfTheRadioAccuseNoThinnedSender) {
+  const int accused = honest_accused_through({{Fault::kAllLost, Fault::kLiarLost, Fault::kWitnessesLost}},
+                                             Lie::kNone, Sending::kThinned);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accused, 0), "accused");
 }
 
 // Its first listing may come a second after it began, and a run of 2.8 s takes three more.

@@ -26,7 +26,7 @@ struct Pair {
   bool sudden = false;       // Its run began with a vanishing, or with a jump of place.
   bool flooded = false;      // Its vehicle has sent reports in a flood during the run.
   bool interrupted = false;  // By a silence, so that the run's length says nothing of the vehicle's make.
-  bool relisted = false;     // Its phantom was back in the last judged report, and witnesses had yet to look.
+  bool relisted = false;     // Its phantom is back, and witnesses have yet to answer that sighting.
   Vec2 position;             // At the vehicle's last judged report.
   Vec2 velocity;
   Cues cues{};              // Means over the run's last limit. Old looks fade as new ones come.

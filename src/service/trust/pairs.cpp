@@ -9,6 +9,7 @@ namespace {
 // The lengths of run that count towards a make's rate of long ones.
 constexpr float kLongRunS[]{0.5F, 1.5F};
 constexpr float kOpenedS = 1e-3F;  // The length of a run that has begun, with nothing yet to count.
+constexpr float kOverdueS = 1.5F * kReportS;  // A report or a listing that is this late has been left out.
 constexpr float kSwerveShare =
     0.15F;  // Of the way that an object goes unseen, by which it may leave its course.
 // A run that all the witnesses have upheld for this long goes on by the word of those that are left.
@@ -133,7 +134,9 @@ class Update {
         dossier_(dossier),
         pairs_(dossier.pairs),
         moved_s_(examination.moved_s),
-        returned_(examination.unheard_s > 0) {}
+        returned_(examination.unheard_s > 0 ||
+                  (examination.report.follows_loss && examination.elapsed_s > kOverdueS)),
+        thinned_(examination.sender.thinned) {}
 
   std::vector<Charge> run(const Findings& findings) {
     for (Pair& pair : pairs_)
@@ -257,7 +260,10 @@ class Update {
     }
     // A sighting that was charged in its own report is not charged again.
     const float standing_s = std::max(finding.ago_s - kReportS / 2, 0.0F);
-    if (nearest >= 0) return finding.ago_s > 0 && pairs_[nearest].quiet_s <= standing_s ? -1 : nearest;
+    if (nearest >= 0) {
+      const Pair& pair = pairs_[nearest];
+      return finding.ago_s > 0 && pair.quiet_s <= standing_s && !pair.relisted ? -1 : nearest;
+    }
     if (const int adrift = adrift_pair_for(finding); adrift >= 0) return adrift;
     const float nats = finding.cues[kEvidence];  // With none, a vanishing is only being noted.
     if (finding.lie == Lie::kHidden && nats > 0 && nats < opening_nats(finding.family, finding.sudden))
@@ -340,6 +346,8 @@ class Update {
     const bool begins = pair.length_s == 0;
     witnessed_[index] = finding.pace > 0 && (pair.lie == Lie::kHidden || finding.strength() > kLoneRefusal);
     float span_s = begins ? first_span_s(finding) : scales_.step_s;
+    // A thinned list may have given the object in any report that was not heard.
+    if (pair.lie == Lie::kHidden && thinned_ && returned_) span_s = scales_.heard_s;
     // The true reports that a flood puts between false ones count too, and the first after a takeover.
     const bool resumes = finding.sudden || (examination_.recalled && pair.lie == Lie::kHidden);
     if (pair.lie != Lie::kPhantom && !begins && resumes) span_s += std::min(pair.quiet_s, kLongestBlipS);
@@ -422,27 +430,53 @@ class Update {
     return nearest;
   }
 
-  // A sighting stood until the outage, and was due again in it. So the reports before it were
-  // no pause. Any other judged report that lacks the lie is one.
-  bool fell_due_unheard(const Pair& pair) const {
-    const float period_s = examination_.relisted_s[raw(pair.family)];
-    return returned_ && pair.length_s > 0 && pair.quiet_s < period_s + kReportS / 2 &&
-           pair.quiet_s + examination_.elapsed_s > period_s;
+  // A thinned list need not have repeated the false sighting by now, so its reports are no pause.
+  bool still_stands(const Pair& pair, const Look* nearest) const {
+    if (pair.length_s == 0) return false;
+    if (pair.lie == Lie::kPhantom)
+      return thinned_ && pair.quiet_s + scales_.heard_s < period_s(pair) + kOverdueS;
+    return is_alteration(pair.lie) && pair.quiet_s == 0 && nearest != nullptr &&
+           nearest->listing == Listing::kExcused;
+  }
+
+  float period_s(const Pair& pair) const { return examination_.relisted_s[raw(pair.family)]; }
+
+  // A phantom's sighting that stands grows older in an outage. If it fell due there, or the outage took the
+  // witnesses' answer to it, no pause has begun. Nobody then knows when it is next due.
+  void bridge_outage(Pair& pair) const {
+    if (std::exchange(pair.relisted, false) || pair.provisional_s > 0 ||
+        pair.quiet_s + examination_.elapsed_s > period_s(pair))
+      pair.provisional_s += std::exchange(pair.quiet_s, 0);
+    else
+      pair.quiet_s += examination_.unheard_s;
   }
 
   // Whether something that is not heard may be why the report has nothing against the pair. If so, the pair
   // is kept as far as that allows.
   bool waits(Pair& pair, const Look* nearest) const {
     const bool phantom = pair.lie == Lie::kPhantom;
+    const bool stands = still_stands(pair, nearest);
+    const bool unanswered = !speaks_for_vehicle(nearest, pair.lie);
+    // A false account stands until it is given again, and a phantom that is given again waits for the
+    // witnesses to return. That time counts if they then contradict it.
+    if (stands && (!phantom || (unanswered && examination_.resuming))) {
+      pair.provisional_s += scales_.heard_s + std::exchange(pair.quiet_s, 0);
+      pair.relisted = phantom;
+      return true;
+    }
     // In doubt, a pair keeps to its object and waits.
     if (is_contestable(pair, nearest)) {
       pair.interrupted |= pair.length_s > 0;
       // Just after a gap, a report may go uncontradicted only because the witnesses have yet to be heard.
       const bool after_gap = examination_.resuming || examination_.elapsed_s > 2 * kReportS;
-      if (!after_gap || speaks_for_vehicle(nearest, pair.lie))
+      if (stands)
+        pair.quiet_s += scales_.heard_s;
+      else if (!after_gap || !unanswered)
         pair.provisional_s = std::max(pair.provisional_s - scales_.heard_s, 0.0F);
       else if (pair.lie == Lie::kHidden && examination_.recalled && pair.quiet_s < kLongestBlipS)
         pair.quiet_s += scales_.heard_s;
+      else if (phantom && pair.length_s > 0 && pair.quiet_s == 0)
+        pair.provisional_s += scales_.heard_s;
       return true;
     }
     // So it does while those that contradicted it are not heard. The time counts if they then still do.
@@ -461,15 +495,7 @@ class Update {
     // The object may have been listed in a report that the node dropped, so the run neither grows nor ends.
     if (nearest != nullptr && nearest->may_stand && pair.lie == Lie::kHidden && pair.length_s > 0)
       return true;
-    if (nearest == nullptr && awaits_witnesses(pair) && is_alteration(pair.lie)) return true;
-    // A false account stands until the object is given again, and that time counts if it is false
-    // again.
-    if (is_alteration(pair.lie) && pair.length_s > 0 && pair.quiet_s == 0 && nearest != nullptr &&
-        nearest->listing == Listing::kExcused) {
-      pair.provisional_s += scales_.heard_s;
-      return true;
-    }
-    return false;
+    return nearest == nullptr && awaits_witnesses(pair) && is_alteration(pair.lie);
   }
 
   // For a pair against which this report has nothing.
@@ -486,10 +512,8 @@ class Update {
       pair.position = figure.position;
       pair.velocity = figure.has_velocity ? figure.velocity : nearest->reference.velocity;
     }
-    // An outage may take the witnesses' answer to a sighting, which has still ended the pause.
-    const bool unanswered = std::exchange(pair.relisted, false) && returned_;
-    if (phantom && (unanswered || fell_due_unheard(pair)))
-      pair.provisional_s += std::exchange(pair.quiet_s, 0);
+    if (phantom && returned_ && (pair.relisted || still_stands(pair, nearest))) bridge_outage(pair);
+    pair.relisted = pair.relisted && still_stands(pair, nearest);
     if (waits(pair, nearest)) return;
     // An earlier sighting that still stands says nothing new of a phantom.
     const bool listed = nearest != nullptr && nearest->listing != Listing::kNone &&
@@ -527,7 +551,10 @@ class Update {
       end_run(pair);
     }
     if (pair.length_s > 0 || unproved) return;
-    pair.peak = 0;
+    // Trust waits for a report that shows the lie to be over, which one that a fault has cut short may not.
+    const bool over =
+        nearest != nullptr && claims(*nearest) ? speaks_for_vehicle(nearest, pair.lie) : phantom && !thinned_;
+    if (!examination_.resuming && (over || pair.quiet_s > kPairMemoryS)) pair.peak = 0;
     pair.agreed_s += scales_.heard_s * (listed || phantom ? 1 : kUnseenAgreement);
     if (pair.sum() <= 0) pair.kept = pair.agreed_s = 0;
   }
@@ -588,6 +615,7 @@ class Update {
   std::vector<Pair>& pairs_;
   float moved_s_;
   bool returned_;  // This is its first judged report after an outage or a silence.
+  bool thinned_;
   std::array<std::optional<ObjectId>, kMaxPairs>
       tracks_{};  // Of the pairs that this report has a finding for.
   std::array<bool, kMaxPairs> witnessed_{};
