@@ -235,6 +235,25 @@ TEST(Pause, InAFlashingPhantomStartsAfreshAfterAnOutage) {
   for (const int phase : kPhases) expect_no_gain({.lie = Lie::kFlashing, .phase = phase});
 }
 
+double longest_delay_s(Sending liar, Sending witnesses) {
+  Duration longest{};
+  for (const Lie lie : {Lie::kPhantomCar, Lie::kHidden}) {
+    for (const int phase : kPhases) {
+      const Case calm{lie, liar, witnesses, phase};
+      const Case cut{lie, liar, witnesses, phase, Fault::kTakeover, 3300ms};
+      longest = std::max(longest, Trial(cut).outcome().to_catch - Trial(calm).outcome().to_catch);
+    }
+  }
+  return seconds(longest);
+}
+
+// Expected to fail: journal/bugs/AC3-an-outage-ends-a-thinned-phantoms-run.md.
+TEST(OneOutage, AddsHalfASecondAtMostAmongThinnedSenders) {
+  ASSERT_LE(longest_delay_s(Sending::kWhole, Sending::kWhole), 0.5);
+  const double delay_s = longest_delay_s(Sending::kThinned, Sending::kThinned);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(delay_s, 0.5), "delay_s");
+}
+
 Outcome thinned_phantom_through(Fault fault, Duration period) {
   return Trial({Lie::kPhantomCar, Sending::kThinned, Sending::kWhole, 3, fault, 300ms, period}).outcome();
 }

@@ -3,6 +3,7 @@
 import math
 
 import pytest
+from open_bug import with_control
 from sketch import START, Sketch, Thing, Vehicle, lying, ring
 
 
@@ -34,6 +35,11 @@ def test_three_that_invent_a_wide_ring_of_trucks_get_no_honest_vehicle_flagged(t
 
 def test_three_that_invent_eight_cars_are_caught_by_five_honest_vehicles(tmp_path):
     assert caught_among(tmp_path, 8, 3, "car", 8, 10.5, 30) == {"v0", "v1", "v2"}
+
+
+@with_control("EH4")
+def test_three_that_invent_a_ring_of_trucks_are_caught_by_four_honest_vehicles(tmp_path, trigger):
+    assert caught_among(tmp_path, 7, 3, "truck", 10 if trigger else 1, 10, 36) == {"v0", "v1", "v2"}
 
 
 def test_those_that_miss_a_real_truck_refute_nothing_behind_it(tmp_path):
