@@ -469,12 +469,12 @@ class Update {
       pair.interrupted |= pair.length_s > 0;
       // Just after a gap, a report may go uncontradicted only because the witnesses have yet to be heard.
       const bool after_gap = examination_.resuming || examination_.elapsed_s > 2 * kReportS;
-      if (stands)
+      const bool blip = after_gap && unanswered && pair.lie == Lie::kHidden && examination_.recalled &&
+                        pair.quiet_s < kLongestBlipS;
+      if (stands || blip)
         pair.quiet_s += scales_.heard_s;
       else if (!after_gap || !unanswered)
         pair.provisional_s = std::max(pair.provisional_s - scales_.heard_s, 0.0F);
-      else if (pair.lie == Lie::kHidden && examination_.recalled && pair.quiet_s < kLongestBlipS)
-        pair.quiet_s += scales_.heard_s;
       else if (phantom && pair.length_s > 0 && pair.quiet_s == 0)
         pair.provisional_s += scales_.heard_s;
       return true;
