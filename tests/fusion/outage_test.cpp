@@ -269,7 +269,7 @@ TEST(RepeatedOutages, FreeNoThinnedLiar) {
 }
 
 constexpr Sending kSendings[]{Sending::kWhole, Sending::kThinned, Sending::kSlow};
-constexpr Fault kFaultsOfNodes[]{Fault::kTakeover, Fault::kUnjudged, Fault::kTakeoverInDoubt};
+constexpr Fault kFaultsOfNodes[]{Fault::kTakeover, Fault::kPause, Fault::kUnjudged, Fault::kTakeoverInDoubt};
 
 // The seeds take one kind of fault each, and then a mixture.
 Outcome draw_outages(Case given, std::span<const Fault> faults, std::uint32_t seed) {

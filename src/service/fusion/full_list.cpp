@@ -140,9 +140,7 @@ void FullList::begin(const View& view, Duration gap) {
   gap_ = gap;
   unknown_.clear();
   if (gap >= 2 * kLongestInterval) {
-    first_date_ = date_;
-    inherited_ = false;
-    dues_.clear();
+    note_break();
   } else if (thinned_ && gap > 0s) {
     // It may send nothing until an object is due, so long gaps may be its habit.
     if (2 * gap > 3 * habitual_gap_ || gap > kLongestInterval + kLate) {
@@ -151,6 +149,12 @@ void FullList::begin(const View& view, Duration gap) {
     }
     habitual_gap_ += from_seconds(seconds(gap - habitual_gap_) * seconds(gap) / seconds(kHabitMemory));
   }
+}
+
+void FullList::note_break() {
+  inherited_ = false;
+  first_date_ = date_;
+  dues_.clear();
 }
 
 void FullList::note_lost(const View& view, const tracker::Tracker& tracker) {
@@ -225,6 +229,7 @@ void FullList::explain(trust::Examination& examination, const View& view, const 
                        trust::Dossier& dossier, bool after_break) {
   trust::LastList& last = dossier.last_list;
   last.age_s += examination.moved_s;
+  after_break |= thinned_ && first_date_ == date_;
   if (after_break && examination.elapsed_s < kLongestRecallS) {
     recall_s_ = kRecallS;
     inherited_ = last.is_whole && examination.elapsed_s < in_seconds(kSightingStands);

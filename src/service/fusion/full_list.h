@@ -17,6 +17,8 @@ class FullList {
  public:
   // Comes first for each view. `gap` is since the sender's last one here.
   void begin(const tracker::View& view, Duration gap);
+  // The node has lost any number of the reports before that view.
+  void note_break();
   // Adds the sightings that still stand, and excuses those that were due in a report that never came. With
   // `after_drop`, the node or a gateway may have dropped that.
   void complete(tracker::View& view, tracker::Tracker& tracker, bool after_drop);

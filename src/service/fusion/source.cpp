@@ -22,7 +22,7 @@ constexpr Duration kLongestTravel = 1h;
 // have stopped.
 constexpr Duration kMemory = 10s;
 // With no round for this long, the node itself was not running.
-constexpr Duration kStall = 300ms;
+constexpr Duration kStall = 200ms;
 // A gateway's plea of loss excuses omissions for a while, which takes so many times as long to work off. A
 // sender that owes more than the first has no weight, and none owes more than the second.
 constexpr int kCostOfExcuse = 4;
@@ -38,7 +38,11 @@ Duration postdating_of(const Arrival& arrival) {
 }  // namespace
 
 void Upsets::note_round(Instant now) {
-  if (now - std::exchange(round_ended, now) > kStall) woke = now;
+  if (now - std::exchange(round_ended, now) >= kStall) woke = now;
+}
+
+bool Upsets::stalled_within(Duration span, Instant now) const {
+  return now - round_ended >= kStall || now - woke < span;
 }
 
 // ---- Its clock
@@ -143,6 +147,8 @@ void Source::take(tracker::View& view, tracker::Tracker& tracker, const Upsets& 
   if (may_lack_some && 2 * std::max(gap, last_gap_) > 3 * kShortestInterval)
     view.interval = as_interval(std::max(longest_gap(), view.interval));
   const bool has_gap = 2 * gap > 3 * kShortestInterval;
+  // The sender did not choose a stall of the node, so no count of lost listings limits that excuse.
+  if (gap > view.interval + kVoteGrace && upsets.stalled_within(gap, now)) list_.note_break();
   list_.complete(view, tracker, (view.follows_loss || may_lack_some) && has_gap);
   list_.doubt_misses_since(std::exchange(missing_since_, tracker::kLongAgo));
   if (view.follows_loss && has_gap) {
@@ -193,7 +199,7 @@ void Source::examine(trust::Examination& examination, const tracker::View& view,
 
   // The sender's usual gap is no absence, nor is one lost report among others that are judged here.
   const float elapsed_s = examination.elapsed_s;
-  const bool stalled = now - upsets.round_ended > kStall || now - upsets.woke < from_seconds(elapsed_s);
+  const bool stalled = upsets.stalled_within(from_seconds(elapsed_s), now);
   const Duration usual = !follows_on() ? kShortestInterval
                          : stalled     ? view.interval
                                        : std::max(view.interval, longest_that_recurs());

@@ -13,6 +13,7 @@ struct Upsets {
   Instant woke = tracker::kLongAgo;  // When a round last ended after a stall.
 
   void note_round(Instant now);
+  bool stalled_within(Duration span, Instant now) const;
 };
 
 // A source owns its sender's clock, cadence, gaps and thinning. It says how much time each report stands for,
