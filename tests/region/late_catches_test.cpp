@@ -64,5 +64,26 @@ TEST(LateCatches, VehiclesOnTrialThatFallSilentInATakeoverDelayNone) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
 }
 
+// Four more regions have no leader. They are out of the usual sensors' reach, and within that of the longest.
+TEST(LateCatches, ManySilentRegionsFarOffDelayNone) {
+  Inventor street;
+  street.gather_round(kFarWest);
+  street.play(3s);
+  street.add_road(0, {"spur", {{-500, 0}, {-510, 0}}, street.region_of(0)});
+  CityPlan plan = street.sites[0].city.value().plan();
+  for (const float north : {-220.0F, -160.0F, 160.0F, 220.0F}) {
+    plan.segments.push_back({"far" + std::to_string(plan.region_count),
+                             {{-500, north}, {-400, north}},
+                             static_cast<RegionId>(plan.region_count)});
+    ++plan.region_count;
+  }
+  street.cut();
+  street.sites[0].region.reset();
+  street.sites[0].city.emplace(plan);
+  street.fail_over(0);
+  street.play(3s);
+  EXPECT_TRUE(street.is_caught_in_time(kFarWest));
+}
+
 }  // namespace
 }  // namespace harborline::region

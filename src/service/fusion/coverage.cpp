@@ -440,6 +440,7 @@ bool Coverage::are_in_reach(int needed, Vec2 place, float within_m, float most_r
   const Area* ground = nullptr;
   float beyond_m = 0;
   float nearer_m = 0;
+  bool supposed = false;
   for (const std::vector<Whereabouts>* some : {&missing_, &beyond_}) {
     for (const Whereabouts& those : *some) {
       if (needed <= 0) return true;
@@ -449,7 +450,8 @@ bool Coverage::are_in_reach(int needed, Vec2 place, float within_m, float most_r
         std::tie(ground, beyond_m, nearer_m) = std::tuple(those.ground, -1, INFINITY);
       if (reach_m > beyond_m && reach_m < nearer_m)
         (those.ground->comes_within(reach_m, place) ? nearer_m : beyond_m) = reach_m;
-      if (reach_m >= nearer_m) needed -= those.vehicles;
+      if (reach_m >= nearer_m && !(those.is_supposed && std::exchange(supposed, true)))
+        needed -= those.vehicles;
     }
   }
   return needed <= 0;

@@ -21,6 +21,9 @@ struct Whereabouts {
   float range_m = 0;
   int vehicles = 1;
   const Area* ground = nullptr;
+  // Nobody has heard of it, but one may have set out. All such discs stand for the same vehicle, or a finer
+  // map would make more doubt.
+  bool is_supposed = false;
 };
 
 // At most `most` discs, which must be over three, that cover these. Only those in one cell of a grid are

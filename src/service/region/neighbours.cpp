@@ -328,9 +328,10 @@ std::span<const fusion::Whereabouts> Neighbours::without_votes(const fusion::Ran
     for (const float range_m : neighbour.ranges) {
       if (range_m > usual_m) add(range_m, 1);
     }
-    add(neighbour.sees_further ? kLongestRangeM
-                               : post_.outlet().range_in_stopped(region, now).value_or(listened_to_m_),
-        1);
+    const std::optional<float> known_m =
+        neighbour.sees_further ? kLongestRangeM : post_.outlet().range_in_stopped(region, now);
+    add(known_m.value_or(listened_to_m_), 1);
+    without_votes_.back().is_supposed = !known_m;
   }
   return without_votes_;
 }
