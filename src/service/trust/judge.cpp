@@ -134,8 +134,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
         verdict.convictions.push_back(
             {flag->serial, flag->kind, flag->hold, charge.object, charge.position, charge.track});
     }
-    // Until its whole list and its witnesses are back, a lie may only be out of sight.
-    update_trust(examination.resuming ? 0 : agreed_s, model_.method, dossier);
+    update_trust(agreed_s, model_.method, dossier);
   });
   return verdict;
 }
