@@ -111,8 +111,8 @@ bool was_first_to_see(const Pair& pair, const Look& look) {
          look.tracked_s <= pair.length_s + kSecondedWithinS;
 }
 
-// The run then leaves nothing behind when it ends.
-void annul(Pair& pair) { pair.strength = pair.piece = pair.length_s = pair.peak = 0; }
+// The run then leaves no evidence behind when it ends.
+void annul(Pair& pair) { pair.strength = pair.piece = pair.length_s = 0; }
 
 // The object of a strong run may have braked, turned or turned back, and the vehicle's dates may have misled.
 void cast_adrift(const Examination& examination, Pair& pair) {
@@ -573,6 +573,7 @@ class Update {
     if (!denied || (pair.sudden && pair.length_s >= kReportS / 2)) return;
     annul(pair);
     end_run(pair);
+    pair.peak = 0;
   }
 
   // What a run leaves goes to the vehicle's slow sum, which catches hopping from object to object.
