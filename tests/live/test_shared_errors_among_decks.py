@@ -5,6 +5,7 @@ import random
 from dataclasses import replace
 
 import pytest
+from open_bug import with_control
 from street import Box, Street, accused, cars, statuses
 from test_levels import BRIDGE, SINCE, STACKED, TUNNEL, play
 
@@ -26,6 +27,34 @@ def test_three_that_share_an_error_get_no_ghost_verified(tmp_path, tags, east, s
     real = Box("car", (13, 2), (speed, 0))
     assert "verified" not in statuses(log, replace(real, place=(east, 2)), SINCE + 1)
     assert statuses(log, real, SINCE + 1) == {"verified"} and not accused(log)
+
+
+@with_control("WD1: among decks, nobody denies a copy, and the search for a shift may find none")
+def test_three_that_share_an_error_in_a_sparse_street_get_no_ghost_verified(tmp_path, trigger):
+    def edit(second, report):
+        is_out = second > SINCE and report["vehicle"] in {"v0", "v1", "v2"}
+        return report | {"lon": report["lon"] + is_out * 15 / 66_300}
+
+    places = [(12, -2), (-40, 2), (-41, -2), (23, 2), (23, -2), (38, -2), (38, 2)]
+    others = [Box("car", (-54, -2)), Box("car", (-25, 2))]
+    street = Street(cars(*places), others, SINCE + 4, STACKED, edit=edit)
+    city = street.city()
+    city["features"][1]["properties"] |= {"lanes": "4", **(TUNNEL if trigger else {})}
+    street.city = lambda: city
+    log = street.replay(tmp_path)
+    for copy in [(27, -2), (-26, -2), (-10, 2)]:
+        assert "verified" not in statuses(log, Box("car", copy), SINCE + 1)
+
+
+@with_control("J15: reports have no altitude, and tracks have no level")
+def test_a_car_that_keeps_right_above_a_truck_is_shown_too(tmp_path, trigger):
+    east = (5, 0)
+    car, truck = Box("car", (0 if trigger else 9, 2), east), Box("truck", (0, 2), east)
+    above = cars((-14, -2), (20, -2), (-26, 2), prefix="above", velocity=east)
+    below = cars((-20, -2), (14, -2), (27, 2), prefix="below", velocity=east)
+    log = play(tmp_path, STACKED, {"other": TUNNEL}, (above, [car]), (below, [truck]))
+    for thing in (car, truck):
+        assert all(thing.kind in {one["class"] for one in log.find(scene, thing)} for scene in log.between(1))
 
 
 @pytest.mark.parametrize("seed", range(4))

@@ -1,4 +1,5 @@
 // A new leader has tracks and no votes, so its first few reports can part a belief from its object.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tracker/saved_tracks.h"
@@ -78,6 +79,16 @@ TEST_F(InheritedBeliefs, ALoneVehiclesFreshTwinDoesNotClearARefutedTrack) {
   ASSERT_GT(tracks[twin].belief.committed, kVerifiedAbove);
   tracks.merge(twin, refuted);
   EXPECT_LT(tracks[tracks.in_id_order().front()].belief.committed, kRefutedBelow);
+}
+
+// An open bug (TB1).
+TEST_F(InheritedBeliefs, AMisplacedFirstSightingDoesNotLeaveATruckWithAGhostsBelief) {
+  list({truck({20, 0})}, 35);
+  tracks[tracks.find(add_twin({20, 2}, 1))].belief.working = {0, 8};
+  change_leader(true);
+  list({truck({20, -2.3F})}, 1);
+  const bool believed = tracks[tracks.find(list({truck({20, 0.4F})}, 30))].belief.committed > kVerifiedAbove;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(believed), "believed");
 }
 
 TEST_F(InheritedBeliefs, OnceTheTrafficHasDatedThemANewcomerInItsLaneDoesNotTakeATrack) {
