@@ -1,0 +1,24 @@
+# TB1: beliefs in people fall after a takeover in a crowd
+
+[An earlier entry](../a-twin-takes-an-inherited-belief.md) said that people trade tracks once their votes are gone, and that a restored track should hold its place. That was a guess, and it was wrong.
+
+Each row is `takeover_beliefs` with seeds 1 to 4, on 14 s of `intersection.toml` at seed 77, with about 14,800 firm beliefs. Each change was a line or two, and was tried alone.
+
+| | vehicles lost | people lost |
+| --- | --- | --- |
+| before | 3 | 73 |
+| a restored track holds its place until it has 3 votes; 8 votes | 2; 3 | 74; 73 |
+| reports are aligned with restored tracks | 2 | 65 |
+| a restored track counts as well supported until two see it | 2 | 73 |
+| the control: the same outage and backlog, and the same leader | 0 | 1 |
+| audiences are counted in each of the first rounds | 3 | 70 |
+| a partial view is no miss, however few see the object | 2 | 70 |
+| **a partial view is no miss unless the sender is known to have listed the object** | 3 | 12 |
+| misses that only outnumber never lower an inherited belief | 2 | 0 |
+
+After three failures we printed the losses. In the seed that we read, each of 23 people had kept her track and her place, and her own belief had fallen to about 0.58.
+
+**Cause.** In a crowd, many have a partial view of each person, so those that never listed her cast no miss. A new leader knows no last lists, so it let them all cast one, and they outnumbered those who saw her.
+The last row hides that and leaves the misses in the ballot. It would also keep the belief in an inherited phantom of three colluders, so it was not taken.
+
+**What is left.** About 1 belief in 5,000 is a vehicle's that is lost. In the one that we printed, a doubted track had taken its place. `AMisplacedFirstSightingDoesNotLeaveATruckWithAGhostsBelief` stages that, and is expected to fail.
