@@ -1,5 +1,5 @@
 // Trouble that strikes every member at once is waited out, and one member's is mended as fast as ever.
-#include <gtest/gtest.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/replica/rig.h"
 
@@ -67,6 +67,17 @@ TEST(Backoff, StandbysAreLeftOutWhenTheyAreAsSlowAsTheFollowers) {
   EXPECT_LT(5 * (sent_to[3] + sent_to[4]), sent_to[1] + sent_to[2]);
 }
 
+TEST(Backoff, StandbysThatAreNoQuickerLeaveOnceALateFollowerKeepsUp) {
+  Rig rig(5);
+  for (int node = 0; node < 5; ++node) rig.set_sync_time(node, 48ms);
+  rig.run(5s);
+  rig.block(1, 0);
+  rig.run(500ms);
+  rig.heal();
+  rig.run(600ms);
+  EXPECT_EQ(rig.at(0).peers(kRegion).size(), 2);
+}
+
 std::size_t messages_in(Rig& rig, Duration span) {
   rig.traffic = {};
   rig.run(span);
@@ -116,6 +127,19 @@ TEST(Backoff, WhatStandbysLastHeardOfSlowCommitsSlowsNoLaterFailover) {
     rig.kill(2);
     EXPECT_LT(failover(rig), 20ms) << slow_for / 1s;
   }
+}
+
+// See docs/known-issues.md. It passes only for as long as its inner check fails. Vehicles need the last 100
+// ms of a gap of 500.
+TEST(OpenBugs, ALeaderThatIsLostWhileCommitsAreSlowIsReplacedInTime) {
+  Rig rig(5);
+  for (int node = 1; node < 5; ++node) rig.set_sync_time(node, 150ms);
+  rig.run(5s);
+  for (int node = 0; node < 5; ++node) rig.set_sync_time(node, 2ms);
+  rig.cut_power(0);
+  const Duration taken = rig.run_until([&] { return rig.leader().has_value(); }, 5s);
+  EXPECT_LT(taken, 800ms) << "worse than the known issue";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(taken, 400ms), "taken");
 }
 
 }  // namespace

@@ -288,6 +288,8 @@ void Replica::on_ack(Leading& leading, const Sender& sender, const pb::Ack& ack)
   if (peer->asked_at) peer->late_at = std::max(peer->late_at, *peer->asked_at + late_after(leading));
   allow_fellows_as_long(leading, *peer, context_.now);
   peer->answered(held, context_.now);
+  // Standbys that are no quicker would only keep the leader's link full.
+  if (slowed_by(leading) > 0s && peer->answered_in < late_after(leading)) peer->late_until = context_.now;
   peer->may_be_active = !peer->told_standby;
   // Where an answer takes longer than a round, a standby that had to draw level would be asked for ever.
   if (peer->beat != 0 || (held && held == peer->offered) || peer->fitness == Fitness::kFailedDisk)
