@@ -321,12 +321,6 @@ void Replica::describe(const Leading& leading, NodeId follower, pb::Alive& alive
   alive.set_slow(!leading.last_commit_started || slow_by > 0s);
   if (leading.last_commit_started && slow_by > 0s) alive.set_slow_by_ms(slow_by / 1ms);
   alive.set_stalled(leading.pending && context_.now - leading.pending->started >= kStall);
-  if (alive.stalled() && is_synced() && context_.now - leading.pending->started < kLatest) {
-    std::vector votes{self().vote()};
-    for (const Peer& peer : leading.peers)
-      if (context_.now - peer.spoke_at < 2 * kStall) votes.push_back({peer.node});
-    if (membership_.is_quorum(votes)) alive.set_stalled(false);
-  }
   if (const auto peer = std::ranges::find(peers(), follower, &Peer::node);
       peer == peers().end() || peer->fitness == Fitness::kFailedDisk) {
     alive.set_pace(pb::PACE_STANDBY);

@@ -36,7 +36,6 @@ struct Peer {
   Instant late_at;                // Later where its fellows are slow too.
   Instant slow_at;                // The same, whatever they do.
   Instant slow_until;
-  Instant spoke_at{-1h};
   Instant remind_at;
   Instant refresh_at;  // When it is next asked, if it is a standby.
   Instant late_until;

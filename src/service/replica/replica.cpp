@@ -57,9 +57,6 @@ void Replica::receive(NodeId from, const pb::Message& message) {
   if (sender.recovery != Recovery::kRecovered) tolerance_.restarted(from);
   tolerance_.heard(from, context_.now);
   absent_since_.erase(from);
-  if (auto* l = std::get_if<Leading>(&role_))
-    for (Peer& p : l->peers)
-      if (p.node == from) p.spoke_at = context_.now;
   if (from == leader_) leader_spoke_ = context_.now;
 
   const Roster roster = read(message.roster());

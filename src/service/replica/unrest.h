@@ -16,9 +16,8 @@ class Unrest {
   void served(bool slowly, Instant now) { head_for(slowly ? kWary : 0s, now); }
   // A queue grows within a round, so the backoff is at once twice what the commits are slowed by.
   void slowed(Duration by, Instant now) {
-    head_for(by > 0s ? std::min(level(now), kWary) : 0s, now);
-    slowed_by_ = by;
-    slowed_at_ = now;
+    head_for(by > 0s ? std::min(kOrdinary + 4 * by, kWary) : 0s, now);
+    level_ = std::max(level_, goal_);
   }
   // This replica has promised a new epoch.
   void takeover_began(Instant now) {
@@ -27,10 +26,7 @@ class Unrest {
   }
 
   // Zero through an ordinary failover. It grows at half the pace of time, so that a wait for it ends.
-  Duration backoff(Instant now) const {
-    const Duration least = std::min(kOrdinary + (now - slowed_at_ < kSlowFor ? 4 * slowed_by_ : 0s), kWary);
-    return (std::max(level(now), least) - kOrdinary) / 2;
-  }
+  Duration backoff(Instant now) const { return std::max<Duration>(level(now) - kOrdinary, 0s) / 2; }
   // More than slow commits alone can cause, so it won't last.
   bool is_acute(Instant now) const { return level(now) > kWary; }
 
@@ -66,8 +62,6 @@ class Unrest {
   Duration level_{};
   Instant since_;
   Duration goal_{};
-  Duration slowed_by_{};
-  Instant slowed_at_;
 };
 
 }  // namespace harborline::replica
