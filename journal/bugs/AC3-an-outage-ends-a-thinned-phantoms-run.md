@@ -33,3 +33,5 @@ It also showed [BO1](BO1-a-thinned-list-gets-away-with-a-false-size.md).
 **Left.** A lie that is told only once or twice a second is told again only a period after the fault, and thinned or slow witnesses take as long to come back. So those catches are still up to 1 s later than with no fault, or 1.7 s where both hold.
 
 **Tests.** tests/fusion/outage_test.cpp. On the source from before dd5bb73, its cases of phantoms fail, and those of hidden and moved objects pass.
+
+`OneOutage.AddsHalfASecondAtMostAmongThinnedSenders` shows the delay that is left, and is expected to fail.

@@ -28,3 +28,5 @@ Or the phantom was back in the last judged report, and the outage took the witne
 **Cost.** If an outage swallows a whole flash of a phantom, and the judged pauses around it add up to over 1.25 s, that run ends. Its piece of the evidence is kept.
 
 **Tests.** `test_lost_reports_do_not_join_two_short_ghosts` in tests/live/test_lone_sightings.py. tests/fusion/outage_test.cpp is unchanged.
+
+An outage that swallows most of the pause still joins two ghosts. `RepeatedOutages.JoinNoTwoGhosts` shows that, and is expected to fail.

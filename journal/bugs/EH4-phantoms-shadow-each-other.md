@@ -29,3 +29,5 @@ The two losers were tried in a working copy. Trucks with no heading each hide th
 **Open.** The four layouts have ten trucks each. We did not trace them, and in three the farther honest vehicles may be beyond the 50 m within which they vote. The liars mostly go free, since a vote past a box is no evidence.
 
 **Tests.** tests/live/test_open_colluders.py. Two are expected to fail, for what is open.
+
+`test_three_that_invent_a_ring_of_trucks_are_caught_by_four_honest_vehicles` shows liars that go free, and is expected to fail.

@@ -22,3 +22,5 @@ By the code, `Absentees::add_silent` counts silent vehicles on trial after a fau
 **Left.** For 2.35 s after a takeover, silent vehicles on trial still count, since a dossier does not say that its vehicle is on trial.
 
 **Test.** `ThoseOnTrialDelayNoCatch` in tests/region/doubt_test.cpp. The twelve-node case was not run again.
+
+`LateCatches.VehiclesOnTrialThatFallSilentInATakeoverDelayNone` shows what is left, and is expected to fail.

@@ -20,3 +20,5 @@ Found by a tester of the clients and connectors.
 - **Cost:** no format changed. On seed 8100000, the simulator's, flatland's and raycast's accused stayed at 13, 20 and 23, and validation's went from 23 to 24, over a span that holds other fixes too. Catches are as they were.
 - **Open:** on an even split the first still prevail, and the others are flagged. Three or four that give a false size first are not caught by a majority of one, and nor is a false height alone. `diagnose` is unchanged.
 - **Test:** tests/live/test_first_word_on_a_shape.py. Its even split is expected to fail.
+
+`OpenLies.AFalseHeightAloneIsCaught` is expected to fail.

@@ -27,3 +27,5 @@ to the vehicle's than to the reference. Such a run also ends as it would with no
 **Limit.** Late votes still convict nobody, so a lie that is too weak for the witnesses with weight goes free. A hidden object still waits if enough late witnesses are near and can't see it. Nobody near a late witness earns trust.
 
 **Tests.** tests/live/test_slow_link.py, and `SlowLink` in tests/region/doubt_test.cpp.
+
+`LateCatches.ANeighboursWitnessesConvictOverASlowLink` shows the limit, and is expected to fail.
