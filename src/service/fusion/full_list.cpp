@@ -202,8 +202,9 @@ void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) 
 }
 
 void FullList::doubt_misses_since(Instant date) {
-  if (date <= heard_whole_) return;
-  unproven_after_ = after_gap_;
+  unproven_ = unproven_ && (date > tracker::kLongAgo || is_recent(after_drop_));
+  if (date <= heard_whole_ || !is_recent(after_gap_)) return;
+  unproven_ = true;
   after_drop_ = std::max(after_drop_, after_gap_);
 }
 
@@ -309,8 +310,7 @@ void FullList::keep_shown(const View& view, tracker::Tracks& tracks) {
 }
 
 void FullList::retime(Duration later) {
-  for (Instant* date : {&date_, &first_date_, &after_drop_, &after_gap_, &unproven_after_, &heard_whole_})
-    *date += later;
+  for (Instant* date : {&date_, &first_date_, &after_drop_, &after_gap_, &heard_whole_}) *date += later;
 }
 
 }  // namespace harborline::fusion

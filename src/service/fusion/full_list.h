@@ -41,9 +41,9 @@ class FullList {
   // and its omissions excused. So a thinned list must have needed that for as long as they stand.
   bool take_mending(bool needed);
   // Misses have gone on since that date. Unless the list has gone through all its objects with no gap since
-  // then, they are unknown until it has, and it is unproven for as long.
+  // then, they are unknown until it has, and it is unproven until they have ended.
   void doubt_misses_since(Instant date);
-  bool is_unproven() const { return is_recent(unproven_after_); }
+  bool is_unproven() const { return unproven_; }
   bool denies_nothing() const { return may_lack_listings() && !is_inherited(); }
   std::span<const tracker::Subject> unknown() const { return unknown_; }
   // Of the tracks that were here by `heard`, its omissions answer those that were by this instant.
@@ -77,7 +77,6 @@ class FullList {
   Instant after_drop_ =
       tracker::kLongAgo;                   // The date of the last that may follow one which the node dropped.
   Instant after_gap_ = tracker::kLongAgo;  // Of the last that came later than is usual.
-  Instant unproven_after_ = tracker::kLongAgo;  // Of the last such that may explain a run of misses.
   Instant heard_whole_ = tracker::kLongAgo;
   Instant silent_from_ = tracker::kLongAgo;
   Instant silent_to_ = tracker::kLongAgo;
@@ -87,6 +86,7 @@ class FullList {
   std::vector<Due> dues_;
   std::vector<tracker::Subject> dropped_;  // From the list, in reports that were lost or not judged.
   std::vector<tracker::Subject> unknown_;
+  bool unproven_ = false;
   bool inherited_ = false;
   float recall_s_ = 0;  // Left of the witnessed time in which reports are compared with the dossier's list.
 };
