@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <span>
 
 #include "base/error.h"
 #include "base/time.h"
@@ -25,7 +26,12 @@ class Bell {
 
   // Until the bell has rung, or the socket has one of poll's `events`.
   void await(Duration timeout, int socket = -1, short events = POLLIN) const {
-    std::array<pollfd, 2> watched{{{descriptor_, POLLIN}, {socket, events}}};
+    std::array<pollfd, 2> watched{{{}, {socket, events}}};
+    await(timeout, watched);
+  }
+  // The same for several sockets. The first entry is for the bell.
+  void await(Duration timeout, std::span<pollfd> watched) const {
+    watched[0] = {descriptor_, POLLIN};
     const auto microseconds = std::max(timeout, Duration{}).count();
     const timespec limit{microseconds / 1'000'000, microseconds % 1'000'000 * 1000};
     ppoll(watched.data(), watched.size(), &limit, nullptr);

@@ -72,6 +72,8 @@ class Gateway {
       workers_.emplace_back(key_, geonet::Verifier(config.roots, config.authorities), most_unbound, losses_,
                             riders_);
     open_inputs();
+    for (Worker& worker : workers_)
+      threads_.emplace_back([this, &worker](const std::stop_token& stop) { worker.run(stop, ports_); });
     server_.emplace(http::Options{config.metrics.host, config.metrics.port},
                     [this](const http::Request& request) { return page_of(request.path, snapshot()); });
     spdlog::info("speaking for {} vehicles on {} threads, with metrics at {}", key_.members.size(),
@@ -181,6 +183,7 @@ class Gateway {
   std::deque<Worker> workers_;
   std::deque<UdpIntake> ports_;
   std::deque<mqtt::Session> sessions_;
+  std::vector<std::jthread> threads_;
   std::optional<http::Server> server_;
 };
 

@@ -1,5 +1,8 @@
 #include "gateway/udp_intake.h"
 
+#include <unistd.h>
+
+#include "base/error.h"
 #include "base/socket_address.h"
 
 namespace harborline::gateway {
@@ -8,8 +11,9 @@ namespace {
 constexpr int kBatch = 64;
 // The kernel grants no more than net.core.rmem_max.
 constexpr int kBufferBytes = 16 << 20;
-// Waking costs more than a message does, so a busy intake wakes this seldom. It adds to their latency.
-constexpr Duration kShortestTurn = 500us;
+// Far more than a turn translates, so that in an overload the inbox chooses what is dropped, and not the
+// kernel.
+constexpr int kBatchesAtOnce = 16;
 
 int bound_socket(const HostPort& address) {
   const SocketAddress own = socket_address_of(resolve(address));
@@ -52,26 +56,22 @@ UdpIntake::UdpIntake(const UdpInput& input, Losses& losses, OnMessage on_message
       losses_(losses),
       on_message_(std::move(on_message)),
       on_lull_(std::move(on_lull)),
-      descriptor_(bound_socket(input.listen)),
-      thread_([this](const std::stop_token& stop) { run(stop); }) {}
-
-UdpIntake::~UdpIntake() {
-  thread_.request_stop();
-  bell_.ring();
-  thread_.join();
-  close(descriptor_);
+      batch_(std::make_unique<Batch>()),
+      descriptor_(bound_socket(input.listen)) {
+  for (int index = 0; index < kBatch; ++index) batch_->prepare(index);
 }
 
-void UdpIntake::run(const std::stop_token& stop) {
-  const auto batch = std::make_unique<Batch>();
-  for (int index = 0; index < kBatch; ++index) batch->prepare(index);
-  while (!stop.stop_requested()) {
-    bell_.await(1s, descriptor_);
-    const Instant began = BootClock::now();
-    const bool has_more = receive(*batch);
+UdpIntake::~UdpIntake() { close(descriptor_); }
+
+bool UdpIntake::read() {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  if (!lock) return false;
+  bool has_more = true;
+  for (int batch = 0; batch < kBatchesAtOnce && has_more; ++batch) {
+    has_more = receive(*batch_);
     on_lull_();
-    if (!has_more) std::this_thread::sleep_until(began + kShortestTurn);
   }
+  return has_more;
 }
 
 bool UdpIntake::receive(Batch& batch) {

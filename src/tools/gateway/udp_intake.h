@@ -1,9 +1,8 @@
 #pragma once
 
 #include <functional>
-#include <thread>
+#include <mutex>
 
-#include "base/bell.h"
 #include "base/bytes.h"
 #include "base/endpoint.h"
 #include "gateway/losses.h"
@@ -16,7 +15,7 @@ struct UdpInput {
   std::size_t prefix_bytes = 0;  // That a roadside unit puts before each message.
 };
 
-// Reads one port, on a thread of its own.
+// Reads one port. Any thread may call it.
 class UdpIntake {
  public:
   using OnMessage = std::function<void(const Endpoint& from, ByteView message)>;
@@ -25,23 +24,26 @@ class UdpIntake {
   UdpIntake(const UdpInput& input, Losses& losses, OnMessage on_message, std::function<void()> on_lull);
   ~UdpIntake();
 
+  // Passes on a bounded part of what has come, unless another thread is doing so. True if more may be
+  // waiting.
+  bool read();
+  int descriptor() const { return descriptor_; }
   // By the kernel, for want of room.
   std::uint64_t dropped() const { return dropped_; }
 
  private:
   struct Batch;
 
-  void run(const std::stop_token& stop);
   bool receive(Batch& batch);
 
   std::size_t prefix_bytes_;
   Losses& losses_;
   OnMessage on_message_;
   std::function<void()> on_lull_;
-  Bell bell_;
+  std::mutex mutex_;
+  std::unique_ptr<Batch> batch_;
   int descriptor_;
   std::atomic<std::uint32_t> dropped_ = 0;
-  std::jthread thread_;
 };
 
 }  // namespace harborline::gateway

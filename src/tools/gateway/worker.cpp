@@ -19,8 +19,7 @@ Worker::Worker(const roster::GatewayKey& key, geonet::Verifier verifier, std::si
     : losses_(losses),
       riders_(riders),
       inbox_(losses),
-      shard_(key, std::move(verifier), most_unbound, losses, *this, BootClock::now()),
-      thread_([this](const std::stop_token& stop) { run(stop); }) {}
+      shard_(key, std::move(verifier), most_unbound, losses, *this, BootClock::now()) {}
 
 void Worker::wake() {
   if (!inbox_.is_empty() && is_idle_.exchange(false)) bell_.ring();
@@ -33,33 +32,37 @@ Tally Worker::tally() const {
   return tally;
 }
 
-void Worker::run(const std::stop_token& stop) {
+void Worker::run(const std::stop_token& stop, std::deque<UdpIntake>& ports) {
+  std::vector<pollfd> watched{{}, {socket_.descriptor(), POLLIN}};
+  for (const UdpIntake& port : ports) watched.push_back({port.descriptor(), POLLIN});
   const std::stop_callback on_stop(stop, [this] { bell_.ring(); });
   while (!stop.stop_requested()) {
     const Instant began = BootClock::now();
-    if (turn(began)) continue;
+    if (turn(began, ports)) continue;
     std::this_thread::sleep_until(began + kShortestTurn);
     is_idle_ = true;
     if (inbox_.is_empty())
-      bell_.await(std::min(shard_.next_deadline(), publish_at_) - BootClock::now(), socket_.descriptor());
+      bell_.await(std::min(shard_.next_deadline(), publish_at_) - BootClock::now(), watched);
     is_idle_ = false;
   }
 }
 
-bool Worker::turn(Instant began) {
+bool Worker::turn(Instant began, std::deque<UdpIntake>& ports) {
   if (began - last_turn_.exchange(began) > kStall) losses_.note(began);
   const auto on_datagram = [this](ByteView datagram) { shard_.on_datagram(datagram, read_clocks()); };
   bool has_answers = true;
   for (int batch = 0; batch < kBatchesPerTurn && has_answers; ++batch)
     has_answers = socket_.receive(on_datagram);
   shard_.tick(read_clocks());
+  bool has_input = false;
+  for (UdpIntake& port : ports) has_input |= port.read();
   inbox_.take(kMessagesPerTurn, began, parcels_);
   for (const Parcel& parcel : parcels_) {
     if (shard_.take(parcel, read_clocks()) == Fate::kBadSignature) inbox_.suspect(parcel.origin, began);
   }
   socket_.flush();
   if (began >= publish_at_) publish_tally(began);
-  return has_answers || parcels_.size() == kMessagesPerTurn;
+  return has_input || has_answers || parcels_.size() == kMessagesPerTurn;
 }
 
 void Worker::publish_tally(Instant now) {

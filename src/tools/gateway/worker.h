@@ -7,14 +7,18 @@
 #include "client/udp_socket.h"
 #include "gateway/inbox.h"
 #include "gateway/shard.h"
+#include "gateway/udp_intake.h"
 
 namespace harborline::gateway {
 
-// A shard's thread, and its socket to the nodes.
+// A shard's thread, and its socket to the nodes. The workers also take turns at the UDP ports, since a
+// further thread for that would have to wait for one of their cores.
 class Worker final : Outlet {
  public:
   Worker(const roster::GatewayKey& key, geonet::Verifier verifier, std::size_t most_unbound, Losses& losses,
          broadcast::Riders& riders);
+
+  void run(const std::stop_token& stop, std::deque<UdpIntake>& ports);
 
   // These are for any thread. What is added may wait until the next call to wake.
   void add(Parcel parcel) { inbox_.add(std::move(parcel)); }
@@ -30,9 +34,8 @@ class Worker final : Outlet {
     riders_.note(member, segment, now);
   }
 
-  void run(const std::stop_token& stop);
   // True if more is waiting.
-  bool turn(Instant began);
+  bool turn(Instant began, std::deque<UdpIntake>& ports);
   void publish_tally(Instant now);
 
   Losses& losses_;
@@ -49,7 +52,6 @@ class Worker final : Outlet {
   Shard shard_;
   std::vector<Parcel> parcels_;
   Instant publish_at_;
-  std::jthread thread_;
 };
 
 }  // namespace harborline::gateway
