@@ -237,7 +237,9 @@ bool Shard::follows_loss(const Sender& sender) const {
 
 std::optional<std::string_view> Shard::submit(const Report& report, Instant due, Sender& sender) {
   if (!sender.core) {
-    const client::CoreOptions options{.declines_objects = true, .revoked_keys = revoked_keys_};
+    const client::CoreOptions options{.declines_objects = true,
+                                      .revoked_keys = revoked_keys_,
+                                      .sends_whole = sender.member != nullptr && sender.member->thinned};
     sender.core = std::make_unique<client::Core>(sender.credentials(), sender, options);
     by_run_[sender.core->run()] = &sender;
   }

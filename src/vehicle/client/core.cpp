@@ -328,7 +328,8 @@ void Core::note_answer(Pending& pending, const Sealer::Opened& opened, Instant n
   if (std::ranges::count(pending.attempts, opened.node, &Attempt::node) != 1) return;
   Attempt& attempt = *std::ranges::find(pending.attempts, opened.node, &Attempt::node);
   sealer_.keep_ticket(opened.node, attempt.region, opened.ticket);
-  if (opened.cover.is_base) sealer_.keep_base(opened.node, std::exchange(attempt.request, {}), attempt.sent);
+  if (opened.cover.is_base && !options_.sends_whole)
+    sealer_.keep_base(opened.node, std::exchange(attempt.request, {}), attempt.sent);
   const Duration taken = now - attempt.sent;
   if (opened.cover.at_node_ms < UINT8_MAX) radio_.note_flight(taken - opened.cover.at_node_ms * 1ms, now);
   if (opened.answer.refusal) return;

@@ -60,6 +60,10 @@ struct CoreOptions {
   std::uint16_t crop_m = 0;   // If not zero, scenes have only the objects within this of the vehicle.
   Duration scene_interval{};  // If not zero, scenes come only this often. Every report is still answered.
   ScenePool* scenes = nullptr;
+  // It codes no report as a delta, which saves a gateway a sixth of its time. That suits thinned lists, which
+  // seldom repeat the last one's objects, and would triple the bytes of others. See
+  // journal/the-gateways-speed.md.
+  bool sends_whole = false;
   std::vector<Original>
       originals;  // Each of its requests then carries these, in place of a report that counts.
 };
