@@ -76,7 +76,14 @@ void CpmReader::read_outlook(const cpm::Payload& payload, const Outfit& outfit, 
   }
   // Its list would be left empty, and so deny all that others see.
   if (only_relays_) refuse("its list is fused from others' messages");
-  if (!of_sensors.is_empty()) sector_ = largest(of_sensors);
+  // Sensors turn with their vehicle, which leaves its sector as it was.
+  const std::optional<float> heading_deg = is_fixed ? 0 : report.heading();
+  if (!of_sensors.is_empty() && !(heading_deg && searched_heading_deg_ &&
+                                  of_sensors.is_turned(searched_, *heading_deg - *searched_heading_deg_))) {
+    sector_ = largest(of_sensors);
+    searched_ = of_sensors;
+    searched_heading_deg_ = heading_deg;
+  }
   if (sector_) turn_to(*sector_);
 
   // Regions hold for this message alone.

@@ -29,6 +29,8 @@ class CpmReader {
   bool is_hearsay(const cpm::Object& object) const;
 
   std::optional<Sector> sector_;
+  Outlook searched_{{}};  // For that, when its sender had this heading.
+  std::optional<float> searched_heading_deg_;
   std::bitset<256> relaying_;  // The ids of its sensors that are others' messages.
   bool only_relays_ = false;
 };

@@ -140,6 +140,28 @@ Outlook::OfRays<float> Outlook::reaches_m(Vec2 apex, Vec2 ahead) const {
   return reaches;
 }
 
+bool Outlook::is_turned(const Outlook& other, float turn_deg) const {
+  // Messages give places in centimetres, and angles in tenths of a degree.
+  constexpr float kRoundingM = 0.03F;
+  constexpr float kRoundingRad = 0.004F;
+  const Vec2 turn = direction_of(turn_deg);
+  const auto is_within = [=](float slack, Vec2 own, Vec2 old) {
+    return norm_squared(own - Vec2{old.x * turn.y + old.y * turn.x, old.y * turn.y - old.x * turn.x}) <=
+           slack * slack;
+  };
+  const auto is_same = [&](const Patch& own, const Patch& old) {
+    const bool is_round = own.along_m == own.across_m && own.least_cosine <= -1;
+    return std::tie(own.along_m, own.across_m, own.least_cosine) ==
+               std::tie(old.along_m, old.across_m, old.least_cosine) &&
+           is_within(kRoundingM, own.origin, old.origin) &&
+           (is_round || is_within(kRoundingRad, own.axis, old.axis)) &&
+           std::ranges::equal(own.corners, old.corners,
+                              [&](Vec2 one, Vec2 then) { return is_within(kRoundingM, one, then); });
+  };
+  return std::ranges::equal(seen_, other.seen_, is_same) &&
+         std::ranges::equal(unseen_, other.unseen_, is_same);
+}
+
 Sector Outlook::largest_sector(Vec2 apex, std::optional<float> heading_deg) const {
   const auto heading_of_ray = [&](int ray) {
     return heading_deg.value_or(0) + kRayDeg * static_cast<float>(ray);

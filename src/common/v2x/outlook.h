@@ -27,6 +27,8 @@ class Outlook {
   // The sender answers for every miss in its sector, so this is the largest that lies wholly within the
   // ground. It is centred on `heading_deg`, or on whichever heading gives the most.
   Sector largest_sector(Vec2 apex, std::optional<float> heading_deg) const;
+  // Whether it is the other, turned clockwise by so much, but for a message's rounding.
+  bool is_turned(const Outlook& other, float turn_deg) const;
 
  private:
   static constexpr int kRays = 72;
