@@ -86,12 +86,12 @@ struct Modulo {
       for (int part = 0; part < kLimbs; ++part) {
         if (part > limb || limb - part >= kLimbs) continue;
         column += term(part, limb - part);
-        if (part < limb) column += static_cast<__int128>(multiple.limbs[part]) * kPrime.limbs[limb - part];
+        if (part < limb) column += static_cast<__int128>(multiple.limbs[part]) * kSparse.limbs[limb - part];
       }
       if (limb < kLimbs) {
         multiple.limbs[limb] =
             static_cast<std::int64_t>(static_cast<std::uint64_t>(column) * kClearing) & Number::kMask;
-        column += static_cast<__int128>(multiple.limbs[limb]) * kPrime.limbs[0];
+        if (!kEndsInOnes) column += static_cast<__int128>(multiple.limbs[limb]) * kPrime.limbs[0];
       } else {
         product.limbs[limb - kLimbs] = static_cast<std::int64_t>(column) & Number::kMask;
       }
@@ -152,11 +152,15 @@ struct Modulo {
     return times(small(power / 2), small(power - power / 2));
   }
 
-  // -1 / prime, modulo 2^64, by Newton's method.
+  // Such a prime is one less than a number with few bits. Taking the multiple away only clears bits that are
+  // dropped.
+  static constexpr bool kEndsInOnes = kPrime.limbs[0] == Number::kMask;
+  static constexpr Number kSparse = kEndsInOnes ? (kPrime + Number{{1}}).carried() : kPrime;
+  // -1 / prime, modulo a limb, by Newton's method.
   static constexpr std::uint64_t kClearing = [] {
     std::uint64_t inverse = 1;
     for (int step = 0; step < 6; ++step) inverse *= 2 - kPrime.limbs[0] * inverse;
-    return -inverse;
+    return -inverse & Number::kMask;
   }();
   static constexpr Number kRSquared = [] {
     Number number{{1}};
