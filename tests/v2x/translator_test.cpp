@@ -180,6 +180,21 @@ TEST(Outlook, ASectorComesBackInEitherDictionaryAndIsRemembered) {
   }
 }
 
+TEST(Outlook, ASectorFollowsEveryChangeOfItsSensorsAsItsVehicleTurns) {
+  Street street;
+  street.report.fov_deg = 120;
+  for (const float range_m : {65.0F, 65.0F, 64.0F}) {
+    street.report.heading_deg -= 40;
+    street.report.range_m = range_m;
+    const Report got = street.send().report;
+    EXPECT_EQ(std::pair(got.range_m, got.fov_deg), std::pair(range_m, 120.0F));
+  }
+  cpm::Sensors unturned;
+  street.send([&](cpm::Payload& payload) { unturned = sensors_in(payload); });
+  street.report.heading_deg -= 20;
+  EXPECT_LT(street.send([&](cpm::Payload& payload) { sensors_in(payload) = unturned; }).report.fov_deg, 100);
+}
+
 TEST(Outlook, SeveralSensorsGiveASectorThatTheyCoverWhole) {
   Street street;
   street.report.heading_deg = 90;
