@@ -46,7 +46,7 @@ A broker, or a bridge to one, can lose messages with no sign. With 0.3 s of ever
 | plead when an input that three were using has been silent for 250 ms | built, and nobody was flagged. But by reading, three senders at 1 Hz in step would plead each second and lose their weight |
 | **plead when an input that had about 30 messages a second has been silent for 250 ms** | chosen. It is known before the first message after the gap, and nobody is flagged |
 
-Loss that spares other senders still frames (GW2). A gateway that is restored from a backup takes its older bindings (GW3). Mending that needs the cluster to know the bindings' serial and tell the gateway, and was not tried.
+Loss that spares other senders is [the judge's to allow for](bugs/GW2-a-brokers-loss-frames-a-thinned-sender.md).
 
 ## Forgeries
 

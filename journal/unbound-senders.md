@@ -15,8 +15,11 @@ The second did better than I guessed: in these tests it moved no verified object
 A weightless sighting there still starts tracks, keeps them alive, competes in association and is saved with each round, and every later change to the tracker or judge would have to allow for a sender
 that costs nothing to be. The table only reads the tracks.
 
-**What it costs.** Rumours are not aligned or filtered, so a sender that is over 2.5 m out shows second copies. A takeover loses them for up to a second, unmarked. A forger can fill the table.
+**What it costs.** Rumours are not aligned or filtered, so a sender that is over 2.5 m out shows second copies. A forger can fill the table.
 I did not mark a scene as truncated when it is full, since anyone could then mark every scene.
+
+**A takeover** loses them for up to a second, and at first no mark said so. Saving them was not built: a forger could add 7 KB to every commit of every region with four messages a second.
+Marking every takeover for that long would tax cities with no strangers. A region now saves one bit, that it has some, and its successor then marks its scenes for 1.3 s. A leader that dies before that bit is committed leaves only the usual mark.
 
 **Telling them apart.** A flag in the sender's identity would have had to travel in every view and queue. They have a range of ids instead, 2^-32 of all, which enrolment refuses.
 
