@@ -12,7 +12,7 @@ namespace harborline::host {
 // Makes leadership follow load, which is counted in cores. A lane bids for regions of one that is full, and
 // that one grants the bids which leave the two more even. Each counts what it has promised, so neither
 // overshoots however many act at once. A lane declines the regions that it has no room for, and is ranked
-// last among their members.
+// last among their members. Where all decline, the heir is the one that would be least overloaded.
 //
 // The registers do the handing over. No replica moves, and a wrong or lost word costs a handover and never
 // safety.
@@ -26,7 +26,9 @@ class Balancer {
     bool is_home = false;       // The cluster file has this node lead it.
     bool serves_crowd = false;  // As its leader, an heir or a front. That fills a lane.
     NodeId leader{};
-    float leaders_load = 0;  // Zero unless that lane would give the region up.
+    float leaders_load = 0;          // Zero unless that lane would give the region up.
+    std::uint16_t leaders_zone = 0;  // Zero if it has none.
+    bool is_first_heir = false;      // This lane would lead if the leader failed with its zone.
   };
   struct Bid {
     RegionId region{};
@@ -44,9 +46,11 @@ class Balancer {
 
   explicit Balancer(NodeId self) : self_(self) {}
 
-  // Call it every kInterval.
-  Decision decide(std::vector<Seat> seats);
+  // Call it every kInterval. The other load is what the lane does besides leading.
+  Decision decide(std::vector<Seat> seats, float other_load = 0);
   float load() const { return load_; }
+  // With a region that it declines, and with those that the same failure would bring.
+  float load_with(RegionId region) const { return choices_.at(region).load_with; }
   // Zero unless the lane has been full for long enough to take bids.
   float load_to_shed() const;
   // Whether the region, which is led here, will go to the bidder. This lane then declines it.
@@ -63,13 +67,20 @@ class Balancer {
   struct Choice {
     Seat seat;
     bool declined = false;
+    float load_with = 0;
     int times_with_room = 0;  // In a row, since it was declined.
     bool was_bid_for = false;
     std::optional<NodeId> granted_to;
     int deal_stands_for = 0;  // Intervals left for a bid or a grant to be carried out.
   };
 
+  struct Word {
+    Instant heard;
+    float load = 0;
+  };
+
   void follow(const Seat& seat);
+  std::map<RegionId, float> loads_before_inheriting(std::vector<Seat> seats) const;
   std::vector<RegionId> decline(const std::vector<Seat>& seats, float& promised);
   std::vector<Bid> bid(const std::vector<Seat>& seats, float promised);
 
@@ -78,7 +89,7 @@ class Balancer {
   int times_full_ = 0;
   bool orders_changed_ = false;
   std::map<RegionId, Choice> choices_;
-  std::map<std::pair<RegionId, NodeId>, Instant> declined_;
+  std::map<std::pair<RegionId, NodeId>, Word> declined_;
 };
 
 }  // namespace harborline::host

@@ -75,7 +75,7 @@ class Host : private replica::Environment {
 
   // host_load.cpp
   void conclude_deferred();
-  void read_meters(Instant now);
+  float read_meters(Instant now);
   void balance(std::span<const replica::ReplicaStatus> replicas, Instant now);
   void decline(RegionId region);
   void on_bid(NodeId bidder, RegionId region, const peer::Bid& bid, Instant now);

@@ -11,6 +11,8 @@ constexpr float kMostOverhead = 1.5F;
 constexpr float kLight = 0.25F;
 // Of a core, for a clerk. The lane waits for its clerks, so one that waits for a core is worse than none.
 constexpr float kIdleEnough = 0.7F;
+// With less idle than this a clerk goes, since it only adds to the work of a full machine.
+constexpr float kLeastIdle = 0.15F;
 
 }  // namespace
 
@@ -42,8 +44,9 @@ void Host::conclude_deferred() {
   }
 }
 
-// A stopwatch runs on while a thread waits for a core, so it only shares out the processor time.
-void Host::read_meters(Instant now) {
+// A stopwatch runs on while a thread waits for a core, so it only shares out the processor time. Returns the
+// load that is laid on no region.
+float Host::read_meters(Instant now) {
   Duration charged{1};
   for (const auto& [id, leadership] : leaderships_) charged += leadership->meter().charged();
   const Duration used = context_.driver.processor_time();
@@ -53,26 +56,29 @@ void Host::read_meters(Instant now) {
       std::ranges::any_of(bulletins_, [](const auto& each) { return each.second.cost() > kLight; });
   if (has_crowd) context_.driver.expect_crowd();
   const bool may_need_cores = has_crowd || scale * seconds(charged) > kLight;
-  context_.spare_cores =
-      may_need_cores ? static_cast<std::size_t>(context_.driver.idle_cores() + 1 - kIdleEnough) : 0;
+  const float idle = may_need_cores ? context_.driver.idle_cores() : 0;
+  context_.spare_cores = static_cast<std::size_t>(idle + 1 - kIdleEnough);
   std::size_t spare = context_.spare_cores;
   context_.counters.clerks = 0;
   for (const auto& [id, leadership] : leaderships_) {
     leadership->meter().read(std::min(scale, kMostOverhead), now);
     region::Panel& panel = leadership->region().panel();
-    const std::size_t engines =
-        std::min({leadership->meter().engines(), panel.size() + spare, region::Panel::kMostEngines});
+    const std::size_t room =
+        may_need_cores && idle < kLeastIdle && panel.size() > 1 ? panel.size() - 1 : panel.size() + spare;
+    const std::size_t engines = std::min({leadership->meter().engines(), room, region::Panel::kMostEngines});
     if (engines != panel.size()) {
-      spare = spare + panel.size() - engines;
+      spare -= engines - std::min(engines, panel.size());
       note(id, fmt::format("costs {:.2f} cores, and is judged on {}", leadership->meter().cost(), engines));
       panel.resize(engines, now);
     }
     context_.counters.clerks += panel.size() - 1;
   }
+  return std::max(scale - kMostOverhead, 0.0F) *
+         static_cast<float>(seconds(charged) / seconds(Balancer::kInterval));
 }
 
 void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now) {
-  read_meters(now);
+  const float other_load = read_meters(now);
   std::vector<Balancer::Seat> seats;
   const std::vector<RegionId> fronted = relay_.crowds(now);
   seats.reserve(fronted.size() + replicas.size());
@@ -88,16 +94,21 @@ void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now
     const std::size_t rank = replica::rank_of(context_.self, context_.cluster->preferred_nodes(region));
     const bool may_bid = led == nullptr && status.route.leader && !bulletin.has_crowd() &&
                          rank < context_.cluster->members_of(region).size();
+    const NodeId leader = status.route.leader.value_or(context_.self);
+    std::vector<NodeId> heirs = preferred_nodes(region);
+    std::erase_if(heirs, [&](NodeId node) { return node == leader || layout_.fail_together(node, leader); });
     seats.push_back({.region = region,
                      .cost = bulletin.cost(),
                      .leads = led != nullptr,
                      .is_home = rank == 0,
                      .serves_crowd = led != nullptr ? led->has_crowd() : is_heir && bulletin.has_crowd(),
-                     .leader = status.route.leader.value_or(context_.self),
-                     .leaders_load = may_bid ? bulletin.load_to_shed() : 0});
+                     .leader = leader,
+                     .leaders_load = may_bid ? bulletin.load_to_shed() : 0,
+                     .leaders_zone = layout_.zone_of(leader),
+                     .is_first_heir = !heirs.empty() && heirs.front() == context_.self});
     bulletin.clear_load_to_shed();
   }
-  const Balancer::Decision decision = balancer_.decide(std::move(seats));
+  const Balancer::Decision decision = balancer_.decide(std::move(seats), other_load);
   context_.counters.load = balancer_.load();
   for (const RegionId region : decision.declined) decline(region);
   for (const Balancer::Bid& bid : decision.bids) {
@@ -110,7 +121,7 @@ void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now
 
 void Host::decline(RegionId region) {
   peer::Message declined;
-  declined.mutable_declined();
+  declined.mutable_declined()->set_load(balancer_.load_with(region));
   for (const NodeId member : context_.cluster->members_of(region))
     context_.send(member, region, declined, Delivery::kFleeting);
 }
