@@ -156,10 +156,40 @@ TEST(Balancer, AMemberDeclinesToInheritOnlyWhatWouldOverloadIt) {
   EXPECT_THAT(after(10, balancer, {{RegionId{0}, 0.1F, true, true}, seats[1]}).declined, IsEmpty());
 }
 
+TEST(Balancer, WhereAllDeclineTheLeastLoadedIsTheHeir) {
+  Balancer balancer(NodeId{2});
+  for (const auto& [node, load] : {std::pair(0, 1.5F), {1, 1.1F}, {2, 1.3F}})
+    balancer.note_declined(static_cast<NodeId>(node), kLarge, Instant{1s}, load);
+  EXPECT_THAT(balancer.order(kLarge, kPreferred, 3), ElementsAre(NodeId{1}, NodeId{2}, NodeId{0}));
+  balancer.note_declined(NodeId{1}, kLarge, Instant{2s}, 1.4F);
+  EXPECT_TRUE(balancer.refresh(Instant{2s}));
+  EXPECT_EQ(balancer.order(kLarge, kPreferred, 3).front(), NodeId{2});
+}
+
+TEST(Balancer, AnHeirCountsAllThatOneZoneWouldLeaveIt) {
+  const auto heir_to = [](std::uint16_t region, std::uint16_t zone) {
+    return Balancer::Seat{.region = RegionId{region},
+                          .cost = 0.6F,
+                          .leader = NodeId{region},
+                          .leaders_zone = zone,
+                          .is_first_heir = true};
+  };
+  Balancer balancer(NodeId{0});
+  EXPECT_THAT(balancer.decide({heir_to(1, 2), heir_to(2, 2), heir_to(3, 3)}, 0.2F).declined,
+              ElementsAre(RegionId{2}));
+  EXPECT_FLOAT_EQ(balancer.load_with(RegionId{2}), 1.4F);
+}
+
+TEST(Balancer, ALaneThatKeepsUpMovesNothingForASmallGain) {
+  Lanes lanes(2, {{0.05F, 0}, {0.7F, 0}, {0.6F, 1}});
+  lanes.run(20);
+  EXPECT_EQ(lanes.moves, 0);
+}
+
 TEST(Balancer, AGuestRegionMovesOnlyToGoHome) {
   Balancer balancer(NodeId{2});
   after(1, balancer, {{kSmall, 0.2F, true}});
-  EXPECT_EQ(balancer.order(kSmall, kPreferred, 3), kPreferred);
+  EXPECT_THAT(balancer.order(kSmall, kPreferred, 3), ElementsAre(NodeId{0}, NodeId{2}, NodeId{1}));
   balancer.note_declined(NodeId{0}, kSmall, Instant{1s});
   EXPECT_THAT(balancer.order(kSmall, kPreferred, 3), ElementsAre(NodeId{2}, NodeId{1}, NodeId{0}));
 }

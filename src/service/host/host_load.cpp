@@ -11,8 +11,6 @@ constexpr float kMostOverhead = 1.5F;
 constexpr float kLight = 0.25F;
 // Of a core, for a clerk. The lane waits for its clerks, so one that waits for a core is worse than none.
 constexpr float kIdleEnough = 0.7F;
-// With less idle than this a clerk goes, since it only adds to the work of a full machine.
-constexpr float kLeastIdle = 0.15F;
 
 }  // namespace
 
@@ -63,11 +61,10 @@ float Host::read_meters(Instant now) {
   for (const auto& [id, leadership] : leaderships_) {
     leadership->meter().read(std::min(scale, kMostOverhead), now);
     region::Panel& panel = leadership->region().panel();
-    const std::size_t room =
-        may_need_cores && idle < kLeastIdle && panel.size() > 1 ? panel.size() - 1 : panel.size() + spare;
-    const std::size_t engines = std::min({leadership->meter().engines(), room, region::Panel::kMostEngines});
+    const std::size_t engines =
+        std::min({leadership->meter().engines(), panel.size() + spare, region::Panel::kMostEngines});
     if (engines != panel.size()) {
-      spare -= engines - std::min(engines, panel.size());
+      spare = spare + panel.size() - engines;
       note(id, fmt::format("costs {:.2f} cores, and is judged on {}", leadership->meter().cost(), engines));
       panel.resize(engines, now);
     }
