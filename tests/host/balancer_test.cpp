@@ -24,6 +24,8 @@ class Lanes {
     float cost = 0;
     int home = 0;
     int leader = home;
+    bool has_suspect = false;
+    bool is_stuck = false;  // Its handovers fail.
   };
 
   Lanes(int count, std::vector<Region> all) : regions(std::move(all)) {
@@ -32,8 +34,9 @@ class Lanes {
 
   void run(int intervals) {
     for (; intervals > 0; --intervals, now_ += Balancer::kInterval) {
-      std::vector<float> told;
-      std::ranges::transform(balancers_, std::back_inserter(told), &Balancer::load_to_shed);
+      std::vector<Balancer::Load> told(regions.size());
+      for (std::size_t region = 0; region < regions.size(); ++region)
+        told[region] = balancers_[regions[region].leader].load_to_shed(static_cast<RegionId>(region));
       std::vector<Balancer::Decision> decisions(balancers_.size());
       for (int lane = 0; lane < std::ssize(balancers_); ++lane)
         decisions[lane] = balancers_[lane].decide(seats_of(lane, told));
@@ -52,12 +55,13 @@ class Lanes {
   int moves = 0;
 
  private:
-  std::vector<Balancer::Seat> seats_of(int lane, const std::vector<float>& told) const {
+  std::vector<Balancer::Seat> seats_of(int lane, const std::vector<Balancer::Load>& told) const {
     std::vector<Balancer::Seat> seats;
     seats.reserve(regions.size());
-    for (const auto [cost, home, leader] : regions) {
+    for (const auto [cost, home, leader, has_suspect, is_stuck] : regions) {
       seats.push_back({static_cast<RegionId>(seats.size()), cost, leader == lane, home == lane, false,
-                       static_cast<NodeId>(leader), leader == lane ? 0 : told[leader]});
+                       static_cast<NodeId>(leader), leader == lane ? Balancer::Load{} : told[seats.size()]});
+      seats.back().has_suspect = has_suspect && leader == lane;
     }
     return seats;
   }
@@ -73,6 +77,7 @@ class Lanes {
   }
   void hand_over(std::size_t index) {
     Region& region = regions[index];
+    if (region.is_stuck) return;
     std::vector<NodeId> preferred(balancers_.size());
     for (std::size_t place = 0; place < preferred.size(); ++place)
       preferred[place] = static_cast<NodeId>((region.home + place) % preferred.size());
@@ -126,6 +131,55 @@ TEST(Balancer, LargeRegionsSpreadThoughNoLaneHasRoomForOne) {
   EXPECT_EQ(lanes.moves, moves);
 }
 
+TEST(Balancer, TwoLargeRegionsPartThoughEveryOtherLaneIsNearlyFull) {
+  std::vector<Lanes::Region> regions(2, {0.7F, 0});
+  for (int region = 0; region < 56; ++region) regions.push_back({0.1F, 1 + region % 7});
+  Lanes lanes(8, regions);
+  lanes.run(8);
+  EXPECT_LT(lanes.greatest_load(), 0.91F);  // The mean is 0.875.
+  const int moves = lanes.moves;
+  lanes.run(60);
+  EXPECT_EQ(lanes.moves, moves);
+}
+
+TEST(Balancer, ALoneLargeRegionIsNotPassedToALaneThatItWouldOverload) {
+  std::vector<Lanes::Region> regions{{0.7F, 0}, {0.2F, 0}, {0.2F, 0}};
+  for (int region = 0; region < 20; ++region) regions.push_back({0.1F, region % 5});
+  Lanes lanes(5, regions);
+  lanes.run(8);
+  EXPECT_EQ(lanes.regions[0].leader, 0);
+  EXPECT_LT(lanes.greatest_load(), 0.91F);
+}
+
+TEST(Balancer, ALaneThatComesBackTakesItsRegionsAFewAtATime) {
+  std::vector<Lanes::Region> regions(6);
+  for (int region = 0; region < 6; ++region) regions[region] = {0.1F, 0, 1 + region % 2};
+  Lanes lanes(3, regions);
+  for (int interval = 0; interval < 10; ++interval) {
+    const int moves = lanes.moves;
+    lanes.run(1);
+    EXPECT_LE(lanes.moves - moves, 2);
+  }
+  EXPECT_THAT(lanes.regions, testing::Each(testing::Field(&Lanes::Region::leader, 0)));
+}
+
+TEST(Balancer, ARegionWithASuspectStaysForAsLongAsACatchMayTake) {
+  Lanes full(2, {{.cost = 0.2F, .has_suspect = true}, {0.52F, 0}, {0.3F, 1}});
+  Lanes away(2, {{.cost = 0.2F, .leader = 1, .has_suspect = true}});
+  for (Lanes* lanes : {&full, &away}) {
+    lanes->run(4);
+    EXPECT_EQ(lanes->moves, 0);
+    lanes->run(2);
+    EXPECT_EQ(lanes->moves, 1);
+  }
+}
+
+TEST(Balancer, ALaneShedsAnotherRegionWhenOneCannotBeHandedOver) {
+  Lanes lanes(2, {{.cost = 0.28F, .is_stuck = true}, {0.25F, 0}, {0.25F, 0}, {0.3F, 1}});
+  lanes.run(10);
+  EXPECT_LT(lanes.greatest_load(), Balancer::kFull);
+}
+
 TEST(Balancer, ManyFullLanesDoNotSwampAnEmptyOne) {
   std::vector<Lanes::Region> regions(36);
   for (int region = 0; region < 36; ++region) regions[region] = {0.1F, region % 4};
@@ -177,7 +231,7 @@ TEST(Balancer, AnHeirCountsAllThatOneZoneWouldLeaveIt) {
   Balancer balancer(NodeId{0});
   EXPECT_THAT(balancer.decide({heir_to(1, 2), heir_to(2, 2), heir_to(3, 3)}, 0.2F).declined,
               ElementsAre(RegionId{2}));
-  EXPECT_FLOAT_EQ(balancer.load_with(RegionId{2}), 1.4F);
+  EXPECT_FLOAT_EQ(balancer.load_with(RegionId{2}), 2);  // The first is large, and counts twice.
 }
 
 TEST(Balancer, ALaneThatKeepsUpMovesNothingForASmallGain) {

@@ -22,27 +22,50 @@ constexpr float kLeastCost = 0.01F;
 // A lane declines to inherit a region that would take it past this. Lower leaves a lost zone's regions to
 // fewer heirs.
 constexpr float kFullForAnHeir = 0.9F;
+// No busy lane has room for a region of this cost, until it has shed smaller ones.
+constexpr float kLarge = 0.3F;
+// A lane that has this much in large regions can't be relieved by shedding the others.
+constexpr float kFullOfLarge = 0.8F;
+// A region costs more in its first second, so a lane asks for no more once it has asked for this much in one
+// interval. More is sooner to fill a node that has come back, and swamps it.
+constexpr float kMostIntake = 0.2F;
+// A region that has a suspect stays for this many, which is time to catch a liar. In one that always has
+// some, no later moment would be better.
+constexpr int kIntervalsForAVerdict = 4;
 // A decliner tells of a new load once that differs by this much. Less changes a region's followers more
 // often.
 constexpr float kLeastNews = 0.15F;
 // Outlasts two lost messages.
 constexpr Duration kDeclinedFor = 3 * Balancer::kInterval + Balancer::kInterval / 2;
 
-// Each move marks the scenes of a region and its neighbours for a second or two, so a lane that still keeps
-// up asks more of one.
-constexpr float least_gain(float load) { return load > kFullForAnHeir ? kLeastGain : 2 * kLeastGain; }
+// Each move marks the scenes of a region and its neighbours for a second or two, so more is asked of one that
+// ends no overload. Large regions are spread first, whatever that does to the taker, which then sheds others.
+bool is_worth_moving(float cost, Balancer::Load from, Balancer::Load to) {
+  if (cost >= kLarge && to.all > kFullForAnHeir)
+    return from.large > kFullOfLarge && to.large + 2 * kLeastGain <= from.large;
+  const bool ends_overload = from.all > kFullForAnHeir && to.all < 1;
+  return to.all + (ends_overload ? kLeastGain : 2 * kLeastGain * std::max(from.all, 1.0F)) <= from.all;
+}
 
-enum class Rank : std::uint8_t { kGrantee, kKeepsCrowd, kHome, kKeepsGuest, kMember, kDeclines };
+enum class Rank : std::uint8_t { kGrantee, kStays, kHome, kKeepsGuest, kMember, kDeclines };
 
 }  // namespace
 
+Balancer::Load Balancer::Load::with(float cost) const {
+  return {all + cost, large + (std::abs(cost) >= kLarge ? cost : 0)};
+}
+
+bool Balancer::Choice::awaits_verdict() const {
+  return times_with_suspect > 0 && times_with_suspect <= kIntervalsForAVerdict;
+}
+
 Balancer::Decision Balancer::decide(std::vector<Seat> seats, float other_load) {
   std::ranges::stable_sort(seats, std::greater{},
-                           [](const Seat& seat) { return std::pair(seat.leaders_load, seat.cost); });
-  load_ = std::ranges::any_of(seats, &Seat::serves_crowd) ? 1 : other_load;
+                           [](const Seat& seat) { return std::pair(seat.leaders_load.all, seat.cost); });
+  load_ = {std::ranges::any_of(seats, &Seat::serves_crowd) ? 1 : other_load};
   for (const Seat& seat : seats) follow(seat);
-  times_full_ = load_ > kFull ? times_full_ + 1 : 0;
-  float promised = load_;
+  times_full_ = load_.all > kFull ? times_full_ + 1 : 0;
+  Promise promised{load_};
   Decision decision{decline(seats, promised)};
   decision.bids = bid(seats, promised);
   return decision;
@@ -51,41 +74,48 @@ Balancer::Decision Balancer::decide(std::vector<Seat> seats, float other_load) {
 void Balancer::follow(const Seat& seat) {
   Choice& choice = choices_[seat.region];
   const auto ranking = [&] {
-    return std::tuple(choice.seat.leads, choice.seat.serves_crowd, choice.was_bid_for, choice.granted_to);
+    return std::tuple(choice.seat.leads, choice.seat.serves_crowd, choice.was_bid_for, choice.granted_to,
+                      choice.awaits_verdict());
   };
   const auto before = ranking();
   choice.deal_stands_for = seat.leads != choice.seat.leads ? 0 : std::max(choice.deal_stands_for - 1, 0);
   choice.seat = seat;
+  choice.times_with_suspect = seat.has_suspect ? choice.times_with_suspect + 1 : 0;
+  choice.rests_for = std::max(choice.rests_for - 1, 0);
   if (choice.deal_stands_for == 0) {
+    if (choice.granted_to && seat.leads) choice.rests_for = kIntervalsToHandOver;
     choice.granted_to.reset();
     choice.was_bid_for &= seat.leads;
   }
-  if (seat.leads && !choice.granted_to) load_ += seat.cost;
+  if (seat.leads && !choice.granted_to) load_ = load_.with(seat.cost);
   orders_changed_ |= ranking() != before;
 }
 
 // The order is fixed, so that of two regions that come together it is always the same that looks elsewhere.
-std::map<RegionId, float> Balancer::loads_before_inheriting(std::vector<Seat> seats) const {
+std::map<RegionId, Balancer::Load> Balancer::loads_before_inheriting(std::vector<Seat> seats) const {
   std::ranges::sort(seats, {}, &Seat::region);
-  std::map<RegionId, float> loads;
-  std::map<std::pair<std::uint16_t, NodeId>, float> inherited;
+  std::map<RegionId, Load> loads;
+  std::map<std::pair<std::uint16_t, NodeId>, Load> inherited;
   for (const Seat& seat : seats) {
-    float& with_it = inherited[{seat.leaders_zone, seat.leaders_zone == 0 ? seat.leader : NodeId{}}];
-    loads[seat.region] = load_ + with_it;
-    if (seat.is_first_heir) with_it += seat.cost;
+    const std::pair failure(seat.leaders_zone, seat.leaders_zone == 0 ? seat.leader : NodeId{});
+    Load& load = inherited.try_emplace(failure, load_).first->second;
+    loads[seat.region] = load;
+    if (seat.is_first_heir) load = load.with(seat.cost);
   }
   return loads;
 }
 
 // A lane's own regions come back to it unless it declines them, so it must have room for all of those at
 // once.
-std::vector<RegionId> Balancer::decline(const std::vector<Seat>& seats, float& promised) {
+std::vector<RegionId> Balancer::decline(const std::vector<Seat>& seats, Promise& promised) {
   std::vector<RegionId> declined;
-  const std::map<RegionId, float> loads = loads_before_inheriting(seats);
+  const std::map<RegionId, Load> loads = loads_before_inheriting(seats);
   for (const Seat& seat : seats) {
     Choice& choice = choices_[seat.region];
-    const float load = seat.is_home ? promised : loads.at(seat.region);
-    const float load_with = loads.at(seat.region) + seat.cost;
+    const Load before = loads.at(seat.region);
+    const float load = seat.is_home ? promised.load.all : before.all;
+    // An heir can make room by shedding its small regions, so the large count twice.
+    const float load_with = before.all + before.large + seat.cost;
     if (std::abs(load_with - choice.load_with) > kLeastNews) choice.load_with = load_with;
     const float room = (seat.is_home ? kFull : kFullForAnHeir) * (choice.declined ? 0.75F : 1);
     const bool fits = load < kLeastGain || load + seat.cost <= room;
@@ -94,22 +124,27 @@ std::vector<RegionId> Balancer::decline(const std::vector<Seat>& seats, float& p
       choice.declined = choice.granted_to.has_value();
     } else {
       choice.declined = !fits || (choice.declined && choice.times_with_room < kIntervalsToTakeBack);
-      if (seat.is_home && fits) promised += seat.cost;
+      if (seat.is_home && fits) promised.load = promised.load.with(seat.cost);
     }
-    if (choice.declined) declined.push_back(seat.region);
+    const bool comes_home = seat.is_home && !seat.leads && !choice.declined && seat.cost >= kLeastCost;
+    const bool was_recalled = choice.is_recalled;
+    choice.is_recalled = comes_home && (was_recalled || promised.intake < kMostIntake);
+    if (choice.is_recalled && !was_recalled) promised.intake += seat.cost;
+    if (choice.declined || (comes_home && !choice.is_recalled)) declined.push_back(seat.region);
   }
   return declined;
 }
 
-std::vector<Balancer::Bid> Balancer::bid(const std::vector<Seat>& seats, float promised) {
+std::vector<Balancer::Bid> Balancer::bid(const std::vector<Seat>& seats, Promise promised) {
   std::vector<Bid> bids;
-  std::map<NodeId, float> relieved;
+  std::map<NodeId, Load> leaders_loads;
   for (const Seat& seat : seats) {
-    const float leaders_load = seat.leaders_load - relieved[seat.leader];
-    if (seat.cost < kLeastCost || promised + seat.cost + least_gain(leaders_load) > leaders_load) continue;
-    promised += seat.cost;
-    relieved[seat.leader] += seat.cost;
-    bids.push_back({seat.region, seat.leader, promised});
+    if (seat.cost < kLeastCost || seat.leaders_load.all == 0 || promised.intake >= kMostIntake) continue;
+    Load& leaders_load = leaders_loads.try_emplace(seat.leader, seat.leaders_load).first->second;
+    if (!is_worth_moving(seat.cost, leaders_load, promised.load.with(seat.cost))) continue;
+    promised = {promised.load.with(seat.cost), promised.intake + seat.cost};
+    leaders_load = leaders_load.without(seat.cost);
+    bids.push_back({seat.region, seat.leader, promised.load});
     Choice& choice = choices_[seat.region];
     choice.deal_stands_for = kIntervalsToHandOver;
     orders_changed_ |= !std::exchange(choice.was_bid_for, true);
@@ -117,17 +152,20 @@ std::vector<Balancer::Bid> Balancer::bid(const std::vector<Seat>& seats, float p
   return bids;
 }
 
-// No burst shows as more than a whole core. Only an inheritance does.
-float Balancer::load_to_shed() const {
-  return load_ > (times_full_ >= kIntervalsToShed ? kFull : 1) ? load_ : 0;
+// A lane that needs more than a whole core is losing reports, and can't wait to see whether that lasts.
+Balancer::Load Balancer::load_to_shed(RegionId region) const {
+  const auto found = choices_.find(region);
+  if (found == choices_.end()) return {};
+  const Choice& choice = found->second;
+  const bool can_go = choice.seat.leads && !choice.seat.serves_crowd && !choice.granted_to &&
+                      choice.rests_for == 0 && !choice.awaits_verdict();
+  return can_go && load_.all > (times_full_ >= kIntervalsToShed ? kFull : 1) ? load_ : Load{};
 }
 
-bool Balancer::grant(RegionId region, NodeId bidder, float bid) {
+bool Balancer::grant(RegionId region, NodeId bidder, Load bid) {
   Choice& choice = choices_[region];
-  if (!choice.seat.leads || choice.seat.serves_crowd || choice.granted_to ||
-      bid + least_gain(load_) > load_to_shed())
-    return false;
-  load_ -= choice.seat.cost;
+  if (!is_worth_moving(choice.seat.cost, load_to_shed(region), bid)) return false;
+  load_ = load_.without(choice.seat.cost);
   choice.granted_to = bidder;
   choice.deal_stands_for = kIntervalsToHandOver;
   choice.declined = true;
@@ -154,7 +192,8 @@ std::vector<NodeId> Balancer::order(RegionId region, std::vector<NodeId> preferr
   const NodeId home = preferred.front();
   const auto rank = [&](NodeId node) {
     if (node == choice.granted_to) return Rank::kGrantee;
-    if (node == self_ && choice.seat.leads && choice.seat.serves_crowd) return Rank::kKeepsCrowd;
+    if (node == self_ && choice.seat.leads && (choice.seat.serves_crowd || choice.awaits_verdict()))
+      return Rank::kStays;
     if (node == self_ && (choice.seat.leads || choice.was_bid_for || choice.granted_to))
       return Rank::kKeepsGuest;
     if (declined_.contains({region, node})) return Rank::kDeclines;

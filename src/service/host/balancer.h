@@ -18,6 +18,14 @@ namespace harborline::host {
 // safety.
 class Balancer {
  public:
+  // A lane's, and the part of it that is its large regions'. Other lanes have room for the rest.
+  struct Load {
+    float all = 0;
+    float large = 0;
+
+    Load with(float cost) const;
+    Load without(float cost) const { return with(-cost); }
+  };
   // A region that this lane is a member of, or fronts for.
   struct Seat {
     RegionId region{};
@@ -26,14 +34,15 @@ class Balancer {
     bool is_home = false;       // The cluster file has this node lead it.
     bool serves_crowd = false;  // As its leader, an heir or a front. That fills a lane.
     NodeId leader{};
-    float leaders_load = 0;          // Zero unless that lane would give the region up.
+    Load leaders_load;               // Zero unless that lane would give the region up.
     std::uint16_t leaders_zone = 0;  // Zero if it has none.
     bool is_first_heir = false;      // This lane would lead if the leader failed with its zone.
+    bool has_suspect = false;        // A handover now would delay its flag.
   };
   struct Bid {
     RegionId region{};
     NodeId leader{};
-    float load = 0;  // Of this lane, with the region.
+    Load load;  // Of this lane, with the region.
   };
   struct Decision {
     std::vector<RegionId> declined;
@@ -48,13 +57,13 @@ class Balancer {
 
   // Call it every kInterval. The other load is what the lane does besides leading.
   Decision decide(std::vector<Seat> seats, float other_load = 0);
-  float load() const { return load_; }
+  float load() const { return load_.all; }
   // With a region that it declines, and with those that the same failure would bring.
   float load_with(RegionId region) const { return choices_.at(region).load_with; }
-  // Zero unless the lane has been full for long enough to take bids.
-  float load_to_shed() const;
+  // Zero unless the lane has been full for long enough to take bids, and the region can go.
+  Load load_to_shed(RegionId region) const;
   // Whether the region, which is led here, will go to the bidder. This lane then declines it.
-  bool grant(RegionId region, NodeId bidder, float bid);
+  bool grant(RegionId region, NodeId bidder, Load bid);
 
   // A node, which may be this one, declines the region. These two return whether any order has changed.
   bool note_declined(NodeId node, RegionId region, Instant now, float load = 0);
@@ -68,10 +77,20 @@ class Balancer {
     Seat seat;
     bool declined = false;
     float load_with = 0;
-    int times_with_room = 0;  // In a row, since it was declined.
+    int times_with_room = 0;   // In a row, since it was declined.
+    bool is_recalled = false;  // It is this lane's own, and has had its turn to come back.
+    int times_with_suspect = 0;
+    int rests_for = 0;  // Intervals, after a grant that was not carried out.
     bool was_bid_for = false;
     std::optional<NodeId> granted_to;
     int deal_stands_for = 0;  // Intervals left for a bid or a grant to be carried out.
+
+    bool awaits_verdict() const;
+  };
+  // This lane's load with all that it has asked for, and how much of that it asks for in this interval.
+  struct Promise {
+    Load load;
+    float intake = 0;
   };
 
   struct Word {
@@ -80,12 +99,12 @@ class Balancer {
   };
 
   void follow(const Seat& seat);
-  std::map<RegionId, float> loads_before_inheriting(std::vector<Seat> seats) const;
-  std::vector<RegionId> decline(const std::vector<Seat>& seats, float& promised);
-  std::vector<Bid> bid(const std::vector<Seat>& seats, float promised);
+  std::map<RegionId, Load> loads_before_inheriting(std::vector<Seat> seats) const;
+  std::vector<RegionId> decline(const std::vector<Seat>& seats, Promise& promised);
+  std::vector<Bid> bid(const std::vector<Seat>& seats, Promise promised);
 
   NodeId self_;
-  float load_ = 0;
+  Load load_;
   int times_full_ = 0;
   bool orders_changed_ = false;
   std::map<RegionId, Choice> choices_;

@@ -269,7 +269,7 @@ void Host::sweep(Now now) {
   }
   counters.regions_backed_off = 0;
   for (const auto& [id, leadership] : leaderships_) {
-    leadership->send_bulletin(now, balancer_.load_to_shed());
+    leadership->send_bulletin(now, balancer_.load_to_shed(id));
     counters.regions_backed_off += registers_.unrest(id).backoff(now.mono) > 0s ? 1 : 0;
     const region::Region& region = leadership->region();
     counters.regions_degraded += region.has_majority(now.mono) ? 0 : 1;

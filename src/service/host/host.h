@@ -130,6 +130,7 @@ class Host : private replica::Environment {
   std::map<RegionId, std::string> unservable_;  // Why regions that were won here could not start.
   std::vector<Leadership*> deferring_;          // Within one slice of the queue.
   Duration processor_time_{};                   // At the last sweep.
+  Shortfall shortfall_;
   std::uint64_t sweeps_ = 0;
   Instant next_sweep_;
   Instant alarmed_until_;

@@ -11,6 +11,8 @@ constexpr float kMostOverhead = 1.5F;
 constexpr float kLight = 0.25F;
 // Of a core, for a clerk. The lane waits for its clerks, so one that waits for a core is worse than none.
 constexpr float kIdleEnough = 0.7F;
+// A lane that lacks more than this share delays a flag by more than a handover would.
+constexpr float kSlightShortfall = 0.05F;
 
 }  // namespace
 
@@ -47,9 +49,11 @@ void Host::conclude_deferred() {
 float Host::read_meters(Instant now) {
   Duration charged{1};
   for (const auto& [id, leadership] : leaderships_) charged += leadership->meter().charged();
-  const Duration used = context_.driver.processor_time();
-  const auto scale =
-      static_cast<float>(seconds(used - std::exchange(processor_time_, used)) / seconds(charged));
+  const Duration so_far = context_.driver.processor_time();
+  const Duration used = so_far - std::exchange(processor_time_, so_far);
+  shortfall_.read(context_.counters.regions,
+                  static_cast<float>(seconds(used) / seconds(Balancer::kInterval)));
+  const auto scale = static_cast<float>(seconds(used) / seconds(charged));
   const bool has_crowd =
       std::ranges::any_of(bulletins_, [](const auto& each) { return each.second.cost() > kLight; });
   if (has_crowd) context_.driver.expect_crowd();
@@ -59,7 +63,7 @@ float Host::read_meters(Instant now) {
   std::size_t spare = context_.spare_cores;
   context_.counters.clerks = 0;
   for (const auto& [id, leadership] : leaderships_) {
-    leadership->meter().read(std::min(scale, kMostOverhead), now);
+    leadership->meter().read(std::min(scale, kMostOverhead) * (1 + shortfall_.share()), now);
     region::Panel& panel = leadership->region().panel();
     const std::size_t engines =
         std::min({leadership->meter().engines(), panel.size() + spare, region::Panel::kMostEngines});
@@ -76,6 +80,7 @@ float Host::read_meters(Instant now) {
 
 void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now) {
   const float other_load = read_meters(now);
+  const bool keeps_up = shortfall_.share() < kSlightShortfall;
   std::vector<Balancer::Seat> seats;
   const std::vector<RegionId> fronted = relay_.crowds(now);
   seats.reserve(fronted.size() + replicas.size());
@@ -100,9 +105,11 @@ void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now
                      .is_home = rank == 0,
                      .serves_crowd = led != nullptr ? led->has_crowd() : is_heir && bulletin.has_crowd(),
                      .leader = leader,
-                     .leaders_load = may_bid ? bulletin.load_to_shed() : 0,
+                     .leaders_load = may_bid ? Balancer::Load{bulletin.load_to_shed(), bulletin.large_load()}
+                                             : Balancer::Load{},
                      .leaders_zone = layout_.zone_of(leader),
-                     .is_first_heir = !heirs.empty() && heirs.front() == context_.self});
+                     .is_first_heir = !heirs.empty() && heirs.front() == context_.self,
+                     .has_suspect = led != nullptr && keeps_up && led->has_suspect()});
     bulletin.clear_load_to_shed();
   }
   const Balancer::Decision decision = balancer_.decide(std::move(seats), other_load);
@@ -110,7 +117,8 @@ void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now
   for (const RegionId region : decision.declined) decline(region);
   for (const Balancer::Bid& bid : decision.bids) {
     peer::Message message;
-    message.mutable_bid()->set_load(bid.load);
+    message.mutable_bid()->set_load(bid.load.all);
+    message.mutable_bid()->set_large_load(bid.load.large);
     context_.send(bid.leader, bid.region, message, Delivery::kFleeting);
   }
   if (balancer_.refresh(now)) follow_placement(now);
@@ -125,7 +133,8 @@ void Host::decline(RegionId region) {
 
 void Host::on_bid(NodeId bidder, RegionId region, const peer::Bid& bid, Instant now) {
   const float load = balancer_.load();
-  if (!leaderships_.contains(region) || !balancer_.grant(region, bidder, bid.load())) return;
+  if (!leaderships_.contains(region) || !balancer_.grant(region, bidder, {bid.load(), bid.large_load()}))
+    return;
   note(region, fmt::format("goes to {}, since its lane here needs {:.2f} cores", node_name(bidder), load));
   decline(region);
   follow_placement(now);

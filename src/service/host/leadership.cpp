@@ -1,7 +1,6 @@
 #include "host/leadership.h"
 
 #include "cluster/revocations.h"
-#include "host/balancer.h"
 #include "region/rhythm.h"
 #include "replica/timing.h"
 
@@ -62,6 +61,14 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
 float Leadership::cost() const {
   const auto room = 2 * static_cast<float>(services_.context.driver.crowd_limit());
   return std::max(meter_.cost(), Balancer::kFull * static_cast<float>(answerer_.vehicles()) / room);
+}
+
+// One that has been caught has no weight left to lose.
+bool Leadership::has_suspect() const {
+  return std::ranges::any_of(region_.holdings().all(), [this](const auto& held) {
+    return std::ranges::any_of(held.second.dossier.pairs, &trust::Pair::second_tier) &&
+           !region_.is_down_weighted(held.first);
+  });
 }
 
 void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now now) {
@@ -170,13 +177,14 @@ void Leadership::publish_stored_flags(std::optional<SessionId> only) {
   services_.feed.publish_stored(id_, region_.archive(), only);
 }
 
-void Leadership::send_bulletin(std::optional<Now> now, float load_to_shed) {
+void Leadership::send_bulletin(std::optional<Now> now, Balancer::Load load_to_shed) {
   peer::Message message;
   peer::Bulletin& bulletin = *message.mutable_bulletin();
   bulletin.set_epoch(raw(epoch_));
   if (now) attest_time(services_.clock, *now, bulletin);
   bulletin.set_cost(cost());
-  bulletin.set_load_to_shed(load_to_shed);
+  bulletin.set_load_to_shed(load_to_shed.all);
+  bulletin.set_large_load(load_to_shed.large);
   bulletin.set_has_crowd(has_crowd());
   const Route route = services_.registers.route(id_).value_or(Route{});
   for (const NodeId member : route.members) {

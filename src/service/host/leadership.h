@@ -2,6 +2,7 @@
 
 #include "deltas/rounds.h"
 #include "host/answerer.h"
+#include "host/balancer.h"
 #include "host/meter.h"
 #include "host/uptake.h"
 
@@ -31,12 +32,10 @@ class Leadership : private region::Outlet {
   void publish_stored_flags(std::optional<SessionId> only);
 
   // With `now`, it attests the time of day if it can.
-  void send_bulletin(std::optional<Now> now, float load_to_shed = 0);
+  void send_bulletin(std::optional<Now> now, Balancer::Load load_to_shed = {});
   Meter& meter() { return meter_; }
   float cost() const;
-  // Here or in a neighbour, whose witnesses are here, and from which it may come.
-  void note_suspect(Instant now) { suspect_until_ = now + 3 * region::kRound; }
-  bool has_suspect(Instant now) const { return now < suspect_until_; }
+  bool has_suspect() const;
   bool has_crowd() const { return answerer_.has_crowd(); }
   void on_enlisted(NodeId spare, bool has_room, Instant now) { answerer_.on_enlisted(spare, has_room, now); }
   void on_check_in(NodeId from, const peer::CheckIn& check_in, Now now);

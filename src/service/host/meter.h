@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "host/driver.h"
+#include "region/counters.h"
 
 namespace harborline::host {
 
@@ -62,6 +63,33 @@ class Meter {
   int readings_with_spare_ = 0;
   Instant read_;
   Duration charged_{};
+};
+
+// A lane can't use more than its core, however much it needs. What it has left undone tells the rest.
+class Shortfall {
+ public:
+  // Call it about once a second, with the cores that the lane has used.
+  void read(const region::Counters& counters, float used) {
+    const std::uint64_t undone = counters.unjudged_reports + counters.refused[raw(Refusal::kOverloaded)];
+    const auto lately_undone = static_cast<float>(undone - std::exchange(undone_, undone));
+    const auto lately_accepted =
+        static_cast<float>(counters.reports - std::exchange(accepted_, counters.reports));
+    share_ = used < kBusy ? 0 : std::min(kSavedByEach * lately_undone / (lately_accepted + 1), kMost);
+  }
+  // How much more it needed, as a share of what it used.
+  float share() const { return share_; }
+
+ private:
+  // A lane that drops reports with less has been held up, and would be with less to do too.
+  static constexpr float kBusy = 0.8F;
+  // Of a report's cost. Judging is about half of it, and a report that is dropped has mostly been sent twice.
+  static constexpr float kSavedByEach = 0.5F;
+  // More relieves a lane in fewer steps, and takes more from it than it had to give.
+  static constexpr float kMost = 0.5F;
+
+  std::uint64_t undone_ = 0;
+  std::uint64_t accepted_ = 0;
+  float share_ = 0;
 };
 
 }  // namespace harborline::host
