@@ -109,7 +109,7 @@ void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now
                                              : Balancer::Load{},
                      .leaders_zone = layout_.zone_of(leader),
                      .is_first_heir = !heirs.empty() && heirs.front() == context_.self,
-                     .has_suspect = led != nullptr && keeps_up && led->has_suspect()});
+                     .has_suspect = led != nullptr && keeps_up && led->has_suspect(now)});
     bulletin.clear_load_to_shed();
   }
   const Balancer::Decision decision = balancer_.decide(std::move(seats), other_load);

@@ -17,6 +17,19 @@ constexpr Duration kCutLasts = 8s;
 // senders have their turns too. More are later to give a vehicle weight.
 constexpr std::uint64_t kRoundsPerStray = 7;
 
+// A vehicle with this much guilt may be flagged within two seconds. Less keeps more regions from moving, for
+// honest vehicles' slips.
+constexpr float kGuiltOfASuspect = 1.0F / 3;
+
+// One that has been caught has no weight left to lose.
+bool holds_suspect(const region::Region& region) {
+  const auto is_grave = [](const trust::Pair& pair) { return pair.guilt() >= kGuiltOfASuspect; };
+  return region.load().second_tier > 0 && std::ranges::any_of(region.holdings().all(), [&](const auto& held) {
+           return std::ranges::any_of(held.second.dossier.pairs, is_grave) &&
+                  !region.is_down_weighted(held.first);
+         });
+}
+
 std::optional<DialWindow::Purpose> purpose_if_repeated(region::MessageKind kind) {
   using enum region::MessageKind;
   if (kind == kCrossCheck) return DialWindow::Purpose::kCrossCheck;
@@ -63,14 +76,6 @@ float Leadership::cost() const {
   return std::max(meter_.cost(), Balancer::kFull * static_cast<float>(answerer_.vehicles()) / room);
 }
 
-// One that has been caught has no weight left to lose.
-bool Leadership::has_suspect() const {
-  return std::ranges::any_of(region_.holdings().all(), [this](const auto& held) {
-    return std::ranges::any_of(held.second.dossier.pairs, &trust::Pair::second_tier) &&
-           !region_.is_down_weighted(held.first);
-  });
-}
-
 void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now now) {
   // Those that hear from a leader ask no other member, and send it dossiers.
   if (!services_.context.has_region(to) || !takes_reports(now.mono)) return;
@@ -85,6 +90,7 @@ void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now 
     mail.mutable_mail()->set_surely_past(past->time_since_epoch().count());
   }
   mail.mutable_mail()->set_passes_inquiry(kind == region::MessageKind::kInquiry);
+  mail.mutable_mail()->set_has_suspect(holds_suspect_ && kind == region::MessageKind::kViews);
   services_.router.send(to, mail, delivery, now.mono);
 }
 
@@ -142,6 +148,8 @@ void Leadership::follow_register(Now now) {
   commit_pending_ = false;
   watch_members(now.mono);
   region_.committed(now);
+  holds_suspect_ = holds_suspect(region_);
+  if (holds_suspect_) note_suspect(now.mono);
   answerer_.arrange(region_, now.mono);
   if (std::exchange(had_crowd_, has_crowd()) != has_crowd()) send_bulletin(std::nullopt);
 }

@@ -35,7 +35,9 @@ class Leadership : private region::Outlet {
   void send_bulletin(std::optional<Now> now, Balancer::Load load_to_shed = {});
   Meter& meter() { return meter_; }
   float cost() const;
-  bool has_suspect() const;
+  // Here or in a neighbour, whose witnesses are here, and from which it may come.
+  void note_suspect(Instant now) { suspect_until_ = now + 3 * region::kRound; }
+  bool has_suspect(Instant now) const { return now < suspect_until_; }
   bool has_crowd() const { return answerer_.has_crowd(); }
   void on_enlisted(NodeId spare, bool has_room, Instant now) { answerer_.on_enlisted(spare, has_room, now); }
   void on_check_in(NodeId from, const peer::CheckIn& check_in, Now now);
@@ -81,6 +83,7 @@ class Leadership : private region::Outlet {
   Instant started_;
   deltas::Rounds rounds_;
   Instant suspect_until_ = Instant::min();
+  bool holds_suspect_ = false;
   bool commit_pending_ = false;
   bool had_crowd_ = false;
   bool had_rival_ = true;  // At the last look, so it may have answered vehicles since.
