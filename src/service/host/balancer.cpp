@@ -139,13 +139,18 @@ std::vector<Balancer::Bid> Balancer::bid(const std::vector<Seat>& seats, Promise
   std::vector<Bid> bids;
   std::map<NodeId, Load> leaders_loads;
   for (const Seat& seat : seats) {
-    if (seat.cost < kLeastCost || seat.leaders_load.all == 0 || promised.intake >= kMostIntake) continue;
+    Choice& choice = choices_[seat.region];
+    if (seat.cost < kLeastCost || seat.leaders_load.all == 0 ||
+        (promised.intake >= kMostIntake && !choice.is_recalled))
+      continue;
+    // One that is recalled has been counted. A bid brings it before this lane's last refusal has lapsed.
+    const Promise with_it =
+        choice.is_recalled ? promised : Promise{promised.load.with(seat.cost), promised.intake + seat.cost};
     Load& leaders_load = leaders_loads.try_emplace(seat.leader, seat.leaders_load).first->second;
-    if (!is_worth_moving(seat.cost, leaders_load, promised.load.with(seat.cost))) continue;
-    promised = {promised.load.with(seat.cost), promised.intake + seat.cost};
+    if (!is_worth_moving(seat.cost, leaders_load, with_it.load)) continue;
+    promised = with_it;
     leaders_load = leaders_load.without(seat.cost);
     bids.push_back({seat.region, seat.leader, promised.load});
-    Choice& choice = choices_[seat.region];
     choice.deal_stands_for = kIntervalsToHandOver;
     orders_changed_ |= !std::exchange(choice.was_bid_for, true);
   }
