@@ -13,7 +13,7 @@ class VisibilityTest : public testing::Test {
  protected:
   // One report, which lacks those of the looks that it doesn't list, in an open view.
   void report(std::uint64_t vehicle, Dossier& own, std::span<Look> looks) {
-    const Identity sender{VehicleId{vehicle}, GroupId{vehicle}};
+    const Identity sender{.vehicle = VehicleId{vehicle}, .group = GroupId{vehicle}, .make = make};
     const Report sent;
     const Examination examination{sender, sent, {}, {1, 0}, kReportS, {}, looks};
     visibility.open(examination);
@@ -44,6 +44,7 @@ class VisibilityTest : public testing::Test {
 
   Visibility visibility;
   Dossier dossier;
+  MakeId make = kDefaultMake;
   bool plain = true;
   Look known = hidden(agreed(ObjectClass::kPedestrian, {0, -18}, 2));
   std::span<Look> alone{&known, 1};
@@ -98,6 +99,67 @@ TEST_F(VisibilityTest, ItTakesThreeOthersToTakeItsSay) {
   others_lack_a_person(3);
   EXPECT_LE(vote_beside({}), kSharedNats);
   EXPECT_TRUE(visibility.excuses(known, alone));
+}
+
+class SunTest : public VisibilityTest {
+ protected:
+  // All see far to the east. Cameras lack a car to the west, and ten radars list it.
+  void face_west(std::uint64_t cameras, int rounds = 20) {
+    std::vector<Dossier> dossiers(cameras + 10);
+    for (int round = 0; round < rounds; ++round, visibility.end_round()) {
+      for (std::uint64_t other = 0; other < dossiers.size(); ++other) {
+        const Look car = agreed(ObjectClass::kCar, {-45, 1}, 3);
+        std::array looks{east, other < cameras ? hidden(car) : car};
+        make = MakeId{other < cameras ? 1U : 2U};
+        report(10 + other, dossiers[other], looks);
+      }
+    }
+  }
+  // Of a vehicle of a third make.
+  bool excuses_a_truck(Vec2 place, std::vector<Look> looks = {}) {
+    looks.insert(looks.end(), {east, hidden(agreed(ObjectClass::kTruck, place, 3))});
+    make = MakeId{3};
+    for (int round = 0; round < 4; ++round, visibility.end_round()) report(1, dossier, looks);
+    return visibility.excuses(looks.back(), looks);
+  }
+  void change_judge() {
+    dossier = read_dossier(stored(dossier)).value_or(Dossier{});
+    visibility = {};
+  }
+
+  Look east = agreed(ObjectClass::kCar, {70, 0}, 3);
+};
+
+TEST_F(SunTest, ThreeOfOneMakeShowItForAllThoughRadarsSeeThroughIt) {
+  face_west(2);
+  EXPECT_FALSE(excuses_a_truck({-30, 0}));
+  face_west(3);
+  EXPECT_TRUE(excuses_a_truck({-30, 0}));
+  EXPECT_FALSE(excuses_a_truck({0, 30}));
+}
+
+TEST_F(SunTest, ItExcusesNoMissBetweenTwoFartherSightings) {
+  face_west(3);
+  EXPECT_FALSE(excuses_a_truck(
+      {-20, 0}, {agreed(ObjectClass::kCar, {-40, 9}, 3), agreed(ObjectClass::kCar, {-40, -9}, 3)}));
+}
+
+TEST_F(SunTest, ADossierCarriesItToTheNextJudgeButCannotKeepItUp) {
+  face_west(3);
+  excuses_a_truck({-30, 0});
+  change_judge();
+  EXPECT_TRUE(excuses_a_truck({-30, 0}));
+  for (int judge = 0; judge < 150; ++judge, change_judge()) excuses_a_truck({-30, 0});
+  EXPECT_FALSE(excuses_a_truck({-30, 0}));
+}
+
+TEST_F(SunTest, ItOutlastsThoseThatShowedItByAMinute) {
+  face_west(3);
+  face_west(0, 500);
+  EXPECT_TRUE(excuses_a_truck({-30, 0}));
+  face_west(0, 150);
+  dossier = {};
+  EXPECT_FALSE(excuses_a_truck({-30, 0}));
 }
 
 }  // namespace

@@ -52,6 +52,9 @@ using Lapses = std::array<Lapse, kLapseKinds>;
 std::string packed(const Lapses& lapses);
 Lapses lapses_in(std::string_view bytes);
 
+// For each point of the compass, the seconds for which a low sun is still taken to stand there.
+using Sun = std::array<std::uint8_t, 16>;
+
 // What a vehicle has lately shown that it can do. They fade as it reports.
 struct Precedent {
   float confirmed_m = 0;  // How far it has seen what others see.
@@ -64,6 +67,7 @@ struct Precedent {
   float inward_large_m = 0;
   float inward_m = 0;
   Lapses lapses{};
+  Sun sun{};  // As its last judge knew it.
 };
 
 // What the report claims, widened to the enrolled profile and to all that the vehicle goes on seeing. `ahead`

@@ -189,6 +189,12 @@ std::vector<Skipped> skipped_in(const pb::Dossier& in) {
   return ranges;
 }
 
+sight::Sun sun_in(std::string_view bytes) {
+  sight::Sun sun{};
+  std::ranges::copy(bytes.substr(0, sun.size()), sun.begin());
+  return sun;
+}
+
 std::optional<Dossier> read(const pb::Dossier& in) {
   if (in.open_flags_size() > int{kMaxOpenFlags} || in.latest_serials_size() > int{kMostFlagsRemembered})
     return std::nullopt;
@@ -208,7 +214,7 @@ std::optional<Dossier> read(const pb::Dossier& in) {
                   .precedent = {numbers.from_zero(in.confirmed_m()), numbers.from_zero(in.longest_list()),
                                 numbers.from_zero(in.claimed_m()), numbers.from_zero(in.claimed_half_deg()),
                                 numbers.from_zero(in.inward_large_m()), numbers.from_zero(in.inward_m()),
-                                sight::lapses_in(in.lapses())},
+                                sight::lapses_in(in.lapses()), sun_in(in.sun())},
                   .judged = schema::time_of(in.judged_us()),
                   .counted_beyond = schema::duration_of(in.counted_beyond_us()),
                   .unsampled_s = numbers.from_zero(in.unsampled_s())};
@@ -334,6 +340,7 @@ Bytes stored(const Dossier& dossier) {
   out.set_inward_large_m(dossier.precedent.inward_large_m);
   out.set_inward_m(dossier.precedent.inward_m);
   out.set_lapses(sight::packed(dossier.precedent.lapses));
+  if (const sight::Sun& sun = dossier.precedent.sun; sun != sight::Sun{}) out.set_sun(sun.data(), sun.size());
   if (!dossier.unknown_fields.empty()) out.MergeFromString(dossier.unknown_fields);
 
   Bytes bytes(kMagic.size() + out.ByteSizeLong());

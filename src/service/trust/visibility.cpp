@@ -16,7 +16,6 @@ struct Memory {
 };
 constexpr Memory kMemory{10, 60, 2.5F};
 constexpr Memory kPatchMemory{3, 10, 2.5F};
-constexpr Memory kGlareMemory{10, 60, 8};
 
 // Others show a horizon where so many groups are blind, and at most so many times as many see. Fewer excuses
 // more hiders in company, and more leaves sparser traffic to its own lapses.
@@ -31,7 +30,6 @@ constexpr float kShownShare = 0.8F;
 constexpr float kUnshownShare = 0.5F;
 // Few known objects lie on any one side, so sight may end there far short of the nearest that are lacked.
 constexpr float kBankShare = 0.4F;
-constexpr float kGlareShare = 0.6F;
 // Fog has no sharp edge. So beyond others' horizon, a sighting shows sight to only this share of its range.
 constexpr float kLuckyShare = 0.7F;
 constexpr float kLuckyInHazeShare = 0.6F;
@@ -186,7 +184,7 @@ void Visibility::poll(const Identity& sender) {
   }
   own_->polled_until = round_ + kPollRounds;
   own_->people_m = mixed ? people_m : INFINITY;
-  Ranges& limits_m = own_->horizon_m;
+  Horizons& limits_m = own_->horizon_m;
   for (std::size_t kind = 0; kind <= kFog; ++kind) {
     const Poll& poll = polls_[kind];
     float near_m = horizon_m(poll, near_);
@@ -199,8 +197,6 @@ void Visibility::poll(const Identity& sender) {
   limits_m[kPatches] = std::min(bank_m, horizon_m(polls_[kPatches], near_, kUnshownShare));
   if ((kin_in_haze != 0 || kin < kLeastBlind) && seen_m_[kFog] > kOutOfABankM)
     limits_m[kPatches] = std::min(limits_m[kPatches], haze_m_);
-  for (std::size_t point = kFirstPoint; point < polls_.size(); ++point)
-    limits_m[point] = kGlareShare * horizon_m(polls_[point], alike_, kUnshownShare, kLeastBlind, 1);
   own_->dark_m = sender.make == kDefaultMake
                      ? INFINITY
                      : horizon_m(polls_[raw(Family::kPedestrian)], alike_, kShownShare, 1, 0);
@@ -215,6 +211,7 @@ void Visibility::note_lack(const Examination& examination, const Look& look) {
 void Visibility::close(const Examination& examination, Dossier& dossier) {
   Ranges nearest_m;
   nearest_m.fill(INFINITY);
+  Weather::ByPoint farthest_m{};
   int unseen = 0;
   for (const Landmark& landmark : lacked_) {
     const auto note = [&](std::size_t kind) {
@@ -222,7 +219,12 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
     };
     note(raw(landmark.family));
     // Hiders pick trucks, and a few that face one way must not excuse each other.
-    if (landmark.family != Family::kLarge) note(landmark.point());
+    if (landmark.family != Family::kLarge) {
+      note(landmark.point());
+      // Fog, darkness and a poor sensor dim every side alike, and the sun only one.
+      float& far_m = farthest_m[landmark.point() - kFirstPoint];
+      if (landmark.range_m < seen_m_[raw(landmark.family)]) far_m = std::max(far_m, landmark.range_m);
+    }
     if (landmark.regard != Regard::kNone) note(kFog);
     if (landmark.regard == Regard::kMisses) note(kPatches);
     unseen += landmark.regard == Regard::kMisses && landmark.range_m > seen_m_[kFog] ? 1 : 0;
@@ -239,6 +241,7 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
 
   const float step_s = std::min(examination.elapsed_s, kLongestPauseS);
   Voice& voice = voices_[own_->seat];
+  if (voice.spoke_before == 0) weather_.hear(dossier.precedent.sun, examination.elapsed_s);
   voice.place = sensor_;
   voice.make = sender.make;
   voice.on_trial = sender.on_trial;
@@ -248,7 +251,7 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
   unsigned told_kinds = 0;
   voice.people_m = seen_m_[raw(Family::kPedestrian)];
   for (std::size_t kind = 0; kind < nearest_m.size(); ++kind) {
-    const Memory memory = kind < kPatches ? kMemory : kind == kPatches ? kPatchMemory : kGlareMemory;
+    const Memory memory = kind == kPatches ? kPatchMemory : kMemory;
     sight::Lapse& lapse =
         kind < kFirstPoint ? dossier.precedent.lapses[kind] : own_->glare[kind - kFirstPoint];
     if (nearest_m[kind] == INFINITY) lapse.left_s -= step_s;
@@ -258,20 +261,21 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
                std::min(lapse.left_s + memory.times * step_s, memory.most_s)};
     }
     own_m_[kind] = kUnshownShare * lapse.from_m;
+    if (kind >= kFirstPoint) continue;
     const bool told = lapse.left_s >= memory.told_s;
-    // Glare would excuse misses from far nearer than its lapses, so nearer sightings count against it too.
-    const float seen_m = kind >= kFirstPoint ? seen_m_[kind] / kUnshownShare
-                                             : seen_m_[kind == kPatches && !told ? kFog : kind];
-    polls_[kind].set(own_->seat, seen_m, told ? lapse.from_m : INFINITY);
+    polls_[kind].set(own_->seat, seen_m_[kind == kPatches && !told ? kFog : kind],
+                     told ? lapse.from_m : INFINITY);
     told_kinds |= unsigned{told} << kind;
   }
-  voice.signs.dazzled = told_kinds >> kFirstPoint;
+  voice.signs.note_sides(std::span(seen_m_).last<kPoints>(), farthest_m, step_s);
+  dossier.precedent.sun = weather_.sun();
   voice.signs.note(seen_m_[kFog], voice.claimed_m, examination.looks.claimed().size(),
                    (told_kinds & (1U << raw(Family::kCar) | 1U << kFog)) != 0, step_s);
 }
 
 // What hides a larger thing hides a smaller one too.
-bool Visibility::is_beyond(const Landmark& landmark, const Ranges& limits_m, float seen_share) const {
+bool Visibility::is_beyond(const Landmark& landmark, std::span<const float> limits_m,
+                           float seen_share) const {
   for (std::size_t kind = raw(landmark.family); kind <= kFog; ++kind) {
     if (landmark.range_m > std::max(limits_m[kind], seen_share * seen_m_[kind])) return true;
   }
@@ -313,23 +317,16 @@ bool Visibility::is_in_haze(const Landmark& landmark) const {
   return landmark.range_m > std::max(haze_m_, kLuckyInHazeShare * seen_m_[kFog]);
 }
 
-bool Visibility::is_against_the_sun(const Landmark& landmark) const {
-  return std::ranges::any_of(std::array{-1, 0}, [&](int aside) {
-    const float seen_m = std::min(seen_m_[landmark.point(aside)], seen_m_[landmark.point(aside + 1)]);
-    return weather_.is_sunward(landmark.point(aside) - kFirstPoint) &&
-           landmark.range_m > std::max(kNoRoomM, kLuckyShare * seen_m);
-  });
-}
-
 bool Visibility::is_in_fog(const Landmark& landmark) const {
   return landmark.range_m > std::max(horizon_m_[kFog] / kShownShare, seen_m_[kFog]);
 }
 
-// Glare reaches into the points beside those that it fills.
+// Glare is wider than the narrowest wall, so it can't lie between two farther sightings that are so close.
 bool Visibility::is_in_glare(const Landmark& landmark) const {
-  return std::ranges::any_of(
-      std::array{landmark.point(-1), landmark.point(), landmark.point(1)},
-      [&](std::size_t point) { return landmark.range_m > std::max(horizon_m_[point], seen_m_[point]); });
+  if (!weather_.is_sunward(landmark.bearing) || landmark.range_m <= kNoRoomM) return false;
+  const auto [right_deg, left_deg] =
+      gaps_among(listed_bearings_, listed_near_m_.data(), landmark.bearing, landmark.range_m / kLuckyShare);
+  return right_deg + left_deg >= kNarrowestWallDeg;
 }
 
 bool Visibility::is_out_of_sight(const Look& look) const {
@@ -345,8 +342,7 @@ bool Visibility::excuses(const Look& look, const LookList& looks) const {
   const bool dark = landmark.family == Family::kPedestrian &&
                     landmark.range_m > std::max(own_->dark_m, seen_m_[raw(landmark.family)]);
   return dark || is_lost_against_a_side(look, looks, sensor_) || is_in_haze(landmark) ||
-         is_against_the_sun(landmark) || is_in_glare(landmark) ||
-         is_beyond(landmark, horizon_m_, kLuckyShare) ||
+         is_in_glare(landmark) || is_beyond(landmark, horizon_m_, kLuckyShare) ||
          ((patchy || !lacked_.empty()) && side_of(landmark, true) < (patchy ? Side::kShown : Side::kUnknown));
 }
 
@@ -386,6 +382,7 @@ void Visibility::weigh_votes(const LookList& looks) const {
 
 void Visibility::hear(const Visibility& other) {
   round_ = std::max(round_, other.round_);
+  weather_.hear(other.weather_.sun(), 0);
   for (const auto& [group, theirs] : other.outlooks_) {
     const Voice& voice = other.voices_[theirs.seat];
     seat(group);
@@ -401,9 +398,9 @@ void Visibility::hear(const Visibility& other) {
 void Visibility::end_round() {
   if (round_ % kPollRounds == 0) {
     for (const Voice& voice : voices_) {
-      if (round_ < voice.heard_until && !voice.on_trial) weather_.count(voice.signs);
+      if (round_ < voice.heard_until && !voice.on_trial) weather_.count(voice.signs, voice.make);
     }
-    weather_.end_count();
+    weather_.end_count(kPollRounds * kReportS);
   }
   if (++round_ % kVoiceRounds != 0) return;
   absl::erase_if(outlooks_, [&](const auto& entry) {

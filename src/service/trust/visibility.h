@@ -12,8 +12,8 @@
 
 namespace harborline::trust {
 
-// One for each region. The calls from open() on are about one report. Only a vehicle's own lapses are stored,
-// in its dossier, since each vehicle's next report restores the rest.
+// One for each region. The calls from open() on are about one report. Only a vehicle's own lapses and the sun
+// are stored, in its dossier, since each vehicle's next report restores the rest.
 class Visibility {
  public:
   void open(const Examination& examination);
@@ -41,6 +41,7 @@ class Visibility {
   static constexpr std::size_t kFirstPoint = sight::kLapseKinds;
   static constexpr std::size_t kPoints = Weather::kPoints;
   using Ranges = std::array<float, kFirstPoint + kPoints>;
+  using Horizons = std::array<float, kFirstPoint>;  // Those that others are asked for.
 
   // A known object that the report lists or lacks.
   struct Landmark {
@@ -71,7 +72,7 @@ class Visibility {
   struct Outlook {
     std::size_t seat = 0;
     std::uint64_t polled_until = 0;
-    Ranges horizon_m{};
+    Horizons horizon_m{};
     float dark_m = 0;    // From which another of its make lacks people, and none lists any.
     float people_m = 0;  // Up to which its make is seen to detect people, if other makes are about.
     std::array<sight::Lapse, kPoints> glare{};
@@ -83,9 +84,8 @@ class Visibility {
   bool counts_for(const Identity& sender, const Voice& voice) const;
   void seat(GroupId group);
   void poll(const Identity& sender);
-  bool is_beyond(const Landmark& landmark, const Ranges& limits_m, float seen_share) const;
+  bool is_beyond(const Landmark& landmark, std::span<const float> limits_m, float seen_share) const;
   bool is_in_haze(const Landmark& landmark) const;
-  bool is_against_the_sun(const Landmark& landmark) const;
   bool is_in_fog(const Landmark& landmark) const;
   bool is_in_glare(const Landmark& landmark) const;
   // An excuse rests on others' word alone.
@@ -93,7 +93,7 @@ class Visibility {
 
   absl::flat_hash_map<GroupId, Outlook> outlooks_;
   std::vector<Voice> voices_;  // By seat.
-  std::array<Poll, std::tuple_size_v<Ranges>> polls_;
+  std::array<Poll, kFirstPoint> polls_;
   Poll::Asked near_, alike_, near_alike_;
   Weather weather_;
   float haze_m_ = INFINITY;
@@ -104,9 +104,9 @@ class Visibility {
   std::vector<int> listed_bearings_;
   std::vector<float> listed_near_m_;
   std::vector<Landmark> lacked_;
-  Ranges seen_m_{};     // To its farthest confirmed sighting of that family or a smaller one.
-  Ranges own_m_{};      // Up to which its own lapses leave it a say.
-  Ranges horizon_m_{};  // Up to which others see.
+  Ranges seen_m_{};       // To its farthest confirmed sighting of that family or a smaller one.
+  Ranges own_m_{};        // Up to which its own lapses leave it a say.
+  Horizons horizon_m_{};  // Up to which others see.
 };
 
 }  // namespace harborline::trust

@@ -1,6 +1,5 @@
 #include "trust/weather.h"
 
-#include <bit>
 #include <utility>
 
 #include "trust/parameters.h"
@@ -21,12 +20,19 @@ constexpr float kGroupsPerHazy = 4.5F;
 constexpr float kSureShare = 0.5F;  // Of their mean reach. More catches farther hiders, and accuses more.
 constexpr float kThickestM = 10;
 
-// Streets run both ways, so a point is sunward if so many times as many are dazzled there as opposite, and
-// this share of the groups more.
-constexpr float kTimesOpposite = 2;
-constexpr float kDazzledShare = 0.05F;
-constexpr float kDazzledByChance = 2;
-constexpr float kDazzleKept = 0.995F;  // From one count to the next.
+// A group is dazzled once it has lacked something beyond all that it lists on that side for this long.
+// Nearer lacks, and those hardly beyond a sighting, are mostly a matter of traffic.
+constexpr float kDazzledInS = 0.5F;
+constexpr float kNearestDazzleM = 15;
+constexpr float kBeyondM = 2;
+constexpr float kDazzleFadesS = 100;
+// A far sighting undoes that so many times as fast, and then counts this much against the others' word. More
+// is later to find a sun that has just come out.
+constexpr float kSightingTimes = 2;
+constexpr float kSightedSay = 0.25F;
+constexpr float kSightFadesS = 10;
+// Longer bridges emptier streets, and excuses hiders for longer once the sun has gone.
+constexpr float kSunStandsS = 60;
 
 }  // namespace
 
@@ -37,24 +43,50 @@ void Weather::Signs::note(float seen_m, float claimed_m, std::size_t listed, boo
   if (reach_m >= kClearAirM || listed >= kLongList) hazy_s = 0;
 }
 
-void Weather::count(const Signs& group) {
+void Weather::Signs::note_sides(std::span<const float, kPoints> seen_m, const ByPoint& lacked_m,
+                                float step_s) {
+  for (std::size_t point = 0; point < kPoints; ++point) {
+    const std::size_t before = (point - 1) % kPoints;
+    const float shown_m = std::max(seen_m[before], seen_m[point]);
+    const bool lacks =
+        std::max(lacked_m[before], lacked_m[point]) > std::max(shown_m + kBeyondM, kNearestDazzleM);
+    // Near things show through any glare.
+    const float sighted = kSightingTimes * square(square(std::min(shown_m / kClearAirM, 1.0F)));
+    float& say = dazzle[point];
+    const float per_s = (lacks ? 1 : -sighted) / kDazzledInS - say / (say > 0 ? kDazzleFadesS : kSightFadesS);
+    say = std::clamp(say + per_s * step_s, -kSightedSay, 1.0F);
+  }
+}
+
+void Weather::count(const Signs& group, MakeId make) {
   counting_.groups += 1;
   counting_.hazy += group.hazy_s > 0 ? 1 : 0;
   counting_.reaches_m += group.hazy_s > 0 ? group.reach_m : 0;
-  for (unsigned bits = group.dazzled | std::rotr(group.dazzled, 1); bits != 0; bits &= bits - 1)
-    counting_.dazzled[std::countr_zero(bits)] += 1;
+  ByPoint& sums = dazzle_[make];
+  std::ranges::transform(sums, group.dazzle, sums.begin(), std::plus{});
 }
 
-void Weather::end_count() {
-  std::array<float, kPoints>& dazzled = counting_.dazzled;
-  for (std::size_t point = 0; point < kPoints; ++point)
-    dazzled[point] = std::max(dazzled[point], kDazzleKept * counted_.dazzled[point]);
-  sunward_ = 0;
+void Weather::end_count(float step_s) {
   for (std::size_t point = 0; point < kPoints; ++point) {
-    const float by_chance = kTimesOpposite * dazzled[point ^ kPoints / 2] + kDazzledShare * counting_.groups;
-    if (dazzled[point] >= std::max(kLeastGroups + 1, by_chance + kDazzledByChance)) sunward_ |= 1U << point;
+    // Each make is counted apart, or radars would outvote the cameras.
+    const bool shown =
+        std::ranges::any_of(dazzle_, [&](const auto& make) { return make.second[point] > kLeastGroups; });
+    sun_s_[point] = shown ? kSunStandsS : std::max(sun_s_[point] - step_s, 0.0F);
+    sun_[point] = static_cast<std::uint8_t>(sun_s_[point]);
   }
+  dazzle_.clear();
   counted_ = std::exchange(counting_, {});
+}
+
+void Weather::hear(const sight::Sun& sun, float ago_s) {
+  for (std::size_t point = 0; point < kPoints; ++point)
+    sun_s_[point] = std::max(sun_s_[point], static_cast<float>(sun[point]) - ago_s);
+}
+
+// Glare reaches into the points on both sides of its own.
+bool Weather::is_sunward(sight::Bearing bearing) const {
+  const std::size_t nearest = (bearing * kPoints + (1U << 15)) >> 16;
+  return (sun_[(nearest - 1) % kPoints] | sun_[nearest % kPoints] | sun_[(nearest + 1) % kPoints]) != 0;
 }
 
 float Weather::haze_m(const Signs& own) const {
