@@ -46,6 +46,25 @@ def test_hidden_trucks_are_caught_in_time(tmp_path):
     assert caught >= 0.95
 
 
+@open_bug("Q1: in a mixed fleet, honest errors last longer than the judge allows")
+@pytest.mark.parametrize(("condition", "most"), [("fine", 4), ("low_sun", 8), ("fog_banks", 9), ("lossy", 6)])
+def test_under_two_in_a_hundred_of_a_mixed_fleet_are_accused(tmp_path, condition, most):
+    # These streets are among the worst, so that one drive shows it.
+    drives = ["--seed", 8800004, "--drives", 1, "--seconds", 100, "--makes", 1, "--lie-runs", 0]
+    cell = evaluated(tmp_path, f"fleet/raycast/{condition}/default", *drives)
+    accused = cell["drives"]["accused_in_ten_minutes"]
+    require(cell["drives"]["detection"]["false_flags"]["count"] <= most, accused)
+    assert accused < 0.02
+
+
+@open_bug("G10: a mixed fleet's liars hide among its honest errors")
+def test_nine_in_ten_of_a_mixed_fleets_liars_are_caught_in_time(tmp_path):
+    cell = evaluated(tmp_path, "fleet/raycast/fine/default", "--drives", 0, "--makes", 4, "--lie-runs", 4)
+    caught = cell["lies"]["all_lies"]["caught_in_3_s"]["share"]
+    require(caught >= 0.6, caught)
+    assert caught >= 0.9
+
+
 @with_control("G21: the limits start short, and long honest runs teach nothing")
 def test_a_make_whose_ghosts_last_for_seconds(tmp_path, trigger):
     lasts_s = 4 if trigger else 1
