@@ -95,5 +95,4 @@ The search walked 72 rays one at a time, with a sine for each. It now walks them
 
 Two of the 60,000 sectors differ, by no more than 0.5 m of range, since a ray's direction is now rounded otherwise. A first version passed the arrays by value, and spent half of its time in `rep stos` and `rep movs`.
 
-Not built: sending whole reports would save the 5 µs, but triple their bytes on the backhaul. A P-256 signature takes 61 µs in OpenSSL here, so four cores leave 39 µs for all the rest.
-A table for each pseudonym could cut that to about a third, but OpenSSL's takes 150 KB, which is 600 MB for the pilot.
+What came after is in [the gateway's speed](the-gateways-speed.md).
