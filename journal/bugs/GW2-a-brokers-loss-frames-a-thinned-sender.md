@@ -29,7 +29,8 @@ Seeds 9103 to 9105 were run afterwards, before and after:
 **Wrong guesses.**
 
 - I expected no hider to have weight after the moment at which it used to be flagged. At 15% loss nearly half had some, for up to 3 s, since weight came back while a proven run went on from 0.3 to 1.
-  It now stays away until the run has ended. The tables are from before that change.
+  It now stays away until the run has ended. The tables are from before that change. With it, on seeds 9106 and 9107, 3 hiders of 56 had some, for up to 2.1 s.
+  Of 47, 43 were flagged within 3 s at 4% loss and 21 at 15%, where 46 and 43 had been. With loss in step none of 140 was accused, where 22 had been.
 - The first test asked that a hider with gaps lose its weight within 3 s. In that junction one with no gap takes 3.4 s, so the test now compares the two. Gaps gain it at most 0.5 s.
 
 **Left.** A hider on a path that goes on losing is without weight, and is flagged late or never. Four honest vehicles of 350 were still accused with loss in step, against one with 4% loss. They were not traced.
