@@ -103,28 +103,6 @@ bool vanished(const Look& look) { return look.before == Before::kListed || look.
 
 bool is_known(const Look& lone) { return lone.others.seen > 0 || lone.since_witnessed_s < kKnownForS; }
 
-// A range or bearing that is a little wrong puts a far object a long way off.
-bool is_misjudged(const Figure& claim, const Look& real, Vec2 sensor) {
-  const Figure& reference = real.reference;
-  const Vec2 sight = reference.position - sensor;
-  const float range_m = norm(sight);
-  const bool small = is_small(reference);
-  const float aside_m = std::max(kCrowdM, small ? kWrongBearingRad * range_m : 0);
-  return (small || range_m > kFarPhantomM[0]) && confusable(claim, reference) && in_step(claim, reference) &&
-         norm(error_of(claim, real)) < kWrongRangeShare[small ? 1 : 0] * range_m &&
-         std::abs(cross(claim.position - sensor, sight)) < aside_m * range_m;
-}
-
-// The same for a sighting of the last report, which witnesses have only now answered.
-bool was_misjudged(const Examination& examination, const Look& late) {
-  const Vec2 place = late.reference.position;
-  const float most_m = kWrongRangeShare[1] / (1 - kWrongRangeShare[1]) * norm(place - examination.position);
-  return std::ranges::any_of(examination.looks.near(place, most_m), [&](const Look& real) {
-    return real.before == Before::kUnlisted && is_witnessed(real.others) &&
-           is_misjudged(late.reference, real, examination.position);
-  });
-}
-
 // Whether a lone sighting is of an object that its report lacks.
 struct Kinship {
   float rank = 0;      // Zero if it is not.
@@ -139,7 +117,15 @@ Kinship kinship_of(const Look& lone, const Look& missed, Vec2 sensor, bool jumpe
   const bool alike = family_of(claim) == family_of(reference);
   const float nearness = 1 / (1 + apart_m);
   if (norm(claim.position - reference.position) < kCrowdM) return {2 + nearness, 1};
-  if (is_misjudged(claim, missed, sensor)) return {nearness, 0.5F};
+  // A range or bearing that is a little wrong puts a far object a long way off.
+  const Vec2 sight = reference.position - sensor;
+  const float range_m = norm(sight);
+  const bool small = is_small(reference);
+  const float aside_m = std::max(kCrowdM, small ? kWrongBearingRad * range_m : 0);
+  if ((small || range_m > kFarPhantomM[0]) && confusable(claim, reference) && in_step(claim, reference) &&
+      apart_m < kWrongRangeShare[small ? 1 : 0] * range_m &&
+      std::abs(cross(claim.position - sensor, sight)) < aside_m * range_m)
+    return {nearness, 0.5F};
   if (!confusable(claim, reference) || apart_m > (alike && !is_small(claim) ? kFarthestMoveM : 2 * kCrowdM))
     return {};
   if (is_known(lone) && apart_m > 2 * kCrowdM) return {};
@@ -388,7 +374,6 @@ void Finder::find_phantom(const Examination& examination, const Look& look, cons
   const float refusal = refusal_of(look);
   if (refusal == 0) return;
   const bool late = !claims(look);
-  if (late && was_misjudged(examination, look)) return;
   const Figure& claim = late ? look.reference : look.claim;
   const auto family = look.listing == Listing::kOwnBody ? Family::kCar : family_of(claim);
   if (!family) return;
