@@ -63,7 +63,6 @@ class Census::Ranking {
 };
 
 void Census::note(const Identity& sender, const Tallies& tallies, bool awaits_verdict) {
-  if (sender.make != kWholeFleet) note({.group = sender.group, .make = kWholeFleet}, tallies, awaits_verdict);
   Make& make = makes_[sender.make];
   const auto [voice, is_new] = make.groups.try_emplace(sender.group);
   if (is_new) voice->second.others = make.all;

@@ -8,9 +8,6 @@
 
 namespace harborline::trust {
 
-// Every group has a voice in this make too.
-inline constexpr MakeId kWholeFleet{777};
-
 // What a region's vehicles show of how each make errs now: in fog, say, or when it has no model of its own.
 // Each group has one voice, and the best and the worst are left out, so no few vehicles teach. It is worked
 // out from the dossiers, and needs no storing.

@@ -88,15 +88,11 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
   const Rates rates = census_.rates_for(sender, model, dossier);
   const float longest_s = std::clamp(examination.interval_s, kLongestStepS, kSlowestStepS);
   const float step_s = std::min(examination.elapsed_s, longest_s);
-  Dossier fleet;
-  census_.rates_for({.group = sender.group, .make = kWholeFleet}, model, fleet);
-  Rates learnt = dossier.make_rates;
-  if (learnt[kMissInPart] == 0) learnt[kMissInPart] = fleet.make_rates[kMissInPart];
   const Scales scales{step_s,
                       model,
                       rates,
                       model_.method,
-                      learnt,
+                      dossier.make_rates,
                       is_flawless(dossier.make_rates, dossier.tallies),
                       std::min(step_s, examination.elapsed_s - examination.unheard_s),
                       is_spotless(rates, dossier.tallies),
