@@ -67,5 +67,31 @@ TEST(Looks, AnObjectStaysInPlaceWhereOnlyTheVehiclesOwnGroupHasAFreshSighting) {
   EXPECT_LT(norm(all[0].reference.position - place), 0.1F);
 }
 
+// A new leader has no vehicle's last list, and the misses of a whole crowd would undo the belief in her.
+TEST(Looks, APartialViewOfAPersonWhomManySeeIsNoMissThoughTheLastListIsUnknown) {
+  const City city{{53.54, 9.97}, {{.name = "road", .line = {{-200, 0}, {200, 0}}}}};
+  const Instant now{1h};
+  tracker::RollCall roll;
+  tracker::Tracker tracker(RegionId{0}, 1, roll);
+  for (std::uint64_t witness = 2; witness < 2 + trust::kManyWitnesses; ++witness) {
+    tracker::View view{.sender = {VehicleId{witness}, GroupId{witness}},
+                       .measured = now,
+                       .claims = {{.position = {20, 0}, .variance = 0.3F, .kind = ObjectClass::kPedestrian}}};
+    tracker.locate_aligned(view, now);
+    tracker.update(view, Stamp{1, 0.9F}, now);
+  }
+  tracker::View first{.sender = {VehicleId{1}, GroupId{1}}, .measured = now};
+  tracker.locate_aligned(first, now);
+  Looks looks;
+  const std::span<trust::Look> all = looks.fill(tracker, first, city.tracked_area(RegionId{0}), {}, now);
+  ASSERT_EQ(all.size(), 1);
+  all[0].miss_nats = 0.5F;
+  looks.list_misses(first.misses);
+  EXPECT_EQ(first.misses.size(), 0);
+  all[0].before = trust::Before::kListed;
+  looks.list_misses(first.misses);
+  EXPECT_EQ(first.misses.size(), 1);
+}
+
 }  // namespace
 }  // namespace harborline::fusion

@@ -354,7 +354,7 @@ void Looks::list_misses(std::vector<tracker::Miss>& out) const {
     const Look& look = unlisted_[index];
     // In a crowd, many have a partial view of each person, and would outnumber all who see it.
     const bool idle = !look.covered && !look.plain && !look.contested &&
-                      look.others.seen >= trust::kManyWitnesses && look.before == trust::Before::kUnlisted &&
+                      look.others.seen >= trust::kManyWitnesses && look.before != trust::Before::kListed &&
                       family_of(look.reference.kind) != Family::kLarge;
     if (look.miss_nats > 0 && !idle)
       out.push_back({look.reference.position, look.object, look.miss_nats, slots_[index], look.covered});
