@@ -52,6 +52,19 @@ TEST_F(Promises, AThinnedSenderBearsAnObjectOutBetweenItsListings) {
   EXPECT_THAT(run.breaches(), IsEmpty());
 }
 
+TEST_F(Promises, AThinnedSendersFirstListingOutlastsItsSecondReportOnlyIfItIsSlow) {
+  for (RecordedReport& report : run.reports) {
+    report.thinned = true;
+    if (report.arrives > CleanRun::time_at(0) && report.arrives < CleanRun::time_at(20))
+      report.report.objects.clear();
+  }
+  EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));
+  std::erase_if(run.reports, [](const RecordedReport& report) {
+    return report.vehicle != "liar" && (report.arrives - CleanRun::time_at(0)) % 1s != 0s;
+  });
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
 TEST_F(Promises, ALongVehicleReportedByOneEndIsShownByItsBox) {
   for (RecordedReport& report : run.reports)
     for (Detection& object : report.report.objects) object.offset.y += 7;

@@ -48,6 +48,9 @@ void Checker::add(TruthFrame frame) {
 void Checker::add(const RecordedReport& report) {
   Claims claims(report, city_.plane());
   name(claims.vehicle, report.vehicle);
+  // A first report follows none, so it is given the interval to the second, which comes while it is held.
+  if (const auto [first, is_new] = first_arrivals_.try_emplace(claims.vehicle, claims.arrives); !is_new)
+    last_arrivals_.try_emplace(claims.vehicle, first->second - (claims.arrives - first->second));
   hold(report.arrives, std::move(claims));
 }
 

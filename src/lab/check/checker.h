@@ -65,7 +65,7 @@ class Checker {
   WallTime warm_from_ = WallTime::max();
   std::multimap<std::pair<WallTime, std::size_t>, Event> waiting_;  // By time, and then by kind.
   absl::flat_hash_map<VehicleId, std::string> names_;
-  absl::flat_hash_map<VehicleId, WallTime> last_arrivals_;
+  absl::flat_hash_map<VehicleId, WallTime> first_arrivals_, last_arrivals_;
   FrameCheck frames_{summary_};
   TrustCheck trust_{summary_};
   DeliveryCheck deliveries_{summary_};
