@@ -23,6 +23,7 @@ Its output was identical. The check of the truth is still one thread, of about 4
 
 Later, the search for each reported object's true one, which changes nothing, was run side by side for all reports between two frames of the truth. The output is again identical.
 In five pairs of runs at a load average of about 30, it took 5.6, 11.5, 6.1, 5.3 and 5.3 s, against 7.7, 8.6, 9.2, 7.1 and 6.6. The run of 11.5 s was not traced.
+On two new seeds, 4 s of the pilot and 40 s of the town, the output was the same byte for byte.
 
 ## enrol and revoke
 
@@ -36,5 +37,7 @@ Each node still verifies, decodes and stores the whole file, which takes about 7
 - A sender had two pieces in flight, and a peer kept its turn until it had verified the file. The limit is now in bytes.
 - The command read its registry twice with the slower JSON parser, which was 42% of its CPU, and opened the file four times.
 - Each turn of looking up host names copied the whole cluster file in memory, though no address had changed.
+
+[A second attempt](enrolments-in-the-files-bytes.md) stopped decoding the enrolments, and halved the file.
 
 Writing 40,000 credentials took 95 s, at two syncs each. Side by side it took 22 s. Both were on a busy machine.
