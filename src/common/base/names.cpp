@@ -37,15 +37,18 @@ std::string converted(std::string_view text, const auto& convert) {
 }  // namespace
 
 std::string composed(std::string_view text) {
+  if (std::ranges::all_of(text, absl::ascii_isascii)) return std::string(text);
   return converted(text, [&](const std::uint8_t* bytes, std::size_t* size) {
     return u8_normalize(UNINORM_NFC, bytes, text.size(), nullptr, size);
   });
 }
 
 std::string folded(std::string_view text) {
-  std::string plain = converted(text, [&](const std::uint8_t* bytes, std::size_t* size) {
-    return u8_casefold(bytes, text.size(), nullptr, UNINORM_NFKC, nullptr, size);
-  });
+  std::string plain = std::ranges::all_of(text, absl::ascii_isascii)
+                          ? absl::AsciiStrToLower(std::string(text))
+                          : converted(text, [&](const std::uint8_t* bytes, std::size_t* size) {
+                              return u8_casefold(bytes, text.size(), nullptr, UNINORM_NFKC, nullptr, size);
+                            });
   absl::RemoveExtraAsciiWhitespace(&plain);
   // A name of spaces alone must not become the spelling of no name at all.
   return plain.empty() ? std::string(text) : plain;

@@ -3,6 +3,7 @@
 #include "base/counted.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
+#include "cluster/cluster_codec.h"
 #include "released/sensor_model.h"
 
 namespace harborline::cli {
@@ -37,10 +38,10 @@ void require_same(const cluster::Directory& directory, const FoundingOptions& fo
     fmt::print(stderr, "The option is ignored, since {}.\n", text);
   };
   const auto has_act = [&](const auto& matches) {
+    const std::vector<cluster::Act> history = cluster::whole_history(cluster);
     // Format 1 kept no history.
-    const std::uint64_t first_known =
-        cluster.history.empty() ? cluster.version + 1 : cluster.history.front().version;
-    return first_known > 2 || std::ranges::any_of(cluster.history, matches);
+    const std::uint64_t first_known = history.empty() ? cluster.version + 1 : history.front().version;
+    return first_known > 2 || std::ranges::any_of(history, matches);
   };
   const std::size_t node_count = std::ranges::count(cluster.nodes, false, &cluster::Node::is_revoked);
   if (founding.node_count > 0 && founding.node_count != node_count) {

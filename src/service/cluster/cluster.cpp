@@ -122,11 +122,4 @@ std::vector<wire::Contact> Cluster::contacts_of(RegionId region) const {
   return contacts;
 }
 
-float Cluster::longest_range_m() const {
-  float longest_m = 0;
-  for (const auto& [vehicle, enrolment] : vehicles)
-    longest_m = std::max(longest_m, enrolment.profile.min_range_m);
-  return longest_m;
-}
-
 }  // namespace harborline::cluster

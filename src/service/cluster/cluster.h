@@ -1,6 +1,8 @@
 // What the cluster file says: the nodes, the map, who may operate and report, and settings. No I/O.
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <map>
 #include <memory>
 #include <set>
@@ -10,7 +12,7 @@
 #include "base/endpoint.h"
 #include "base/format.h"
 #include "city/city.h"
-#include "cluster/enrolment.h"
+#include "cluster/enrolments.h"
 #include "cluster/gateway.h"
 #include "cluster/placement.h"
 #include "cluster/role.h"
@@ -77,9 +79,9 @@ struct Cluster {
   std::vector<Operator> operators;
   Placement placement;
   // The enrolments so far. One here outranks the vehicle's certificate, and any directory's registry.
-  std::map<VehicleId, Enrolment> vehicles;
+  Enrolments vehicles;
   // Of every certificate issued to those. A node admits these whatever a flood of false ones costs it.
-  std::set<wire::Fingerprint> certificates;
+  absl::btree_set<wire::Fingerprint> certificates;
   // For each vehicle that was ever revoked or rekeyed, the one key that still speaks for it, if any. Naming
   // the good key shuts out every other, including those of which no record is left.
   std::map<VehicleId, std::optional<wire::PublicKey>> sole_keys;
@@ -95,7 +97,8 @@ struct Cluster {
   bool hold_all_flags = false;  // No flag is worked off by evidence.
   std::map<MakeId, std::string> trial_makes;
   std::map<GroupId, std::string> trial_groups;
-  std::vector<Act> history;  // Oldest first.
+  std::vector<Act> history;        // Oldest first. It may lack enrolments, which `whole_history` has.
+  std::vector<Bytes> packed_acts;  // Those enrolments, compressed, since no node needs them.
   // The one in force. It never falls.
   Format format = spoken_formats().newest;
   // The file that it was read from. The fields there that this program does not know are signed again.
@@ -135,7 +138,7 @@ struct Cluster {
   std::vector<NodeId> members_of(RegionId region) const;
   std::vector<wire::Contact> contacts_of(RegionId region) const;
   // Of any enrolled sensor.
-  float longest_range_m() const;
+  float longest_range_m() const { return vehicles.longest_range_m(); }
   bool is_revoked(VehicleId vehicle, const wire::PublicKey& key) const;
   // Who the certificate's holder is today, or nothing if its key is revoked. It checks no signature.
   std::optional<Identity> holder_of(const wire::Certificate& certificate) const;

@@ -1,7 +1,12 @@
 #include "cluster/cluster_codec.h"
 
+#include <zstd.h>
+
+#include "base/error.h"
 #include "city/plan_codec.h"
 #include "cluster/cluster.pb.h"
+#include "cluster/raw_fields.h"
+#include "cluster/revocations.h"
 #include "cluster/unknown_fields.h"
 #include "schema/message.h"
 #include "trust/sensor_model_file.h"
@@ -11,8 +16,11 @@ namespace {
 
 using schema::field_of;
 
+// More compress better, and leave more acts decoded in each node until a pack is full.
+constexpr int kActsInAPack = 1024;
+
 template <class Key = wire::PublicKey>
-Key key_in(const std::string& text) {
+Key key_in(const auto& text) {
   Key key{};
   std::copy_n(text.begin(), std::min(text.size(), key.size()), key.begin());
   return key;
@@ -41,33 +49,9 @@ Node read(const pb::Node& entry) {
             .standing = static_cast<Standing>(entry.standing()),
             .zone = entry.zone(),
             .heir = entry.heir()};
-  std::ranges::transform(entry.successions(), std::back_inserter(node.successions), key_in<wire::Signature>);
+  for (const std::string& each : entry.successions())
+    node.successions.push_back(key_in<wire::Signature>(each));
   return node;
-}
-
-void write(const Enrolment& enrolment, pb::Enrolment& entry) {
-  entry.set_name(enrolment.name);
-  entry.set_group(enrolment.group);
-  entry.set_make(enrolment.make);
-  entry.set_roadside(enrolment.station == Station::kRoadside);
-  entry.set_thinned(enrolment.thinned);
-  entry.set_min_range_m(enrolment.profile.min_range_m);
-  entry.set_min_fov_deg(enrolment.profile.min_fov_deg);
-  entry.set_min_sigma_m(enrolment.profile.min_sigma_m);
-  entry.set_max_sigma_m(enrolment.profile.max_sigma_m);
-  entry.set_min_confidence(enrolment.profile.min_confidence);
-  entry.set_key_number(enrolment.key_number);
-}
-
-Enrolment read(const pb::Enrolment& entry) {
-  return {.name = entry.name(),
-          .group = entry.group(),
-          .make = entry.make(),
-          .station = entry.roadside() ? Station::kRoadside : Station::kVehicle,
-          .thinned = entry.thinned(),
-          .profile = {entry.min_range_m(), entry.min_fov_deg(), entry.min_sigma_m(), entry.max_sigma_m(),
-                      entry.min_confidence()},
-          .key_number = entry.key_number()};
 }
 
 void write(const wire::PublicKey& key, const Gateway& gateway, pb::Gateway& entry) {
@@ -94,6 +78,7 @@ void write(const Act& act, pb::Act& entry) {
   entry.set_subject(act.subject);
   entry.set_detail(act.detail);
   if (act.nameless) entry.set_nameless(raw(*act.nameless));
+  entry.clear_sole_members_starts_us();
   for (const Instant start : act.sole_members_starts)
     entry.add_sole_members_starts_us(start.time_since_epoch().count());
 }
@@ -111,6 +96,71 @@ Act read(const pb::Act& entry) {
 void write(VehicleId vehicle, const std::optional<wire::PublicKey>& key, pb::VehicleKey& entry) {
   entry.set_vehicle(raw(vehicle));
   if (key) entry.set_key(field_of(*key));
+}
+
+std::vector<Act> acts_in(const pb::Cluster& message) {
+  std::vector<Act> acts;
+  acts.reserve(message.history_size());
+  for (const pb::Act& entry : message.history()) acts.push_back(read(entry));
+  return acts;
+}
+
+Bytes packed(const pb::Cluster& acts) {
+  const Bytes plain = schema::serialize(acts);
+  Bytes pack(ZSTD_compressBound(plain.size()));
+  pack.resize(ZSTD_compress(pack.data(), pack.size(), plain.data(), plain.size(), ZSTD_CLEVEL_DEFAULT));
+  pack.shrink_to_fit();
+  return pack;
+}
+
+pb::Cluster unpacked(ByteView pack) {
+  const auto size = ZSTD_getFrameContentSize(pack.data(), pack.size());
+  Bytes plain(size <= INT_MAX ? size : 0);
+  const bool is_whole = ZSTD_decompress(plain.data(), plain.size(), pack.data(), pack.size()) == plain.size();
+  auto acts = schema::parse<pb::Cluster>(plain);
+  if (!is_whole || !acts)
+    throw Error("the cluster file's history was written by another version of harborline");
+  return std::move(*acts);
+}
+
+// The last act stays, since its author looks for it.
+void pack_enrolments(pb::Cluster& message) {
+  google::protobuf::RepeatedPtrField<pb::Act> all;
+  all.Swap(message.mutable_history());
+  std::ptrdiff_t left = std::count_if(all.begin(), all.end() - (all.empty() ? 0 : 1),
+                                      [](const pb::Act& act) { return act.kind() == kEnrolled; });
+  left -= left % kActsInAPack;
+  pb::Cluster pack;
+  for (pb::Act& act : all) {
+    *(act.kind() == kEnrolled && left-- > 0 ? pack : message).add_history() = std::move(act);
+    if (pack.history_size() < kActsInAPack) continue;
+    message.add_packed_acts(field_of(packed(pack)));
+    pack.Clear();
+  }
+}
+
+// Content with the fields of which each vehicle has one left unparsed.
+struct Split {
+  pb::Cluster rest;
+  std::vector<ByteView> vehicles;
+  std::vector<ByteView> certificates;
+};
+
+std::optional<Split> split(ByteView content) {
+  Split parts;
+  Bytes rest;
+  const bool is_sound = for_each_field(content, [&](std::uint64_t tag, ByteView field) {
+    if (tag == tag_of_bytes(pb::Cluster::kVehiclesFieldNumber)) {
+      parts.vehicles.push_back(field);
+    } else if (tag == tag_of_bytes(pb::Cluster::kCertificatesFieldNumber)) {
+      parts.certificates.push_back(first_value_in(field));
+    } else {
+      rest.insert(rest.end(), field.begin(), field.end());
+    }
+  });
+  if (!is_sound || !parts.rest.ParseFromArray(rest.data(), static_cast<int>(rest.size())))
+    return std::nullopt;
+  return parts;
 }
 
 }  // namespace
@@ -132,8 +182,6 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
     pb::PreferredNodes& entry = *message.add_placement();
     for (const NodeId node : preferred) entry.add_nodes(raw(node));
   }
-  for (const auto& [id, enrolment] : cluster.vehicles) write(enrolment, *message.add_vehicles());
-  for (const wire::Fingerprint& each : cluster.certificates) message.add_certificates(field_of(each));
   for (const auto& [vehicle, key] : cluster.sole_keys) write(vehicle, key, *message.add_sole_keys());
   for (const auto& [vehicle, key] : cluster.revoked_keys) write(vehicle, key, *message.add_revoked_keys());
   for (const VehicleId vehicle : cluster.shown_revoked) message.add_shown_revoked(raw(vehicle));
@@ -155,14 +203,21 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
   for (const auto& [id, name] : cluster.trial_groups) message.add_trial_groups(name);
   for (const Act& act : cluster.history) write(act, *message.add_history());
   message.set_format(raw(cluster.format));
-  if (auto parsed = schema::parse<pb::Cluster>(earlier)) keep_unknown_fields(std::move(*parsed), message);
-  return schema::serialize(message);
+  for (const Bytes& pack : cluster.packed_acts) message.add_packed_acts(field_of(pack));
+  if (auto parts = split(earlier)) keep_unknown_fields(std::move(parts->rest), message);
+  pack_enrolments(message);
+  Bytes content = schema::serialize(message);
+  cluster.vehicles.append_fields(content);
+  for (const wire::Fingerprint& each : cluster.certificates)
+    append_field(pb::Cluster::kCertificatesFieldNumber, each, content);
+  return content;
 }
 
-std::optional<Content> decode_content(ByteView bytes) {
-  const auto parsed = schema::parse<pb::Cluster>(bytes);
-  if (!parsed) return std::nullopt;
-  const pb::Cluster& message = *parsed;
+std::optional<Content> decode_content(ByteView bytes, std::shared_ptr<const Bytes> file,
+                                      const Cluster* earlier) {
+  const auto parts = split(bytes);
+  if (!parts) return std::nullopt;
+  const pb::Cluster& message = parts->rest;
   Cluster cluster{.version = message.version(), .map_generation = message.map_generation()};
   for (const pb::Node& entry : message.nodes()) cluster.nodes.push_back(read(entry));
   for (const pb::Operator& entry : message.operators())
@@ -172,9 +227,11 @@ std::optional<Content> decode_content(ByteView bytes) {
     std::vector<NodeId>& preferred = cluster.placement.emplace_back();
     for (const std::uint32_t node : entry.nodes()) preferred.push_back(static_cast<NodeId>(node));
   }
-  for (const pb::Enrolment& entry : message.vehicles())
-    cluster.vehicles.insert_or_assign(cluster.vehicles.end(), vehicle_id(entry.name()), read(entry));
-  for (const std::string& each : message.certificates())
+  auto vehicles =
+      Enrolments::index(std::move(file), parts->vehicles, (earlier != nullptr ? *earlier : cluster).vehicles);
+  if (!vehicles) return std::nullopt;
+  cluster.vehicles = std::move(*vehicles);
+  for (const ByteView each : parts->certificates)
     cluster.certificates.insert(cluster.certificates.end(), key_in<wire::Fingerprint>(each));
   for (const pb::VehicleKey& entry : message.sole_keys()) {
     cluster.sole_keys[VehicleId{entry.vehicle()}] =
@@ -194,8 +251,9 @@ std::optional<Content> decode_content(ByteView bytes) {
   cluster.hold_all_flags = message.hold_all_flags();
   for (const std::string& name : message.trial_makes()) cluster.trial_makes[make_id(name)] = name;
   for (const std::string& name : message.trial_groups()) cluster.trial_groups[group_id(name, {})] = name;
-  cluster.history.reserve(message.history_size());
-  for (const pb::Act& entry : message.history()) cluster.history.push_back(read(entry));
+  cluster.history = acts_in(message);
+  for (const std::string& pack : message.packed_acts())
+    cluster.packed_acts.emplace_back(pack.begin(), pack.end());
   cluster.format =
       static_cast<Format>(std::clamp<std::uint32_t>(message.format(), raw(kFirstFormat), UINT8_MAX));
   return Content{std::move(cluster), from_message(message.plan()), message.sensor_model_json()};
@@ -208,8 +266,30 @@ Bytes encode_acts(std::span<const Act> acts) {
 }
 
 std::optional<std::vector<Act>> decode_acts(ByteView bytes) {
-  auto content = decode_content(bytes);
-  return content ? std::optional(std::move(content->cluster.history)) : std::nullopt;
+  const auto message = schema::parse<pb::Cluster>(bytes);
+  return message ? std::optional(acts_in(*message)) : std::nullopt;
+}
+
+std::vector<Act> whole_history(const Cluster& cluster) {
+  std::vector<Act> acts;
+  for (const Bytes& pack : cluster.packed_acts)
+    std::ranges::move(acts_in(unpacked(pack)), std::back_inserter(acts));
+  acts.insert(acts.end(), cluster.history.begin(), cluster.history.end());
+  std::ranges::stable_sort(acts, {}, &Act::version);
+  return acts;
+}
+
+void amend_history(Cluster& cluster, const std::function<void(Act&)>& amend) {
+  std::ranges::for_each(cluster.history, amend);
+  for (Bytes& pack : cluster.packed_acts) {
+    pb::Cluster acts = unpacked(pack);
+    for (pb::Act& entry : *acts.mutable_history()) {
+      Act act = read(entry);
+      amend(act);
+      write(act, entry);
+    }
+    pack = packed(acts);
+  }
 }
 
 }  // namespace harborline::cluster

@@ -34,13 +34,17 @@ struct Envelope {
   std::array<char, 8> magic = kMagic;
   std::uint32_t format = kFormat;
   wire::Signature signature{};
-  Bytes content;
+  ByteView content;
 
   // So that the signature covers the format too.
   std::string purpose() const {
     return format == kPositionalFormat ? "cluster file" : fmt::format("cluster file {}", format);
   }
-  void fields(auto& io) { io(magic, format, signature, content); }
+  void fields(auto& io) { io(magic, format, signature, Bytes(content.begin(), content.end())); }
+  void fields(Reader& io) {
+    io(magic, format, signature);
+    content = io.take(io.varint());
+  }
 };
 
 // No node can sign, so rival files travel together, each under its own signature. The first rules.
@@ -63,7 +67,7 @@ std::vector<Envelope> parts_of(ByteView bytes) {
     if (file.format == kJoinedFormat) {
       file = decode<Joined>(bytes).value_or(Joined{});
     } else if (auto envelope = decode<Envelope>(bytes)) {
-      file.parts.push_back(std::move(*envelope));
+      file.parts.push_back(*envelope);
     }
   }
   const auto is_known = [](const Envelope& part) { return part.magic == kMagic && part.format <= kFormat; };
@@ -72,11 +76,13 @@ std::vector<Envelope> parts_of(ByteView bytes) {
   return std::move(file.parts);
 }
 
-Content content_of(const Envelope& envelope, const wire::PublicKey& authority) {
+Content content_of(const Envelope& envelope, std::shared_ptr<const Bytes> file,
+                   const wire::PublicKey& authority, const Cluster* earlier) {
   if (!wire::verify(authority, envelope.purpose(), envelope.content, envelope.signature))
     throw Error("damaged, or signed by another cluster's authority");
-  auto content =
-      (envelope.format == kPositionalFormat ? released::decode_cluster : decode_content)(envelope.content);
+  auto content = envelope.format == kPositionalFormat
+                     ? released::decode_cluster(envelope.content)
+                     : decode_content(envelope.content, std::move(file), earlier);
   if (!content) throw Error("signed, but written by another version of harborline");
   return std::move(*content);
 }
@@ -85,10 +91,10 @@ Content content_of(const Envelope& envelope, const wire::PublicKey& authority) {
 Bytes joined(const ClusterFile& own, const ClusterFile& other) {
   std::map<std::pair<std::uint64_t, wire::Signature>, std::pair<Envelope, Content>, std::greater<>> by_rank;
   for (const ClusterFile* file : {&own, &other}) {
-    for (Envelope& part : parts_of(*file->bytes)) {
-      Content content = content_of(part, own.cluster->authority);
+    for (const Envelope& part : parts_of(*file->bytes)) {
+      Content content = content_of(part, file->bytes, own.cluster->authority, own.cluster.get());
       const std::pair rank{content.cluster.version, part.signature};
-      by_rank.try_emplace(rank, std::move(part), std::move(content));
+      by_rank.try_emplace(rank, part, std::move(content));
     }
   }
   Joined file;
@@ -99,7 +105,7 @@ Bytes joined(const ClusterFile& own, const ClusterFile& other) {
       if (has_revocations_of(ruling, part.second.cluster)) continue;
       take_revocations(ruling, part.second.cluster);
     }
-    file.parts.push_back(std::move(part.first));
+    file.parts.push_back(part.first);
   }
   return file.parts.size() == 1 ? encode(file.parts.front()) : encode(file);
 }
@@ -144,9 +150,10 @@ Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority) {
     node.successions = sign_successions(cluster, node, authority);
   }
   for (auto& [key, signature] : cluster.dismissals) signature = wire::dismiss(authority, key).signature;
-  Envelope origin = cluster.origin ? std::move(parts_of(*cluster.origin).front()) : Envelope{};
-  if (origin.format == kPositionalFormat) origin.content.clear();
-  Envelope envelope{.content = encode_content(cluster, origin.content)};
+  Envelope origin = cluster.origin ? parts_of(*cluster.origin).front() : Envelope{};
+  if (origin.format == kPositionalFormat) origin.content = {};
+  const Bytes content = encode_content(cluster, origin.content);
+  Envelope envelope{.content = content};
   envelope.signature = authority.sign(envelope.purpose(), envelope.content);
   return encode(envelope);
 }
@@ -157,8 +164,10 @@ bool is_dismissal(const wire::Signature& dismissal, const wire::PublicKey& key,
 }
 
 ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cluster* previous) {
-  const std::vector<Envelope> parts = parts_of(bytes);
-  Content content = content_of(parts.front(), authority);
+  bytes.shrink_to_fit();
+  const auto file = std::make_shared<const Bytes>(std::move(bytes));
+  const std::vector<Envelope> parts = parts_of(*file);
+  Content content = content_of(parts.front(), file, authority, previous);
   auto cluster = std::make_shared<Cluster>(std::move(content.cluster));
   cluster->authority = authority;
   cluster->sensor_model = trust::parse_sensor_model(content.sensor_model_json, "its sensor model");
@@ -166,11 +175,11 @@ ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cl
   const bool same_map = previous != nullptr && previous->city->plan() == content.plan;
   cluster->city = same_map ? previous->city : std::make_shared<const City>(std::move(content.plan));
   for (const Envelope& rival : std::span(parts).subspan(1))
-    take_revocations(*cluster, content_of(rival, authority).cluster);
+    take_revocations(*cluster, content_of(rival, file, authority, previous).cluster);
   give_known_addresses(*cluster, previous);
   Edition edition{cluster->version};
-  crypto_generichash(edition.digest.data(), edition.digest.size(), bytes.data(), bytes.size(), nullptr, 0);
-  cluster->origin = std::make_shared<const Bytes>(std::move(bytes));
+  crypto_generichash(edition.digest.data(), edition.digest.size(), file->data(), file->size(), nullptr, 0);
+  cluster->origin = file;
   return {cluster->origin, cluster, edition};
 }
 

@@ -14,7 +14,8 @@ std::vector<MakeInUse> makes_in_use(const Cluster& cluster) {
     return by_id.try_emplace(id, row).first->second;
   };
   row_of("");
-  for (const auto& [vehicle, enrolment] : cluster.vehicles) ++row_of(enrolment.make).vehicles;
+  cluster.vehicles.for_each(
+      [&](VehicleId, const Enrolment& enrolment) { ++row_of(enrolment.make).vehicles; });
   for (const auto& [make, name] : cluster.trial_makes) row_of(name);
   for (const auto& [make, model] : cluster.sensor_model.makes) row_of(model.name);
   std::vector<MakeInUse> makes;

@@ -81,7 +81,7 @@ void Registry::read_new_lines() {
       if (simdjson::dom::element line; parser.parse(text).get(line) == simdjson::SUCCESS) {
         const Enrolment enrolment = enrolment_in(line);
         const VehicleId id = vehicle_id(enrolment.name);
-        if (!published_.contains(id)) remember(enrolment);
+        if (!listed_.contains(id) && !erased_.contains(id)) remember(enrolment);
         if (std::int64_t time_us = 0; line[kUnauditedKey].get(time_us) == simdjson::SUCCESS)
           unaudited_.try_emplace(id, Duration{time_us});
       }
@@ -96,8 +96,8 @@ void Registry::read_new_lines() {
 void Registry::record(const Enrolment& enrolment, std::optional<WallTime> unaudited) {
   const std::lock_guard lock(mutex_);
   const VehicleId id = vehicle_id(enrolment.name);
-  if (const auto known = vehicles_.find(id); known != vehicles_.end() && known->second.name != enrolment.name)
-    throw Error("\"{}\" hashes to the same id as \"{}\": rename it", enrolment.name, known->second.name);
+  if (const auto other = known(id); other && other->name != enrolment.name)
+    throw Error("\"{}\" hashes to the same id as \"{}\": rename it", enrolment.name, other->name);
   // One write to the end of the file, so that lines from several processes don't mix.
   const std::string line = line_of(enrolment, unaudited);
   const int file = open(path_.c_str(), O_WRONLY | O_APPEND | O_CREAT | O_CLOEXEC, 0600);
@@ -108,12 +108,21 @@ void Registry::record(const Enrolment& enrolment, std::optional<WallTime> unaudi
   remember(enrolment);
 }
 
-void Registry::remember(Enrolment enrolment) {
+Enrolment Registry::as_spelled(Enrolment enrolment) {
   spellings_.vehicles.add(enrolment.name);
   enrolment.group = spellings_.groups.add(enrolment.group);
   enrolment.make = spellings_.makes.add(enrolment.make);
-  const VehicleId id = vehicle_id(enrolment.name);
-  vehicles_.insert_or_assign(id, std::move(enrolment));
+  return enrolment;
+}
+
+void Registry::remember(const Enrolment& enrolment) {
+  vehicles_.insert_or_assign(vehicle_id(enrolment.name), as_spelled(enrolment));
+}
+
+std::optional<Enrolment> Registry::known(VehicleId vehicle) {
+  if (const auto found = vehicles_.find(vehicle); found != vehicles_.end()) return found->second;
+  auto listed = listed_.find(vehicle);
+  return listed ? std::optional(as_spelled(std::move(*listed))) : std::nullopt;
 }
 
 void Registry::adopt(const Cluster& cluster) {
@@ -122,12 +131,9 @@ void Registry::adopt(const Cluster& cluster) {
   spellings_ = {};
   for (const auto& [id, group] : cluster.trial_groups) spellings_.groups.add(group);
   for (const auto& [id, make] : cluster.trial_makes) spellings_.makes.add(make);
-  published_.clear();
-  for (const VehicleId erased : erased_in(cluster)) published_.insert(erased);
-  for (const auto& [id, enrolment] : cluster.vehicles) {
-    published_.insert(id);
-    remember(enrolment);
-  }
+  listed_ = cluster.vehicles;
+  erased_ = erased_in(cluster);
+  listed_.for_each([this](VehicleId, const Enrolment& enrolment) { as_spelled(enrolment); });
   bytes_read_ = lines_read_ = 0;
   read_new_lines();
   for (const auto& [id, model] : cluster.sensor_model.makes) spellings_.makes.add(model.name);
@@ -161,9 +167,9 @@ void Registry::sync() const {
 
 std::optional<Enrolment> Registry::find(VehicleId vehicle) {
   const std::lock_guard lock(mutex_);
-  if (!vehicles_.contains(vehicle)) read_new_lines();
-  const auto found = vehicles_.find(vehicle);
-  return found == vehicles_.end() ? std::nullopt : std::optional(found->second);
+  if (auto found = known(vehicle)) return found;
+  read_new_lines();
+  return known(vehicle);
 }
 
 std::string Registry::name_of(VehicleId vehicle) {
@@ -190,7 +196,18 @@ std::string Registry::make_as_enrolled(std::string_view make) {
 std::map<VehicleId, Enrolment> Registry::all() {
   const std::lock_guard lock(mutex_);
   read_new_lines();
-  return {vehicles_.begin(), vehicles_.end()};
+  std::map<VehicleId, Enrolment> all(vehicles_.begin(), vehicles_.end());
+  listed_.for_each(
+      [&](VehicleId id, const Enrolment& listed) { all.try_emplace(all.end(), id, as_spelled(listed)); });
+  return all;
+}
+
+std::map<VehicleId, Enrolment> Registry::unlisted() {
+  const std::lock_guard lock(mutex_);
+  read_new_lines();
+  std::map<VehicleId, Enrolment> recorded(vehicles_.begin(), vehicles_.end());
+  std::erase_if(recorded, [this](const auto& one) { return listed_.contains(one.first); });
+  return recorded;
 }
 
 std::optional<WallTime> Registry::enrolled_unaudited_at(VehicleId vehicle) {

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
-#include <absl/container/flat_hash_set.h>
 
 #include <mutex>
 #include <optional>
@@ -38,6 +37,8 @@ class Registry {
   // The id in hexadecimal, if the vehicle is not known here.
   std::string name_of(VehicleId vehicle);
   std::map<VehicleId, Enrolment> all();
+  // Those that the cluster file lacks.
+  std::map<VehicleId, Enrolment> unlisted();
   // When `enrol` took in one of those, which the publication that lists it must note.
   std::optional<WallTime> enrolled_unaudited_at(VehicleId vehicle);
 
@@ -49,13 +50,16 @@ class Registry {
 
  private:
   void read_new_lines();
-  void remember(Enrolment enrolment);
+  Enrolment as_spelled(Enrolment enrolment);
+  void remember(const Enrolment& enrolment);
+  std::optional<Enrolment> known(VehicleId vehicle);
 
   std::filesystem::path path_;
   std::mutex mutex_;
-  absl::flat_hash_map<VehicleId, Enrolment> vehicles_;
+  Enrolments listed_;
+  std::set<VehicleId> erased_;
+  absl::flat_hash_map<VehicleId, Enrolment> vehicles_;  // All others, and those recorded since.
   FleetSpellings spellings_;
-  absl::flat_hash_set<VehicleId> published_;
   absl::flat_hash_map<VehicleId, WallTime> unaudited_;
   std::uint64_t bytes_read_ = 0;
   std::uint64_t lines_read_ = 0;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/contains.h"
+#include "cluster/cluster_codec.h"
 
 namespace harborline::cluster {
 namespace {
@@ -57,8 +58,8 @@ void take_sole_keys(Cluster& cluster, const Cluster& other) {
     const bool other_knew_all = std::ranges::includes(acts, own) && sole != other.sole_keys.end();
     cluster.sole_keys[vehicle] = other_knew_all ? sole->second : std::nullopt;
     // A rekeying also says which group and profile the new key has.
-    if (const auto listed = other.vehicles.find(vehicle); other_knew_all && listed != other.vehicles.end())
-      cluster.vehicles[vehicle] = listed->second;
+    if (const auto listed = other.vehicles.find(vehicle); other_knew_all && listed)
+      cluster.vehicles[vehicle] = *listed;
   }
 }
 
@@ -187,9 +188,10 @@ void forget_erased(Cluster& cluster) {
     cluster.vehicles.erase(vehicle);
     for (auto& [key, gateway] : cluster.gateways) gateway.vehicles.erase(vehicle);
   }
-  for (Act& act : cluster.history) {
+  if (erased.empty()) return;
+  amend_history(cluster, [&](Act& act) {
     if (const auto vehicle = vehicle_of(act); vehicle && erased.contains(*vehicle)) act = without_name(act);
-  }
+  });
 }
 
 }  // namespace harborline::cluster

@@ -24,7 +24,7 @@ std::optional<Identity> Cluster::holder_of(const wire::Certificate& certificate)
     return std::nullopt;
   const auto listed = vehicles.find(vehicle);
   Identity identity = certificate.is_gateways ? Identity{vehicle} : certificate.identity;
-  if (listed != vehicles.end()) identity = listed->second.identity();
+  if (listed) identity = listed->identity();
   identity.carried = certificate.is_gateways;
   if (const auto group = identity.carried ? gateway->second.group : std::nullopt)
     identity.group = group_id(*group, {});

@@ -35,7 +35,6 @@ void keep_unknown_fields(pb::Cluster earlier, pb::Cluster& next) {
     *next.mutable_plan() = earlier.plan();
   keep(earlier.nodes(), *next.mutable_nodes(), &pb::Node::key);
   keep(earlier.operators(), *next.mutable_operators(), &pb::Operator::key);
-  keep(earlier.vehicles(), *next.mutable_vehicles(), &pb::Enrolment::name);
   keep(earlier.gateways(), *next.mutable_gateways(), &pb::Gateway::key);
   keep(earlier.withdrawals(), *next.mutable_withdrawals(), &pb::Withdrawal::vehicle);
   keep(earlier.sole_keys(), *next.mutable_sole_keys(), &pb::VehicleKey::vehicle);
@@ -47,8 +46,6 @@ void keep_unknown_fields(pb::Cluster earlier, pb::Cluster& next) {
   for (int region = 0; region < std::min(earlier.placement_size(), next.placement_size()); ++region)
     next.mutable_placement(region)->MergeFromString(unknown_fields_of(earlier.placement(region)));
   // Finding a message's own fields copies it.
-  earlier.clear_vehicles();
-  earlier.clear_certificates();
   earlier.clear_history();
   next.MergeFromString(unknown_fields_of(earlier));
 }

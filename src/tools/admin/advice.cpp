@@ -69,8 +69,7 @@ std::string advice_on_behind(const cluster::Cluster& cluster, const std::vector<
   std::vector<std::string> names;
   for (const VehicleId vehicle : vehicles) {
     const auto enrolled = cluster.vehicles.find(vehicle);
-    names.push_back(enrolled != cluster.vehicles.end() ? printable(enrolled->second.name)
-                                                       : fmt::format("{:016x}", raw(vehicle)));
+    names.push_back(enrolled ? printable(enrolled->name) : fmt::format("{:016x}", raw(vehicle)));
   }
   std::ranges::sort(names);
   return fmt::format(

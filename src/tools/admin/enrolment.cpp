@@ -88,7 +88,7 @@ std::vector<cluster::Enrolment> enrolments_of(std::vector<Application> vehicles,
 void require_whole_fleets(const cluster::Cluster& cluster) {
   for (const auto& [key, gateway] : cluster.gateways) {
     for (const VehicleId vehicle : gateway.vehicles) {
-      const cluster::Enrolment& enrolment = cluster.vehicles.at(vehicle);
+      const cluster::Enrolment enrolment = cluster.vehicles.at(vehicle);
       if (gateway.group && enrolment.group != *gateway.group)
         throw Error(
             "\"{}\" would be of the group \"{}\", and all vehicles of the gateway {} are of \"{}\" unless it "
@@ -136,8 +136,7 @@ Enrolled enrol(const cluster::Directory& directory, const std::vector<Applicatio
 
 void publish_enrolments(const cluster::Directory& directory) {
   Publication next(directory);
-  if (next.starts_from_newest() && next.registry().all().size() > next.draft().vehicles.size())
-    next.publish();
+  if (next.starts_from_newest() && !next.registry().unlisted().empty()) next.publish();
 }
 
 void revoke_vehicle(Publication& next, const std::string& name, Risk risk) {

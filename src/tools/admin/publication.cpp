@@ -7,6 +7,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/replace_file.h"
+#include "cluster/cluster_codec.h"
 #include "cluster/revocations.h"
 #include "node/node.h"
 #include "node/process_lock.h"
@@ -52,10 +53,12 @@ Publication::Publication(cluster::Directory directory)
       registry_(directory_, draft_) {
   const cluster::Operator* own = draft_.operator_with(directory_.operator_key().secret.public_key());
   operator_name_ = own != nullptr ? own->name : "authority";
+  std::vector<cluster::Act> postponed = directory_.postponed_acts();
+  if (postponed.empty()) return;
   // Those that the history has were published, and the directory was restored or the command was cut short.
   std::set<std::pair<WallTime, std::string>> known;
-  for (const cluster::Act& act : draft_.history) known.emplace(act.time, act.subject);
-  for (cluster::Act& act : directory_.postponed_acts()) {
+  for (const cluster::Act& act : cluster::whole_history(draft_)) known.emplace(act.time, act.subject);
+  for (cluster::Act& act : postponed) {
     act.version = draft_.version + 1;
     if (!known.contains({act.time, act.subject})) draft_.history.push_back(std::move(act));
   }
@@ -158,26 +161,27 @@ cluster::Act& Publication::note(std::string kind, std::string subject, std::stri
 }
 
 void Publication::list_vehicles() {
-  auto recorded = registry_.all();
+  auto recorded = registry_.unlisted();
   // The directory may hold names that no enrolment allows, and they must not keep a revocation from the
   // nodes.
   std::erase_if(recorded, [](const auto& entry) {
     return fault_in_names(entry.second.name, entry.second.group, entry.second.make).has_value();
   });
   for (const auto& [id, enrolment] : recorded) {
-    const auto time = registry_.enrolled_unaudited_at(id);
-    if (!draft_.vehicles.try_emplace(id, enrolment).second || !time) continue;
-    note(cluster::kEnrolled, enrolment.name, description_of(enrolment)).time = *time;
+    if (draft_.vehicles.contains(id)) continue;
+    draft_.vehicles[id] = enrolment;
+    if (const auto time = registry_.enrolled_unaudited_at(id))
+      note(cluster::kEnrolled, enrolment.name, description_of(enrolment)).time = *time;
   }
   const cluster::Issuer issuer(authority_, before_.cluster);
-  for (const auto& [id, enrolment] : draft_.vehicles) {
-    // Only the authority can tell whether a key that is listed as revoked is still the vehicle's latest.
-    const auto revoked = draft_.revoked_keys.lower_bound({id, {}});
-    if (revoked != draft_.revoked_keys.end() && revoked->first == id &&
-        draft_.is_revoked(id, issuer.key_of(enrolment).public_key()))
+  // Only the authority can tell whether a key that is listed as revoked is still the vehicle's latest.
+  for (const auto& [id, key] : draft_.revoked_keys) {
+    const auto enrolment = draft_.vehicles.find(id);
+    if (enrolment && draft_.is_revoked(id, issuer.key_of(*enrolment).public_key()))
       draft_.shown_revoked.insert(id);
-    const auto listed = before_.cluster->vehicles.find(id);
-    if (listed != before_.cluster->vehicles.end() && listed->second == enrolment) continue;
+  }
+  for (const auto& [id, enrolment] : draft_.vehicles.changed()) {
+    if (before_.cluster->vehicles.find(id) == enrolment) continue;
     draft_.certificates.insert(wire::fingerprint_of(
         wire::certify(authority_, enrolment.identity(), issuer.key_of(enrolment).public_key())));
   }

@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "admin/publication.h"
+#include "cluster/cluster_codec.h"
 
 namespace harborline::console {
 
@@ -33,7 +34,7 @@ void EnrolledNames::learn(const cluster::Enrolment& enrolment) {
 }
 
 void EnrolledNames::learn_former(const cluster::Cluster& cluster) {
-  for (const cluster::Act& act : cluster.history) {
+  for (const cluster::Act& act : cluster::whole_history(cluster)) {
     if (const auto enrolment = admin::names_in(act)) learn(*enrolment);
   }
 }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/compass.h"
+#include "cluster/cluster_codec.h"
 #include "cluster/makes.h"
 #include "console/flag_id.h"
 #include "trust/sensor_model_file.h"
@@ -273,7 +274,7 @@ Json Presenter::audit(const Ledger& ledger) {
     row.update(event_of(event));
     by_time.emplace(event.time, std::move(row));
   }
-  for (const cluster::Act& act : cluster_->history) {
+  for (const cluster::Act& act : cluster::whole_history(*cluster_)) {
     by_time.emplace(act.time, Json{{"type", act.kind},
                                    {"t", unix_seconds(act.time)},
                                    {"by", act.operator_name},
