@@ -36,4 +36,5 @@ So a restarted node takes about 130 bytes for each further vehicle. By count it 
 **A node that runs on still misses the target nine times over, and enrolments were the wrong guess.** The node of 160,000 grew by 63 MB while it was idle. It then had 356 MB of anonymous memory, of which 258 were huge pages, while jemalloc counted 133 MB as resident and 93 as in use.
 The node gives idle pages back, and it seems that the kernel then joins each 2 MB that still has a live page into a huge one again. So a node drifts back to its peak, which the senders of five minutes and the copies of each new cluster file set.
 
+That is not all of it. With `MALLOC_CONF=thp:never`, 40,000 still left 1,538 bytes each, or 61 MB, which is about the fixed part that [parked dossiers](parked-dossiers-on-the-disk.md) showed and nobody has traced.
 Turning huge pages off after a purge was not built. They save a tenth of a node's CPU, and that cost was not measured against this gain.
