@@ -278,6 +278,10 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
   const Instant instant = view.instant();
   const trust::Before unlisted = has_last ? trust::Before::kUnlisted : trust::Before::kUnknown;
   const Onlooker onlooker{tracker, instant, now, view.standpoint, tracks.forecast(instant), unlisted};
+  // The area's raster has left the cache. With no branch between them, the waits for it overlap.
+  std::array<bool, tracker::kMaxClaims> are_inside;
+  std::ranges::transform(view.claims, are_inside.begin(),
+                         [&](const Claim& claim) { return area.contains(claim.position); });
   tracks.within(view.standpoint, trust::kLookRangeM, onlooker.instant, slots_, view.claims);
   const tracker::Associator& matches = tracker.matches();
   room_.resize(std::max(room_.size(), view.claims.size() + slots_.size()));
@@ -304,7 +308,7 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
   for (const Claim& claim : view.claims) {
     fetch(2);
     if (claim.slot == tracker::kNoSlot) continue;
-    const bool inside = area.contains(claim.position);
+    const bool inside = are_inside[&claim - view.claims.data()];
     const Denial* denial = inside ? nullptr : denials.find(claim.position);
     if (!inside && denial == nullptr) continue;
     Look& look = *end++;

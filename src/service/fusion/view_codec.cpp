@@ -236,9 +236,11 @@ HARBORLINE_VECTORISED bool read_view(VehicleId vehicle, GroupId group, Instant m
   for (std::size_t at = 0; at < misses.size(); at += kMissBytes) {
     PackedMiss packed;
     std::memcpy(static_cast<void*>(&packed), &misses[at], kMissBytes);
-    view.misses.emplace_back() = {view.standpoint + packed.offset.value(), packed.object,
-                                  static_cast<float>(packed.nats) / tracker::kStepsPerNat, tracker::kNoSlot,
-                                  packed.covered != 0};
+    tracker::Miss& miss = view.misses.emplace_back();
+    miss.position = view.standpoint + packed.offset.value();
+    miss.object = packed.object;
+    miss.nats = static_cast<float>(packed.nats) / tracker::kStepsPerNat;
+    miss.covered = packed.covered != 0;
   }
   return true;
 }

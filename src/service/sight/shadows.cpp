@@ -117,7 +117,8 @@ Counts unions_of(const Counts* vectors, std::index_sequence<kLane...> lanes) {
   }
 }
 
-// Adds the rays that these hide of the target, and returns the height of each vehicle that may hide any.
+// Adds the rays that the first kLanes of these hide of the target, and returns the height of each vehicle
+// that may hide any.
 Reals shade(std::span<const Shadow* const> shadows, const Shadow& target, float sensor_height_m,
             Hidden& total) {
   Rows<Shadow> box(shadows.size(), [=](std::size_t lane) { return shadows[lane]; });
@@ -287,27 +288,26 @@ HWY_FLATTEN void project_all(std::span<const Box> boxes, Shadow* shadows, Shadow
 
 HWY_FLATTEN bool expose_one(std::span<const Shadow> shadows, const Shadows::Sectors* sectors,
                             std::array<std::size_t, 2> own, float sensor_height_m, const Optics& optics,
-                            Exposure& exposure) {
+                            const Shadow** __restrict found, Exposure& exposure) {
   const Shadow& target = shadows[own.front()];
-  Hidden hidden{};
-  Reals tallest_m{};
-  std::array<const Shadow*, kLanes> some;
-  std::size_t count = 0;
-  const auto hide_it = [&] {
-    tallest_m =
-        max(tallest_m, shade({some.data(), std::exchange(count, 0)}, target, sensor_height_m, hidden));
-    return std::popcount(hidden[kTall] & hidden[kTop]) > kRayCount - kLeastOpenRays;
-  };
+  const Shadow** end = found;
   for (std::size_t first = 0; first < shadows.size(); first += 64) {
     const std::size_t beyond = 64 - std::min<std::size_t>(shadows.size() - first, 64);
     std::uint64_t bits = in_the_way(*sectors++, target) << beyond >> beyond;
     for (const std::size_t same : own) bits &= ~(std::uint64_t{same - first < 64} << same % 64);
-    for (; bits != 0; bits &= bits - 1) {
-      some[count++] = &shadows[first + std::countr_zero(bits)];
-      if (count == kLanes && hide_it()) return false;
-    }
+    // Four at a time, wanted or not, since no processor could predict how many there are.
+    const Shadow** next = std::exchange(end, end + std::popcount(bits));
+    do {
+      for (int taken = 0; taken < 4; ++taken, bits &= bits - 1)
+        *next++ = &shadows[first + std::countr_zero(bits) % 64];
+    } while (bits != 0);
   }
-  if (count > 0 && hide_it()) return false;
+  Hidden hidden{};
+  Reals tallest_m{};
+  for (std::span rest(found, end); !rest.empty(); rest = rest.subspan(std::min(kLanes, rest.size()))) {
+    tallest_m = max(tallest_m, shade(rest, target, sensor_height_m, hidden));
+    if (std::popcount(hidden[kTall] & hidden[kTop]) > kRayCount - kLeastOpenRays) return false;
+  }
   const Counts central =
       rays_between(each(target.centre - target.span / 8), each(target.centre + target.span / 8),
                    kRayCount / static_cast<float>(target.span));
@@ -345,6 +345,7 @@ void Shadows::add_wall(Vec2 from, Vec2 to, float height_m) {
 
 void Shadows::project() {
   shadows_.resize(boxes_.size());
+  in_the_way_.resize(boxes_.size() + 4);
   sectors_.resize(boxes_.size() / 64 + 1);
   HWY_DYNAMIC_DISPATCH(project_all)({boxes_.data(), count_}, shadows_.data(), sectors_.data());
 }
@@ -352,7 +353,8 @@ void Shadows::project() {
 bool Shadows::expose(std::size_t box, const Optics& optics, Exposure& exposure,
                      std::optional<std::size_t> twin) {
   return HWY_DYNAMIC_DISPATCH(expose_one)({shadows_.data(), count_}, sectors_.data(),
-                                          {box, twin.value_or(box)}, sensor_height_m_, optics, exposure);
+                                          {box, twin.value_or(box)}, sensor_height_m_, optics,
+                                          in_the_way_.data(), exposure);
 }
 
 }  // namespace harborline::sight

@@ -14,7 +14,8 @@ namespace harborline::sight {
 // What casts a shadow. A doubtful object is one that neither the sensor nor two witnesses have. A sweep
 // is all that a vehicle with no heading could fill, whichever way it lies. A lone person hides nothing that
 // is much taller, unless she stands so near that she covers most of it.
-enum class Matter : std::uint8_t { kNone, kUnconfirmed, kPerson, kVehicle, kWall, kSweep, kLonePerson };
+// It is a whole word, since g++ assigns a struct that ends in padding by way of the stack, and then stalls.
+enum class Matter : std::int32_t { kNone, kUnconfirmed, kPerson, kVehicle, kWall, kSweep, kLonePerson };
 
 struct Box {
   Vec2 centre;  // From the sensor.
@@ -109,6 +110,7 @@ class Shadows {
   std::vector<Box> boxes_;
   std::vector<Shadow> shadows_;
   std::vector<Sectors> sectors_;
+  std::vector<const Shadow*> in_the_way_;  // Room for those of one box.
 };
 
 }  // namespace harborline::sight

@@ -339,7 +339,8 @@ void Associator::match(View& view, float slack_m) {
     if (const Slot known = std::exchange(claim.slot, kNoSlot); known != kNoSlot && claim_on_[known] < 0) {
       const Vec2 position = tracks_.position(known, instant_);
       const bool sure = norm_squared(claim.position - position) < square(kUnlikeGateM) && !claim.stacked;
-      const Option option = sure ? Option{0, known, index} : price(view, index, known, position);
+      const Option option =
+          sure ? Option{.cost = 0, .slot = known, .claim = index} : price(view, index, known, position);
       if (option.cost < kNoFit) take(view, option);
     }
     if (claim.slot == kNoSlot)

@@ -51,11 +51,11 @@ class Associator {
   static constexpr float kWhereItWas = 2e9F;  // In place of a distance from where the track is now.
 
   struct Option {
+    bool by_extent = false;
+    bool excuses = false;
     float cost = kNoFit;
     Slot slot = kNoSlot;
     std::int16_t claim = 0;
-    bool by_extent = false;
-    bool excuses = false;
   };
 
   struct Choices {

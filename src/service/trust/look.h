@@ -31,8 +31,8 @@ struct Figure {
   Vec2 axis;  // A unit vector along its length, or zero if that is not known.
   Size size;  // Zero where nobody measured it.
   ObjectClass kind{};
-  bool has_velocity = false;
-  bool has_height = true;  // If not, any height in `size` is only its class's.
+  alignas(2) bool has_velocity = false;  // So that no padding ends the struct, which would slow assignments.
+  bool has_height = true;                // If not, any height in `size` is only its class's.
 };
 
 // What is said of an object's shape that no two witnesses bear out. Zero where nothing is. It may cast a
@@ -137,9 +137,9 @@ inline bool lists(const Look& look) {
 // An object in a crowd, as it was at the end of the last round.
 struct alignas(64) Prop {
   sight::Box likeliest;  // With no axis, it lies along each vehicle's own road.
-  sight::Box largest;
   bool has_largest = false;
   Look look;
+  sight::Box largest;
 };
 
 // What many nearer witnesses answer for, and this report says nothing of. It still casts its shadow.

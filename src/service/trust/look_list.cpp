@@ -32,7 +32,7 @@ namespace harborline::trust {
 
 HWY_EXPORT(near_in);
 
-LookList::LookList(Look* first, std::size_t count)
+[[gnu::flatten]] LookList::LookList(Look* first, std::size_t count)
     : span(first, count), blocks_((count + kLanes - 1) / kLanes) {
   if (count > 0) blocks_.back() = {};
   for (const Look& look : *this) note(look);

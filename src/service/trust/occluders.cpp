@@ -192,14 +192,14 @@ HARBORLINE_VECTORISED void add_scenery(const Examination& examination, sight::Sh
   const auto add = [&](const sight::Box& box, Vec2 place, bool wanted) {
     sight::Box& added = shadows.add_if(wanted) = box;
     added.centre = place - examination.position;
-    added.axis = std::array{box.axis, road}[norm_squared(box.axis) <= 0];
+    added.axis = low_of(Floats{} + norm_squared(box.axis) > 0 ? lanes_of(box.axis) : lanes_of(road));
   };
   visit_fetching(
-      scenery.size(), [&](std::size_t index) { hint(scenery[index].prop, offsetof(Prop, look.hearsay)); },
+      scenery.size(), [&](std::size_t index) { hint(scenery[index].prop->likeliest); },
       [&](std::size_t index) {
         const auto [place, prop] = scenery[index];
         add(prop->likeliest, place, true);
-        add(prop->largest, place, prop->has_largest);
+        add(*std::array{&prop->likeliest, &prop->largest}[prop->has_largest], place, prop->has_largest);
       });
 }
 
@@ -235,9 +235,13 @@ Occluder likeliest_box(const Examination& examination, const Look& look) {
 bool make_prop(const Look& look, Prop& prop) {
   static const Identity kSender;
   static const Report kReport;
-  const Examination afar{kSender, kReport, look.reference.position + Vec2{kLookRangeM, 0}};
+  thread_local Examination afar{kSender, kReport};
+  afar.position = look.reference.position + Vec2{kLookRangeM, 0};
   const std::optional<sight::Box> largest = largest_box(afar, look, kVanHeightM[1]);
-  prop = {likeliest_box(afar, look).box, largest.value_or(sight::Box{}), largest.has_value(), look};
+  prop.has_largest = largest.has_value();
+  if (largest) prop.largest = *largest;
+  prop.look = look;
+  prop.likeliest = likeliest_box(afar, look).box;
   prop.likeliest.axis = look.likeliest().axis;
   return prop.likeliest.size.length < kLongestCarM && (!largest || look.reference.axis != Vec2{});
 }
