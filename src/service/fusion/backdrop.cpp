@@ -56,8 +56,14 @@ void Backdrop::end_round(const tracker::Tracker& tracker, const LevelIndex& leve
   audiences_.resize(x_.size() < kAudience ? 0 : tracks.slots());
   for (std::size_t slot = 0; slot < audiences_.size(); ++slot) {
     Audience& audience = audiences_[slot];
-    audience.usual_m = audience.sampled_m = INFINITY;
     const ObjectId object = tracks[slot].id;
+    // A track keeps its accounts only while its votes are much as they were, and then its prop stands too.
+    if (object == audience.object && audience.usual_m == kSettledM && !recounts &&
+        !tracker.accounts().are_new(slot)) {
+      has_props_ = true;
+      continue;
+    }
+    audience.usual_m = audience.sampled_m = INFINITY;
     if (object == ObjectId{}) continue;
     if (std::exchange(audience.object, object) != object || recounts) {
       const Vec2 place = tracks.position(slot, now);
