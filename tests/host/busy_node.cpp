@@ -138,6 +138,12 @@ void BusyNode::send_reply(SessionId /*session*/, ByteView reply, Delivery /*deli
   }
 }
 
+void BusyNode::write(replica::DiskWrite write) {
+  unsynced_ = write.id;
+  if (!write.changes) return;
+  for (const auto& [key, value] : *write.changes) bytes_saved += value ? value->size() : 0;
+}
+
 void BusyNode::side_by_side(std::size_t count, absl::FunctionRef<void(std::size_t)> part) {
   cores_used_ = std::clamp(count, cores_used_, cores_);
   if (!uses_threads) return Driver::side_by_side(count, part);
@@ -146,7 +152,9 @@ void BusyNode::side_by_side(std::size_t count, absl::FunctionRef<void(std::size_
 }
 
 Duration BusyNode::processor_time() const {
-  return static_cast<std::int64_t>(counters().regions.reports) * kReportCost;
+  const auto all = static_cast<std::int64_t>(counters().regions.reports);
+  const auto shown = static_cast<std::int64_t>(counters().regions.unjudged_reports);
+  return (all - shown) * kReportCost + shown * kReportCost / shown_for_one_judged;
 }
 
 void BusyNode::pass(Duration span) {
@@ -175,11 +183,9 @@ void BusyNode::take_input() {
 void BusyNode::run(Duration span) {
   for (const Instant end = now() + span; now() < end;) {
     take_input();
-    const std::uint64_t before = host_.counters().regions.reports;
+    const Duration before = processor_time();
     host_.work(now_);
-    pass(std::max(static_cast<int>(host_.counters().regions.reports - before) * kReportCost /
-                      static_cast<int>(std::exchange(cores_used_, 1)),
-                  kTick / 2));
+    pass(std::max((processor_time() - before) / static_cast<int>(std::exchange(cores_used_, 1)), kTick / 2));
     for (const Datagram& answer : std::exchange(answers_, {}))
       cars.at(answer.car).core.on_datagram(answer.bytes, now());
   }

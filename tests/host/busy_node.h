@@ -57,6 +57,8 @@ class BusyNode : Driver {
   Instant now() const { return now_.mono; }
 
   std::deque<Car> cars;
+  int shown_for_one_judged = 1;  // So many reports that are only shown cost as much as one that is judged.
+  std::size_t bytes_saved = 0;   // Before they are coded.
   bool uses_threads = false;  // That changes nothing but the time that a test takes, unless there is a race.
 
  private:
@@ -69,7 +71,7 @@ class BusyNode : Driver {
   void send_datagrams(const Endpoint& to, ByteView datagrams) override;
   void send_message(NodeId to, RegionId region, ByteView message, Delivery delivery) override;
   void send_reply(SessionId session, ByteView reply, Delivery delivery) override;
-  void write(replica::DiskWrite write) override { unsynced_ = write.id; }
+  void write(replica::DiskWrite write) override;
   std::uint64_t random() override { return random_(); }
   void log(std::string_view /*event*/) override {}
   float idle_cores() override { return static_cast<float>(cores_ - 1 - counters().clerks); }

@@ -52,6 +52,14 @@ TEST_F(Overload, AtTenTimesItsCapacityNoVehicleWaitsTwoSeconds) {
   EXPECT_LT(longest_gap(), 2s);
 }
 
+TEST_F(Overload, ANodeThatCanJudgeEachVehicleOnceASecondAnswersMoreInTheTimeThatIsLeft) {
+  shown_for_one_judged = 3;
+  spread(6);
+  EXPECT_LT(lie(6s), 5s);
+  EXPECT_GT(fresh_scenes(), 6 * kPeakPerSecond * 13 / 10);
+  EXPECT_LT(longest_gap(), 1s);
+}
+
 TEST_F(Overload, ServiceReturnsWhenTheLoadEnds) {
   spread(4);
   for (Car& car : cars) car.silent = car.index / kParty % 5 != 0;

@@ -37,11 +37,14 @@ bool may_inquire(const Context& context, const peer::Mail& mail) {
 }
 
 // One that has been caught has no weight left to lose.
-bool is_suspect(const region::Region& region, VehicleId vehicle) {
+Turns::Standing standing_of(const region::Region& region, VehicleId vehicle) {
   const auto& all = region.holdings().all();
   const auto held = all.find(vehicle);
-  return held != all.end() && std::ranges::any_of(held->second.dossier.pairs, &trust::Pair::second_tier) &&
-         !region.is_down_weighted(vehicle);
+  if (held == all.end()) return {};
+  const region::Resident& resident = held->second;
+  return {std::ranges::any_of(resident.dossier.pairs, &trust::Pair::second_tier) &&
+              !region.is_down_weighted(vehicle),
+          resident.judge_by - region::kJudgeWithin};
 }
 
 }  // namespace
@@ -164,7 +167,7 @@ void Host::serve_or_relay(PendingReport report, bool is_behind, Now now) {
       }
       elsewhere = leadership->serve(request, caller, now);
       if (queue_.is_overloaded())
-        queue_.set_suspect(request.sender.vehicle, is_suspect(leadership->region(), request.sender.vehicle));
+        queue_.note(request.sender.vehicle, standing_of(leadership->region(), request.sender.vehicle));
     } else {
       // A vehicle may drive out of a region that nobody answers for.
       if (leadership != nullptr || registers_.is_stranded(region, now.mono))

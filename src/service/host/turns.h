@@ -38,7 +38,12 @@ class Turns {
 
   // Notes that the report is served or relayed. False if another of its vehicle's has just had the turn.
   bool spend(const PendingReport& report);
-  void set_suspect(VehicleId vehicle, bool is_suspect);
+  // What the vehicle's region makes of it after its turn.
+  struct Standing {
+    bool is_suspect = false;
+    Instant voted;  // At its last turn that was more than shown.
+  };
+  void note(VehicleId vehicle, Standing standing);
   void sweep(Instant now);
 
  private:
@@ -48,11 +53,11 @@ class Turns {
   struct Vehicle {
     Instant answered;  // When the report of its last turn arrived.
     Instant judged;    // The same, or its last extra turn.
+    Standing standing;
     Instant heard;
     Instant located_until = Instant::min();  // These three are of its last report that was opened.
     std::optional<std::uint32_t> sequence;
     RegionId region{};
-    bool is_suspect = false;
 
     bool is_located(RegionId in, Instant now) const { return in == region && now < located_until; }
   };
@@ -66,6 +71,8 @@ class Turns {
   };
 
   static int rank_of(Instant last_turn, Instant arrived);
+  static bool is_due_to_vote(const Vehicle& vehicle, Instant arrived);
+  static int rank_of(const Vehicle& vehicle, Instant arrived);
   static bool is_due_an_extra_turn(const Vehicle& vehicle, Instant arrived);
   Vehicle& vehicle_of(const PendingReport& report);
   bool is_outranked(RegionId region, int rank, Instant now) const;

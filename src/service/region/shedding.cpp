@@ -47,8 +47,7 @@ void Shedding::heed_drops(Panel& panel, Instant now) {
 
 Duration Shedding::respite(Duration waited, Instant now) const {
   if (now >= on_until_) return {};
-  // Its next turn is likely to take as long, and must come while its votes stand.
-  const Duration most = tracker::kLongestInterval - kRound / 2 - kJudgeWithin - waited;
+  const Duration most = kVotesDueAfter - kRound / 2 - kJudgeWithin;
   return std::max(std::min(kRespitePerWait * (waited - kRound), most), {});
 }
 
