@@ -4,6 +4,7 @@
 
 #include "base/compass.h"
 #include "base/contains.h"
+#include "base/vectorised.h"
 
 namespace harborline::trust {
 namespace {
@@ -17,25 +18,37 @@ constexpr std::size_t kMostPlaces = 512;  // To which it may be extended.
 
 char step_of(float metres) { return static_cast<char>(std::lrint(metres / kStepM)); }
 
-float metres_between(char one, char other) { return static_cast<std::int8_t>(one - other) * kStepM; }
+using Places = absl::InlinedVector<std::uint16_t, 12>;
+
+// After a break every look is set against the whole list, and in overload that may be most reports.
+HARBORLINE_VECTORISED void find_near(std::string_view steps, Vec2 centre, float radius_m, Places& out) {
+  const std::array from{step_of(centre.x), step_of(centre.y)};
+  const float within = square(radius_m) / square(kStepM);
+  for (std::size_t first = 0; first < steps.size() / 2; first += 32) {
+    std::array<char, 64> some{};
+    const auto count = static_cast<std::uint32_t>(steps.copy(some.data(), some.size(), 2 * first) / 2);
+    std::uint32_t near = 0;
+    for (std::uint32_t place = 0; place < 32; ++place) {
+      const auto east = static_cast<std::int8_t>(some[std::size_t{2} * place] - from[0]);
+      const auto north = static_cast<std::int8_t>(some[std::size_t{2} * place + 1] - from[1]);
+      near |= static_cast<std::uint32_t>(static_cast<float>(east * east + north * north) < within) << place;
+    }
+    for (near &= UINT32_MAX >> (32 - count); near != 0; near &= near - 1)
+      out.push_back(first + std::countr_zero(near));
+  }
+}
 
 // The places in a list at which an object may have been when that was made.
 struct Origin {
   const Look* look;
-  absl::InlinedVector<std::uint16_t, 12> places;
+  Places places;
 
   Origin(const LastList& list, const Look& of, float manoeuvre_mps2) : look(&of) {
     const Figure& object = of.reference;
     const Vec2 then = object.position - object.velocity * list.age_s;
     const float age_s = std::abs(list.age_s);
     const float strays_mps = kStraysMps + kStraysShare * norm(object.velocity) + manoeuvre_mps2 * age_s / 2;
-    const std::array centre{step_of(then.x), step_of(then.y)};
-    const std::string_view steps = list.places;
-    for (std::size_t place = 0; place < steps.size() / 2; ++place) {
-      const Vec2 apart{metres_between(steps[2 * place], centre[0]),
-                       metres_between(steps[2 * place + 1], centre[1])};
-      if (norm_squared(apart) < square(kCrowdM + strays_mps * age_s)) places.push_back(place);
-    }
+    find_near(list.places, then, kCrowdM + strays_mps * age_s, places);
   }
 };
 
