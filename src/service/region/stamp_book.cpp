@@ -63,17 +63,18 @@ bool StampBook::prepare_commit(Instant now, const std::function<bool(VehicleId)>
 }
 
 Bytes StampBook::save() const {
-  std::vector<VehicleId> vehicles;
-  vehicles.reserve(entries_.size());
+  std::vector<std::pair<VehicleId, Stamp>> stamps;
+  stamps.reserve(entries_.size());
   for (const auto& [vehicle, entry] : entries_) {
-    if (entry.saved) vehicles.push_back(vehicle);
+    if (entry.saved) stamps.emplace_back(vehicle, entry.highest);
   }
-  std::ranges::sort(vehicles);
-  pb::SavedStamps saved;
-  for (const VehicleId vehicle : vehicles) {
+  std::ranges::sort(stamps, {}, &std::pair<VehicleId, Stamp>::first);
+  thread_local pb::SavedStamps saved;  // It keeps its entries' memory.
+  saved.Clear();
+  for (const auto& [vehicle, stamp] : stamps) {
     pb::SavedStamps::Entry& entry = *saved.add_entries();
     entry.set_vehicle(raw(vehicle));
-    *entry.mutable_stamp() = schema::to_message(entries_.at(vehicle).highest);
+    *entry.mutable_stamp() = schema::to_message(stamp);
   }
   return schema::serialize(saved);
 }
