@@ -1,4 +1,5 @@
 // Past its capacity a node serves as many reports as at it, and every promise holds.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/host/busy_node.h"
@@ -58,6 +59,21 @@ TEST_F(Overload, ANodeThatCanJudgeEachVehicleOnceASecondAnswersMoreInTheTimeThat
   EXPECT_LT(lie(6s), 5s);
   EXPECT_GT(fresh_scenes(), 6 * kPeakPerSecond * 13 / 10);
   EXPECT_LT(longest_gap(), 1s);
+}
+
+// Expected to fail: journal/votes-first-in-overload.md. Rounds take none of this node's time. On a real one
+// they take what they grow by from the reports.
+TEST_F(Overload, ANodeThatServesNoMoreReportsSavesNoMoreInItsRounds) {
+  const auto saved_after_adding = [this](std::size_t times_capacity) {
+    spread(times_capacity);
+    bytes_saved = 0;
+    run(1s);
+    return bytes_saved;
+  };
+  const std::size_t at_capacity = saved_after_adding(1);
+  const std::size_t at_four_times = saved_after_adding(3);
+  EXPECT_LT(at_four_times, 2 * at_capacity);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(at_four_times, at_capacity * 11 / 10), "at_four_times");
 }
 
 TEST_F(Overload, ServiceReturnsWhenTheLoadEnds) {
