@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "model/unbound.h"
+#include "region/keys.h"
 #include "tests/cluster/sample.h"
 
 namespace harborline::host {
@@ -141,7 +142,8 @@ void BusyNode::send_reply(SessionId /*session*/, ByteView reply, Delivery /*deli
 void BusyNode::write(replica::DiskWrite write) {
   unsynced_ = write.id;
   if (!write.changes) return;
-  for (const auto& [key, value] : *write.changes) bytes_saved += value ? value->size() : 0;
+  for (const auto& [key, value] : *write.changes)
+    bytes_saved += value && key == region::kTracksKey ? value->size() : 0;
 }
 
 void BusyNode::side_by_side(std::size_t count, absl::FunctionRef<void(std::size_t)> part) {
