@@ -169,10 +169,15 @@ bool Turns::spend(const PendingReport& report) {
   Vehicle& vehicle = vehicle_of(report);
   const Instant arrived = report.caller.arrived;
   if (rank_of(report.caller.unanswered ? vehicle.judged : vehicle.answered, arrived) == 0) return false;
+  const bool is_due = is_due_to_vote(vehicle, arrived);
   // One that its region can't judge goes first no more often than the rest.
-  if (is_due_to_vote(vehicle, arrived)) vehicle.standing.voted = arrived;
+  if (is_due) vehicle.standing.voted = arrived;
   vehicle.judged = std::max(vehicle.judged, arrived);
-  if (!report.caller.unanswered) vehicle.answered = arrived;
+  if (report.caller.unanswered) return true;
+  // A turn that its votes brought forward counts as if it had taken as long as the last.
+  const Duration waited = arrived - vehicle.answered;
+  vehicle.answered += is_due ? std::max(waited, vehicle.waited) : waited;
+  vehicle.waited = is_due ? Duration{} : waited;
   return true;
 }
 

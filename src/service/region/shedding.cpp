@@ -47,7 +47,8 @@ void Shedding::heed_drops(Panel& panel, Instant now) {
 
 Duration Shedding::respite(Duration waited, Instant now) const {
   if (now >= on_until_) return {};
-  const Duration most = kVotesDueAfter - kRound / 2 - kJudgeWithin;
+  // The last report before its votes are due is judged, or the next would need a turn too.
+  const Duration most = kVotesDueAfter - 3 * kRound / 2 - kJudgeWithin;
   return std::max(std::min(kRespitePerWait * (waited - kRound), most), {});
 }
 
