@@ -42,7 +42,8 @@ bool Turns::is_due_to_vote(const Vehicle& vehicle, Instant arrived) {
 // A turn that was only shown renewed no vote. Votes that have just come due go before most of their own
 // region's turns, and not before the rotation.
 int Turns::rank_of(const Vehicle& vehicle, Instant arrived) {
-  const int unanswered = rank_of(vehicle.answered, arrived);
+  int unanswered = rank_of(vehicle.answered, arrived);
+  if (unanswered < kOverdueRank) unanswered = rank_of(vehicle.answered + vehicle.owes, arrived);
   if (!is_due_to_vote(vehicle, arrived)) return unanswered;
   const int unvoted = rank_of(vehicle.standing.voted, arrived);
   const int late = unvoted - static_cast<int>(region::kVotesDueAfter / region::kRound);
@@ -175,8 +176,8 @@ bool Turns::spend(const PendingReport& report) {
   vehicle.judged = std::max(vehicle.judged, arrived);
   if (report.caller.unanswered) return true;
   // A turn that its votes brought forward counts as if it had taken as long as the last.
-  const Duration waited = arrived - vehicle.answered;
-  vehicle.answered += is_due ? std::max(waited, vehicle.waited) : waited;
+  const Duration waited = arrived - std::exchange(vehicle.answered, arrived);
+  vehicle.owes = is_due ? std::max(vehicle.waited - waited, Duration{}) : Duration{};
   vehicle.waited = is_due ? Duration{} : waited;
   return true;
 }
