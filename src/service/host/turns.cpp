@@ -11,8 +11,6 @@ constexpr int kRun = 16;
 // From this rank a vehicle goes before the rotation, since its votes would soon lapse. Higher spares small
 // regions for longer, and slows a full one's turns.
 constexpr int kOverdueRank = 7;
-// Votes that are due gain so many ranks with each report that they miss. Fewer lets more of them lapse.
-constexpr int kRanksForLateVotes = 3;
 // A copy has lost much of its deadline, and its vehicle's next report will do better.
 constexpr int kRanksLostByACopy = 2;
 // A rank with a report that has waited this long has more than can be served, so lower ones have no chance.
@@ -39,15 +37,9 @@ bool Turns::is_due_to_vote(const Vehicle& vehicle, Instant arrived) {
   return rank_of(vehicle.standing.voted, arrived) * region::kRound >= region::kVotesDueAfter;
 }
 
-// A turn that was only shown renewed no vote. Votes that have just come due go before most of their own
-// region's turns, and not before the rotation.
+// A turn that was only shown renewed no vote, so it doesn't count once the votes are due.
 int Turns::rank_of(const Vehicle& vehicle, Instant arrived) {
-  int unanswered = rank_of(vehicle.answered, arrived);
-  if (unanswered < kOverdueRank) unanswered = rank_of(vehicle.answered + vehicle.owes, arrived);
-  if (!is_due_to_vote(vehicle, arrived)) return unanswered;
-  const int unvoted = rank_of(vehicle.standing.voted, arrived);
-  const int late = unvoted - static_cast<int>(region::kVotesDueAfter / region::kRound);
-  return std::max(unanswered, std::min(kOverdueRank - 1 + kRanksForLateVotes * late, unvoted));
+  return rank_of(is_due_to_vote(vehicle, arrived) ? vehicle.standing.voted : vehicle.answered, arrived);
 }
 
 bool Turns::is_due_an_extra_turn(const Vehicle& vehicle, Instant arrived) {
@@ -170,15 +162,10 @@ bool Turns::spend(const PendingReport& report) {
   Vehicle& vehicle = vehicle_of(report);
   const Instant arrived = report.caller.arrived;
   if (rank_of(report.caller.unanswered ? vehicle.judged : vehicle.answered, arrived) == 0) return false;
-  const bool is_due = is_due_to_vote(vehicle, arrived);
   // One that its region can't judge goes first no more often than the rest.
-  if (is_due) vehicle.standing.voted = arrived;
+  if (is_due_to_vote(vehicle, arrived)) vehicle.standing.voted = arrived;
   vehicle.judged = std::max(vehicle.judged, arrived);
-  if (report.caller.unanswered) return true;
-  // A turn that its votes brought forward counts as if it had taken as long as the last.
-  const Duration waited = arrived - std::exchange(vehicle.answered, arrived);
-  vehicle.owes = is_due ? std::max(vehicle.waited - waited, Duration{}) : Duration{};
-  vehicle.waited = is_due ? Duration{} : waited;
+  if (!report.caller.unanswered) vehicle.answered = arrived;
   return true;
 }
 

@@ -57,8 +57,6 @@ class Turns {
     Instant answered;  // When the report of its last turn arrived.
     Instant judged;    // The same, or its last extra turn.
     Standing standing;
-    Duration waited{};  // For its last turn, unless that was for its votes.
-    Duration owes{};    // By which its votes brought that turn forward.
     Instant heard;
     Instant located_until = Instant::min();  // These three are of its last report that was opened.
     std::optional<std::uint32_t> sequence;
