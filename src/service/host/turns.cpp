@@ -34,7 +34,8 @@ int Turns::rank_of(Instant last_turn, Instant arrived) {
 }
 
 bool Turns::is_due_to_vote(const Vehicle& vehicle, Instant arrived) {
-  return rank_of(vehicle.standing.voted, arrived) * region::kRound >= region::kVotesDueAfter;
+  const Instant due = vehicle.standing.voted + region::kVotesDueAfter;
+  return arrived >= due - region::kRound / 2 && vehicle.likely_turn > due + region::kRound / 2;
 }
 
 // A turn that was only shown renewed no vote, so it doesn't count once the votes are due.
@@ -165,7 +166,8 @@ bool Turns::spend(const PendingReport& report) {
   // One that its region can't judge goes first no more often than the rest.
   if (is_due_to_vote(vehicle, arrived)) vehicle.standing.voted = arrived;
   vehicle.judged = std::max(vehicle.judged, arrived);
-  if (!report.caller.unanswered) vehicle.answered = arrived;
+  if (!report.caller.unanswered)
+    vehicle.likely_turn = arrived + (arrived - std::exchange(vehicle.answered, arrived));
   return true;
 }
 

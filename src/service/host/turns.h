@@ -57,6 +57,7 @@ class Turns {
     Instant answered;  // When the report of its last turn arrived.
     Instant judged;    // The same, or its last extra turn.
     Standing standing;
+    Instant likely_turn;  // If its next takes as long as its last.
     Instant heard;
     Instant located_until = Instant::min();  // These three are of its last report that was opened.
     std::optional<std::uint32_t> sequence;
