@@ -34,15 +34,6 @@ bool may_be_moved(const Claim& claim, bool just_now, Instant time, const Associa
   });
 }
 
-bool have_room_for_one(const Tracks& tracks, Rivals rivals, Instant time) {
-  constexpr int kCrowd = 16;
-  const Track& one = tracks[rivals.taken];
-  const Track& other = tracks[rivals.other];
-  return one.tally.ballot.seen + other.tally.ballot.seen >= kCrowd &&
-         std::min(one.tally.ballot.seen, other.tally.ballot.seen) >= 3 && !is_small(one.family) &&
-         norm(tracks.position(rivals.taken, time) - tracks.position(rivals.other, time)) < kSameSpotM;
-}
-
 }  // namespace
 
 bool is_repeat(const Claim& claim, const View& view, const Associator& matches, Tracks& tracks) {
@@ -64,7 +55,6 @@ bool tells_apart(Rivals rivals, const View& view, const Associator& matches, Tra
   const int other = matches.claim_on(rivals.other);
   if (other < 0) return false;
   const Claim& claim = view.claims[matches.claim_on(rivals.taken)];
-  if (!claim.stacked && have_room_for_one(tracks, rivals, view.instant())) return false;
   return !are_one_vehicle(claim, view.claims[other]) ||
          may_be_moved(claim, false, view.instant(), matches, tracks);
 }
