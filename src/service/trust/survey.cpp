@@ -68,7 +68,7 @@ Miss miss_of(const sight::View& view, float tallest_m, float nats) {
   const float plainly =
       view[kInsideListM] < 0
           ? 0
-          : std::min({view[kExpectedWider], view[kMiddleWider], view[kFamily] == raw(Family::kLarge) ? std::min(1.0F, 2 * view[kPeople]) : view[kPeople], view[kUnconfirmed]});
+          : std::min({view[kExpectedWider], view[kMiddleWider], view[kPeople], view[kUnconfirmed]});
   const auto percent = [](float share) { return static_cast<std::uint8_t>(100 * share); };
   return {nats,
           {percent(view[kExpected]), percent(view[kExpectedWider]), percent(view[kExpectedCentre]),
