@@ -154,9 +154,7 @@ void BusyNode::side_by_side(std::size_t count, absl::FunctionRef<void(std::size_
 }
 
 Duration BusyNode::processor_time() const {
-  const auto all = static_cast<std::int64_t>(counters().regions.reports);
-  const auto shown = static_cast<std::int64_t>(counters().regions.unjudged_reports);
-  return (all - shown) * kReportCost + shown * kReportCost / shown_for_one_judged;
+  return static_cast<std::int64_t>(counters().regions.reports) * kReportCost;
 }
 
 void BusyNode::pass(Duration span) {

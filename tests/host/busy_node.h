@@ -57,8 +57,7 @@ class BusyNode : Driver {
   Instant now() const { return now_.mono; }
 
   std::deque<Car> cars;
-  int shown_for_one_judged = 1;  // So many reports that are only shown cost as much as one that is judged.
-  std::size_t bytes_saved = 0;   // Of tracks, before they are coded.
+  std::size_t bytes_saved = 0;  // Of tracks, before they are coded.
   bool uses_threads = false;  // That changes nothing but the time that a test takes, unless there is a race.
 
  private:

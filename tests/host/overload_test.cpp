@@ -53,14 +53,6 @@ TEST_F(Overload, AtTenTimesItsCapacityNoVehicleWaitsTwoSeconds) {
   EXPECT_LT(longest_gap(), 2s);
 }
 
-TEST_F(Overload, ANodeThatCanJudgeEachVehicleOnceASecondAnswersMoreInTheTimeThatIsLeft) {
-  shown_for_one_judged = 3;
-  spread(6);
-  EXPECT_LT(lie(6s), 5s);
-  EXPECT_GT(fresh_scenes(), 6 * kPeakPerSecond * 13 / 10);
-  EXPECT_LT(longest_gap(), 1s);
-}
-
 // Expected to fail: journal/votes-first-in-overload.md. Rounds take none of this node's time. On a real one
 // they take what they grow by from the reports.
 TEST_F(Overload, ANodeThatServesNoMoreReportsSavesNoMoreInItsRounds) {

@@ -37,14 +37,11 @@ bool may_inquire(const Context& context, const peer::Mail& mail) {
 }
 
 // One that has been caught has no weight left to lose.
-Turns::Standing standing_of(const region::Region& region, VehicleId vehicle) {
+bool is_suspect(const region::Region& region, VehicleId vehicle) {
   const auto& all = region.holdings().all();
   const auto held = all.find(vehicle);
-  if (held == all.end()) return {};
-  const region::Resident& resident = held->second;
-  return {std::ranges::any_of(resident.dossier.pairs, &trust::Pair::second_tier) &&
-              !region.is_down_weighted(vehicle),
-          resident.judge_by - region::kJudgeWithin};
+  return held != all.end() && std::ranges::any_of(held->second.dossier.pairs, &trust::Pair::second_tier) &&
+         !region.is_down_weighted(vehicle);
 }
 
 }  // namespace
@@ -125,9 +122,8 @@ void Host::enqueue(PendingReport report, Instant now) {
   report.queued = now;
   const RegionId region = report.region;
   const VehicleId vehicle = report.request.sender.vehicle;
-  const bool locates = queue_.is_overloaded() && !is_unbound(vehicle) &&
-                       !queue_.is_located(vehicle, region, now + Turns::kLocateAhead);
-  if (Leadership* leadership = locates ? leadership_of(region) : nullptr)
+  if (Leadership* leadership =
+          queue_.is_overloaded() && !is_unbound(vehicle) ? leadership_of(region) : nullptr)
     leadership->region().locate(report.request.report, now);
   const auto refusal = queue_.add(std::move(report));
   if (refusal && !count_missed_turn(region, vehicle, *refusal, now)) refuse(region, *refusal);
@@ -168,7 +164,7 @@ void Host::serve_or_relay(PendingReport report, bool is_behind, Now now) {
       }
       elsewhere = leadership->serve(request, caller, now);
       if (queue_.is_overloaded())
-        queue_.note(request.sender.vehicle, standing_of(leadership->region(), request.sender.vehicle));
+        queue_.set_suspect(request.sender.vehicle, is_suspect(leadership->region(), request.sender.vehicle));
     } else {
       // A vehicle may drive out of a region that nobody answers for.
       if (leadership != nullptr || registers_.is_stranded(region, now.mono))

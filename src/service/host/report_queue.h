@@ -49,7 +49,7 @@ class ReportQueue {
   }
   // The report will be answered by the next frame.
   void note_served(const wire::Request& request, Instant now);
-  void note(VehicleId vehicle, Turns::Standing standing) { turns_.note(vehicle, standing); }
+  void set_suspect(VehicleId vehicle, bool is_suspect) { turns_.set_suspect(vehicle, is_suspect); }
   void sweep(Instant now);
 
  private:

@@ -33,26 +33,15 @@ int Turns::rank_of(Instant last_turn, Instant arrived) {
   return static_cast<int>(std::clamp<std::int64_t>(rounds, 0, kHighestRank));
 }
 
-bool Turns::is_due_to_vote(const Vehicle& vehicle, Instant arrived) {
-  const Instant due = vehicle.standing.voted + region::kVotesDueAfter;
-  return arrived >= due - region::kRound / 2 && vehicle.likely_turn > due + region::kRound / 2;
-}
-
-// A turn that was only shown renewed no vote, so it doesn't count once the votes are due.
-int Turns::rank_of(const Vehicle& vehicle, Instant arrived) {
-  return rank_of(is_due_to_vote(vehicle, arrived) ? vehicle.standing.voted : vehicle.answered, arrived);
-}
-
 bool Turns::is_due_an_extra_turn(const Vehicle& vehicle, Instant arrived) {
-  return vehicle.standing.is_suspect && rank_of(vehicle.judged, arrived) >= kSuspectsRank;
+  return vehicle.is_suspect && rank_of(vehicle.judged, arrived) >= kSuspectsRank;
 }
 
 // A newcomer is overdue, and no more, so that a stream of them can't starve the rest.
 Turns::Vehicle& Turns::vehicle_of(const PendingReport& report) {
   const Instant long_ago = report.caller.arrived - kOverdueRank * region::kRound;
   Vehicle& vehicle =
-      vehicles_.try_emplace(report.request.sender.vehicle, Vehicle{long_ago, long_ago, {.voted = long_ago}})
-          .first->second;
+      vehicles_.try_emplace(report.request.sender.vehicle, Vehicle{long_ago, long_ago}).first->second;
   vehicle.heard = report.caller.arrived;
   return vehicle;
 }
@@ -75,7 +64,7 @@ bool Turns::has_chance(VehicleId vehicle, RegionId region, Instant arrived, Inst
   const Vehicle& known = found->second;
   const bool has_moved_on = known.sequence && !known.is_located(region, now);
   return has_moved_on || is_due_an_extra_turn(known, arrived) ||
-         !is_outranked(region, rank_of(known, arrived), now);
+         !is_outranked(region, rank_of(known.answered, arrived), now);
 }
 
 bool Turns::is_located(VehicleId vehicle, RegionId region, Instant now) const {
@@ -85,15 +74,15 @@ bool Turns::is_located(VehicleId vehicle, RegionId region, Instant now) const {
 
 std::optional<Refusal> Turns::add(PendingReport report, Instant now) {
   Vehicle& vehicle = vehicle_of(report);
-  if (!vehicle.is_located(report.region, now + kLocateAhead))
-    vehicle.located_until = now + region::kLocatedFor;
+  vehicle.located_until = now + region::kLocatedFor;
   vehicle.region = report.region;
   // No scene lacks anything for the loss of a second copy.
   const std::uint32_t sequence = report.request.sequence;
   if (std::exchange(vehicle.sequence, sequence) == sequence && report.request.resent)
     return Refusal::kRepeated;
   const Instant arrived = report.caller.arrived;
-  const int rank = std::max(rank_of(vehicle, arrived) - (report.request.resent ? kRanksLostByACopy : 0), 0);
+  const int rank =
+      std::max(rank_of(vehicle.answered, arrived) - (report.request.resent ? kRanksLostByACopy : 0), 0);
   if (!is_outranked(report.region, rank, now)) {
     Line& line = lines_[report.region];
     line.ranks.at(rank).push_back(std::move(report));
@@ -163,17 +152,14 @@ bool Turns::spend(const PendingReport& report) {
   Vehicle& vehicle = vehicle_of(report);
   const Instant arrived = report.caller.arrived;
   if (rank_of(report.caller.unanswered ? vehicle.judged : vehicle.answered, arrived) == 0) return false;
-  // One that its region can't judge goes first no more often than the rest.
-  if (is_due_to_vote(vehicle, arrived)) vehicle.standing.voted = arrived;
   vehicle.judged = std::max(vehicle.judged, arrived);
-  if (!report.caller.unanswered)
-    vehicle.likely_turn = arrived + (arrived - std::exchange(vehicle.answered, arrived));
+  if (!report.caller.unanswered) vehicle.answered = arrived;
   return true;
 }
 
-void Turns::note(VehicleId vehicle, Standing standing) {
+void Turns::set_suspect(VehicleId vehicle, bool is_suspect) {
   if (const auto found = vehicles_.find(vehicle); found != vehicles_.end())
-    found->second.standing = {standing.is_suspect, std::max(standing.voted, found->second.standing.voted)};
+    found->second.is_suspect = is_suspect;
 }
 
 void Turns::sweep(Instant now) {

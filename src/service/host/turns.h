@@ -22,9 +22,6 @@ class Turns {
   // A report that has waited this long for its turn is dropped. Longer rides out a longer round's work, and
   // leaves the radio less of the deadline.
   static constexpr Duration kLongestWait = 100ms;
-  // A vehicle is located again this long before that runs out. Longer locates more often, and shorter opens
-  // more reports only for that.
-  static constexpr Duration kLocateAhead = 600ms;
 
   // Whether a report that arrived then has any chance of a turn. It need not have been opened, since the
   // answer changes nothing.
@@ -41,12 +38,7 @@ class Turns {
 
   // Notes that the report is served or relayed. False if another of its vehicle's has just had the turn.
   bool spend(const PendingReport& report);
-  // What the vehicle's region makes of it after its turn.
-  struct Standing {
-    bool is_suspect = false;
-    Instant voted;  // At its last turn that was more than shown.
-  };
-  void note(VehicleId vehicle, Standing standing);
+  void set_suspect(VehicleId vehicle, bool is_suspect);
   void sweep(Instant now);
 
  private:
@@ -56,12 +48,11 @@ class Turns {
   struct Vehicle {
     Instant answered;  // When the report of its last turn arrived.
     Instant judged;    // The same, or its last extra turn.
-    Standing standing;
-    Instant likely_turn;  // If its next takes as long as its last.
     Instant heard;
     Instant located_until = Instant::min();  // These three are of its last report that was opened.
     std::optional<std::uint32_t> sequence;
     RegionId region{};
+    bool is_suspect = false;
 
     bool is_located(RegionId in, Instant now) const { return in == region && now < located_until; }
   };
@@ -75,8 +66,6 @@ class Turns {
   };
 
   static int rank_of(Instant last_turn, Instant arrived);
-  static bool is_due_to_vote(const Vehicle& vehicle, Instant arrived);
-  static int rank_of(const Vehicle& vehicle, Instant arrived);
   static bool is_due_an_extra_turn(const Vehicle& vehicle, Instant arrived);
   Vehicle& vehicle_of(const PendingReport& report);
   bool is_outranked(RegionId region, int rank, Instant now) const;

@@ -13,8 +13,6 @@ constexpr Duration kMattersFor =
 // Of the time that a vehicle has waited beyond a round. More answers more in a slight overload, and is slower
 // to catch a liar there.
 constexpr int kRespitePerWait = 5;
-// After a judged one. Later answers more near the node's limit, and leaves it no slack for the votes.
-constexpr Duration kLatestShownTurn = 700ms;
 
 }  // namespace
 
@@ -49,11 +47,8 @@ void Shedding::heed_drops(Panel& panel, Instant now) {
 
 Duration Shedding::respite(Duration waited, Instant now) const {
   if (now >= on_until_) return {};
-  // Its next turn is likely to take as long, and should come while its votes stand. Failing that, it may have
-  // one shown turn, and the queue then brings the next forward.
-  const Duration most = std::max(tracker::kLongestInterval - kRound / 2 - waited,
-                                 std::min(waited, kLatestShownTurn) + kRound / 2) -
-                        kJudgeWithin;
+  // Its next turn is likely to take as long, and must come while its votes stand.
+  const Duration most = tracker::kLongestInterval - kRound / 2 - kJudgeWithin - waited;
   return std::max(std::min(kRespitePerWait * (waited - kRound), most), {});
 }
 

@@ -9,9 +9,6 @@ namespace harborline::region {
 // One report says what its vehicle could see for this long. Longer opens fewer in overload, and marks scenes
 // further off.
 inline constexpr Duration kLocatedFor = 1500ms;
-// In overload a vehicle is judged again this soon, before any is only answered. Longer answers more, and
-// leaves it fewer reports in which to get that turn before its votes lapse.
-inline constexpr Duration kVotesDueAfter = 1s;
 
 // What a region saves while its vehicles miss turns, and which of other regions' scenes may lack something
 // for it. Most dropped reports are never opened, so it goes by the last one of each vehicle that was.
