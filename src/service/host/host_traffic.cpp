@@ -122,8 +122,9 @@ void Host::enqueue(PendingReport report, Instant now) {
   report.queued = now;
   const RegionId region = report.region;
   const VehicleId vehicle = report.request.sender.vehicle;
-  if (Leadership* leadership =
-          queue_.is_overloaded() && !is_unbound(vehicle) ? leadership_of(region) : nullptr)
+  const bool locates = queue_.is_overloaded() && !is_unbound(vehicle) &&
+                       !queue_.is_located(vehicle, region, now + Turns::kLocateAhead);
+  if (Leadership* leadership = locates ? leadership_of(region) : nullptr)
     leadership->region().locate(report.request.report, now);
   const auto refusal = queue_.add(std::move(report));
   if (refusal && !count_missed_turn(region, vehicle, *refusal, now)) refuse(region, *refusal);

@@ -74,7 +74,8 @@ bool Turns::is_located(VehicleId vehicle, RegionId region, Instant now) const {
 
 std::optional<Refusal> Turns::add(PendingReport report, Instant now) {
   Vehicle& vehicle = vehicle_of(report);
-  vehicle.located_until = now + region::kLocatedFor;
+  if (!vehicle.is_located(report.region, now + kLocateAhead))
+    vehicle.located_until = now + region::kLocatedFor;
   vehicle.region = report.region;
   // No scene lacks anything for the loss of a second copy.
   const std::uint32_t sequence = report.request.sequence;

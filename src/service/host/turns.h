@@ -22,6 +22,9 @@ class Turns {
   // A report that has waited this long for its turn is dropped. Longer rides out a longer round's work, and
   // leaves the radio less of the deadline.
   static constexpr Duration kLongestWait = 100ms;
+  // A vehicle is located again this long before that runs out. Longer locates more often, and shorter opens
+  // more reports only for that.
+  static constexpr Duration kLocateAhead = 600ms;
 
   // Whether a report that arrived then has any chance of a turn. It need not have been opened, since the
   // answer changes nothing.
