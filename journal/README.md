@@ -14,7 +14,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [When a scene may call itself whole](when-a-scene-is-whole.md). **Partly overturned** by [One roll of the witnesses that are not heard](one-roll-of-witnesses.md)
 - [When to cut frames, and from what](when-to-cut-frames.md)
 - [Inheriting beliefs without the time of day](inheriting-beliefs.md)
-- [A twin takes an inherited belief](a-twin-takes-an-inherited-belief.md)
+- [A twin takes an inherited belief](a-twin-takes-an-inherited-belief.md). **Partly overturned** by [TB1](bugs/TB1-beliefs-fall-after-a-takeover-in-a-crowd.md)
 - [Bodies are matched by the ground that they cover (Q10, Q11, Q12)](bodies-by-their-ground.md)
 - [Saying which fields are borne out](fields-that-are-borne-out.md)
 - [When places belie a velocity, and when they can't](velocities-and-places.md)
@@ -26,6 +26,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Bridges and tunnels on a flat map](levels-on-a-flat-map.md). **Partly overturned** by [An object is on the level of those who list it](an-object-is-on-its-listers-level.md)
 - [An object is on the level of those who list it](an-object-is-on-its-listers-level.md)
 - [Which rules of the tracker and of fusion are still needed](which-rules-of-fusion-are-needed.md)
+- [What the engine's lines are spent on](what-the-engines-lines-are-spent-on.md)
 
 ## Judging
 
@@ -46,8 +47,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [The excuses of matching](excuses-of-matching.md). **Partly overturned** by [Bodies are matched by the ground that they cover (Q10, Q11, Q12)](bodies-by-their-ground.md)
 - [Ghosts and phantoms](ghosts-and-phantoms.md)
 - [To deny, a witness must be able to see (Q1 to Q4)](able-to-see.md)
-- [Glare, banks of fog, a lone lidar and a false place](glare-and-banks-of-fog.md)
-- [Haze and a low sun, counted over every make](haze-and-sun-over-every-make.md)
+- [Glare, banks of fog, a lone lidar and a false place](glare-and-banks-of-fog.md). **Partly overturned** by [One sun for the whole city](one-sun-for-the-city.md)
+- [Haze and a low sun, counted over every make](haze-and-sun-over-every-make.md). **Partly overturned** by [One sun for the whole city](one-sun-for-the-city.md)
 - [Who was newly accused, and why](who-was-newly-accused.md)
 - [Counting both sides of a false account](count-both-sides-of-a-false-account.md)
 - [A lost count carries over to what the same witnesses alone see](a-lost-count-carries-over.md)
@@ -56,6 +57,10 @@ Each entry records one design decision: the problem, the options with their numb
 - [People between the lanes of a yard](people-between-lanes.md)
 - [Metres of error of position cost weight, and the mended report is judged](echoes-cost-weight-not-record.md)
 - [A closer look at trucks](a-closer-look-at-trucks.md)
+- [One sun for the whole city](one-sun-for-the-city.md)
+- [Who is still accused in a mixed fleet](who-is-still-accused.md)
+- [What overlapping faults cost a catch](overlapping-faults.md)
+- [The liars of the port's yard](the-yards-liars.md)
 - [What gets honest vehicles accused in rain, fog and jams](what-rain-and-jams-accuse.md)
 
 ## Calibration
@@ -85,6 +90,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Parked dossiers are on the disk (Z16)](parked-dossiers-on-the-disk.md)
 - [Old formats are read in one folder](old-formats-in-one-folder.md)
 - [The cluster file is replicated data](cluster-file.md)
+- [Enrolments stay in the cluster file's bytes](enrolments-in-the-files-bytes.md)
 - [A node follows the fleet's time of day](time-of-day.md)
 
 ## Faults and load
@@ -105,6 +111,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [One queue, one relay, and which dampers stay](one-queue-one-relay.md)
 - [Turns in overload (Z11)](turns-in-overload.md)
 - [Shown turns, and located drops (Z11)](shown-turns-and-located-drops.md)
+- [Votes first in overload (Z11)](votes-first-in-overload.md)
 - [The hot intersection on one-core machines](hot-intersection-on-small-machines.md)
 - [Fronts for a crowd](fronts.md)
 - [A crowd on one slow core](a-crowd-on-one-core.md)
@@ -127,6 +134,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A round is coded once, and what else a node spends around its engine](a-round-is-coded-once.md)
 - [Scenery: who looks at what in a crowd](scenery-in-a-crowd.md)
 - [The port's first run, and what limits it](the-ports-first-run.md)
+- [The port's start, and its balancer](the-ports-start-and-its-balancer.md)
 - [Reading and writing JSON Lines](reading-json-lines.md)
 - [The slow commands](the-slow-commands.md)
 - [A second pass at what a node spends around its engine](a-second-pass-around-the-engine.md)
@@ -149,6 +157,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Gateways' keys, and bindings](gateways-keys.md)
 - [Unbound senders](unbound-senders.md)
 - [Scenes for those that only listen](scenes-out.md)
+- [The gateway's speed](the-gateways-speed.md)
 
 ## Operating
 
@@ -163,6 +172,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [Backup and restore](backup-and-restore.md)
 - [Roles, notes of reading, and erasing a vehicle](roles-and-erasure.md)
 - [The incident archive](the-incident-archive.md)
+- [A flag's signed messages](signed-messages-with-a-flag.md)
+- [Following the runbook as written](following-the-runbook.md)
 
 ## Simulating and checking
 

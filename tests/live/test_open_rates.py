@@ -65,6 +65,14 @@ def test_nine_in_ten_of_a_mixed_fleets_liars_are_caught_in_time(tmp_path):
     assert caught >= 0.9
 
 
+@open_bug("OM2: in a jam, a car that only two vehicles list can be verified")
+def test_nothing_in_a_jam_is_verified_by_two_vehicles(tmp_path):
+    lies = ["--seed", 4600002, "--drives", 0, "--makes", 200, "--lie-runs", 1]
+    breaches = evaluated(tmp_path, "fleet/simulator/jam/default", *lies)["lies"]["breaches"]
+    require(set(breaches) <= {"thin_cover_decided"}, breaches)
+    assert not breaches
+
+
 @with_control("G21: the limits start short, and long honest runs teach nothing")
 def test_a_make_whose_ghosts_last_for_seconds(tmp_path, trigger):
     lasts_s = 4 if trigger else 1
