@@ -7,6 +7,7 @@
 #include "replica/stubs.h"
 #include "schema/records.h"
 #include "schema/stored_flags.h"
+#include "tracker/saved_tracks.h"
 
 namespace harborline::faults {
 namespace {
@@ -100,6 +101,8 @@ void Ledger::watch(int machine, const replica::Registers& registers, std::vector
     } else {
       const auto proposed_at = epoch == before.epoch ? std::optional(before.since) : std::nullopt;
       regions_[index].confirmed[*epoch] = proposed_at.value_or(world_.now());
+      const ByteView tracks = region::value_of(registers.state(id), region::kTracksKey);
+      regions_[index].terms.at(*epoch).tracks.assign(tracks.begin(), tracks.end());
       slowest_commit_ = std::max(slowest_commit_, world_.now() - proposed_at.value_or(world_.now()));
       const int quorum = registers.route(id).value().members.size() > 3 ? 3 : 2;
       if (regions_[index].lineage.committed(*epoch, hash, proposed_at, quorum))
@@ -235,6 +238,15 @@ Duration Ledger::confirmed_at(RegionId region, Epoch epoch) const {
 
 Duration Ledger::took_over_at(RegionId region, Epoch epoch) const {
   return regions_.at(raw(region)).terms.at(epoch).began;
+}
+
+bool Ledger::has_saved_no(ObjectClass kind, RegionId region, Epoch epoch) const {
+  const auto saved = message_in<region::pb::SavedTracks>(regions_.at(raw(region)).terms.at(epoch).tracks);
+  tracker::Tracks tracks(region, regions_.size());
+  return saved.epoch() == raw(epoch) &&
+         tracker::restore_tracks(schema::bytes_in(saved.tracks()), {}, Instant{}, tracks) &&
+         std::ranges::none_of(tracks.in_id_order(),
+                              [&](tracker::Slot slot) { return tracks[slot].kind == kind; });
 }
 
 Duration Ledger::led_at(RegionId region, Epoch epoch) const {

@@ -44,6 +44,8 @@ class Ledger {
   // When a quorum last confirmed this leader, by a commit or a poll, and no successor had begun.
   Duration led_at(RegionId region, Epoch epoch) const;
   Duration took_over_at(RegionId region, Epoch epoch) const;
+  // Whether that leader's latest commit has saved tracks, and none of that class.
+  bool has_saved_no(ObjectClass kind, RegionId region, Epoch epoch) const;
   // Since the last call.
   Duration take_slowest_commit() { return std::exchange(slowest_commit_, {}); }
   bool lost_working_state_since(RegionId region, Duration time) const {
@@ -66,6 +68,7 @@ class Ledger {
     Duration began{};
     Duration led{};  // When the latest question that a quorum has answered was sent.
     Instant led_by_its_clock;
+    Bytes tracks;  // As last committed.
   };
 
   struct Region {

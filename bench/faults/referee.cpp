@@ -18,7 +18,7 @@ constexpr float kStrongBelief = 0.9F;
 constexpr float kNearPrior = 0.6F;
 constexpr Duration kInheritWithin = 350ms;
 constexpr Duration kInheritShownWithin = 250ms;
-// A track that nobody has seen for this long ends, with or without a takeover.
+// No track may end until it has gone unseen for this long.
 constexpr Duration kTrackEndsAfter = 1300ms;
 // A track may cross the edge of a segment's area this far from its truck.
 constexpr float kTrackErrorM = 0.5F;
@@ -166,8 +166,9 @@ void Referee::check_belief(SegmentId segment, Truck truck, std::optional<Truck>&
   // Beliefs are working state, which a disk that is replaced may take with it.
   const RegionId region = city_.segment(segment).region;
   if (last && ledger_.lost_working_state_since(region, last->seen)) last.reset();
-  // A leader that still committed after the track's end had no belief to hand on.
-  if (last && ledger_.confirmed_at(region, leader_of(last->frame)) - last->seen > kTrackEndsAfter)
+  // A leader that has ended the track, and committed that, has no belief to hand on.
+  if (last && ledger_.confirmed_at(region, leader_of(last->frame)) - last->seen > kTrackEndsAfter &&
+      ledger_.has_saved_no(ObjectClass::kTruck, region, leader_of(last->frame)))
     last.reset();
   if (last && last->existence >= kStrongBelief &&
       (world_.now() - last->seen <= kInheritWithin || world_.now() - last->shown <= kInheritShownWithin) &&
