@@ -103,6 +103,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Nodes that are 60 ms apart](far-nodes.md)
 - [Recovery on a thin backhaul (Z10)](backhaul-recovery.md)
 - [Standbys on a nearly full backhaul](standbys-on-a-nearly-full-backhaul.md)
+- [Doubts on a thin backhaul](doubts-on-a-thin-backhaul.md)
 - [The placement is stored, not computed](placement-in-the-file.md). **Partly overturned** by [Zones, and rebuilding on any node (Z12, Z13)](zones.md)
 - [Zones, and rebuilding on any node (Z12, Z13)](zones.md)
 - [Leadership follows load](placement-by-load.md). **Partly overturned** by [Spreading a crowd over cores and nodes](crowds.md)
@@ -197,4 +198,5 @@ Each entry records one design decision: the problem, the options with their numb
 - [Four tests that the account of sight had loosened](tests-that-the-account-of-sight-changed.md)
 - [The floors on large samples](the-floors-on-large-samples.md)
 - [The fault checks for 0.6.0](fault-checks-for-0.6.0.md)
+- [Three rare seeds, traced](three-rare-seeds.md)
 - [An independent check of 0.6.0](independent-check-0.6.md)
