@@ -38,31 +38,6 @@ constexpr std::size_t kMostAccounts = 64;
 // The hearings of so many witnesses are counted in every round, however slow they are.
 constexpr std::size_t kFewOnTheRoll = 128;
 
-// The absentees in columns, since in overload each object of each scene is set against hundreds.
-struct Discs {
-  std::vector<float> x, y, reach_m2;
-  std::vector<int> vehicles;
-
-  void lay_out(std::span<const Whereabouts> own, std::span<const Whereabouts> others) {
-    for (auto* column : {&x, &y, &reach_m2}) column->clear();
-    vehicles.clear();
-    for (const auto some : {own, others}) {
-      for (const Whereabouts& those : some) {
-        x.push_back(those.centre.x);
-        y.push_back(those.centre.y);
-        reach_m2.push_back(square(those.radius_m + trust::kLookRangeM + 1));
-        vehicles.push_back(std::min<int>(those.vehicles, INT16_MAX));
-      }
-    }
-  }
-  HARBORLINE_VECTORISED int most_that_could_deny(Vec2 place) const {
-    int most = 0;
-    for (std::size_t one = 0; one < x.size(); ++one)
-      most += vehicles[one] * (norm_squared(place - Vec2{x[one], y[one]}) <= reach_m2[one]);
-    return most;
-  }
-};
-
 }  // namespace
 
 // ---- Who is heard
@@ -306,17 +281,9 @@ void Coverage::count_hearings(Instant now) {
   }
 
   Listeners listeners;
-  std::vector<std::pair<const Witness*, const Voter*>> voices;
+  std::vector<std::uint16_t> heard;  // Of a voter's subjects.
   for (const auto& [vehicle, witness] : roll_) {
     if (!witness.has_voice || witness.knew_until > latest) continue;
-    const Voter* voter = witness.has_lapsed ? nullptr : tracker_.voters().find(vehicle);
-    voices.emplace_back(&witness, voter != nullptr && voter->counted ? voter : nullptr);
-  }
-  std::vector<std::uint16_t> heard;  // Of a voter's subjects.
-  for (std::size_t ahead = 2; const auto& voice : voices) {
-    if (const Voter* later = voices[std::min(ahead++, voices.size() - 1)].second) hint_items(later->subjects);
-    const Witness& witness = *voice.first;
-    const Voter* voter = voice.second;
     const Listener listener{witness.knew_until, witness.overdue, witness.member.place};
     listeners.add(listener);
     const auto note_answer = [&, voted = witness.voted](const tracker::Subject& vote, bool seen) {
@@ -328,7 +295,8 @@ void Coverage::count_hearings(Instant now) {
     for (const tracker::Vote& vote : witness.word) {
       if (witness.has_lapsed) note_answer(vote, vote.seen);
     }
-    if (voter == nullptr) continue;
+    const Voter* voter = witness.has_lapsed ? nullptr : tracker_.voters().find(vehicle);
+    if (voter == nullptr || !voter->counted) continue;
     heard.resize(voter->subjects.size());
     std::iota(heard.begin(), heard.end(), 0);
     tracker::keep_if(heard,
@@ -505,16 +473,13 @@ bool Coverage::lacks_region_at(Vec2 place) const {
 
 void Coverage::qualify(std::span<SceneObject> objects) const {
   if (missing_.empty() && beyond_.empty()) return;
-  thread_local Discs discs;
-  discs.lay_out(missing_, beyond_);
   for (SceneObject& object : objects) {
     if (object.status == Status::kUnverified) continue;
     const tracker::Track& track = tracker_.tracks()[tracker_.tracks().find(object.id)];
     const tracker::Ballot& ballot = track.tally.ballot;
-    const int lead = ballot.seen - ballot.missed - track.may_yet_deny();
     if (object.status == Status::kRefuted
             ? could_see(object.position, 0, ballot.covered - ballot.seen - track.may_yet_second())
-            : discs.most_that_could_deny(object.position) >= lead && could_deny(object.position, 0, lead))
+            : could_deny(object.position, 0, ballot.seen - ballot.missed - track.may_yet_deny()))
       std::tie(object.status, object.borne_out) = std::pair(Status::kUnverified, BorneOut{});
   }
 }
