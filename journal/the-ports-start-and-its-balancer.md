@@ -86,3 +86,10 @@ With no bids at all, 71% of scenes were truncated, against 56% with them. So on 
 
 `--zones 4 --crowd 2 --seed 70009475` still loses 2 scenes of 1,989, with one handover in that time. By the code, a leader that steps down drops the reports that wait for a frame. I did not confirm that those are the two.
 A leader that is handing over could keep new reports for its successor instead.
+
+## Ten minutes with both changes
+
+One run on a quiet machine, with the new seed 7411 and `--ahead 400`, was 93.0% fresh in the city and 91.0% in the yard. [The earlier run](the-port-for-ten-minutes.md), on another seed, gave 81.5 and 71.9. A quarter of the scenes were truncated, and 91 of 166 liars were caught in 3 s.
+The fleet took 32 GB and still sent 36% of its reports late, so its share in the gain and in what is left is not known.
+
+The worst minute began 20 s in, with no fault: it was 71% fresh, while the nodes took 21 cores. The minute without a zone was 97.5% fresh. So the cost of a report still limits the port more than the faults do.
