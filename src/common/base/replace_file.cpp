@@ -35,4 +35,14 @@ void sync_path(const std::filesystem::path& path) {
   if (!synced) throw Error("{}: can't be synced: {}", path.string(), std::strerror(cause));
 }
 
+bool make_folders(const std::filesystem::path& folder) {
+  const std::filesystem::path whole = std::filesystem::absolute(folder);
+  if (std::filesystem::is_directory(whole)) return false;
+  const bool made_parent =
+      make_folders(whole.parent_path());  // Which is itself, if its name ends in a slash.
+  const bool made = std::filesystem::create_directory(whole);
+  sync_path(whole.parent_path());
+  return made || made_parent;
+}
+
 }  // namespace harborline

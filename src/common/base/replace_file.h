@@ -14,4 +14,7 @@ void replace_file(const std::filesystem::path& path, ByteView content, Readers r
 // Makes a file's content, or a folder's list of names, survive a power cut. Throws Error.
 void sync_path(const std::filesystem::path& path);
 
+// Makes a folder and those that it lies in, so that they survive a power cut. False if it was there already.
+bool make_folders(const std::filesystem::path& folder);
+
 }  // namespace harborline

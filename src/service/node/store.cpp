@@ -52,10 +52,7 @@ void write_label(Database& database, const wire::PublicKey& owner, Format format
 
 // The label changes last, so a crash leaves an older format whole.
 Database open_label(const std::filesystem::path& folder, const wire::PublicKey& owner, const City* map) {
-  if (std::filesystem::create_directories(folder)) {
-    std::filesystem::permissions(folder, std::filesystem::perms::owner_all);
-    sync_path(folder / "..");
-  }
+  if (make_folders(folder)) std::filesystem::permissions(folder, std::filesystem::perms::owner_all);
   // SQLite takes the file to be on disk already, which one just copied here may not be.
   if (std::filesystem::exists(folder / kLabelName)) sync_path(folder / kLabelName);
   Database database(folder / kLabelName);
@@ -159,6 +156,7 @@ std::filesystem::path Store::set_aside(const std::filesystem::path& folder) {
     for (const std::filesystem::path& file : files_named(folder, prefix))
       std::filesystem::rename(file, aside / file.filename());
   }
+  sync_path(aside);
   sync_path(folder);
   return aside;
 }
