@@ -8,7 +8,8 @@
  * Any replica may stand at any time, so no claim rests on a time-out. A request and its answer are one step,
  * but an answer stays counted when its sender restarts, which is what one in flight does. With DELAYED, an
  * Append also arrives at any later time, any number of times. A node may restart with its own disk, an old one
- * or a blank one. At most one disk is bad at a time, or else all bad ones are blank.
+ * or a blank one. At most one disk is bad at a time, or else all bad ones are blank. With UNREADABLE, any node
+ * may also start with a disk that it can't open. That disk is not bad: it has lost nothing.
  *
  * A candidate's second round of Prepares shows that all its promises stood at one moment. Here it wins at that
  * moment, and a restart strikes out a promise until then.
@@ -31,6 +32,7 @@
 /* verify: -DRESTARTS=1 -DBLACKOUTS=1 -DCANDIDATES=3 -DWORKING=1 */
 /* verify: -DFIRST=15 -DRESTARTS=2 */
 /* verify: -DFIRST=15 -DRESTARTS=2 -DFAILURES=1 -DCANDIDATES=3 */
+/* verify: -DFIRST=15 -DRESTARTS=1 -DUNREADABLE=2 -DCANDIDATES=3 */
 /* verify: -DFIRST=7 -DRESTARTS=2 -DEPOCHS=2 */
 /* verify: -DFIRST=7 -DRESTARTS=3 -DEPOCHS=2 */
 /* verify: -DFIRST=7 -DRESTARTS=2 -DBACKUPS=1 */
@@ -69,6 +71,7 @@
 /* safeguard: NO_RECOVERY -DFIRST=7 -DRESTARTS=1 */
 /* safeguard: NO_WIDER_QUORUM -DRESTARTS=1 */
 /* safeguard: NO_BLANK_COUNT -DFIRST=7 -DRESTARTS=2 */
+/* safeguard: NO_READING -DFIRST=7 -DUNREADABLE=1 -DRESTARTS=1 */
 /* safeguard: NO_PLEDGE_COUNT -DFIRST=7 -DFAILURES=2 -DRESTARTS=1 */
 /* safeguard: NO_CONFIRMATION -DRESTARTS=1 */
 /* safeguard: NO_REVOCATION -DFIRST=7 -DRESTARTS=2 -DEPOCHS=2 */
@@ -105,6 +108,9 @@
 #endif
 #ifndef FAILURES
 #define FAILURES 0 /* Disks that stop taking writes. */
+#endif
+#ifndef UNREADABLE
+#define UNREADABLE 0 /* Starts with a disk that can't be opened. */
 #endif
 #ifndef DELAYED
 #define DELAYED 0
@@ -180,7 +186,7 @@ byte covered[NODES]; /* Recovering replicas whose lives began before the current
 byte admitted[NODES]; /* The same, once it is committed. */
 
 /* The adversary's budget, and the history that the claims are about. */
-byte restarts, blackouts, failures, bad_disks, backup_of, delayed_from, delayed_admits;
+byte restarts, blackouts, failures, unopened, bad_disks, backup_of, delayed_from, delayed_admits;
 byte epochs_won = 1, first_epoch_with_mark = 255, last_epoch_without_mark;
 bit mark_written, vouched;
 byte down = DEAD;
@@ -224,8 +230,10 @@ inline become(node, next) {
 #define MAJORITY(roster) (size[roster] / 2 + 1)
 #ifdef NO_BLANK_COUNT
 #define TESTIMONY(roster) size[heard[n] & roster]
-#else
+#elif defined(NO_READING)
 #define TESTIMONY(roster) (size[heard[n] & ~blanks[n] & roster] + ((blanks[n] & roster) != 0))
+#else
+#define TESTIMONY(roster) (size[heard[n] & ~blanks[n] & roster] + ((blanks[n] & ~unpledged[n] & roster) != 0))
 #endif
 #ifdef NO_WIDER_QUORUM
 #define WIDE(roster) MAJORITY(roster)
@@ -556,6 +564,9 @@ proctype node(byte me) {
   STEP(failures < FAILURES)
     printf("the disk of %d fails\n", n);
     failures++; REMOVE(unsynced, n); become(n, Following); ADD(failed, n) }
+  STEP(unopened < UNREADABLE)
+    printf("%d restarts, and can't open its disk\n", n);
+    unopened++; restart(n); copy_all(memory[n], nothing); memory[n].blank = 1; known[n] = 0; ADD(failed, n) }
   STEP(restarts < RESTARTS)
     printf("%d restarts\n", n);
     restarts++; restart(n) }

@@ -83,8 +83,8 @@ Machine::Machine(Ties ties, std::shared_ptr<const cluster::Cluster> cluster)
 
 Machine::~Machine() = default;
 
-void Machine::start() {
-  ties_.world.trace("n{} starts", number_);
+void Machine::start(bool reads_disk) {
+  ties_.world.trace("n{} starts{}", number_, reads_disk ? "" : ", and can't read its disk");
   ties_.network.set_power(number_, Network::Power::kOn);
   clocks_.reboot(ties_.world);
   running_ = true;
@@ -94,7 +94,7 @@ void Machine::start() {
     const host::Lane share{index, count};
     std::vector<replica::StoredReplica> stored;
     for (const auto& [region, replica] : disk_) {
-      if (!share.has(region)) continue;
+      if (!share.has(region) || !reads_disk) continue;
       for (auto& [key, value] : stored.emplace_back(replica).state) {
         if (key.table == Table::kParked) value = replica::stub_of(value);
       }
@@ -104,6 +104,7 @@ void Machine::start() {
         std::make_unique<host::Host>(cluster_, static_cast<NodeId>(number_), Town::machine_key(number_),
                                      share, std::move(stored), lane, clocks_.read(ties_.world));
   }
+  if (!reads_disk) fail_disk();
   ask({.body = host::Subscribe{.stored_since = WallTime{}}});
 }
 

@@ -31,7 +31,8 @@ class Machine final : public Station {
   Machine(Ties ties, std::shared_ptr<const cluster::Cluster> cluster);
   ~Machine() override;
 
-  void start();
+  // With a disk that it can't read, it has no replicas, and its disk counts as failed.
+  void start(bool reads_disk = true);
   // A kill keeps some unfinished writes, and a power loss may keep none.
   void crash(Crash crash, std::optional<Duration> downtime);
   void set_trap(const Trap& trap) { trap_ = trap; }

@@ -101,6 +101,10 @@ void Nemesis::inflict(Fault fault, Duration span) {
     case Fault::kCityPowerCut:
       return stop_all(span);
     case Fault::kDiskFailure:
+      if (world_.strained && machine.running() && world_.chance(0.5)) {
+        machine.crash(any_crash(), std::nullopt);
+        machine.start(false);
+      }
       machine.fail_disk();
       return stop_later(machine, span);
     case Fault::kSlowDisk:

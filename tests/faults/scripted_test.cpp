@@ -461,6 +461,23 @@ TEST(Moving, AnOutageInTheMiddleOfALieDoesNotStartItsCatchAfresh) {
   }
 }
 
+// Of the three that have the last commits, one is off, one has an old disk, and one can't read its own.
+TEST_P(Scripted, ADiskThatCannotBeReadCompletesNoQuorum) {
+  settle();
+  const std::vector<Machine*> seated = members();
+  const Machine::Disk old = seated[1]->disk();
+  for (const int standby : {3, 4}) seated[standby]->crash(Machine::Crash::kKill, std::nullopt);
+  world_.run_for(2s);
+  for (const int active : {0, 1, 2}) seated[active]->crash(Machine::Crash::kPowerLoss, std::nullopt);
+  world_.run_for(1s);
+  seated[1]->replace_disk(old);
+  for (const int member : {0, 1, 3, 4}) seated[member]->start(member != 0);
+  expect_no_answers();
+  seated[2]->start();
+  world_.run_for(3s);
+  EXPECT_GT(liars_outcomes_of(2s).fresh, 17);
+}
+
 INSTANTIATE_TEST_SUITE_P(Seeds, Scripted, testing::Range(0, 8));
 
 }  // namespace

@@ -241,6 +241,13 @@ void Rig::start(int node) {
   target.registers = std::make_unique<Registers>(id_of(node), stored, target.expected(), target, now_);
 }
 
+void Rig::start_unreadable(int node) {
+  std::optional<StoredReplica> unread = std::exchange(disk(node), std::nullopt);
+  start(node);
+  fail_disk(node);
+  disk(node) = std::move(unread);
+}
+
 void Rig::pause(int node) { nodes_.at(node)->paused = true; }
 
 // The worst order: its timers fire before it reads what has been waiting.

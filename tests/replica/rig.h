@@ -36,6 +36,8 @@ class Rig {
   // Nobody is told.
   void cut_power(int node);
   void start(int node);
+  // It reads nothing, and its disk counts as failed.
+  void start_unreadable(int node);
   void pause(int node);
   void resume(int node);
   void block(int from, int to) { blocked_.insert({from, to}); }

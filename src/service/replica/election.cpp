@@ -78,6 +78,7 @@ void Replica::note_question(NodeId leader, bool far) {
 }
 
 void Replica::on_prepare(const Sender& sender, const pb::Prepare& prepare) {
+  if (self().vote().is_unread()) return;
   // The candidate's cluster file may be as old as its disk, and name nobody to ask.
   if (recovery_ == Recovery::kBlank && roster_.has(context_.self) &&
       sender.recovery != Recovery::kRecovered && !awaited_outsiders().empty())

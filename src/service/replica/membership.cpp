@@ -27,7 +27,7 @@ bool Roster::is_quorum(std::span<const Vote> votes) const {
     if (!has(vote.node)) continue;
     stored += vote.is_stored ? 1 : 0;
     not_blank += vote.recovery != Recovery::kBlank ? 1 : 0;
-    any_blank |= vote.recovery == Recovery::kBlank;
+    any_blank |= vote.recovery == Recovery::kBlank && !vote.is_unread();
   }
   const std::size_t majority = nodes.size() / 2 + 1;
   const std::size_t wide = std::min(nodes.size(), nodes.size() - majority + 2);

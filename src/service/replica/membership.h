@@ -23,6 +23,8 @@ struct Vote {
   Recovery recovery{};
   bool is_stored = true;  // A replica whose disk has failed can only say what it has.
 
+  // A disk that could not be opened looks blank, and may have any commit.
+  bool is_unread() const { return recovery == Recovery::kBlank && !is_stored; }
   bool operator==(const Vote&) const = default;
 };
 

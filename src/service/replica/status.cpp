@@ -64,11 +64,15 @@ void Replica::describe(const Following& following, ReplicaStatus& status) const 
   }
   status.waiting_on = awaited_outsiders();
   std::vector<NodeId> blanks;
+  std::vector<NodeId> unread;
   if (recovery_ == Recovery::kBlank) blanks.push_back(context_.self);
   for (const NodeId member : other_members()) {
     const auto heard = following.endorsements.find(member);
     if (heard == following.endorsements.end()) {
       status.waiting_on.push_back(member);
+    } else if (heard->second.sender.vote().is_unread()) {
+      status.waiting_on.push_back(member);
+      unread.push_back(member);
     } else if (heard->second.sender.recovery == Recovery::kBlank) {
       blanks.push_back(member);
     }
@@ -78,6 +82,10 @@ void Replica::describe(const Following& following, ReplicaStatus& status) const 
     status.trouble = fmt::format(
         "{} have blank disks, so the last commits may be lost: restore one, or vouch for what is left",
         names(blanks));
+  } else if (!unread.empty() && following.given_up) {
+    status.trouble =
+        fmt::format("waits for {}. The disk of {} can't be read: mend it, and start what is down",
+                    names(status.waiting_on), names(unread));
   } else if (recovery_ != Recovery::kRecovered) {
     status.trouble = fmt::format(
         "can't trust its disk until it hears from {}: start what is down or, if it is gone for good, vouch",

@@ -118,7 +118,9 @@ std::string Replica::found_afresh(VouchRecord record) {
   std::vector<NodeId> unheard = other_members();
   std::erase_if(unheard, [&](NodeId node) {
     if (knows_no_member()) return consulted_.contains(node);
-    return context_.environment.is_revoked(node) || (following && following->endorsements.contains(node));
+    return context_.environment.is_revoked(node) ||
+           (following && following->endorsements.contains(node) &&
+            !following->endorsements.at(node).sender.vote().is_unread());
   });
   if (const auto& failure = context_.disk.failure()) throw Error("this node's disk has failed: {}", *failure);
   if (!unheard.empty()) {
