@@ -1,0 +1,20 @@
+# RB2: the member that came first speaks for its group, however poor its view or false its word
+
+Found by a tester of the core.
+
+**Promise.** A liar is caught within 3 s while two independent honest vehicles see the place clearly. Colluders can deceive only where they outnumber the honest witnesses (docs/promises.md).
+
+**How it showed.** Both cases have no fault, and each showed in 4 runs of 4 on three live nodes.
+
+- Two cars of two fleets are 15 m from a phantom person, in the open. Each fleet has another honest car 42 m away, which voted first. The liar is never flagged, and in `replay` the phantom stays unverified for all of 17 s.
+  With the far cars at 30 m, `replay` flags the liar, but the phantom is still not refuted.
+- Two liars, each in a fleet with three honest cars, call a car 14 m long. A seventh honest car, of no fleet, is flagged for altering it. In `replay` that flag is then held, the liars keep their weight, and scenes give 14 m as borne out.
+
+**Control.** If the far cars are of no fleet, the liar is flagged and the phantom refuted. If the liars' honest mates came first, the seventh car is not accused.
+
+**Cause,** from reading the code. `Voters::take_seat` (tracker/voters.cpp) gives a group's one vote on a track to the first member that casts one, and only a sighting takes it from a miss. The holder withdraws and casts again within one report,
+so it keeps the seat. A clear miss never replaces a doubtful one, and sightings that differ are never compared.
+
+**Fix.** None yet.
+
+**Tests.** `test_far_members_of_the_witnesses_fleets_free_no_liar` and `test_two_liars_among_seven_honest_cars_frame_nobody` in `tests/live/test_open_flags_and_fleets.py`, expected to fail.
