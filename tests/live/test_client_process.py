@@ -170,3 +170,46 @@ def test_a_cxx_program_built_for_another_layout_does_not_load(tmp_path):
     program = compiled(tmp_path, "old.cpp", source, f"-I{ROOT}/src/vehicle", "-O2", "-shared", "-fPIC", *CXX)
     with pytest.raises(OSError, match="undefined symbol"):
         ctypes.CDLL(program, os.RTLD_LAZY)
+
+
+LAST_WORDS = """
+#include <harborline/client.h>
+#include <pthread.h>
+#include <stdlib.h>
+#include <string.h>
+#include <time.h>
+static struct hl_client* client;
+static void talk(void) {
+  struct hl_report report = hl_default_report();
+  if (hl_submit(client, &report) || strncmp(hl_error(), "the report is refused", 21)) _Exit(3);
+  for (int tries = 0; tries < 100; ++tries) {
+    struct timespec now;
+    clock_gettime(CLOCK_REALTIME, &now);
+    report.time = now.tv_sec + now.tv_nsec / 1e9, report.lat = 53.54, report.lon = 9.971;
+    if (hl_submit(client, &report) && hl_read(client, 0.1)) return;
+  }
+  _Exit(4);
+}
+static void talk_again(void* unused) { talk(); }
+static void* work(void* unused) {
+  pthread_key_t key;
+  talk();
+  pthread_key_create(&key, talk_again);
+  pthread_setspecific(key, client);
+  return NULL;
+}
+int main(int count, char** words) {
+  pthread_t thread;
+  client = hl_open(words[1]);
+  atexit(talk);
+  talk();
+  pthread_create(&thread, NULL, work, NULL);
+  return pthread_join(thread, NULL);
+}
+"""
+
+
+def test_the_library_works_while_a_thread_or_the_program_ends(key, tmp_path):
+    program = compiled(tmp_path, "last.c", LAST_WORDS, f"-I{ROOT}/src/vehicle/bindings", *CXX[1:])
+    spoil_what_is_freed = {"GLIBC_TUNABLES": "glibc.malloc.tcache_count=0:glibc.malloc.perturb=165"}
+    assert subprocess.run([program, key], env=spoil_what_is_freed, timeout=60).returncode == 0

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "wire/parity.h"
+#include "wire/per_thread.h"
 
 namespace harborline::wire {
 namespace {
@@ -87,7 +88,7 @@ bool unseal(const Sealed& sealed, const CipherKey& key, OpenBuffer& buffer) {
 
 // The message, padded to `count` equal pieces, and then their spares. Valid until this thread's next call.
 ByteView with_spares(ByteView message, const Split& split, std::size_t piece_bytes) {
-  thread_local Bytes pieces;
+  auto& pieces = per_thread<Bytes, struct PiecesRoom>();
   pieces.assign(message.begin(), message.end());
   pieces.resize((split.count + split.spares) * piece_bytes);
   add_spares(pieces, split.count, split.spares);
@@ -121,7 +122,8 @@ std::optional<SharedKeys> agree_as_node(const SecretKey& key, const PublicKey& o
 std::optional<SharedKeys> agree_as_sender(const SecretKey& key, const Certificate& own,
                                           const PublicKey& node) {
   if (!own.is_gateways) return agree_as_vehicle(key, own.key, node);
-  thread_local std::map<std::pair<Seed, PublicKey>, std::optional<SharedKeys>> agreed;
+  auto& agreed =
+      per_thread<std::map<std::pair<Seed, PublicKey>, std::optional<SharedKeys>>, struct AgreedRoom>();
   std::optional<SharedKeys>& keys = agreed[{key.bytes, node}];
   if (!keys) keys = agree_as_vehicle(key, own.key, node);
   return keys ? std::optional(keys_of_sender(*keys, own.identity.vehicle)) : std::nullopt;

@@ -7,6 +7,7 @@
 #include "base/prefetch.h"
 #include "base/vectorised.h"
 #include "wire/packing.h"
+#include "wire/per_thread.h"
 #include "wire/runs.h"
 
 namespace harborline::wire {
@@ -30,7 +31,7 @@ struct Script {
 
 // Reused, so that a delta allocates nothing.
 Script& scratch() {
-  thread_local Script script;
+  auto& script = per_thread<Script, struct ScriptRoom>();
   script.edits.clear();
   return script;
 }

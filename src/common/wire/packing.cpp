@@ -1,6 +1,7 @@
 #include "wire/packing.h"
 
 #include "base/vectorised.h"
+#include "wire/per_thread.h"
 
 namespace harborline::wire {
 namespace {
@@ -88,7 +89,8 @@ HARBORLINE_VECTORISED void pack(const Columns& columns, Bytes& out) {
   const std::size_t rows = columns.rows();
   const std::size_t stride = columns.stride();
   if (rows == 0) return;
-  thread_local Bytes packed;  // Room for the worst case, which `out` would have to clear each time.
+  auto& packed = per_thread<Bytes, struct PackedRoom>();  // Room for the worst case, which `out` would have
+                                                          // to clear each time.
   packed.resize(std::max(packed.size(), sizeof(PlaneMask) + kPlanes * (stride + widths_size(rows)) + kBlock));
   std::uint8_t* next = &packed[sizeof(PlaneMask)];
   PlaneMask present = 0;

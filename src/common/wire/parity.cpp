@@ -6,6 +6,7 @@
 #include <array>
 
 #include "base/error.h"
+#include "wire/per_thread.h"
 
 namespace harborline::wire {
 namespace {
@@ -56,7 +57,7 @@ void mend(std::span<std::uint8_t> pieces, ByteView indices) {
   for (std::size_t place = 0; place < count; ++place) {
     if (indices[place] != place) std::copy_n(&inverse[place * count], count, &matrix[missing++ * count]);
   }
-  thread_local Bytes mended;
+  auto& mended = per_thread<Bytes, struct MendedRoom>();
   mended.resize(missing * piece_bytes);
   multiply(matrix, missing, count, piece_bytes, pieces.data(), mended.data());
   for (std::size_t place = 0, next = 0; place < count; ++place) {

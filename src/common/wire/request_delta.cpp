@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "wire/messages.h"
+#include "wire/per_thread.h"
 #include "wire/report_layout.h"
 #include "wire/runs.h"
 
@@ -226,7 +227,7 @@ void read_front(ByteView base, Reader& reader, Bytes& front) {
 std::uint32_t checksum_of(ByteView request) { return crc32_gzip_refl(0, request.data(), request.size()); }
 
 Columns& scratch_table(std::size_t rows) {
-  thread_local Columns table;
+  auto& table = per_thread<Columns, struct TableRoom>();
   table.reset(rows);
   return table;
 }

@@ -4,6 +4,7 @@
 
 #include "base/masks.h"
 #include "base/vectorised.h"
+#include "wire/per_thread.h"
 
 namespace harborline::wire {
 namespace {
@@ -268,7 +269,7 @@ bool unpack_column(CodeReader<kFamily>& reader, std::span<std::uint16_t> column)
 
 template <Family kFamily>
 void pack_in(const Columns& columns, Bytes& out) {
-  thread_local Bytes codes;
+  auto& codes = per_thread<Bytes, struct CodesRoom>();
   const std::size_t most_bytes = kColumnCount * (kHeadCodes + 2 * columns.rows()) * kLongestCodeBytes;
   codes.resize(std::max(codes.size(), most_bytes + sizeof(std::uint64_t)));
   CodeWriter<kFamily> writer(codes.data());

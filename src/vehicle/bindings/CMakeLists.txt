@@ -4,7 +4,8 @@ set(CMAKE_INSTALL_DEFAULT_COMPONENT_NAME client)
 
 add_library(harborline-client SHARED c_interface.cpp ../../common/model/object_class.cpp)
 target_link_libraries(harborline-client PRIVATE hl_client)
-target_link_options(harborline-client PRIVATE LINKER:--gc-sections,--as-needed
+# It is never unloaded, since a thread that has used it runs its code when it ends.
+target_link_options(harborline-client PRIVATE LINKER:--gc-sections,--as-needed,-z,nodelete
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map)
 target_include_directories(harborline-client INTERFACE $<BUILD_INTERFACE:${CMAKE_CURRENT_SOURCE_DIR}>
                            $<INSTALL_INTERFACE:${CMAKE_INSTALL_INCLUDEDIR}>)

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "bindings/harborline/client.h"
 #include "client/client.h"
+#include "wire/per_thread.h"
 
 struct hl_client : harborline::client::Client {
   using Client::Client;
@@ -21,14 +22,14 @@ static_assert(HL_UNKNOWN_HEADING == kUnknownHeadingDeg && HL_UNKNOWN_SPEED == kU
 constexpr double kLatestTimeS = 1e11;
 constexpr double kLongestTimeoutS = 1e9;
 
-thread_local std::string last_error;
+std::string& last_error() { return wire::per_thread<std::string, struct LastError>(); }
 
 // The result, or its zero with the cause left for hl_error. No exception may reach C.
 auto guarded(auto call) -> decltype(call()) {
   try {
     return call();
   } catch (const std::exception& error) {
-    last_error = error.what();
+    last_error() = error.what();
     return {};
   }
 }
@@ -164,7 +165,7 @@ std::uint32_t hl_borne_out(const hl_scene* scene, std::size_t index) {
 double hl_age(const hl_scene* scene) { return seconds(owner_of(scene)->placed.age()); }
 bool hl_stale(const hl_scene* scene) { return owner_of(scene)->placed.stale(); }
 void hl_free(const hl_scene* scene) { delete owner_of(scene); }
-const char* hl_error() { return last_error.c_str(); }
+const char* hl_error() { return last_error().c_str(); }
 }
 
 }  // namespace harborline::client

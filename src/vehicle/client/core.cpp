@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/contains.h"
+#include "wire/per_thread.h"
 #include "wire/report_codec.h"
 
 namespace harborline::client {
@@ -228,12 +229,12 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
   }
   // A node remembers it for as long as the ticket.
   if (!sealer_.has_ticket(to.node, steering.region)) head.newest_node = contacts_.newest_node();
-  thread_local Bytes message;
+  auto& message = wire::per_thread<Bytes, struct MessageRoom>();
   message.clear();
   Writer writer(message);
   head.head_fields(writer);
   writer.append(pending.report.data(), pending.report.size());
-  thread_local Bytes datagrams;
+  auto& datagrams = wire::per_thread<Bytes, struct DatagramsRoom>();
   datagrams.clear();
   const wire::Volley volley =
       sealer_.seal(to, steering.region, message, datagrams, radio_.protections(round_trip_, now), now);
@@ -263,7 +264,7 @@ void Core::resend(Pending& pending, Instant now) {
 }
 
 void Core::transmit(const wire::Contact& to, ByteView message) {
-  thread_local Bytes datagrams;
+  auto& datagrams = wire::per_thread<Bytes, struct DatagramsRoom>();
   datagrams.clear();
   sealer_.seal(to, contacts_.steering().region, message, datagrams);
   wire::for_each_datagram(datagrams, [&](ByteView datagram) { driver_.send(to.endpoint, datagram); });

@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "wire/per_thread.h"
 #include "wire/request_delta.h"
 
 namespace harborline::client {
@@ -44,7 +45,7 @@ wire::Volley Sealer::seal(const wire::Contact& to, RegionId region, ByteView mes
   if (revoked_.contains(to.key)) message = {};
   const bool only_introduces = message.size() <= sizeof(std::uint16_t);
   if (only_introduces || (link->ticket && link->ticket->region != region)) link->drop_ticket();
-  thread_local Bytes covered;
+  auto& covered = wire::per_thread<Bytes, struct CoveredRoom>();
   if (!only_introduces) {
     const wire::RequestCover cover{protections.down, link->base_for(message, now)};
     covered.clear();
@@ -65,8 +66,8 @@ wire::Volley Sealer::seal(const wire::Contact& to, RegionId region, ByteView mes
 }
 
 std::optional<Sealer::Opened> Sealer::open(ByteView datagram) {
-  thread_local wire::OpenBuffer buffer;
-  thread_local Bytes joined;
+  auto& buffer = wire::per_thread<wire::OpenBuffer, struct BufferRoom>();
+  auto& joined = wire::per_thread<Bytes, struct JoinedRoom>();
   const auto sealed = wire::parse_datagram(datagram);
   const auto* header = sealed ? std::get_if<wire::AnswerHeader>(&sealed->header) : nullptr;
   Link* link = header != nullptr && header->run == run_ ? find(header->node) : nullptr;
