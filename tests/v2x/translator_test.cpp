@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "tests/v2x/samples.h"
+#include "v2x/orange.h"
 #include "v2x/places.h"
 #include "v2x/sdsm_report.h"
 
@@ -245,6 +246,27 @@ TEST(Translator, ReadsAnSdsmWithNoFrame) {
     const Bytes bare = sdsm::encode(message, sdsm::Framing::kBare);
     EXPECT_EQ(samples::translator_for(outfit).translate(bare, kNoon).report.objects.size(), 4) << count;
   }
+}
+
+TEST(SdsmTime, AnObjectWithAPositiveOffsetWasMeasuredEarlierAndHasMovedOn) {
+  Report sent = report_with(1);
+  sent.objects[0].offset = {10, 0};
+  sent.objects[0].velocity = Vec2{14, 0};
+  sdsm::Message message = sdsm_of(sent, {}, kStation).value_or(sdsm::Message{});
+  message.objects.at(0).common.measured_ms = 200;
+  EXPECT_NEAR(report_of(message, {}, kNoon).objects.at(0).offset.x, 12.8, 0.05);
+}
+
+TEST(Orange, AnObjectsAnglesCountClockwiseFromNorth) {
+  const std::string text = R"({"message_type": "cpm", "version": "2.1.1", "message": {"station_id": 1,
+      "management_container": {"reference_time": 1, "reference_position": {"latitude": 0, "longitude": 0}},
+      "perceived_object_container": [{"measurement_delta_time": 0, "angles": {"z_angle": {"value": 1200}},
+        "position": {"x_coordinate": {"value": 0}, "y_coordinate": {"value": 0}},
+        "velocity": {"polar_velocity": {"velocity_magnitude": {"value": 800},
+                                        "velocity_direction": {"value": 900}}}}]}})";
+  const Report got = CpmReader().report_of(orange::decode(text).payload, speaking(Format::kOrange));
+  EXPECT_EQ(got.objects.at(0).heading_deg, 120);
+  EXPECT_LT(norm(got.objects[0].velocity.value_or(Vec2{}) - Vec2{8, 0}), 0.01);
 }
 
 }  // namespace

@@ -122,13 +122,17 @@ void read(const Field& field, cpm::Velocity& velocity) {
   if (polar) {
     auto& it = velocity.emplace<cpm::PolarVelocity>();
     read_members(polar, {"velocity_magnitude", "velocity_direction"}, it.magnitude, it.direction);
+    it.direction = mirrored(it.direction);
   } else {
     auto& it = velocity.emplace<cpm::CartesianVelocity>();
     read_members(cartesian, {"x_velocity", "y_velocity"}, it.x, it.y);
   }
 }
 
-void read(const Field& field, cpm::Attitude& attitude) { read_members(field, {"z_angle"}, attitude.yaw); }
+void read(const Field& field, cpm::Attitude& attitude) {
+  read_members(field, {"z_angle"}, attitude.yaw);
+  attitude.yaw = mirrored(attitude.yaw);
+}
 
 void read(const Field& field, cpm::Classification& given) {
   Field kind;
@@ -189,6 +193,11 @@ Field body_of(std::string_view text) {
 }
 
 }  // namespace
+
+cpm::Angle mirrored(cpm::Angle angle) {
+  if (angle.is_available()) angle.value = (4500 - angle.value) % 3600;
+  return angle;
+}
 
 std::optional<std::uint32_t> station_of(ByteView message) {
   const std::string_view text(reinterpret_cast<const char*>(message.data()), message.size());

@@ -13,4 +13,8 @@ std::optional<std::uint32_t> station_of(ByteView message);
 // Reads the fields that a report is made from. Throws Error, with only its cause.
 cpm::Message decode(std::string_view text);
 
+// An object's angles count clockwise from north here, and anticlockwise from east in a CPM. This turns either
+// into the other.
+cpm::Angle mirrored(cpm::Angle angle);
+
 }  // namespace harborline::v2x::orange

@@ -68,7 +68,7 @@ struct Common {
   OpenEnum<4> type;
   Int<0, 101> type_confidence;
   Int<0, 65535> id;
-  Int<-1500, 1500> measured_ms;  // From the message's time.
+  Int<-1500, 1500> measured_ms;  // Before the message's time, where a CPM's counts after it.
   Int<0, 39> time_grade;
   Offset position;
   Grade16 position_grade, elevation_grade;

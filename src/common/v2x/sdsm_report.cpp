@@ -87,7 +87,7 @@ Detection detection_of(const sdsm::Object& object) {
   if (common.speed == 0 || (common.speed != sdsm::Speed::kMost && detection.heading_deg)) {
     detection.velocity =
         direction_of(detection.heading_deg.value_or(0)) * (kSpeedStepMps * static_cast<float>(common.speed));
-    detection.offset += *detection.velocity * (-0.001F * static_cast<float>(common.measured_ms));
+    detection.offset += *detection.velocity * (0.001F * static_cast<float>(common.measured_ms));
   }
   if (common.position_grade != 0) detection.sigma_m = kBoundsM[common.position_grade] / kSigmasInInterval;
   if (object.details)

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "v2x/cpm_report.h"
+#include "v2x/orange.h"
 
 namespace harborline::stations {
 namespace {
@@ -41,7 +42,7 @@ Json json_of(const cpm::Object& object) {
   if (object.length) json["object_dimension_x"] = figure(*object.length);
   if (object.width) json["object_dimension_y"] = figure(*object.width);
   if (object.height) json["object_dimension_z"] = figure(*object.height);
-  if (object.attitude) json["angles"]["z_angle"] = figure(object.attitude->yaw);
+  if (object.attitude) json["angles"]["z_angle"] = figure(v2x::orange::mirrored(object.attitude->yaw));
   return json;
 }
 
