@@ -117,6 +117,7 @@ class Rig final : Driver {
     wire::SceneEncoder& encoder = node.stuck_at ? deposed : encoder_;
     encoder.push(scene);
     if (!node.refusal) answer.scene = encoder.encode(node.stuck_at ? std::nullopt : request.acknowledged);
+    if (!node.refusal && request.declines_objects) answer.scene = encoder.encode_head();
     Bytes datagrams;
     const wire::Volley volley = node.responder->seal(request.sender.vehicle, answer, datagrams, now);
     const auto send_down = [&](ByteView datagram) {

@@ -118,5 +118,15 @@ TEST(Notice, IsNoLongerThanTheShortestDatagramThatDrawsIt) {
   EXPECT_LE(wire::datagram_of(notice).size(), introduction.size());
 }
 
+TEST(ClientSearch, TriesANodeAtItsRememberedAddressAndAtThatOfTheCredentials) {
+  const wire::Contact elsewhere{NodeId{0}, contact(3).endpoint, contact(0).key};
+  for (const bool has_moved : {true, false}) {
+    Rig rig(20, {.last_known = {has_moved ? contact(0) : elsewhere}}, {has_moved ? elsewhere : contact(0)});
+    rig.nodes[3].alive = false;
+    rig.drive(5);
+    EXPECT_TRUE(has_trusted_scene(rig));
+  }
+}
+
 }  // namespace
 }  // namespace harborline::client

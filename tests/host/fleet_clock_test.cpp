@@ -13,7 +13,7 @@ class FleetClockTest : public testing::Test {
     for (const Instant end = mono + span; mono < end; mono += 50ms) {
       read();
       for (std::size_t group = 0; group < errors.size(); ++group) {
-        clock.observe(GroupId{group}, truth() - delay + errors[group], mono - 2 * delay - 90ms, mono);
+        clock.observe({GroupId{group}}, truth() - delay + errors[group], mono - 2 * delay - 90ms, mono);
       }
     }
   }
@@ -91,8 +91,7 @@ TEST_F(FleetClockTest, ALeaderThatEchoesItsClockCorrectsAFractionOfASecond) {
 
 TEST_F(FleetClockTest, VehiclesThatAreNotInGoodStandingCannotMoveIt) {
   for (int step = 0; step < 20; ++step, run(50ms, {})) {
-    for (int vehicle = 0; vehicle < 5; ++vehicle)
-      clock.observe(std::nullopt, truth() + 1h, mono - 100ms, mono);
+    for (int vehicle = 0; vehicle < 5; ++vehicle) clock.observe({}, truth() + 1h, mono - 100ms, mono);
   }
   EXPECT_EQ(clock.offset(), 0ms);
 }
@@ -151,14 +150,14 @@ TEST_F(FleetClockTest, OneVehicleKeepsAJumpOutOfTheTimeLine) {
 
 TEST_F(FleetClockTest, ItIsInDoubtFromItsStartUntilRequestsLookPromptOrProveIt) {
   EXPECT_TRUE(clock.is_unconfirmed(read().mono));
-  clock.observe(GroupId{}, truth() - 350ms, std::nullopt, mono);
+  clock.observe({GroupId{}}, truth() - 350ms, std::nullopt, mono);
   EXPECT_TRUE(clock.is_unconfirmed(mono));
-  clock.observe(GroupId{1}, truth() - 20ms, std::nullopt, mono);
+  clock.observe({GroupId{1}}, truth() - 20ms, std::nullopt, mono);
   EXPECT_FALSE(clock.is_unconfirmed(mono));
 }
 
 TEST_F(FleetClockTest, RequestsFromBeforeAJumpSayNothingForTheClockAfterIt) {
-  clock.observe(GroupId{}, truth(), std::nullopt, read().mono);
+  clock.observe({GroupId{}}, truth(), std::nullopt, read().mono);
   node_error = 900ms;
   run(400ms, {});
   EXPECT_TRUE(read().wall == truth() || clock.is_unconfirmed(mono));
@@ -185,7 +184,7 @@ TEST_F(FleetClockTest, ABulletinThatIsAsLateAsTheNodeIsSlowEndsNoConfirmedCorrec
 TEST_F(FleetClockTest, DelayedRequestsDoNotOutweighThoseThatShowAClockToBeSlow) {
   node_error = -80ms;
   for (const Duration late : {20ms, 20ms, 20ms, 65ms, 65ms})
-    clock.observe(GroupId{}, truth() - late, std::nullopt, read().mono);
+    clock.observe({GroupId{}}, truth() - late, std::nullopt, read().mono);
   EXPECT_TRUE(clock.is_unconfirmed(mono));
 }
 
@@ -195,22 +194,22 @@ TEST_F(FleetClockTest, ALooseEchoDoesNotReplaceOneThatRulesTheClockOut) {
   read();
   for (const Duration echoed : {90ms, 140ms}) {
     for (std::size_t group = 0; group < 3; ++group)
-      clock.observe(GroupId{group}, truth() - 5ms, mono - echoed, mono);
+      clock.observe({GroupId{group}}, truth() - 5ms, mono - echoed, mono);
   }
   run(200ms, {});
   EXPECT_TRUE(std::chrono::abs(read().wall - truth()) <= 30ms || clock.is_unconfirmed(mono));
 }
 
 TEST_F(FleetClockTest, ALateFirstRequestIsNotBlamedOnAClockThatAFreshSaveBearsOut) {
-  EXPECT_GT(clock.observe(GroupId{}, truth() - 350ms, std::nullopt, read().mono), 300ms);
+  EXPECT_GT(clock.observe({GroupId{}}, truth() - 350ms, std::nullopt, read().mono), 300ms);
   clock.note_past(truth() - 30ms, mono);
-  EXPECT_EQ(clock.observe(GroupId{}, truth() - 350ms, std::nullopt, mono), 30ms);
+  EXPECT_EQ(clock.observe({GroupId{}}, truth() - 350ms, std::nullopt, mono), 30ms);
 }
 
 TEST_F(FleetClockTest, NorIsItTakenForFreshByAClockThatASaveShowsToBeSlow) {
   node_error = -1h;
   clock.note_past(truth() - 30ms, read().mono);
-  EXPECT_EQ(clock.observe(GroupId{}, truth() - 350ms, std::nullopt, mono), 30ms - 1h);
+  EXPECT_EQ(clock.observe({GroupId{}}, truth() - 350ms, std::nullopt, mono), 30ms - 1h);
 }
 
 TEST_F(FleetClockTest, ACorrectionOverASlowNetworkStaysInDoubt) {
@@ -230,7 +229,7 @@ class SlowSendersTest : public FleetClockTest {
   SlowSendersTest() {
     node_error = -350ms;
     for (int report = 0; report < 4; ++report, run(500ms, {}))
-      clock.observe(GroupId{}, truth() - 400ms, mono - 750ms, read().mono, true);
+      clock.observe({GroupId{}}, truth() - 400ms, mono - 750ms, read().mono, true);
   }
 };
 
@@ -248,7 +247,7 @@ TEST_F(FleetClockTest, AQuickVehicleDisputesAClockThatOnlyASlowRoundTripConfirme
     clock = {};
     node_error = uplink > 100ms ? -120ms : 120ms;
     for (int report = 0; report < 10; ++report, run(100ms, {}))
-      clock.observe(GroupId{}, truth() - uplink, mono - 140ms, read().mono);
+      clock.observe({GroupId{}}, truth() - uplink, mono - 140ms, read().mono);
     ASSERT_TRUE(clock.confirmed(mono));
     EXPECT_FALSE(clock.is_disputed_by(truth() - uplink, mono - 140ms, mono));
     EXPECT_TRUE(clock.is_disputed_by(truth() - 2ms, std::nullopt, mono));
@@ -287,6 +286,56 @@ TEST_F(FleetClockTest, VehiclesWhoseClocksAreEachWrongInTheirOwnWayCannotMoveIt)
 TEST_F(FleetClockTest, TwoLiarsAloneCannotMoveIt) {
   run(2s, {1h, 1h});
   EXPECT_EQ(clock.offset(), 0ms);
+}
+
+class GatewaysClockTest : public FleetClockTest {
+ protected:
+  // The gateway has a listener, and so many groups of senders. Other vehicles have these errors.
+  void run_gateway(Duration span, Duration error, std::size_t groups,
+                   const std::vector<Duration>& others = {}) {
+    for (const Instant end = mono + span; mono < end; run(50ms, others)) {
+      read();
+      for (std::size_t sender = 0; sender <= groups; ++sender) {
+        const auto group = sender < groups ? std::optional(GroupId{100 + sender}) : std::nullopt;
+        clock.observe({group, wire::PublicKey{}, is_seconded}, truth() + error - 1ms, mono - 2ms, mono);
+      }
+    }
+  }
+
+  bool is_seconded = true;
+};
+
+TEST_F(GatewaysClockTest, OneThatSharesTheNodesWrongClockProvesNothingToVehiclesOrOtherNodes) {
+  node_error = -2s;
+  run_gateway(1s, node_error, 0);
+  EXPECT_TRUE(clock.is_disputed_by(truth(), std::nullopt, mono));
+  EXPECT_FALSE(clock.attested(mono));
+  run_gateway(1s, node_error, 0, {0ms, 0ms});
+  EXPECT_TRUE(clock.is_unconfirmed(mono));
+}
+
+TEST_F(GatewaysClockTest, ItsSendersDoNotOutvoteTheNodeAndOneVehicle) {
+  for (int step = 0; step < 20; ++step) {
+    run_gateway(50ms, -2s, 12, {0ms});
+    run_gateway(450ms, -2s, 12);
+    ASSERT_EQ(clock.offset(), 0s);
+  }
+}
+
+TEST_F(GatewaysClockTest, WithThreeGroupsItCorrectsANodeUntilAVehicleSidesWithThat) {
+  node_error = -100ms;
+  run_gateway(1s, 0s, 3);
+  EXPECT_EQ(read().wall, truth());
+  EXPECT_FALSE(clock.is_unconfirmed(mono));
+  run_gateway(400ms, 0s, 3, {node_error - 30ms});
+  EXPECT_EQ(clock.offset(), 0s);
+}
+
+TEST_F(GatewaysClockTest, ByItselfItMovesNoClock) {
+  run_gateway(1s, 100ms, 2);
+  is_seconded = false;
+  run_gateway(1s, 100ms, 12);
+  EXPECT_EQ(clock.offset(), 0s);
 }
 
 }  // namespace

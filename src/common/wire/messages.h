@@ -162,6 +162,7 @@ struct Contact {
   Endpoint endpoint;
   PublicKey key{};
 
+  bool operator==(const Contact&) const = default;
   void fields(auto& io) { io(node, endpoint, key); }
 };
 

@@ -115,6 +115,7 @@ bool SceneEncoder::push_encoded(ByteView bytes) {
   set(held.setting);
   make_room(held.frame.head.time);
   frames_.push_back(std::move(held.frame));
+  latest_was_sent_ = true;  // Its maker may build on it, even if no vehicle is given its objects.
   return true;
 }
 

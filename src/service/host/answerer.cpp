@@ -11,6 +11,19 @@ namespace {
 
 // Every vehicle in touch is answered within this.
 constexpr Duration kReintroduceFor = 300ms;
+// Of a vehicle that gives no speed. More widens its crop.
+constexpr float kUntoldSpeedMps = 40;
+
+// The window is placed once the scene's time is known.
+wire::SceneOrder order_of(const wire::Request& request) {
+  wire::SceneOrder order{request.acknowledged, request.wants_uncertainty, request.wants_borne_out,
+                         request.declines_objects, request.reads_rice};
+  if (request.crop_m > 0) {
+    order.window = wire::Window{.radius_m = request.crop_m};
+    order.acknowledged_window = request.acknowledged_window;
+  }
+  return order;
+}
 
 }  // namespace
 
@@ -28,7 +41,7 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
   // Of an unbound sender's two dates, only its gateway's says anything.
   const Testimony testimony =
       testimony_of(request.sent, is_bound ? request.report.measured : request.sent, arrival);
-  const Observation observed = observe_time(region, request, testimony, caller.arrived, now);
+  const Observation observed = observe_time(region, request, testimony, caller, now);
   const region::Ticket ticket{++tickets_issued_};
   const region::Waiter waiter{ticket, caller.arrived, caller.hurried};
   const region::Reception reception = region.accept(
@@ -50,7 +63,8 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
       order_of(request),
       accepted != nullptr ? accepted->held : std::nullopt,
       observed.disputes_time,
-      request.sender.carried && region.archive().wants_originals(request.sender.vehicle, now.wall)};
+      request.sender.carried && region.archive().wants_originals(request.sender.vehicle, now.wall),
+      course_of(request)};
   if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
     if (is_bound) crowd_.count(pending.vehicle);
@@ -67,20 +81,29 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
   return std::nullopt;
 }
 
-wire::SceneOrder Answerer::order_of(const wire::Request& request) const {
-  wire::SceneOrder order{request.acknowledged, request.wants_uncertainty, request.wants_borne_out,
-                         request.declines_objects, request.reads_rice};
-  if (request.crop_m > 0) {
-    order.window = wire::window_round(city_.plane().to_plane(request.report.position), request.crop_m);
-    order.acknowledged_window = request.acknowledged_window;
-  }
-  return order;
+std::optional<Answerer::Course> Answerer::course_of(const wire::Request& request) const {
+  if (request.crop_m == 0) return std::nullopt;
+  const Report& report = request.report;
+  const Vec2 place = city_.plane().to_plane(report.position);
+  const Vec2 ahead =
+      report.heading() ? direction_of(report.heading_deg + city_.plane().north_heading_deg(place)) : Vec2{};
+  return Course{report.measured, place, ahead * report.speed().value_or(0),
+                report.heading() && report.speed() ? 0 : std::abs(report.speed().value_or(kUntoldSpeedMps))};
+}
+
+wire::Window Answerer::Course::window_at(WallTime then, std::uint16_t radius_m) const {
+  const auto since_s =
+      static_cast<float>(seconds(then - std::clamp(time, then - region::kOldestReport - kDeadline, then)));
+  const float widened_m = static_cast<float>(radius_m) + std::ceil(stray_mps * since_s);
+  return wire::window_round(place + velocity * since_s,
+                            static_cast<std::uint16_t>(std::min<float>(widened_m, UINT16_MAX)));
 }
 
 // Only a request that echoes a frame or a challenge of this node's is known to be fresh. A replay is late by
 // the clock, so doubt of the clock lets a late report in only with an echo.
 Answerer::Observation Answerer::observe_time(const region::Region& region, const wire::Request& request,
-                                             const Testimony& testimony, Instant arrived, Now now) {
+                                             const Testimony& testimony, const Caller& caller, Now now) {
+  const Instant arrived = caller.arrived;
   const auto& frame = request.acknowledged;
   const auto cut = frame ? region.cut_at(frame->segment, frame->frame) : std::nullopt;
   const auto after = std::max(cut ? std::optional(*cut + request.echo_delay) : std::nullopt,
@@ -88,9 +111,11 @@ Answerer::Observation Answerer::observe_time(const region::Region& region, const
   const bool votes = testimony.weight == Testimony::Weight::kVote && !request.sender.on_trial &&
                      !is_unbound(request.sender.vehicle) && !region.is_down_weighted(request.sender.vehicle);
   const auto proven_after = testimony.weight == Testimony::Weight::kHint ? std::nullopt : after;
-  const Duration younger =
-      services_.clock.observe(votes ? std::optional(request.sender.group) : std::nullopt, testimony.sent,
-                              proven_after, arrived, !cut || request.may_have_waited_longer());
+  const FleetClock::Stamper by{votes ? std::optional(request.sender.group) : std::nullopt,
+                               request.sender.carried ? std::optional(caller.path.key) : std::nullopt,
+                               testimony.is_seconded};
+  const Duration younger = services_.clock.observe(by, testimony.sent, proven_after, arrived,
+                                                   !cut || request.may_have_waited_longer());
   const bool may_be_replayed = !after && now.wall - request.report.measured > region::kOldestReport;
   return {may_be_replayed ? now : Now{now.mono, now.wall - younger},
           services_.clock.is_disputed_by(testimony.sent, proven_after, arrived)};
@@ -111,7 +136,9 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
   encoder.push(scene);
   arrange(region, now.mono);
   for (const region::Waiter& waiter : waiters) {
-    const Pending pending = pending_.extract(waiter.ticket).mapped();
+    Pending pending = pending_.extract(waiter.ticket).mapped();
+    if (auto& window = pending.order.window; window && pending.course)
+      window = pending.course->window_at(scene.time, window->radius_m);
     const Caller& caller = pending.caller;
     wire::Answer answer{.sequence = pending.sequence,
                         .stale = waiter.stale || pending.disputes_time,

@@ -45,6 +45,15 @@ class Answerer {
   void reintroduce_vehicles(Instant now);
 
  private:
+  // A vehicle's way, by its report.
+  struct Course {
+    WallTime time;
+    Vec2 place;
+    Vec2 velocity;
+    float stray_mps = 0;  // It may also be going so fast in any direction.
+
+    wire::Window window_at(WallTime then, std::uint16_t radius_m) const;
+  };
   struct Pending {
     VehicleId vehicle{};
     Caller caller;
@@ -55,6 +64,7 @@ class Answerer {
     std::optional<bool> flag_held;
     bool disputes_time = false;
     bool wants_originals = false;
+    std::optional<Course> course;  // Of one that crops.
   };
 
   // The answers that go through one front, as one frame.
@@ -77,8 +87,8 @@ class Answerer {
   };
 
   Observation observe_time(const region::Region& region, const wire::Request& request,
-                           const Testimony& testimony, Instant arrived, Now now);
-  wire::SceneOrder order_of(const wire::Request& request) const;
+                           const Testimony& testimony, const Caller& caller, Now now);
+  std::optional<Course> course_of(const wire::Request& request) const;
   std::optional<wire::Steering> challenge(Pending pending, Instant now);
   std::optional<wire::Steering> steering_for(const Pending& pending, Instant now) const;
   std::optional<wire::Acknowledged> base_for(const Bundle& bundle, const Scene& scene, Instant now);

@@ -42,6 +42,11 @@ constexpr Duration kHoldover = 5s;
 // Between challenges. Longer loosens the bounds that they give.
 constexpr Duration kChallengeGap = 100ms;
 
+bool enough(const auto& votes, const auto& agrees) {
+  return 4 * std::ranges::count_if(votes, [&](const auto& vote) { return agrees(vote.second); }) >
+         std::ssize(votes);
+}
+
 }  // namespace
 
 bool FleetClock::Bounds::look_prompt(Duration offset) const {
@@ -61,6 +66,7 @@ Now FleetClock::correct(Now node) {
     offset_ -= jump;
     last_verdict_ = node.mono;  // The correction is new, so its holdover begins now.
     votes_.clear();
+    gateways_.clear();
     leaders_.reset();
     least_offset_.reset();
     prompt_requests_ = 0;
@@ -79,8 +85,8 @@ FleetClock::Bounds FleetClock::bounds_of(WallTime sent, std::optional<Instant> a
   return {offset_if(sent, arrived), after ? offset_if(sent, *after) : kUnbounded};
 }
 
-Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::optional<Instant> after,
-                             Instant arrived, bool waited_untold) {
+Duration FleetClock::observe(const Stamper& by, WallTime sent, std::optional<Instant> after, Instant arrived,
+                             bool waited_untold) {
   const Bounds bounds = bounds_of(sent, after, arrived);
   if (std::exchange(requests_until_, next_decision_) != next_decision_)
     requests_ = prompt_requests_ = early_requests_ = slow_requests_ = 0;
@@ -89,13 +95,21 @@ Duration FleetClock::observe(std::optional<GroupId> group, WallTime sent, std::o
   early_requests_ += bounds.least > kLeaveBeyond ? 1 : 0;
   slow_requests_ += after && !waited_untold && !bounds.narrow() ? 1 : 0;
   if (after && arrived - *after < kOldestEcho) {
-    if (group && votes_.size() < kMostVotes) {
+    const auto cast = [&](auto& votes, const auto& voter) {
+      if (votes.size() == kMostVotes) return;
       // The narrowest of a window counts, since a loose one would allow a clock that it rules out.
-      Bounds& vote = votes_.try_emplace(*group, bounds).first->second;
+      Bounds& vote = votes.try_emplace(voter, bounds).first->second;
       if (bounds.most - bounds.least < vote.most - vote.least) vote = bounds;
+    };
+    if (by.gateway) {
+      cast(gateways_, *by.gateway);
+      if (by.group && carried_.size() < kMostVotes) carried_[*by.group] = by.is_seconded;
+    } else if (by.group) {
+      cast(votes_, *by.group);
+    } else if (confirms(bounds)) {
+      bear_out(bounds, arrived);
     }
-    if (!group && bounds.allow(offset_, {})) last_verdict_ = arrived;
-    if (!group && confirms(bounds)) bear_out(bounds, arrived);
+    if ((by.gateway || !by.group) && bounds.allow(offset_, {})) last_verdict_ = arrived;
   }
   // Until an echo shows a slow network, a fast clock is the likelier, and the one that fresh scenes come of.
   const bool only_slow = after && bounds.allow(offset_, kLeaveBeyond);
@@ -118,7 +132,7 @@ void FleetClock::hear_leader(WallTime sent, std::optional<Instant> after, Instan
 }
 
 bool FleetClock::needs_round_trip(WallTime sent, Instant arrived) const {
-  return !confirmed(arrived) || !bounds_of(sent, std::nullopt, arrived).look_prompt(offset_);
+  return !is_firm(arrived) || !bounds_of(sent, std::nullopt, arrived).look_prompt(offset_);
 }
 
 std::optional<FleetClock::Margin> FleetClock::attested(Instant now) const {
@@ -131,12 +145,16 @@ std::optional<WallTime> FleetClock::surely_past(Now now) const {
 }
 
 FleetClock::Margin FleetClock::margin_at(Instant now) const {
-  if (!confirmed(now)) return {kUnbounded, kUnbounded};
+  if (!is_firm(now)) return {kUnbounded, kUnbounded};
   const Duration drift = std::chrono::abs(now - last_confirmed_) / kDriftOneIn;
   return {margin_.slow + drift, margin_.fast + drift};
 }
 
-bool FleetClock::confirmed(Instant now) const { return now - last_confirmed_ <= kConfirmedFor; }
+bool FleetClock::is_firm(Instant now) const { return now - last_confirmed_ <= kConfirmedFor; }
+
+bool FleetClock::confirmed(Instant now) const {
+  return is_firm(now) || now - gateways_agreed_ <= kConfirmedFor;
+}
 
 bool FleetClock::is_unconfirmed(Instant now) const {
   return !confirmed(now) && (offset_ != 0s || 4 * prompt_requests_ <= requests_ ||
@@ -171,7 +189,7 @@ std::optional<Instant> FleetClock::challenged_at(std::uint32_t echo) const {
 void FleetClock::move_to(Duration offset) {
   const Duration step = offset - std::exchange(offset_, offset);
   if (std::chrono::abs(step) > kLeaveBeyond) {
-    last_confirmed_ = last_borne_out_ = Instant{-1h};
+    last_confirmed_ = last_borne_out_ = gateways_agreed_ = Instant{-1h};
   } else {
     margin_ = {margin_.slow - step, margin_.fast + step};
   }
@@ -195,39 +213,45 @@ void FleetClock::bear_out(const Bounds& truth, Instant now) {
 void FleetClock::decide(Instant now) {
   next_decision_ = now + kWindow;
   if (!votes_.empty()) follow_vehicles(now);
-  votes_.clear();
   const auto leaders = std::exchange(leaders_, std::nullopt);
   if (leaders && !attested(now)) follow_leaders(*leaders, now);
+  follow_gateways(now);
+  votes_.clear();
+  gateways_.clear();
+  carried_.clear();
   if (now - last_verdict_ > kHoldover) move_to({});
 }
 
-void FleetClock::follow_vehicles(Instant now) {
-  const auto enough = [this](const auto& agrees) {
-    const auto count = std::ranges::count_if(votes_, [&](const auto& vote) { return agrees(vote.second); });
-    return 4 * count > std::ssize(votes_);
-  };
+template <class Voter>
+bool FleetClock::follow(const Votes<Voter>& votes, bool is_quorum) {
   const auto allowed = [&](Duration offset, Duration slack) {
-    return enough([=](const Bounds& bounds) { return bounds.allow(offset, slack); });
+    return enough(votes, [=](const Bounds& bounds) { return bounds.allow(offset, slack); });
   };
   // A slow network allows both clocks, which is no reason to go back to one that was proved wrong.
   if (allowed({}, kResumeWithin) && (std::chrono::abs(offset_) <= kPromptWithin || !allowed(offset_, {}))) {
     move_to({});
   } else if (!allowed(offset_, kLeaveBeyond)) {
-    if (votes_.size() < kQuorum) return;
+    if (!is_quorum) return false;
     std::vector<Duration> guesses;
-    guesses.reserve(votes_.size());
-    for (const auto& [group, bounds] : votes_)
+    guesses.reserve(votes.size());
+    for (const auto& [voter, bounds] : votes)
       guesses.push_back(bounds.least + std::min(kTypicalDelay, (bounds.most - bounds.least) / 2));
     const auto median = guesses.begin() + std::ssize(guesses) / 2;
     std::ranges::nth_element(guesses, median);
     const auto agrees = [&](const auto& vote) { return vote.second.allow(*median, kLeaveBeyond); };
-    if (2 * std::ranges::count_if(votes_, agrees) <= std::ssize(votes_)) return;
+    if (2 * std::ranges::count_if(votes, agrees) <= std::ssize(votes)) return false;
     move_to(*median);
   }
-  last_verdict_ = now;
+  return true;
+}
+
+void FleetClock::follow_vehicles(Instant now) {
+  if (!follow(votes_, votes_.size() >= kQuorum)) return;
+  last_verdict_ = last_firm_verdict_ = now;
   ahead_of_leaders_since_.reset();
   // A delayed request makes a slow clock look right, so only narrow bounds confirm one that others rule out.
-  const bool disputed = enough([this](const Bounds& bounds) { return !bounds.allow(offset_, kLeaveBeyond); });
+  const bool disputed =
+      enough(votes_, [this](const Bounds& bounds) { return !bounds.allow(offset_, kLeaveBeyond); });
   std::vector<Bounds> confirming;
   for (const auto& [group, bounds] : votes_) {
     if (confirms(bounds) && (!disputed || bounds.most <= bounds.least + kPromptWithin))
@@ -242,11 +266,24 @@ void FleetClock::follow_vehicles(Instant now) {
   bear_out({least, last_needed->most}, now);
 }
 
+void FleetClock::follow_gateways(Instant now) {
+  const auto seconds =
+      static_cast<std::size_t>(std::ranges::count_if(carried_, [](const auto& one) { return one.second; }));
+  const bool are_alone = !is_firm(now) && now - last_firm_verdict_ > kHoldover;
+  if (are_alone && !gateways_.empty() && follow(gateways_, seconds >= kQuorum)) last_verdict_ = now;
+  const auto dissents = [this](const auto& vote) { return !vote.second.allow(offset_, kLeaveBeyond); };
+  if (std::ranges::count_if(votes_, dissents) > std::ssize(carried_)) {
+    gateways_agreed_ = Instant{-1h};
+  } else if (enough(gateways_, [this](const Bounds& bounds) { return confirms(bounds); })) {
+    gateways_agreed_ = now;
+  }
+}
+
 void FleetClock::follow_leaders(const Hearsay& hearsay, Instant now) {
   const Bounds& bounds = hearsay.said;
-  last_verdict_ = now;
+  last_verdict_ = last_firm_verdict_ = now;
   // A full link can delay by more, so a clock is kept if a round trip allows it, or has lately confirmed it.
-  const bool may_be_delay = confirmed(now) || (bounds.most < kUnbounded && bounds.allow(offset_, {}));
+  const bool may_be_delay = is_firm(now) || (bounds.most < kUnbounded && bounds.allow(offset_, {}));
   if (may_be_delay || offset_ - bounds.least <= kLongestLinkDelay) {
     ahead_of_leaders_since_.reset();
   } else if (!ahead_of_leaders_since_) {
@@ -263,7 +300,7 @@ void FleetClock::follow_leaders(const Hearsay& hearsay, Instant now) {
   // A message confirms nothing new unless it shows its own delay to be short, least of all a correction that
   // was taken from it.
   const bool independent =
-      confirmed(now) || bounds.most <= bounds.least + (offset_ == 0s ? kNarrowWithin : kPromptWithin);
+      is_firm(now) || bounds.most <= bounds.least + (offset_ == 0s ? kNarrowWithin : kPromptWithin);
   if (independent && bounds.look_prompt(offset_)) confirm(hearsay.truth, now);
 }
 

@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "wire/keys.h"
 
 namespace harborline::host {
 
@@ -18,6 +19,9 @@ namespace harborline::host {
 // That bounds the difference between the two clocks on both sides, whatever has delayed it.
 // Until the bounds have been narrow, the time is in doubt unless enough requests look prompt, few early, and
 // few show a slow round trip, which would hide a clock that is slow by as much.
+//
+// All that a gateway sends is stamped by one clock, which may be this very machine's. So gateways decide only
+// where no vehicle or leader does, and their word is never passed on, nor held against a vehicle's.
 class FleetClock {
  public:
   // How far wrong a time of day may be, as far as round trips have shown.
@@ -26,14 +30,20 @@ class FleetClock {
     Duration fast{};
   };
 
+  // Whose clock stamped a request. Only a vehicle in good standing has a group here.
+  struct Stamper {
+    std::optional<GroupId> group;
+    std::optional<wire::PublicKey> gateway;
+    bool is_seconded = false;  // The vehicle's own date bears out its gateway's clock against this one.
+  };
+
   // The node's reading, with the fleet's time of day.
   Now correct(Now node);
-  // A vehicle dated `sent` a request that it made between the two instants. Only one that echoes something
-  // has the first, and only one in good standing has a group here. It takes both to have a vote. Returns how
-  // much younger than by the corrected time its report is best taken to be, which is nothing unless in doubt,
-  // and less if this clock is known to be slow. With `waited_untold`, the vehicle may have held its echo for
-  // long after the first instant.
-  Duration observe(std::optional<GroupId> group, WallTime sent, std::optional<Instant> after, Instant arrived,
+  // A request was made between the two instants, and dated `sent`. Only one that echoes something has the
+  // first, and only such a one has a vote. Returns how much younger than by the corrected time its report is
+  // best taken to be, which is nothing unless in doubt, and less if this clock is known to be slow. With
+  // `waited_untold`, the vehicle may have held its echo for long after the first instant.
+  Duration observe(const Stamper& by, WallTime sent, std::optional<Instant> after, Instant arrived,
                    bool waited_untold = false);
   // The fleet's time as another leader has attested it, in a message that may echo this node's clock. A lane
   // with too few vehicles of its own goes by that.
@@ -48,7 +58,7 @@ class FleetClock {
   std::optional<WallTime> surely_past(Now now) const;
   // The corrected time's margin, if this lane's own vehicles have lately borne it out.
   std::optional<Margin> attested(Instant now) const;
-  // Whether vehicles or another leader have borne it out, and not long ago.
+  // Whether vehicles, gateways or another leader have borne it out, and not long ago.
   bool confirmed(Instant now) const;
   // Whether the corrected time may be wrong, so that no scene that it dates can be called fresh.
   bool is_unconfirmed(Instant now) const;
@@ -84,8 +94,13 @@ class FleetClock {
     Bounds truth;
   };
 
+  template <class Voter>
+  using Votes = absl::flat_hash_map<Voter, Bounds>;
+
   Duration offset_if(WallTime date, Instant instant) const;
   Bounds bounds_of(WallTime sent, std::optional<Instant> after, Instant arrived) const;
+  // Whether vehicles or another leader have confirmed it.
+  bool is_firm(Instant now) const;
   Margin margin_at(Instant now) const;
   bool trips_are_slow() const { return 4 * slow_requests_ > requests_; }
   // They leave no room for the corrected time to be far wrong.
@@ -94,18 +109,27 @@ class FleetClock {
   void confirm(const Bounds& truth, Instant now);
   void bear_out(const Bounds& truth, Instant now);
   void decide(Instant now);
+  // Returns whether the votes allow the time that it then has. It takes a quorum to leave this node's own.
+  template <class Voter>
+  bool follow(const Votes<Voter>& votes, bool is_quorum);
   void follow_vehicles(Instant now);
+  void follow_gateways(Instant now);
   void follow_leaders(const Hearsay& hearsay, Instant now);
 
   Duration offset_{};
   std::optional<Duration> least_offset_;
   // The node's time of day less its monotonic time, which a jump changes.
   std::optional<Duration> node_origin_;
-  absl::flat_hash_map<GroupId, Bounds> votes_;  // One a group, so that sending more buys no more say.
-  std::optional<Hearsay> leaders_;              // From the message of this window that was delayed least.
+  Votes<GroupId> votes_;  // One a group, so that sending more buys no more say.
+  Votes<wire::PublicKey> gateways_;
+  absl::flat_hash_map<GroupId, bool>
+      carried_;                     // The groups behind those, and whether each seconds its gateway.
+  std::optional<Hearsay> leaders_;  // From the message of this window that was delayed least.
   std::optional<Instant> ahead_of_leaders_since_;
   Instant next_decision_;
   Instant last_verdict_{-1h};
+  Instant last_firm_verdict_{-1h};  // Of vehicles or a leader.
+  Instant gateways_agreed_{-1h};
   Instant last_borne_out_{-1h};  // By this lane's own vehicles.
   Instant last_confirmed_{-1h};  // By those, or by another leader.
   Margin margin_;                // As of then.

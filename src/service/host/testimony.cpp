@@ -27,7 +27,8 @@ Testimony testimony_of(WallTime sent, WallTime measured, WallTime arrived) {
   if (is_within(lag, region::kOldestReport)) {
     // A fast stamp on a prompt report looks just like a slow node and a slow vehicle.
     const bool may_be_fast = lag > kUsualLag && lag > age + kSlack && is_within(age, kUsualLag);
-    return {sent, may_be_fast ? Testimony::Weight::kWitness : Testimony::Weight::kVote};
+    return {sent, may_be_fast ? Testimony::Weight::kWitness : Testimony::Weight::kVote,
+            lag <= kUsualLag && std::chrono::abs(lag) < std::chrono::abs(age)};
   }
   if (!is_within(age, region::kOldestReport)) return {sent, Testimony::Weight::kWitness};
   return {std::min(arrived, measured + kUsualLag), Testimony::Weight::kHint};

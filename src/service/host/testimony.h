@@ -15,6 +15,8 @@ struct Testimony {
 
   WallTime sent;
   Weight weight = Weight::kVote;
+  bool is_seconded =
+      false;  // The report's date is nearer to the stamp than to the node's time, and not far from it.
 };
 
 // `arrived` is by the node's corrected clock.

@@ -76,19 +76,20 @@ bool PlacedScene::stale() const { return freshness.stale(BootClock::now()); }
 
 class Client::Connection final : Driver, FrameMemory {
  public:
-  Connection(const wire::Credentials& credentials, std::unique_ptr<FrameFile> frames,
-             const std::vector<wire::PublicKey>& revoked_keys, const Options& options)
+  Connection(const wire::Credentials& credentials, std::unique_ptr<FrameFile> frames, const KnownNodes& known,
+             const Options& options)
       : frames_(std::move(frames)),
         certificate_(credentials.certificate),
-        kept_{credentials.seeds, revoked_keys},
+        kept_{known.contacts.empty() ? credentials.seeds : known.contacts, known.revoked_keys},
         core_(credentials, *this,
               {.wants_held = true,
                .wants_uncertainty = options.uncertainty,
                .wants_borne_out = options.borne_out,
                .memory = frames_ ? static_cast<FrameMemory*>(this) : nullptr,
                .earlier_frames_unknown = !frames_,
-               .revoked_keys = revoked_keys,
-               .traced_since = gaps_noted_since()}),
+               .revoked_keys = known.revoked_keys,
+               .traced_since = gaps_noted_since(),
+               .last_known = known.contacts}),
         thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
   // A forked child has none of the threads, and its copies of their locks may be held for good.
@@ -163,6 +164,7 @@ class Client::Connection final : Driver, FrameMemory {
   void told_held(bool held) override { held_ = held; }
   void deliver(const Delivered& scene) override {
     arrived_ = scene;
+    served_by_ = core_.steering().contacts;
     refusal_.reset();
   }
 
@@ -201,20 +203,18 @@ class Client::Connection final : Driver, FrameMemory {
 
   // Another thread writes them, since that takes two syncs.
   void keep_contacts(Instant now) {
-    const std::vector<wire::Contact>& contacts = core_.steering().contacts;
-    const auto is_kept = [this](const wire::Contact& one) {
-      return std::ranges::any_of(kept_.contacts, [&](const wire::Contact& kept) {
-        return kept.node == one.node && kept.endpoint == one.endpoint;
-      });
-    };
+    const auto is_new = [this](const wire::Contact& one) { return !contains(kept_.contacts, one); };
+    // Another region's nodes can wait, since those that are kept still work. A new address can't.
+    const bool is_due = is_closing_ || now >= keep_contacts_at_;
+    const bool has_moved = std::ranges::any_of(served_by_, [&](const wire::Contact& one) {
+      return is_new(one) && (is_due || contains(kept_.contacts, one.node, &wire::Contact::node));
+    });
     const std::set<wire::PublicKey>& revoked = core_.revoked_keys();
-    const bool has_moved =
-        arrived_.held && now >= keep_contacts_at_ && !std::ranges::all_of(contacts, is_kept);
     if (!frames_ || (!has_moved && revoked.size() == kept_.revoked_keys.size())) return;
     if (writing_contacts_.valid() && writing_contacts_.wait_for(0s) != std::future_status::ready) return;
     if (has_moved) {
       keep_contacts_at_ = now + kKeepContactsEvery;
-      kept_.contacts = contacts;
+      kept_.contacts = served_by_;
     }
     kept_.revoked_keys.assign(revoked.begin(), revoked.end());
     writing_contacts_ =
@@ -250,6 +250,7 @@ class Client::Connection final : Driver, FrameMemory {
   std::unique_ptr<FrameFile> frames_;
   wire::Certificate certificate_;
   KnownNodes kept_;
+  std::vector<wire::Contact> served_by_;
   Instant keep_contacts_at_;
   std::future<bool> writing_contacts_;
   Core core_;
@@ -271,15 +272,12 @@ class Client::Connection final : Driver, FrameMemory {
 Client::Client(const std::filesystem::path& credentials) : Client(credentials, {}) {}
 
 Client::Client(const std::filesystem::path& credentials, const Options& options) {
-  wire::Credentials read = wire::read_credentials(credentials);
+  const wire::Credentials read = wire::read_credentials(credentials);
   auto frames = options.frame_file.empty() ? default_frame_file(credentials)
                                            : std::make_unique<FrameFile>(options.frame_file);
   if (!frames || frames->has_gaps()) std::this_thread::sleep_for(kLongestLease);
   const KnownNodes known = frames ? read_contacts(contacts_beside(*frames), read.certificate) : KnownNodes{};
-  for (const wire::Contact& contact : known.contacts) {
-    if (!contains(read.seeds, contact.node, &wire::Contact::node)) read.seeds.push_back(contact);
-  }
-  connection_ = std::make_unique<Connection>(read, std::move(frames), known.revoked_keys, options);
+  connection_ = std::make_unique<Connection>(read, std::move(frames), known, options);
 }
 
 Client::~Client() {

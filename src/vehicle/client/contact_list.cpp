@@ -7,10 +7,14 @@
 
 namespace harborline::client {
 
-ContactList::ContactList(std::vector<wire::Contact> seeds, std::uint64_t random) : seeds_(std::move(seeds)) {
+ContactList::ContactList(std::vector<wire::Contact> seeds, std::uint64_t random,
+                         std::span<const wire::Contact> last_known)
+    : seeds_(std::move(seeds)) {
   if (seeds_.empty()) throw Error("the vehicle's credentials name no node to report to");
   std::rotate(seeds_.begin(), seeds_.begin() + static_cast<std::ptrdiff_t>(random % seeds_.size()),
               seeds_.end());
+  std::erase_if(seeds_, [&](const wire::Contact& seed) { return contains(last_known, seed); });
+  seeds_.insert(seeds_.begin(), last_known.begin(), last_known.end());
   steering_ = {kNoRegion, 0, seeds_};
   newest_node_ = std::ranges::max(seeds_, {}, &wire::Contact::node).node;
 }

@@ -8,8 +8,10 @@ namespace harborline::client {
 // Whom to ask: the contacts that a node last gave, leader first, and behind them the seeds.
 class ContactList {
  public:
-  // Until it is steered, the seeds are the contacts, starting at one that `random` picks.
-  ContactList(std::vector<wire::Contact> seeds, std::uint64_t random);
+  // Until it is steered, the seeds are the contacts: first those `last_known`, and then the rest, from one
+  // that `random` picks. A node that has an address in each is tried at both.
+  ContactList(std::vector<wire::Contact> seeds, std::uint64_t random,
+              std::span<const wire::Contact> last_known = {});
 
   // False if it changes nothing.
   bool steer(wire::Steering steering);

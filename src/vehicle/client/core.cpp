@@ -57,7 +57,7 @@ Core::Core(const wire::Credentials& credentials, Driver& driver, CoreOptions opt
     : driver_(driver),
       options_(std::move(options)),
       sealer_(credentials.key, credentials.certificate, [&driver] { return driver.random(); }),
-      contacts_(credentials.seeds, driver.random()),
+      contacts_(credentials.seeds, driver.random(), options_.last_known),
       radio_([&driver] { return driver.random(); }),
       next_sequence_(static_cast<std::uint32_t>(driver.random())) {
   if (!options_.revoked_keys) return;
@@ -139,21 +139,26 @@ void Core::tick(Instant now) {
   }
 }
 
-void Core::set_scene_interval(Duration interval) {
-  if (std::exchange(options_.scene_interval, interval) != interval) next_scene_at_ = Instant::min();
-}
-
 Instant Core::next_deadline() const {
   Instant deadline = pending_.empty() ? Instant::max() : pending_.front().expiry();
   for (const Pending& pending : pending_) deadline = std::min(deadline, pending.resend_at);
   return std::min(deadline, spares_.next());
 }
 
+bool Core::is_too_soon(Instant due, Instant last) const {
+  return options_.scene_interval > Duration{} && due + kSceneLeeway < last + options_.scene_interval;
+}
+
 // A whole scene is several deltas long. In a full cell, it would make the next base late too, and the
 // cell would stay full with room for every delta. So there scenes are asked for seldom, until it
 // clears.
 Core::Wish Core::wish_at(Instant due) {
-  if (due + kSceneLeeway < next_scene_at_) return Wish::kNoSceneYet;
+  const auto may_yet_do = [&](const Pending& one) {
+    return one.wish == Wish::kScene && !one.record.latency &&
+           due < one.due + std::max<Duration>(kDeadline, round_trip_.slow()) && is_too_soon(due, one.due);
+  };
+  if (is_too_soon(due, good_scene_asked_) || std::ranges::any_of(pending_, may_yet_do))
+    return Wish::kNoSceneYet;
   const bool comes_whole = !base_.held || due - base_.asked > wire::kOldestBase;
   if (due < scene_asked_ + wire::kOldestBase / (comes_whole ? 1 : 2) && !options_.declines_objects &&
       (radio_.is_bloated() || (comes_whole && radio_.is_choked(due))))
@@ -211,7 +216,9 @@ wire::Request Core::head_of(const Pending& pending, Instant now) const {
                      .reads_rice = true,
                      .crop_m = options_.crop_m,
                      .originals = options_.originals};
-  if (const auto& base = pending.base.held; base && (head.crop_m > 0 || !base->window)) {
+  // A whole scene can't build on a cropped one, but a head builds on nothing.
+  if (const auto& base = pending.base.held;
+      base && (head.declines_objects || head.crop_m > 0 || !base->window)) {
     head.acknowledged = {base->frame.head.segment, base->frame.head.number};
     head.acknowledged_window = base->window;
     head.echo_delay = wire::Request::told_exactly(now - pending.base.arrived);
@@ -394,9 +401,9 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
     if (pending.wish == Wish::kScene) {
       base_ = latest_;
       deliver({base_.held, freshness}, order);
-      // Only a scene that can be acted on ends the asking.
-      if (options_.scene_interval > Duration{} && !head.degraded && !freshness.stale(now))
-        next_scene_at_ = pending.due + options_.scene_interval;
+      // A node's mark may be gone by the next report, but a radio that is always late would be as late again.
+      const bool is_late_by_chance = freshness.stale(now) && round_trip_.slow() <= kDeadline;
+      if (!head.degraded && !opened.answer.stale && !is_late_by_chance) good_scene_asked_ = pending.due;
     }
   }
   if (pending.wish != Wish::kNoRoom && (!pending.record.latency || !head.degraded)) {

@@ -66,6 +66,7 @@ struct CoreOptions {
   bool sends_whole = false;
   std::vector<Original>
       originals;  // Each of its requests then carries these, in place of a report that counts.
+  std::vector<wire::Contact> last_known;  // Nodes that have served since the credentials were made.
 };
 
 // Of the Core that a node's datagram is for.
@@ -92,7 +93,7 @@ class Core {
   Instant next_deadline() const;
 
   void set_crop(std::uint16_t radius_m) { options_.crop_m = radius_m; }
-  void set_scene_interval(Duration interval);
+  void set_scene_interval(Duration interval) { options_.scene_interval = interval; }
 
   const wire::Steering& steering() const { return contacts_.steering(); }
   const std::set<wire::PublicKey>& revoked_keys() const { return sealer_.revoked(); }
@@ -141,6 +142,7 @@ class Core {
     bool is_of_this_run = false;
   };
 
+  bool is_too_soon(Instant due, Instant last) const;
   Wish wish_at(Instant due);
   void send_new(Pending& pending, Instant now);
   bool seed_is_due(Instant now);
@@ -181,8 +183,8 @@ class Core {
   Echo base_;                     // The last scene.
   Echo latest_;                   // That, or a later frame's head.
   Instant scene_asked_ = Instant::min();
-  Instant next_scene_at_ = Instant::min();
-  std::optional<wire::CityId> city_;  // Asked for only by a client with a memory.
+  Instant good_scene_asked_ = Instant::min();  // For the last that asking again would not have bettered.
+  std::optional<wire::CityId> city_;           // Asked for only by a client with a memory.
   // By name, which outlasts a change of map. It has no more entries than the city has segments.
   absl::flat_hash_map<std::string, Order> orders_;
   Now clocks_;  // At the last report, for the time of day at a resend.
