@@ -2,8 +2,10 @@
 
 #include "base/replace_file.h"
 #include "node/database.h"
+#include "node/log_chain.h"
 #include "node/store.pb.h"
 #include "schema/message.h"
+#include "wire/keys.h"
 
 namespace harborline::node {
 namespace {
@@ -22,37 +24,36 @@ constexpr std::size_t kCopyBytes = 64 << 10;
 }  // namespace
 
 RecordLog::RecordLog(const std::filesystem::path& folder, Empty /*unused*/)
-    : files_{DataFile(folder / "log.0"), DataFile(folder / "log.1")} {
+    : files_{DataFile(folder / "log.0"), DataFile(folder / "log.1")}, seal_(wire::random_number() | 1) {
   for (const DataFile& file : files_) file.bypass_cache();
 }
 
-struct RecordLog::Found {
-  pb::LogEntry entry;
-  std::size_t file;
-  std::size_t end;
-};
-
-// By their serials.
-std::map<std::uint64_t, RecordLog::Found> RecordLog::read_entries() {
-  std::map<std::uint64_t, Found> found;
+std::array<Bytes, 2> RecordLog::read_files() {
+  std::array<Bytes, 2> contents;
   for (std::size_t file = 0; file < files_.size(); ++file) {
     files_.at(file).sync();  // It may have been written just before a crash, or copied here.
-    const Bytes bytes = files_.at(file).read_all();
-    file_bytes_.at(file) = bytes.size() / kPageBytes * kPageBytes;
-    for (std::size_t offset = 0; offset < bytes.size();) {
-      pb::LogEntry entry;
-      const std::size_t size = unwrap(ByteView(bytes).subspan(offset), entry);
-      offset += std::max(whole_pages(size), kPageBytes);
-      const std::uint64_t serial = entry.serial();
-      if (size > 0) found[serial] = {std::move(entry), file, offset};
-    }
+    contents.at(file) = files_.at(file).read_all();
+    file_bytes_.at(file) = contents.at(file).size() / kPageBytes * kPageBytes;
+    note_pages(file, 0, contents.at(file));
   }
-  return found;
+  return contents;
+}
+
+void RecordLog::note_pages(std::size_t file, std::size_t offset, ByteView bytes) {
+  std::vector<std::uint64_t>& words = first_words_.at(file);
+  words.resize(std::max(words.size(), whole_pages(offset + bytes.size()) / kPageBytes));
+  for (std::size_t at = 0; at < bytes.size(); at += kPageBytes)
+    words[(offset + at) / kPageBytes] = first_word_of(bytes.subspan(at));
+}
+
+void RecordLog::write_pages(std::size_t file, std::size_t offset, ByteView bytes) {
+  files_.at(file).write_at(offset, bytes);
+  note_pages(file, offset, bytes);
 }
 
 std::ptrdiff_t RecordLog::count_commits(const std::filesystem::path& folder) {
-  return std::ranges::count_if(RecordLog(folder, Empty{}).read_entries(),
-                               [](const auto& found) { return !found.second.entry.writes().empty(); });
+  return std::ranges::count_if(parse_pages<pb::LogEntry>(RecordLog(folder, Empty{}).read_files()),
+                               [](const auto& found) { return !found.entry.writes().empty(); });
 }
 
 void RecordLog::create(const std::filesystem::path& folder, std::span<const replica::DiskWrite> writes) {
@@ -69,9 +70,12 @@ void RecordLog::create(const std::filesystem::path& folder, std::span<const repl
 
 RecordLog::RecordLog(const std::filesystem::path& folder, Format format) : RecordLog(folder, Empty{}) {
   use_format(format);
-  const std::map<std::uint64_t, Found> found = read_entries();
+  const auto found = entries_in<pb::LogEntry>(read_files());
   if (found.empty()) throw Corruption("its log is gone");
-  const Found& newest = found.rbegin()->second;
+  const auto& newest = found.rbegin()->second;
+  for (const auto& [serial, entry] : found) {
+    if (entry.seal != 0) seal_ = entry.seal;
+  }
   for (int file = 0; file < std::ssize(files_); ++file) {
     if (file >= newest.entry.file_bytes_size() || file_bytes_.at(file) < newest.entry.file_bytes(file))
       throw Corruption("log.{} is missing, or has been cut short", file);
@@ -191,7 +195,7 @@ void RecordLog::make_room(std::size_t bytes, std::uint64_t oldest_needed) {
   std::size_t& size = file_bytes_.at(file_);
   if (wanted <= size) return;
   for (const Bytes zeros(kSpareBytes); size < wanted + kSpareBytes; size += zeros.size())
-    files_.at(file_).write_at(size, zeros);
+    write_pages(file_, size, zeros);
   files_.at(file_).sync();
   pb::LogEntry empty;
   write_entry(empty, oldest_needed);
@@ -202,9 +206,16 @@ void RecordLog::write_entry(pb::LogEntry& entry, std::uint64_t oldest_needed) {
   entry.set_serial(next_serial_++);
   entry.set_oldest_needed(oldest_needed);
   entry.mutable_file_bytes()->Assign(file_bytes_.begin(), file_bytes_.end());
+  entry.set_seal(seal_);
+  entry.set_word_beyond(0);
   Bytes bytes = wrap(entry, format_);
+  const std::vector<std::uint64_t>& words = first_words_.at(file_);
+  if (const std::size_t beyond = (end_ + whole_pages(bytes.size())) / kPageBytes; beyond < words.size()) {
+    entry.set_word_beyond(words[beyond]);
+    bytes = wrap(entry, format_);  // To the same size.
+  }
   bytes.resize(whole_pages(bytes.size()));
-  files_.at(file_).write_at(end_, bytes);
+  write_pages(file_, end_, bytes);
   files_.at(file_).sync();
   end_ += bytes.size();
 }
@@ -219,7 +230,7 @@ bool RecordLog::go_on_with(Scrub& scrub) {
     const std::size_t from = std::max(scrub.zeroed.at(file), file == file_ ? end_ : 0);
     if (from >= file_bytes_.at(file)) continue;
     scrub.zeroed.at(file) = std::min(from + kSpareBytes, file_bytes_.at(file));
-    files_.at(file).write_at(from, Bytes(scrub.zeroed.at(file) - from));
+    write_pages(file, from, Bytes(scrub.zeroed.at(file) - from));
     files_.at(file).sync();
     return false;
   }

@@ -49,10 +49,11 @@ class RecordLog {
 
  private:
   struct Empty {};
-  struct Found;
   RecordLog(const std::filesystem::path& folder, Empty);
 
-  std::map<std::uint64_t, Found> read_entries();
+  std::array<Bytes, 2> read_files();
+  void note_pages(std::size_t file, std::size_t offset, ByteView bytes);
+  void write_pages(std::size_t file, std::size_t offset, ByteView bytes);
   void replay(const pb::LogWrite& write, deltas::Rounds& rounds);
   void turn();
   std::size_t full_bytes() const;
@@ -65,6 +66,8 @@ class RecordLog {
 
   std::array<DataFile, 2> files_;
   std::array<std::size_t, 2> file_bytes_{};
+  std::array<std::vector<std::uint64_t>, 2> first_words_;  // Of each page.
+  std::uint64_t seal_;
   std::map<RegionId, replica::StoredReplica> replicas_;
   Format format_ = spoken_formats().oldest;
   std::size_t file_ = 0;
