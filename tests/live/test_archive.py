@@ -6,11 +6,13 @@ import signal
 import subprocess
 import time
 from contextlib import contextmanager
+from types import SimpleNamespace
 
 import convoy
 from browser import console, open_page
 from rig import PROGRAM, Cluster, eventually, harborline, read_log
 from test_record import Recorder
+from trial import end
 
 
 @contextmanager
@@ -115,3 +117,51 @@ def test_the_consoles_slider_shows_traffic_that_has_gone(trio, tmp_path):
         page.until(lambda _: re.match(r"Archive, .* [1-9]\d* verified", page.find("#scene-note").text))
         page.find("#past button").click()
         page.shows("scene-note", "Live · 0 verified")
+
+
+def shows_as_whole(path, drive_began):
+    period = ("--since", drive_began, "--until", drive_began + 2)
+    return harborline("archive", "show", path, "--segment", "road-0", *period, check=False).returncode == 0
+
+
+def test_what_a_leader_lost_while_the_archive_was_stalled_is_a_hole(trio, tmp_path):
+    path = tmp_path / "archive"
+    with archiving(trio, path) as keeper:
+        keeper.send_signal(signal.SIGSTOP)
+        drive = trio.drive(convoy.write_reports(tmp_path / "sent", (0, 3)), tmp_path / "log")
+        began = time.time()
+        drive.finish()
+        end(trio, trio.segment("road-0")["leader"])
+        trio.run("up")
+        keeper.send_signal(signal.SIGCONT)
+    assert keeper.returncode == 0 and not shows_as_whole(path, began)
+
+
+def test_an_archive_whose_operator_loses_the_role_stops_and_says_why(trio, tmp_path):
+    trio.run("operators add", "maria", "--role", "reviewer", "--out", tmp_path / "maria")
+    with archiving(SimpleNamespace(dir=tmp_path / "maria"), tmp_path / "archive") as keeper:
+        trio.run("operators role", "maria", "viewer")
+        assert keeper.wait(20) == 2 and "takes the role of reviewer" in keeper.stderr.read()
+
+
+def test_a_second_keeper_of_one_file_is_refused(trio, tmp_path):
+    with archiving(trio, tmp_path / "archive"):
+        second = trio.run("archive keep", tmp_path / "archive", check=False, timeout=20)
+    assert second.returncode == 2 and "another process" in second.stderr
+
+
+def test_a_road_that_was_renamed_within_the_time_asked_for_is_not_shown_as_empty(trio, city, tmp_path):
+    path, renamed = tmp_path / "archive", tmp_path / "renamed.geojson"
+    renamed.write_text(city.read_text().replace("road-0", "quay"))
+    with archiving(trio, path):
+        pass
+    trio.run("publish", "--city", renamed)
+    with archiving(trio, path):
+        pass
+    lon, lat = json.loads(city.read_text())["features"][0]["geometry"]["coordinates"][0]
+    show = ("archive", "show", path, "--at", f"{lat},{lon}")
+    refused = harborline(*show, check=False)
+    assert refused.returncode == 2
+    changed = re.search(r"--until ([\d.]+)", refused.stderr)[1]
+    for side in ("--until", "--since"):
+        assert harborline(*show, side, changed, check=False).returncode < 2

@@ -1,7 +1,10 @@
 #include "incidents/archive.h"
 
+#include <fcntl.h>
 #include <oneapi/tbb/parallel_for.h>
+#include <sys/file.h>
 
+#include <cstring>
 #include <set>
 
 #include "base/replace_file.h"
@@ -33,11 +36,21 @@ constexpr const char* kTables = R"(
   CREATE INDEX blocks_by_age ON blocks (watch);
   CREATE INDEX blocks_by_place ON blocks (region, to_us, from_us);)";
 
-const std::filesystem::path& present(const std::filesystem::path& path, Archive::Use use) {
-  if (std::filesystem::exists(path)) return path;
-  if (use == Archive::kRead) throw Error("{}: there is no such file", path.string());
-  replace_file(path, {}, Readers::kOwner);
-  return path;
+// Null for a reader. Two writers would each store every scene.
+FileHandle lock_for(Archive::Use use, const std::filesystem::path& path) {
+  const auto close = [](std::FILE* file) { return std::fclose(file); };
+  if (use == Archive::kRead) {
+    if (!std::filesystem::exists(path)) throw Error("{}: there is no such file", path.string());
+    return {nullptr, close};
+  }
+  const int file = open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600);
+  if (file < 0) throw Error("{}: {}", path.string(), std::strerror(errno));
+  FileHandle lock(fdopen(file, "r+"), close);
+  if (flock(file, LOCK_EX | LOCK_NB) != 0)
+    throw Error("{}: {}", path.string(),
+                errno == EWOULDBLOCK ? "another process is keeping it" : std::strerror(errno));
+  sync_path(std::filesystem::canonical(path).parent_path());
+  return lock;
 }
 
 // Joins the neighbours of one region and cause.
@@ -59,10 +72,11 @@ std::vector<Hole> joined(std::vector<Hole> holes) {
 
 }  // namespace
 
-Archive::Archive(const std::filesystem::path& path, Use use) : database_(present(path, use)) {
+Archive::Archive(const std::filesystem::path& path, Use use) : lock_(lock_for(use, path)), database_(path) {
   try {
     database_.execute(
-        "PRAGMA busy_timeout = 10000; PRAGMA secure_delete = ON; PRAGMA journal_size_limit = 0");
+        "PRAGMA busy_timeout = 10000; PRAGMA secure_delete = ON; PRAGMA journal_size_limit = 0; PRAGMA "
+        "synchronous = FULL");
     if (use == kWrite && number("SELECT count(*) FROM sqlite_schema") == 0) {
       database_.execute(fmt::format("PRAGMA journal_mode = WAL; BEGIN; PRAGMA application_id = {}; "
                                     "PRAGMA user_version = {}; {} COMMIT",
@@ -139,6 +153,14 @@ City Archive::map_at(WallTime time) {
   const auto plan = maps.next_row() ? schema::parse<city::pb::CityPlan>(maps.bytes(0)) : std::nullopt;
   if (!plan) throw Error("the archive has no map");
   return City(from_message(*plan));
+}
+
+std::vector<WallTime> Archive::new_maps(Span span) {
+  Statement maps(database_, "SELECT from_us FROM maps WHERE from_us > ? AND from_us < ? ORDER BY from_us");
+  maps.bind_all(microseconds_of(span.from), microseconds_of(span.to));
+  std::vector<WallTime> times;
+  while (maps.next_row()) times.push_back(time_of(maps.number(0)));
+  return times;
 }
 
 std::vector<Hole> Archive::holes(std::span<const RegionId> regions, Span span) {

@@ -1,6 +1,7 @@
 // The incident archive's file. One process writes it while any number read. One thread uses each of these.
 #pragma once
 
+#include "base/file.h"
 #include "city/city.h"
 #include "incidents/block.h"
 #include "node/database.h"
@@ -47,6 +48,7 @@ class Archive {
   // From the first moment that it has to the last. Nothing if it is empty.
   std::optional<Span> extent();
   City map_at(WallTime time);
+  std::vector<WallTime> new_maps(Span span);
   // These three are in order of time. With no regions, holes() gives those of all.
   std::vector<Hole> holes(std::span<const RegionId> regions, Span span);
   std::vector<RecordedReport> reports(std::span<const RegionId> regions, Span span);
@@ -58,6 +60,7 @@ class Archive {
   void each_block(std::string_view column, std::span<const RegionId> regions, Span span,
                   const std::function<void(ByteView)>& take);
 
+  FileHandle lock_;
   node::Database database_;
 };
 
