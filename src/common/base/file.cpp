@@ -9,6 +9,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/replace_file.h"
 
 namespace harborline {
 namespace {
@@ -72,7 +73,9 @@ std::string InputFile::read_all(std::size_t max_bytes) {
 }
 
 OutputFile::OutputFile(const std::filesystem::path& path)
-    : name_(path == "-" ? "standard output" : path.string()), file_(open(path, "wbe", stdout)) {}
+    : made_(path == "-" || access(path.c_str(), F_OK) == 0 ? "" : path),
+      name_(path == "-" ? "standard output" : path.string()),
+      file_(open(path, "wbe", stdout)) {}
 
 void OutputFile::write(std::string_view text) {
   if (!text.empty() && std::fwrite(text.data(), text.size(), 1, file_.get()) != 1) fail(name_);
@@ -80,6 +83,12 @@ void OutputFile::write(std::string_view text) {
 
 void OutputFile::flush() {
   if (std::fflush(file_.get()) != 0) fail(name_);
+}
+
+void OutputFile::finish() {
+  flush();
+  if (fsync(fileno(file_.get())) != 0 && errno != EINVAL) fail(name_);  // A pipe has nothing to sync.
+  if (!made_.empty()) sync_path(std::filesystem::canonical(made_).parent_path());
 }
 
 }  // namespace harborline

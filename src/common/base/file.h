@@ -44,10 +44,13 @@ class OutputFile {
   explicit OutputFile(const std::filesystem::path& path);
 
   void write(std::string_view text);
-  // Call it last: the destructor flushes too, but can't report a full disk.
+  // Call one of these last: the destructor flushes too, but can't report a full disk.
   void flush();
+  // Also makes a file, and its name, survive a power cut.
+  void finish();
 
  private:
+  std::filesystem::path made_;  // Empty unless the file is new.
   std::string name_;
   FileHandle file_;
 };

@@ -1,6 +1,7 @@
 #include "base/whole_output.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/xattr.h>
@@ -17,6 +18,8 @@
 
 namespace harborline {
 namespace {
+
+[[noreturn]] void fail_to_gather() { throw Error("a temporary file: {}", std::strerror(errno)); }
 
 // Returns an error number, or zero. A network's file system may say only now that it is full.
 int sync_error(int file) { return fsync(file) == 0 || errno == EINVAL ? 0 : errno; }
@@ -64,12 +67,18 @@ bool take_place(const std::filesystem::path& spare, const std::filesystem::path&
 
 }  // namespace
 
+bool has_content(const std::filesystem::path& output) {
+  std::error_code none;
+  return output != "-" && std::filesystem::is_regular_file(output, none) &&
+         !std::filesystem::is_empty(output, none);
+}
+
 void write_whole_output(const std::filesystem::path& path, std::string_view text) {
   struct stat old {};
-  if (path == "-" || stat(path.c_str(), &old) != 0 || !S_ISREG(old.st_mode) || old.st_size == 0) {
+  if (!has_content(path) || stat(path.c_str(), &old) != 0) {
     OutputFile file(path);
     file.write(text);
-    return file.flush();
+    return file.finish();
   }
   std::error_code has_no_name;
   const std::filesystem::path real = std::filesystem::canonical(path, has_no_name);
@@ -77,7 +86,7 @@ void write_whole_output(const std::filesystem::path& path, std::string_view text
   const bool has_spare = spare.filename().native().size() <= NAME_MAX && access(real.c_str(), W_OK) == 0 &&
                          access(real.parent_path().c_str(), R_OK | W_OK) == 0;
   if (has_spare) {
-    replace_file(spare, Bytes(text.begin(), text.end()), Readers::kOwner);
+    replace_file(spare, {reinterpret_cast<const std::uint8_t*>(text.data()), text.size()}, Readers::kOwner);
     if (is_replaceable(path, old) && take_place(spare, real, old)) return sync_path(real.parent_path());
   }
   const int file = open(path.c_str(), O_WRONLY | O_CLOEXEC);
@@ -85,6 +94,24 @@ void write_whole_output(const std::filesystem::path& path, std::string_view text
   if (file >= 0) close(file);
   if (error != 0) throw Error("{}: {}", path.string(), std::strerror(error));
   if (has_spare) std::filesystem::remove(spare);
+}
+
+LongText::LongText() : file_(std::tmpfile(), [](std::FILE* file) { return std::fclose(file); }) {
+  if (!file_) fail_to_gather();
+}
+
+void LongText::add(std::string_view text) {
+  if (std::fwrite(text.data(), 1, text.size(), file_.get()) != text.size()) fail_to_gather();
+  size_ += text.size();
+}
+
+void LongText::write_whole(const std::filesystem::path& path) {
+  if (size_ == 0) return write_whole_output(path, {});
+  if (std::fflush(file_.get()) != 0) fail_to_gather();
+  void* mapped = mmap(nullptr, size_, PROT_READ, MAP_SHARED, fileno(file_.get()), 0);
+  if (mapped == MAP_FAILED) fail_to_gather();
+  const std::shared_ptr<void> text(mapped, [this](void* start) { munmap(start, size_); });
+  write_whole_output(path, {static_cast<const char*>(text.get()), size_});
 }
 
 }  // namespace harborline

@@ -37,6 +37,7 @@ class LogWriter {
   void write_lines(std::string_view lines) { file_.write(lines); }
   // Call it last. Throws Error if anything could not be written.
   void flush() { file_.flush(); }
+  void finish() { file_.finish(); }
 
   const LogFormat& format() const { return format_; }
 

@@ -16,6 +16,7 @@ class ReportWriter {
   void write(const RecordedReport& recorded);
   // Call it last. Throws Error if anything could not be written.
   void flush() { file_.flush(); }
+  void finish() { file_.finish(); }
 
  private:
   OutputFile file_;

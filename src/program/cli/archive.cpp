@@ -87,12 +87,27 @@ int list_holes(const Options& options) {
   return 0;
 }
 
-SegmentId segment_in(const City& city, const Options& options) {
+std::optional<SegmentId> segment_in(const City& city, const Options& options) {
   const bool is_place =
       !options.at.empty() && std::abs(options.at[0]) <= 90 && std::abs(options.at[1]) <= 180;
-  const auto segment = is_place ? city.segment_at(city.plane().to_plane({options.at[0], options.at[1]}))
-                                : city.segment_named(options.segment);
+  return is_place ? city.segment_at(city.plane().to_plane({options.at[0], options.at[1]}))
+                  : city.segment_named(options.segment);
+}
+
+// A log has one map, so the segment must be the same in all the maps of the span.
+SegmentId segment_throughout(Span span, const City& first, Archive& archive, const Options& options) {
+  const auto segment = segment_in(first, options);
   if (!segment) throw Error("the map of that time has no such {}", options.at.empty() ? "segment" : "place");
+  const Segment& was = first.segment(*segment);
+  for (const WallTime time : archive.new_maps(span)) {
+    const City next = archive.map_at(time);
+    if (segment_in(next, options) != segment || next.segment(*segment).name != was.name ||
+        next.segment(*segment).region != was.region) {
+      throw Error(
+          "a new map changed that road at {}. Ask once with --until {:.6f}, and once with that as --since",
+          utc_text(time), unix_seconds(time));
+    }
+  }
   return *segment;
 }
 
@@ -122,7 +137,7 @@ int show(const Options& options) {
   const Span kept = extent_of(archive, options);
   const Span span = asked_of(kept, options.period);
   const City city = archive.map_at(span.from);
-  const SegmentId segment = segment_in(city, options);
+  const SegmentId segment = segment_throughout(span, city, archive, options);
   const std::array own{city.segment(segment).region};
   std::vector<RegionId> around =
       options.reports.empty() ? std::vector<RegionId>() : city.regions_that_see_into(own[0], kAroundM);
@@ -148,6 +163,8 @@ int show(const Options& options) {
       recording->flush();
     }
   }
+  if (log) log->finish();
+  if (recording) recording->finish();
   const auto holes = archive.holes(around, span);
   print_holes(stderr, holes);
   return holes.empty() ? 0 : 1;

@@ -15,9 +15,8 @@ struct Arguments : OperatorOptions {
 
 // A line for each flag whose evidence its region is bound to keep, newest first. A clip is up to 60 KB as
 // text, so they are never all in memory. A region that stops answering joins the silent ones.
-void export_evidence(console::Desk& desk, console::Ledger& ledger, const console::Period& period,
-                     const std::string& path) {
-  OutputFile file(path);
+LongText gather_evidence(console::Desk& desk, console::Ledger& ledger, const console::Period& period) {
+  LongText lines;
   console::Presenter presenter(desk);
   std::map<RegionId, std::size_t> newer;
   for (const console::LedgerFlag& flag : ledger.flags) {
@@ -30,9 +29,9 @@ void export_evidence(console::Desk& desk, console::Ledger& ledger, const console
       ledger.silent.push_back(flag.region);
       continue;
     }
-    file.write(console::text_of(presenter.evidence(flag, clip)) + '\n');
+    lines.add(console::text_of(presenter.evidence(flag, clip)) + '\n');
   }
-  file.flush();
+  return lines;
 }
 
 Action declare(CLI::App& app) {
@@ -47,8 +46,10 @@ Action declare(CLI::App& app) {
     if (arguments->out == "-" && arguments->evidence == "-") throw Error("give --out or --evidence a file");
     console::Desk desk = arguments->desk();
     console::Ledger ledger = console::checked_ledger(desk);
-    if (!arguments->evidence.empty()) export_evidence(desk, ledger, arguments->period, arguments->evidence);
+    std::optional<LongText> evidence;
+    if (!arguments->evidence.empty()) evidence = gather_evidence(desk, ledger, arguments->period);
     desk.add_accesses(ledger);
+    if (evidence) evidence->write_whole(place_for_export(arguments->evidence, ledger.silent.empty()));
     console::Json audit = console::Presenter(desk).audit(ledger);
     std::erase_if(audit["events"].get_ref<console::Json::array_t&>(),
                   [&](const console::Json& row) { return !arguments->period.has(row); });

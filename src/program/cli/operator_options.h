@@ -26,6 +26,13 @@ inline void add_period(CLI::App& app, console::Period& period) {
   add("--until", period.until, "Only before this time");
 }
 
+// An earlier export may be the only copy of what an incomplete one lacks.
+inline std::string place_for_export(const std::string& path, bool is_complete) {
+  if (is_complete || !has_content(path) || is_one_file(path, "/dev/stdout")) return path;
+  fmt::print(stderr, "harborline: {0} is kept as it was, and this export goes to {0}.incomplete\n", path);
+  return path + ".incomplete";
+}
+
 struct OperatorOptions {
   std::filesystem::path directory;
   Duration timeout = 5s;
@@ -42,8 +49,9 @@ struct OperatorOptions {
   // Returns the exit status, which is 1 if the answer may be incomplete.
   int print(const console::Json& answer, std::string (*as_text)(const console::Json&),
             const std::string& path = "-") const {
-    write_whole_output(path, json ? console::text_of(answer, 2) + '\n' : as_text(answer));
     const auto silent = answer.value("silent_regions", std::vector<std::string>{});
+    write_whole_output(place_for_export(path, silent.empty()),
+                       json ? console::text_of(answer, 2) + '\n' : as_text(answer));
     if (silent.empty()) return 0;
     fmt::print(stderr, "harborline: this may be incomplete, as these regions did not answer: {}\n",
                fmt::join(silent, " "));

@@ -14,7 +14,7 @@ WallTime time_in(const std::string& text, std::string_view what) {
   double unix_s = 0;
   if (absl::Time time; absl::ParseTime(absl::RFC3339_full, text, &time, nullptr) ||
                        absl::ParseTime("%Y-%m-%d", text, &time, nullptr)) {
-    unix_s = static_cast<double>(absl::ToUnixSeconds(time));
+    unix_s = unix_seconds(WallTime{Duration{absl::ToUnixMicros(time)}});
   } else if (!absl::SimpleAtod(text, &unix_s)) {
     unix_s = 0;
   }

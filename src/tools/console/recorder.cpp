@@ -181,6 +181,9 @@ Recorded record(const cluster::Directory& directory, const RecordingPlan& plan,
     std::this_thread::sleep_for(kWriteGap);
   Recorded recorded = intake->close(*desk.client().cluster());
   write_due(Instant::max());
+  if (file) file->finish();
+  // Nodes end the subscription of an operator who has lost the role, and yet answer surveys.
+  desk.client().require_allowed(wanted);
   return recorded;
 }
 

@@ -108,7 +108,7 @@ bool write_recording(std::span<const Sender> senders, const std::filesystem::pat
   records::ReportWriter writer(out);
   const CaptureSummary summary =
       read_capture(senders, lines, [&](const RecordedReport& recorded) { writer.write(recorded); });
-  writer.flush();
+  writer.finish();
   print_losses(senders, summary.senders);
   fmt::print(stderr, "Wrote {}. Refused {}, and passed over {}.\n", counted(summary.reports, "report"),
              counted(summary.broken_lines, "line"), counted(summary.repeats, "repeat"));
@@ -138,7 +138,7 @@ bool write_capture(std::span<const Sender> senders, const std::filesystem::path&
     }
     messages += encoded.size();
   }
-  file.flush();
+  file.finish();
   fmt::print(stderr, "Wrote {}. Refused {}.\n", counted(messages, "message"),
              counted(broken.count(), "line"));
   return messages > 0;
