@@ -24,6 +24,10 @@ RELEASED = {
 }
 pytestmark = pytest.mark.skipif(not RELEASED, reason="it needs HARBORLINE_RELEASED")
 
+before_format_5 = pytest.mark.parametrize(
+    "released", [version for version in RELEASED if version < "0.6"], indirect=True
+)
+
 FIRST_LIARS = {"hider0", "inventor0"}
 
 
@@ -114,6 +118,7 @@ def test_power_cuts_during_the_migration_change_no_dossier_flag_or_region(tmp_pa
             assert flags == was[2]
 
 
+@before_format_5
 def test_a_mixed_cluster_refuses_to_link_and_says_why(cluster):
     end(cluster, "n0")
     newer = start_alone(cluster, "n0", PROGRAM)
@@ -129,6 +134,7 @@ def test_a_mixed_cluster_refuses_to_link_and_says_why(cluster):
     upgrade(cluster)
 
 
+@before_format_5
 def test_a_release_leaves_migrated_data_alone(cluster, released):
     cluster.run("down")
     upgrade(cluster)
