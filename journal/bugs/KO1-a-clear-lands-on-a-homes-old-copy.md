@@ -30,3 +30,13 @@ Vouch, clear the flag within 10 s, and compare `dossier` with `flags list` half 
 The flag then stays in force, `dossier` gives its id, and clearing that again works. Letting a clearing win the merge was not built, because a lower hop would then raise trust.
 
 **Tests.** `OldCopyTest` in `tests/region/cross_check_test.cpp`. Its first was seen to fail without the fix, and its second is a strict expected failure for the limit.
+
+## The rest of it, in 0.7.0
+
+A region's answer to a home's cross-check now carries its claims to that home's dossiers, so the home knows of the holder as soon as it has the answer. Until every region has answered, the home keeps a clear of its own copy waiting.
+A region that lacks commits refuses clears until it is vouched for. The expected failure now passes, and `AfterAVouchNoClearIsConfirmedWhileTheRealHolderIsCutOff` is new.
+
+**Cost.** After a vouch, no flag of a dossier at that home can be cleared while another region is down.
+
+**Left.** After a restart with no vouch, the home waits only 2 s for a silent region, or one stuck region would stop all clears after each power cut. So if all of a home's disks are put back from copies, which is Z7, and the holder is
+down too, a clear still lands on the old copy.

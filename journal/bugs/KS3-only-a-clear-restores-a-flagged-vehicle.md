@@ -10,3 +10,8 @@ The alarm names each vehicle that is behind, so an operator must either leave it
 **Not built.** No fix was tried, for lack of time to test one. A clear that takes no flags won't do, since an event that names none closes every unmarked flag in the list. A restore needs an order and an event of its own, which changes the store and the feed.
 
 **Test.** `test_a_vehicle_is_restored_without_clearing_its_confirmed_flag` in `tests/live/test_open_records.py` is a strict expected failure.
+
+## Fixed in 0.7.0
+
+It needed no event of its own. A vehicle with open flags is restored by a hold of its latest, with a new field `restores`. The holder takes it only if no other decision came first. The audit shows a hold, with the operator's reason.
+A holder on 0.6.0 ignores the field, and the command then says that the vehicle is not restored. The test above now passes.

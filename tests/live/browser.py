@@ -13,9 +13,9 @@ from selenium.webdriver.support.ui import WebDriverWait
 
 
 @contextlib.contextmanager
-def console(directory, *options):
+def console(directory, *options, program=PROGRAM):
     """Gives the address that it prints."""
-    command = [PROGRAM, "console", "--dir", directory, "--port", "0", *options]
+    command = [program, "console", "--dir", directory, "--port", "0", *options]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
         try:
             yield process.stdout.readline().strip()

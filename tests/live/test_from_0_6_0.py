@@ -57,4 +57,5 @@ def test_its_backup_and_its_archive_open_whole(tmp_path, city):
 
     for output in ("--out", "--reports"):
         show = ("archive", "show", archive, "--segment", "road-0", output, "-")
-        assert harborline(*show, check=False).stdout == harborline(*show, program=old, check=False).stdout != ""
+        as_it_was = harborline(*show, program=old, check=False).stdout
+        assert as_it_was and harborline(*show, check=False).stdout == as_it_was

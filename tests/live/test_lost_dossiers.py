@@ -59,7 +59,9 @@ def test_a_confirmed_liar_gets_no_weight_until_its_flag_is_cleared(tmp_path, cit
         lose_every_disk_of(cluster, region)
 
         eventually(lambda: cluster.run("dossier", "hider", check=False).returncode == 0, timeout=15)
-        assert cluster.run("dossier", "hider", "--restore", "checked", check=False).returncode == 2
+        assert dossier(cluster, "hider")["flags"] == 1, "the vouch has not put its flag back"
+        restored = cluster.run("dossier", "hider", "--restore", "checked", check=False)
+        assert restored.returncode == 0 if lost == "holder" else "needs no restoring" in restored.stderr
         assert (dossier(cluster, "hider")["flags"], states(cluster)["hider-1"]) == (1, "confirmed")
         assert all(trust < 0.5 and flags == 1 for trust, flags in stand(cluster, east, seconds=2))
         cluster.run("flags clear", "hider-1", "--reason", "its sensor was replaced")

@@ -1,18 +1,16 @@
-"""Open bugs in what operators can see of records, and do with them."""
+"""What operators can see of records, and do with them."""
 
 import json
 
 import convoy
 import pytest
 from liars import catch
-from open_bug import open_bug
 from rig import Cluster, eventually
 from test_after_operators import dossier
 from test_lost_dossiers import members_of
 from trial import copy_disk, end, paused, swap_disk
 
 
-@open_bug("KS3: only a clear restores a dossier that is behind")
 def test_a_vehicle_is_restored_without_clearing_its_confirmed_flag(tmp_path):
     with Cluster(tmp_path, convoy.write_city(tmp_path / "city.geojson", 12), nodes=12) as cluster:
         cluster.settle()

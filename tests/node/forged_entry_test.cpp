@@ -92,6 +92,7 @@ TEST_F(ForgedEntry, ThatAnEarlierTurnLeftIsNotBelievedEvenWithTheNextSerialOnThe
     const std::uint64_t serial = random() % 2 == 0 ? page : page + random() % 5 - 2;
     first.write_at(page * kPageBytes, forgery(serial, random() % 2 * random()));
   }
+  ASSERT_EQ(stored(), Bytes{1});
   for (std::uint8_t count = 1; count < kPages; ++count) {
     RecordLog(folder).append({{storing({count})}});
     ASSERT_EQ(stored(), Bytes{count});

@@ -1,5 +1,4 @@
 // A home whose disks have all gone back learns from other regions what it has lost.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -305,10 +304,21 @@ TEST_F(OldCopyTest, TheHomeLeavesDecisionsToTheRealHolder) {
   EXPECT_EQ(flags_long_after_a_clear(), 0U);
 }
 
-// What is left of KO1, a known issue. It passes only for as long as its inner check fails.
 TEST_F(OldCopyTest, AClearThatComesBeforeTheHoldersReminderReachesItToo) {
-  const std::uint32_t flags = flags_long_after_a_clear();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flags, 0U), "flags");
+  EXPECT_EQ(flags_long_after_a_clear(), 0U);
+}
+
+TEST_F(OldCopyTest, AfterAVouchNoClearIsConfirmedWhileTheRealHolderIsCutOff) {
+  away.cut_off = true;
+  home.committed[{Table::kVouch, home.epoch + 1}] = {};
+  fail_over(home_site);
+  const FlagEvent clear{liar, 1, now.wall, "ada", "a false flag"};
+  const trust::Seen seen = trust::seen_in(home.region->holdings().all().at(liar).dossier);
+  for (int tries = 0; tries < 8; ++tries) {
+    home.region->receive(RegionId{}, inquiry(liar, {}, clear, seen), now);
+    wait(2s);
+  }
+  EXPECT_TRUE(std::ranges::none_of(home.events, &FlagEvent::closes));
 }
 
 // A home of four regions, whose dossier has skipped the serial of a flag that region 1 raised.

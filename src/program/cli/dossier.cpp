@@ -17,10 +17,14 @@ console::FetchedDossier restored(console::Desk& desk, console::FetchedDossier he
   const console::Ledger ledger = desk.ledger();
   held.dossier = console::with_lost_flags(desk, ledger, held.vehicle, std::move(held.dossier));
   console::require_all_lost_flags(ledger, held.dossier);
-  if (held.dossier.stamp().flags > 0)
-    throw Error("it has open flags. Clearing them restores it too, and `dossier` gives their ids");
-  return desk.order(held.vehicle, host::ClearFlags{held.vehicle, held.dossier.flags_raised, reason,
-                                                   trust::seen_in(held.dossier)});
+  trust::Seen seen = trust::seen_in(held.dossier);
+  if (seen.flags.empty())
+    return desk.order(held.vehicle, host::ClearFlags{held.vehicle, held.dossier.flags_raised, reason, seen});
+  seen.restores = true;
+  held = desk.order(held.vehicle,
+                    host::HoldFlag{held.vehicle, seen.flags.back().key.serial, reason, false, seen});
+  if (held.dossier.behind) throw Error("its flag is held, but it is not restored. See `harborline status`");
+  return held;
 }
 
 Action declare(CLI::App& app) {

@@ -30,8 +30,8 @@ int run(Options& options) {
                               directory.authority());
   };
   std::vector<std::string> doubts;
-  const std::vector<admin::Vouched> outcomes = admin::vouch(
-      client, regions, sign, [&](const auto& homes) { doubts = console::put_back_lost_flags(desk, homes); });
+  const std::vector<admin::Vouched> outcomes =
+      admin::vouch(client, regions, sign, [&] { doubts = console::put_back_lost_flags(desk); });
 
   options.outcome["regions"] = nlohmann::json::array();
   if (outcomes.empty()) options.outcome.say("Every region is served, so there is nothing to vouch for.");

@@ -279,6 +279,18 @@ void Custody::remind_homes() {
   send_claims(due, &pb::Letter::mutable_still_resident);
 }
 
+// A holding that the home has noted, or is being asked about, is synced.
+pb::Letter Custody::claims_for(RegionId peer) const {
+  std::map<VehicleId, pb::Claim> claims;
+  for (const auto& [vehicle, holding] : residents_) {
+    if (home(vehicle) == peer && (holding.noted() || unanswered_.contains(vehicle)))
+      claims[vehicle] = claim_of(vehicle, holding.hop(), holding.noted() ? holding.flagged_version() : 0);
+  }
+  pb::Letter letter;
+  for (auto& [vehicle, claim] : claims) *letter.mutable_still_resident()->add_claims() = std::move(claim);
+  return letter;
+}
+
 void Custody::send_claims(const ClaimBook& book, pb::Claims* (pb::Letter::*kind)()) {
   for (auto entry = book.begin(); entry != book.end();) {
     const RegionId to = entry->first.first;

@@ -50,6 +50,7 @@ class Custody {
   void ask_homes_again(Instant now);
   // For a peer whose state may be old.
   pb::Sequences settled_with(RegionId peer) const;
+  pb::Letter claims_for(RegionId peer) const;
   // Takes what a peer says of that. True if this region had forgotten transfers.
   bool catch_up_with(RegionId peer, const pb::Sequences& settled, Instant now);
 

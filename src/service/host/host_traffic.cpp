@@ -1,6 +1,7 @@
 // Getting each datagram and message to the region that it is for.
 #include "base/contains.h"
 #include "host/host.h"
+#include "host/permissions.h"
 #include "host/replica_envelope.h"
 #include "model/unbound.h"
 #include "replica/timing.h"
@@ -28,11 +29,10 @@ std::optional<RegionId> region_at(const City& city, const Report& report, Region
   return segment ? std::optional(city.segment(*segment).region) : std::nullopt;
 }
 
-// The node that took the inquiry may have missed a revocation, and so may this one while a peer's file is
-// newer.
+// The node that took the inquiry may have missed a revocation or a change of role, and so may this one while
+// a peer's file is newer.
 bool may_inquire(const Context& context, const peer::Mail& mail) {
-  const auto asker = asker_in(mail);
-  return asker && context.cluster->operator_with(asker->key) != nullptr &&
+  return allows_inquiry(schema::bytes_in(mail.body()), *context.cluster) &&
          !context.driver.awaits_cluster_file();
 }
 

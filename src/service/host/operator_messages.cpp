@@ -59,6 +59,7 @@ void put(const Subject& subject, operators::Subject* out) {
   out->set_serial(subject.serial);
   out->set_reason(subject.reason);
   out->set_seen(field_of(encode(subject.seen)));
+  out->set_restores(subject.seen.restores);
   out->set_tag(raw(subject.tag));
 }
 
@@ -66,6 +67,7 @@ template <class Order>
 std::optional<Order> order_in(const operators::Subject& message, auto... rest) {
   auto seen = decode<trust::Seen>(bytes_in(message.seen()));
   if (!seen) return std::nullopt;
+  seen->restores = message.restores();
   return Order{VehicleId{message.vehicle()}, message.serial(), message.reason(), rest..., std::move(*seen)};
 }
 

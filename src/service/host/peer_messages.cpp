@@ -48,11 +48,6 @@ Route route_in(const peer::Route& message) {
   return route;
 }
 
-std::optional<Asker> asker_in(const peer::Mail& mail) {
-  const auto envelope = schema::parse<region::pb::Envelope>(bytes_in(mail.body()));
-  return envelope ? decode<Asker>(bytes_in(envelope->for_holder().inquiry().return_address())) : std::nullopt;
-}
-
 peer::Message report_message(const PendingReport& report, bool from_front,
                              const std::optional<wire::Acknowledged>& held, Instant now) {
   const auto& [request, region, caller, queued] = report;

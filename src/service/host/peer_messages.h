@@ -56,8 +56,6 @@ inline std::optional<float> unserved_range_in(const peer::Route& route) {
   return route.has_unserved_range_m() ? std::optional(route.unserved_range_m()) : std::nullopt;
 }
 Route route_in(const peer::Route& message);
-// Of mail that carries an inquiry. Nothing if it is malformed.
-std::optional<Asker> asker_in(const peer::Mail& mail);
 
 // For the next hop. `held` is given by a front alone.
 peer::Message report_message(const PendingReport& report, bool from_front,

@@ -2,8 +2,12 @@
 
 #include <fmt/format.h>
 
+#include "base/codec.h"
 #include "base/overloaded.h"
 #include "cluster/revocations.h"
+#include "host/peer_messages.h"
+#include "region/region.pb.h"
+#include "schema/message.h"
 
 namespace harborline::host {
 namespace {
@@ -47,6 +51,17 @@ std::optional<std::string> objection_to(const RequestBody& request, const wire::
       order != nullptr && !cluster::erased_in(cluster).contains(order->vehicle))
     return "the cluster's authority has not erased this vehicle";
   return std::nullopt;
+}
+
+bool allows_inquiry(ByteView envelope, const cluster::Cluster& cluster) {
+  const auto parsed = schema::parse<region::pb::Envelope>(envelope);
+  if (!parsed) return false;
+  const region::pb::Inquiry& inquiry = parsed->for_holder().inquiry();
+  const auto asker = decode<Asker>(schema::bytes_in(inquiry.return_address()));
+  RequestBody request = AskDossier{};
+  if (inquiry.has_order()) request = ClearFlags{};
+  if (inquiry.strips()) request = Erase{.vehicle = VehicleId{parsed->for_holder().vehicle()}};
+  return asker && !objection_to(request, asker->key, cluster);
 }
 
 }  // namespace harborline::host

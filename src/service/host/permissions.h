@@ -9,4 +9,7 @@ namespace harborline::host {
 std::optional<std::string> objection_to(const RequestBody& request, const wire::PublicKey& asker,
                                         const cluster::Cluster& cluster);
 
+// The same test, for an operator's inquiry on its way to a dossier.
+bool allows_inquiry(ByteView envelope, const cluster::Cluster& cluster);
+
 }  // namespace harborline::host

@@ -81,6 +81,15 @@ bool CrossCheck::withholds(VehicleId vehicle) const {
          (!has_stopped_waiting_ || unsettled_.contains(vehicle));
 }
 
+bool CrossCheck::awaits_holders() const {
+  return !awaited_.empty() && (loss_is_accepted_ || !unchecked_loss_.empty() || !are_all_silent());
+}
+
+bool CrossCheck::are_all_silent() const {
+  return std::ranges::all_of(awaited_,
+                             [](const auto& entry) { return entry.second.tries >= kTriesOfSilence; });
+}
+
 // Each home begins with the region after it, or a city that starts would all ask the same one at once.
 void CrossCheck::begin_if_due() {
   if (!is_due_ || std::exchange(is_open_, true)) return;
@@ -108,9 +117,8 @@ std::vector<Id> CrossCheck::take_due(absl::btree_map<Id, Retry>& retries, std::s
 
 std::vector<RegionId> CrossCheck::regions_to_ask(Instant now) {
   // An accepted loss has given weight again, so a stuck region must not keep the others' flags from counting.
-  const auto is_silent = [](const auto& entry) { return entry.second.tries >= kTriesOfSilence; };
   if ((loss_is_accepted_ || !unchecked_loss_.empty()) && is_open_ && !has_stopped_waiting_ &&
-      std::ranges::all_of(awaited_, is_silent))
+      are_all_silent())
     stop_waiting();
   return take_due(awaited_, kAskedPerRound, now);
 }

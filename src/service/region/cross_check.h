@@ -31,6 +31,9 @@ class CrossCheck {
   // Whether the home must keep weight from a dossier of its own state, because an accepted loss may have left
   // it without a flag. It ends once the regions that are up have answered.
   bool withholds(VehicleId vehicle) const;
+  // Whether a region that has yet to answer may hold a later copy of a dossier of the home's own state. One
+  // that is silent counts only after an accepted loss.
+  bool awaits_holders() const;
 
   // In a large city, a region that has just been founded begins only at a sign that it had a past.
   void begin_if_due();
@@ -56,6 +59,7 @@ class CrossCheck {
 
   template <class Id>
   static std::vector<Id> take_due(absl::btree_map<Id, Retry>& retries, std::size_t most, Instant now);
+  bool are_all_silent() const;
   void stop_waiting();
   pb::OnRecord on_record(VehicleId vehicle) const;
 

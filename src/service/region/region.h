@@ -194,6 +194,7 @@ class Region {
   void send_stray(const fusion::Arrival& arrival, std::optional<RegionId> likely_holder, Now now);
   void pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> likely_holder, Now now);
   static void add_travel(pb::Envelope& envelope, Duration leg);
+  bool awaits_holders(const pb::ForHolder& message) const;
   void retry_unfetched(Now now);
   void take_stray(const pb::StrayReport& stray, VehicleId vehicle, Resident& resident, Now now);
   bool is_also_here(const fusion::Arrival& stray, bool judged, Resident& resident, Instant now);
@@ -263,7 +264,7 @@ class Region {
   bool commit_early_ = false;
   bool sync_now_ = false;
   std::vector<OpenInquiry> open_inquiries_;
-  std::vector<std::pair<pb::Envelope, Instant>> unfetched_;  // For dossiers that the disk has, since then.
+  std::vector<std::pair<pb::Envelope, Instant>> unfetched_;  // For dossiers not at hand, since then.
   bool rollback_noted_ = false;
   std::optional<WallTime> rollback_seen_;
 

@@ -37,6 +37,7 @@ void Region::take_cross_check_mail(RegionId from, const pb::Envelope& envelope, 
     pb::CrossCheckAnswer& answer = *reply.mutable_cross_check_answer();
     answer = answer_for(from, setup_.city.region_count(), archive_);
     *answer.mutable_settled() = custody_.settled_with(from);
+    *answer.mutable_held() = custody_.claims_for(from);
     post_.send(from, MessageKind::kCustody, reply, now);
     cross_check_.heard_from(from, now.mono);
   } else if (envelope.has_cross_check_answer()) {
@@ -45,6 +46,7 @@ void Region::take_cross_check_mail(RegionId from, const pb::Envelope& envelope, 
       sync_now_ = true;
       rollback_noted_ |= !cross_check_.loss_is_accepted();
     }
+    take_letter(from, answer.held(), now);
     cross_check_.take_answer(from, answer);
   } else if (envelope.has_compared()) {
     cross_check_.settle(VehicleId{envelope.compared().vehicle()}, envelope.compared().on_record());

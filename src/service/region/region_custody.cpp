@@ -39,6 +39,7 @@ Bytes inquiry(VehicleId vehicle, ByteView return_address, const std::optional<Fl
   pb::Inquiry& inquiry = inquiry_in(envelope, vehicle, return_address);
   if (order) *inquiry.mutable_order() = schema::to_message(*order);
   inquiry.set_seen(schema::field_of(encode(seen)));
+  inquiry.set_restores(seen.restores);
   inquiry.set_brings_flag(seen.lost.has_value());
   return schema::serialize(envelope);
 }
@@ -102,12 +103,23 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
       quarantine_until_checked(vehicle, *resident);
     }
   }
+  if (resident != nullptr && awaits_holders(message)) {
+    if (unfetched_.size() < kMostUnfetched) unfetched_.emplace_back(envelope, now.mono);
+    return;
+  }
   if (message.has_inquiry()) open_inquiry(vehicle, message.inquiry(), resident, now.mono);
   if (resident == nullptr) return;
   if (message.has_stray()) take_stray(message.stray(), vehicle, *resident, now);
   if (message.has_on_record()) compare_with_record(message, resident, now);
   if (message.has_later_stamp() && resident->lacks(schema::from_message(message.later_stamp())))
     fall_behind(*resident, message.later_stamp().version());
+}
+
+// A home's copy may be an old one. Merging it into the real holder's keeps a hold, but would lose a clear.
+bool Region::awaits_holders(const pb::ForHolder& message) const {
+  return message.inquiry().has_order() && schema::from_message(message.inquiry().order()).closes() &&
+         custody::home_of(VehicleId{message.vehicle()}, setup_.city.region_count()) == setup_.id &&
+         cross_check_.awaits_holders();
 }
 
 void Region::add_travel(pb::Envelope& envelope, Duration leg) {
@@ -119,7 +131,8 @@ void Region::add_travel(pb::Envelope& envelope, Duration leg) {
 
 void Region::retry_unfetched(Now now) {
   for (auto& [envelope, since] : std::exchange(unfetched_, {})) {
-    if (custody_.fetch(VehicleId{envelope.for_holder().vehicle()})) {
+    if (custody_.fetch(VehicleId{envelope.for_holder().vehicle()}) &&
+        !awaits_holders(envelope.for_holder())) {
       wake(now.mono);
       add_travel(envelope, now.mono - since);
       pass_to_holder(envelope, std::nullopt, now);
@@ -200,8 +213,15 @@ void Region::open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Residen
 // Returns why not, if it isn't.
 std::string Region::carry_out(const pb::Inquiry& inquiry, Resident& resident) {
   FlagEvent order = schema::from_message(inquiry.order());
-  const auto seen = decode<trust::Seen>(schema::bytes_in(inquiry.seen()));
+  auto seen = decode<trust::Seen>(schema::bytes_in(inquiry.seen()));
   if (!seen) return "the order is malformed";
+  // The audit leaves it out, and no decision may go unrecorded.
+  if (archive_.erased().contains(order.vehicle))
+    return "the vehicle is erased, and its flags can be decided only once it has a key again";
+  if (lacks_commits_ && order.closes())
+    return "its region has lost records, and this may be an old copy. Run `harborline vouch --all-stuck` "
+           "first";
+  seen->restores = inquiry.restores();
   trust::Ruling ruling = trust::carry_out(order, *seen, resident.amend());
   if (!ruling.carried_out) return std::move(ruling.refusal);
   order.flags = std::move(ruling.flags);

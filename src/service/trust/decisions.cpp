@@ -8,6 +8,9 @@
 namespace harborline::trust {
 namespace {
 
+constexpr const char* kOvertaken =
+    "another decision about the vehicle came first, so look at its flags again";
+
 // The flag that a hold means. One that gives only a serial means the open flag that has it.
 FlagKey subject_of(const FlagEvent& order, const Seen& seen, const Dossier& dossier) {
   for (const SeenFlag& flag : seen.flags) {
@@ -42,8 +45,7 @@ std::string obstacle_to_clear(const FlagEvent& order, const Seen& seen, const Do
                          flag.confirmed == Confirmed::kYes ? "confirmed as a real lie" : "held");
     }
   }
-  if (seen.decisions != dossier.decisions.count)
-    return "another decision about the vehicle came first, so look at its flags again";
+  if (seen.decisions != dossier.decisions.count) return kOvertaken;
   return {};
 }
 
@@ -92,7 +94,14 @@ Ruling hold(const FlagEvent& order, FlagKey key, const Seen& seen, bool is_known
   if (seen.lost) return put_back(key, *seen.lost, dossier);
   const auto flag = std::ranges::find(dossier.open_flags, key, &OpenFlag::key);
   if (flag == dossier.open_flags.end()) return {.refusal = "the vehicle has no such open flag"};
-  if (is_known) return {};
+  if (seen.restores && dossier.behind && seen.decisions == dossier.decisions.count) {
+    dossier.skip_serials(order.time);
+    dossier.behind = false;
+  } else if (is_known) {
+    return {};
+  } else if (seen.restores) {
+    return {.refusal = kOvertaken};
+  }
   if (!remembers_since(seen, dossier))
     return {.refusal = "too many other decisions about the vehicle came first"};
   if (!flag->held_until_cleared()) flag->hold = HoldCause::kOperator;

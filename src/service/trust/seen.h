@@ -34,6 +34,8 @@ struct Seen {
   std::optional<LostFlag> lost;  // A hold puts it back, unless the dossier knows it to be closed.
   // The dossier has closed these, but no archive says so any more. A clear puts that on record again.
   std::vector<FlagKey> unrecorded;
+  // A hold also gives a dossier that is behind its weight again. It travels beside the packed fields.
+  bool restores = false;
 
   void fields(auto& io) { io(decisions, flags, lost, unrecorded); }
 };

@@ -90,11 +90,10 @@ std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> r
     }
   }
   // Accepting a loss gives weight again, so the flags must be back first.
-  std::vector<RegionId> homes = regions;
-  std::erase_if(homes, [&](RegionId region) {
-    return !survey.regions[raw(region)].leader || !lacks_commits(survey, region);
-  });
-  if (!homes.empty()) put_back_flags(homes);
+  const auto accepts_loss = [&](RegionId region) {
+    return survey.regions[raw(region)].leader && lacks_commits(survey, region);
+  };
+  if (std::ranges::any_of(regions, accepts_loss)) put_back_flags();
   std::vector<Vouched> outcomes;
   outcomes.reserve(regions.size());
   for (const RegionId region : regions)
@@ -104,14 +103,9 @@ std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> r
     return std::ranges::all_of(outcomes,
                                [](const Vouched& each) { return each.served || !each.refusal.empty(); });
   });
-  homes.clear();
-  for (const Vouched& outcome : outcomes) {
-    if (outcome.served && outcome.refusal.empty()) homes.push_back(outcome.region);
-  }
   // With nothing to vouch for, it finishes what an earlier vouch could not.
-  for (std::size_t index = 0; regions.empty() && index < survey.regions.size(); ++index)
-    homes.push_back(static_cast<RegionId>(index));
-  if (!homes.empty()) put_back_flags(homes);
+  const auto was_taken = [](const Vouched& each) { return each.served && each.refusal.empty(); };
+  if (outcomes.empty() || std::ranges::any_of(outcomes, was_taken)) put_back_flags();
   return outcomes;
 }
 

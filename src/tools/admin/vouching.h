@@ -10,8 +10,8 @@ struct Vouched {
   std::string refusal;  // Why no replica took the vouch, if none did.
 };
 
-// Gives their open flags back to the vehicles whose homes these are.
-using PutBackFlags = std::function<void(const std::vector<RegionId>& homes)>;
+// Gives every vehicle its open flags back. A region may have lost any dossier, as its home or as its holder.
+using PutBackFlags = std::function<void()>;
 
 // Gives the order for a region, with the authority's signature. Throws Error if it can't.
 using SignVouch = std::function<host::Vouch(RegionId)>;

@@ -11,7 +11,6 @@
 #include "console/clearance.h"
 #include "console/flag_id.h"
 #include "console/lost_flags.h"
-#include "custody/custody.h"
 #include "custody/limits.h"
 #include "trust/decisions.h"
 
@@ -166,13 +165,11 @@ std::vector<Order> orders_for(Desk& desk, const Decision& decision, std::vector<
 
 }  // namespace
 
-std::vector<std::string> put_back_lost_flags(Desk& desk, const std::vector<RegionId>& homes) {
+std::vector<std::string> put_back_lost_flags(Desk& desk) {
   const Ledger ledger = desk.ledger();
-  const std::size_t region_count = desk.city().region_count();
   std::set<VehicleId> vehicles;
   for (const LedgerFlag& flag : ledger.flags) {
-    if (!flag.is_closed() && contains(homes, custody::home_of(flag.record.vehicle, region_count)))
-      vehicles.insert(flag.record.vehicle);
+    if (!flag.is_closed()) vehicles.insert(flag.record.vehicle);
   }
   if (!ledger.silent.empty()) return {region_name(ledger.silent.front()) + " did not answer"};
   // Holders first remind the homes of the dossiers that are in use.

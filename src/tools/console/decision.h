@@ -31,8 +31,8 @@ struct Outcome {
 // One outcome for each flag. A failure stops no other vehicle's flags. Throws Error for a bad reason.
 std::vector<Outcome> decide(Desk& desk, const Decision& decision);
 
-// A home that was rolled back may have forgotten a vehicle's flags, with no sign of that. This gives them
-// back to the vehicles of these homes, and returns why it may have missed some.
-std::vector<std::string> put_back_lost_flags(Desk& desk, const std::vector<RegionId>& homes);
+// A region that was rolled back may have forgotten any vehicle's flags, with no sign of that. This gives them
+// back, and returns why it may have missed some.
+std::vector<std::string> put_back_lost_flags(Desk& desk);
 
 }  // namespace harborline::console

@@ -268,6 +268,8 @@ FetchedDossier Desk::flagged(VehicleId vehicle) {
 }
 
 FetchedDossier Desk::order(VehicleId vehicle, const link::Question& order) {
+  // A node that is paused would keep the order, and might pass it on once the role has been given back.
+  client_.require_allowed(order);
   auto held = inquire(vehicle, order, ", so this may or may not be on the record. It is safe to try again");
   if (!held) throw Error("there is no such flag");
   return std::move(*held);
