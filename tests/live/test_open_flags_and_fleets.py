@@ -1,12 +1,13 @@
-"""Open bugs in how flags end and are held, and in who speaks for a group."""
+"""Open bugs in how runs and flags end and are held, and in who speaks for a group."""
 
 import json
 from dataclasses import replace
 
 from open_bug import with_control
 from rig import Cluster, read_log
-from sketch import Log, Sketch, lying
+from sketch import Log, Sketch, lying, ring
 from street import Box, Car, Street, accused, cars, retelling
+from trial import pause
 
 PERSON, CAR = Box("pedestrian", (0, 0)), Box("car", (0, 0))
 LIAR = Car("liar", (0, -14))
@@ -118,3 +119,32 @@ def test_a_truck_that_is_turned_across_its_lane_is_caught_in_time(tmp_path, trig
     truck = Box("truck", (0, 0))
     liar = replace(LIAR, tells=retelling(truck, SINCE, **{"heading": 0} if trigger else {"length": 4.5}))
     assert accused(play(tmp_path, Street([liar, *WITNESSES], [truck], seconds=SINCE + 4))) == {"liar"}
+
+
+@with_control("RB7: the size that two gave first stays the judge's reference")
+def test_two_that_came_first_do_not_stretch_a_car_for_good(tmp_path, trigger):
+    """Eight honest cars come after the liars, or in the control before them."""
+    everyone = cars(*(one.place for one in ring(10, radius=17)))
+    liars = [from_second(0 if trigger else 2, replace(car, tells=retelling(CAR, length=18)))
+             for car in everyone[:2]]
+    honest = [from_second(2 if trigger else 0, car) for car in everyone[2:]]
+    assert accused(play(tmp_path, Street(liars + honest, [CAR], seconds=10))) == {"v0", "v1"}
+
+
+@with_control("RB8: after an outage, a real car where a phantom would have been ends its run")
+def test_a_pause_loses_no_run_about_a_phantom_that_stops_behind_a_car(tmp_path, trigger):
+    """The nodes are paused from 1.8 s into the lie, for 7 s. In the control the car is out of its way."""
+    def tells(at, seen):
+        phantom = Box("car", (-34, 3), (4, 0)) if at < 9 else Box("car", (2, 3))
+        return seen + [phantom] * (at >= 4.2)
+
+    parked = [Box("car", (18, 3 if trigger else 24))] + [Box("car", (-7 * index, 24)) for index in range(3)]
+    street = Street([replace(LIAR, tells=tells), *WITNESSES], parked, seconds=18)
+    street.write_with_a_region_for_each_road(tmp_path)
+    with Cluster(tmp_path, tmp_path / "city.geojson", nodes=3) as cluster:
+        drive = cluster.drive(tmp_path / "sent.jsonl", tmp_path / "log.jsonl")
+        drive.wait_until(6)
+        pause(cluster, *cluster.names, seconds=7)
+        drive.process.communicate()
+    trusts = Log(read_log(tmp_path / "log.jsonl")["scene"], street.ground).trusts("liar")
+    assert max(trust for at, trust in trusts if at > 14.35) < 0.5
