@@ -67,5 +67,13 @@ TEST_F(AnInbox, RidesOutABurstAndServesFreshMessagesInAnOverload) {
   EXPECT_LT(now_ - taken.front().arrived, kDeadline);
 }
 
+TEST_F(AnInbox, KeepsAKnownUnitAheadOfAForgerWithManyAddresses) {
+  inbox_.vouch_for("unit");
+  for (int address = 0; address < 50'000; ++address) inbox_.suspect(std::to_string(address), now_);
+  add_signed(0, "yet another", 5000);
+  add_signed(0, "unit");
+  EXPECT_EQ(taken_from("unit", 1), 1);
+}
+
 }  // namespace
 }  // namespace harborline::gateway

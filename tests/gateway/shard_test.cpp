@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "geonet/signer.h"
 #include "tests/v2x/samples.h"
 #include "tests/wire/samples.h"
 
@@ -13,6 +14,7 @@ namespace {
 class AShard : public testing::Test, Outlet {
  protected:
   void send(const Endpoint&, ByteView) override { ++datagrams_; }
+  Outlet& outlet() { return *this; }
   std::uint64_t random() override { return random_(); }
   void locate(std::size_t, SegmentId, Instant) override {}
 
@@ -20,6 +22,11 @@ class AShard : public testing::Test, Outlet {
     Report report = v2x::samples::report_with(3);
     report.measured = now_.wall + lead;
     return v2x::messages_of(report, {}, station).front();
+  }
+  Bytes message_without_sensors() const {
+    v2x::cpm::Message bare = v2x::cpm::decode(message(), v2x::cpm::Dictionary::kCdd241);
+    bare.payload.containers.erase(bare.payload.containers.begin() + 1);
+    return v2x::cpm::encode(bare, v2x::cpm::Dictionary::kCdd241);
   }
   Fate take(const Bytes& bytes, const std::string& topic = "a") {
     return shard_.take(sorter_.sort(bytes, topic, now_), now_);
@@ -35,8 +42,8 @@ class AShard : public testing::Test, Outlet {
       .seeds = {samples::contact(0)},
       .members = {{"a", {}, true, {"a"}}, {"b", {}, true, {"b"}}, {"c", {}, true, {"c"}}}};
   Sorter sorter_{key_, false};
-  Losses losses_{key_.members.size(), Instant{}};
-  Shard shard_{key_, {{}, {}}, 5, losses_, *this, Instant{}};
+  Commons commons_{key_.members.size(), 5, Instant{}};
+  Shard shard_{key_, {{}, {}}, commons_, *this, Instant{}};
 };
 
 TEST_F(AShard, CountsAMessageOnceHoweverItIsWrapped) {
@@ -101,7 +108,7 @@ TEST_F(AShard, ExcusesALossOfItsOwnOrAStallButNotOneSendersLateness) {
   EXPECT_EQ(excuses_after({}), 0);
   EXPECT_EQ(excuses_after({"a"}), 0);
   EXPECT_EQ(excuses_after({"a", "b", "c"}), 3);
-  losses_.note(now_.mono);
+  commons_.losses.note(now_.mono);
   EXPECT_EQ(excuses_after({}), 3);
   EXPECT_EQ(excuses_after({}), 0);
 }
@@ -117,6 +124,61 @@ TEST(AGatewaysTime, MovesOnlyIfTheClusterAndItsSendersAgree) {
   EXPECT_EQ(offset_with(-5s, -5s), -5s);
   EXPECT_EQ(offset_with(-5s, 0s), 0s);
   EXPECT_EQ(offset_with(0s, -5s), 0s);
+}
+
+TEST_F(AShard, GivesANewcomerNoWeightUntilItDescribesItsSensors) {
+  for (const char* topic : {"a", "b"}) EXPECT_EQ(take(message_without_sensors(), topic), Fate::kWarmingUp);
+  EXPECT_EQ(datagrams_, 2) << "their objects still show";
+  pass(100ms);
+  EXPECT_EQ(take(message(), "a"), Fate::kReported);
+  pass(1s);
+  EXPECT_EQ(take(message_without_sensors(), "b"), Fate::kReported);
+}
+
+TEST_F(AShard, KeepsWhatItKnowsOfASenderThroughANewList) {
+  for (const char* topic : {"a", "c"}) take(message(), topic);
+  roster::GatewayKey shorter = key_;
+  shorter.members.erase(shorter.members.begin());
+  shard_.change_key(shorter);
+  pass(100ms);
+  EXPECT_EQ(shard_.take(Sorter(shorter, false).sort(message_without_sensors(), "c", now_), now_),
+            Fate::kReported);
+  EXPECT_EQ(shard_.tally().bound_senders, 1);
+}
+
+TEST_F(AShard, NamesAVehicleThatNoNodeAnswers) {
+  for (int report = 0; report < 40; ++report, pass(100ms)) take(message());
+  EXPECT_EQ(std::ranges::count(shard_.tally().complaints, "unanswered", &Complaint::check), 1);
+}
+
+TEST_F(AShard, SharesTheRoomForStrangersWithTheOthers) {
+  Shard other(key_, {{}, {}}, commons_, outlet(), Instant{});
+  const auto other_takes_one = [&] { return other.take(sorter_.sort(message({}, 9), "other", now_), now_); };
+  for (std::uint32_t station = 0; station < 5; ++station) take(message({}, station), "other");
+  EXPECT_EQ(other_takes_one(), Fate::kUnbound);
+  pass(4s);
+  EXPECT_EQ(other_takes_one(), Fate::kReported);
+}
+
+TEST(Channels, ATopicWithAFinalSlashBindsThoseUnderIt) {
+  const std::vector<roster::Member> members{{"a", {}, true, {"in/a/"}}};
+  EXPECT_EQ(roster::Channels(members).by_topic("in/a/0/1", 1), 0);
+  EXPECT_FALSE(roster::Channels(members).by_topic("in/ab", 1));
+}
+
+TEST_F(AShard, OffersWhatASenderSignedOnceThatFallsSilent) {
+  const geonet::Signer root = geonet::Signer::root({now_.wall - 1h});
+  Shard shard(key_, {std::vector{root.certificate()}, {}}, commons_, outlet(), Instant{});
+  const Bytes packet = root.pseudonym({now_.wall - 1h})
+                           .signed_packet(geonet::broadcast_of(message(), 1, {}, now_.wall), now_.wall, true);
+  ASSERT_EQ(shard.take(Sorter(key_, true).sort(packet, "a", now_), now_), Fate::kReported);
+  const auto datagrams_by = [&](Duration time) {
+    shard.tick({now_.mono + time, now_.wall + time});
+    shard.tick({now_.mono + time + 20ms, now_.wall + time + 20ms});
+    return datagrams_;
+  };
+  const int of_its_report = datagrams_by(1s);
+  EXPECT_GT(datagrams_by(2s), of_its_report);
 }
 
 }  // namespace

@@ -34,8 +34,11 @@ std::optional<std::size_t> Channels::Speakers::find(std::uint32_t station_id) co
 std::optional<std::size_t> Channels::by_topic(std::string_view topic, std::uint32_t station_id) const {
   // Exchanges end a topic with the sender's tile. The longest that is declared decides.
   for (std::size_t end = topic.size(); end != std::string_view::npos; end = topic.substr(0, end).rfind('/')) {
-    const auto found = topics_.find(absl::string_view(topic.data(), end));
-    if (found != topics_.end()) return found->second.find(station_id);
+    // It may be declared with its final slash.
+    for (const std::size_t length : {std::min(end + 1, topic.size()), end}) {
+      const auto found = topics_.find(absl::string_view(topic.data(), length));
+      if (found != topics_.end()) return found->second.find(station_id);
+    }
   }
   return std::nullopt;
 }

@@ -119,6 +119,7 @@ Report CpmReader::report_of(const cpm::Payload& payload, const Outfit& outfit) {
   for_each<cpm::Objects>(payload, [&](const cpm::Objects& objects) {
     report.objects.reserve(objects.listed.size());
     for (const cpm::Object& object : objects.listed) {
+      has_named_sensors_ |= object.sensors.has_value();
       if (!is_hearsay(object)) report.objects.emplace_back(detection_of(object)).offset += centre * -1;
     }
   });

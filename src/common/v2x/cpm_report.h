@@ -23,6 +23,8 @@ class CpmReader {
   // The segments of a list must have been joined. Objects that it heard of from others are left out. Throws
   // Error, with only its cause, if those can't be told from its own.
   Report report_of(const cpm::Payload& payload, const Outfit& outfit);
+  // Whether any object has said which sensors it came from.
+  bool has_named_sensors() const { return has_named_sensors_; }
 
  private:
   void read_outlook(const cpm::Payload& payload, const Outfit& outfit, Vec2 centre, Report& report);
@@ -33,6 +35,7 @@ class CpmReader {
   std::optional<float> searched_heading_deg_;
   std::bitset<256> relaying_;  // The ids of its sensors that are others' messages.
   bool only_relays_ = false;
+  bool has_named_sensors_ = false;
 };
 
 // The most that common stacks can read.

@@ -20,6 +20,8 @@ struct Outfit {
   float fov_deg = 360;
   std::optional<float> heading_deg;  // Which way a roadside sensor faces.
 
+  bool operator==(const Outfit&) const = default;
+
   // A report with nothing else in it.
   Report blank_report() const {
     const bool is_fixed = station == Station::kRoadside;

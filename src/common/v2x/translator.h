@@ -36,6 +36,7 @@ class SenderTranslator {
   const Outfit& outfit() const { return outfit_; }
   std::size_t incomplete_lists() const { return segments_.incomplete(); }
   bool knows_sensors() const { return knows_sensors_; }
+  bool has_named_sensors() const { return cpms_.has_named_sensors(); }
 
  private:
   cpm::Payload decode_cpm(const Envelope& envelope, Translation& result);

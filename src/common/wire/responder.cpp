@@ -16,6 +16,7 @@ namespace {
 constexpr Rate kReportRate{.per_second = 60, .burst = 40};
 constexpr Rate kDatagramRate{.per_second = 600, .burst = 400};
 constexpr std::size_t kMaxReportPieces = 8;
+constexpr std::size_t kMaxGatewaysPieces = 72;  // Enough for a signed message of 64 KiB.
 // A base is let go once a delta names one this much later. Fewer loses a delta that many have overtaken.
 constexpr std::uint16_t kBasesForStragglers = 6;
 
@@ -276,7 +277,10 @@ Responder::Opened Responder::accept(Sender& sender, Run& run, const Sealed& seal
   run.version = sealed.version;
   if (std::exchange(run.excuses_gap, false)) run.receipt.start_at(piece.counter);
   run.receipt.note(piece.counter);
-  if (piece.count > kMaxReportPieces) return Refusal::kMalformed;
+  if (piece.count > (sender.certificate.is_gateways && !is_unbound(sender.identity.vehicle)
+                         ? kMaxGatewaysPieces
+                         : kMaxReportPieces))
+    return Refusal::kMalformed;
   const std::optional<ByteView> joined = sender.reassembler.add(raw(run.id), piece, joined_);
   sender_run_ = run.id;
   if (!joined || joined->empty()) return Incomplete{.introduction = joined.has_value()};

@@ -31,9 +31,7 @@ class BrokerOutlet final : public Outlet {
     for (const roster::Road& road : roads) roads_.push_back({topics_of(*output.topic, road)});
   }
 
-  std::optional<std::string> lost_broker() const override {
-    return publisher_.is_connected() ? std::nullopt : std::optional(publisher_.broker().address.text());
-  }
+  std::optional<std::string> trouble() const override { return publisher_.trouble(); }
 
   void tick(Instant now) override {
     if (riders_ != nullptr && now >= next_roll_call_) {

@@ -7,10 +7,13 @@ constexpr std::size_t kSlots = Listeners::kPeriod / Listeners::kSlot;
 
 }  // namespace
 
-Listeners::Listeners(const roster::GatewayKey& key, std::span<const roster::Road> roads, World world)
-    : world_(std::move(world)) {
-  const client::CoreOptions options{
-      .wants_uncertainty = true, .wants_borne_out = true, .revoked_keys = std::vector<wire::PublicKey>{}};
+Listeners::Listeners(const roster::GatewayKey& key, std::span<const roster::Road> roads, NodeBook& nodes,
+                     World world)
+    : nodes_(nodes), world_(std::move(world)) {
+  const client::CoreOptions options{.wants_uncertainty = true,
+                                    .wants_borne_out = true,
+                                    .revoked_keys = std::vector<wire::PublicKey>{},
+                                    .last_known = nodes.contacts()};
   const std::uint64_t first = world_.random();
   client::Driver& driver = *this;
   for (const roster::Road& road : roads) {
@@ -32,6 +35,7 @@ void Listeners::on_datagram(ByteView datagram, Now now) {
 
 void Listeners::deliver(const client::Delivered& scene) {
   const auto& contacts = listeners_[receiving_].core->steering().contacts;
+  nodes_.note(contacts, received_.mono);
   if (const wire::FrameHead& head = scene.held->frame.head; !head.degraded && !contacts.empty())
     time_.hear(contacts.front().node, head.time, scene.freshness.due, received_);
   // After a change of map its post may belong to another road, which has a listener of its own.

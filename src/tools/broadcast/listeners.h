@@ -5,6 +5,7 @@
 #include <functional>
 
 #include "broadcast/leaders_time.h"
+#include "broadcast/node_book.h"
 #include "client/core.h"
 #include "roster/gateway_key.h"
 
@@ -22,7 +23,7 @@ class Listeners final : client::Driver {
     std::function<void(std::size_t road, const client::Delivered&)> deliver;
   };
 
-  Listeners(const roster::GatewayKey& key, std::span<const roster::Road> roads, World world);
+  Listeners(const roster::GatewayKey& key, std::span<const roster::Road> roads, NodeBook& nodes, World world);
 
   void on_datagram(ByteView datagram, Now now);
   // Returns when to call it next.
@@ -38,6 +39,7 @@ class Listeners final : client::Driver {
   std::uint64_t random() override { return world_.random(); }
   void deliver(const client::Delivered& scene) override;
 
+  NodeBook& nodes_;
   World world_;
   std::vector<Listener> listeners_;
   absl::flat_hash_map<wire::RunId, std::size_t> by_run_;

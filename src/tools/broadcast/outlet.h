@@ -11,8 +11,8 @@ class Outlet {
  public:
   virtual ~Outlet() = default;
 
-  // From any thread. The address of a broker that it can't reach, or nothing.
-  virtual std::optional<std::string> lost_broker() const { return std::nullopt; }
+  // From any thread. Why scenes don't get out, as a sentence.
+  virtual std::optional<std::string> trouble() const { return std::nullopt; }
   // Called every few milliseconds.
   virtual void tick(Instant /*now*/) {}
   // Returns whether it sent the scene, which was asked for at `asked`.

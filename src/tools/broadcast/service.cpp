@@ -24,7 +24,8 @@ std::vector<roster::Road> roads_of(const Output& output, const roster::GatewayKe
 
 }  // namespace
 
-Service::Service(std::span<const Output> outputs, const roster::GatewayKey& key, const Riders& riders) {
+Service::Service(std::span<const Output> outputs, const roster::GatewayKey& key, const Riders& riders,
+                 NodeBook& nodes) {
   absl::flat_hash_map<std::string, std::size_t> places;
   for (const Output& output : outputs) {
     const std::vector<roster::Road> roads = roads_of(output, key);
@@ -37,15 +38,16 @@ Service::Service(std::span<const Output> outputs, const roster::GatewayKey& key,
       routes_[place->second].push_back({outlets_.back().get(), road});
     }
   }
-  if (!roads_.empty()) thread_ = std::jthread([this, &key](const std::stop_token& stop) { run(stop, key); });
+  if (!roads_.empty())
+    thread_ = std::jthread([this, &key, &nodes](const std::stop_token& stop) { run(stop, key, nodes); });
 }
 
-std::vector<std::string> Service::lost_brokers() const {
-  std::vector<std::string> addresses;
+std::vector<std::string> Service::troubles() const {
+  std::vector<std::string> all;
   for (const auto& outlet : outlets_) {
-    if (const auto address = outlet->lost_broker()) addresses.push_back(*address);
+    if (const auto trouble = outlet->trouble()) all.push_back(*trouble);
   }
-  return addresses;
+  return all;
 }
 
 Now Service::now() const {
@@ -53,9 +55,9 @@ Now Service::now() const {
   return {own.mono, own.wall + clock_offset_.load()};
 }
 
-void Service::run(const std::stop_token& stop, const roster::GatewayKey& key) {
+void Service::run(const std::stop_token& stop, const roster::GatewayKey& key, NodeBook& nodes) {
   client::UdpSocket socket;
-  Listeners listeners(key, roads_,
+  Listeners listeners(key, roads_, nodes,
                       {.send = [&](const Endpoint& to, ByteView datagram) { socket.send(to, datagram); },
                        .random = wire::random_number,
                        .deliver = std::bind_front(&Service::publish, this)});

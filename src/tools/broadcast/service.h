@@ -4,6 +4,7 @@
 #include <atomic>
 #include <thread>
 
+#include "broadcast/node_book.h"
 #include "broadcast/outlet.h"
 
 namespace harborline::broadcast {
@@ -16,11 +17,13 @@ class Service {
     std::atomic<std::uint64_t> published = 0;  // Once for each output. A gateway that stands by has none.
   };
 
-  // Throws Error, as for a segment that the key's map lacks. The key and the riders must outlast it.
-  Service(std::span<const Output> outputs, const roster::GatewayKey& key, const Riders& riders);
+  // Throws Error, as for a segment that the key's map lacks. The key, the riders and the nodes must outlast
+  // it.
+  Service(std::span<const Output> outputs, const roster::GatewayKey& key, const Riders& riders,
+          NodeBook& nodes);
 
   // These are for any thread.
-  std::vector<std::string> lost_brokers() const;
+  std::vector<std::string> troubles() const;
   // The cluster's time of day, less this machine's.
   void set_clock_offset(Duration offset) { clock_offset_ = offset; }
   const Counters& counters() const { return counters_; }
@@ -31,7 +34,7 @@ class Service {
     std::size_t road;  // Among the outlet's.
   };
 
-  void run(const std::stop_token& stop, const roster::GatewayKey& key);
+  void run(const std::stop_token& stop, const roster::GatewayKey& key, NodeBook& nodes);
   Now now() const;
   void publish(std::size_t road, const client::Delivered& delivered);
 

@@ -23,7 +23,10 @@ void SolePublisher::tick(Instant now, std::size_t served) {
     restart_watch();
   }
   if (!publisher_ && watcher_.is_connected() && should_take_over(served, now))
-    publisher_.emplace(broker_, mqtt::SessionOptions{.client_id = client_id_, .reconnects = false});
+    publisher_.emplace(
+        broker_, mqtt::SessionOptions{.client_id = client_id_,
+                                      .reconnects = false,
+                                      .on_refused = std::bind_front(&SolePublisher::note_refusal, this)});
   if (!publisher_ || !publisher_->is_connected()) return;
   publishing_since_ = std::min(publishing_since_, BootClock::now());
   if (served == 0 || now < next_beat_) return;
@@ -41,6 +44,21 @@ void SolePublisher::hear(ByteView beat) {
   const std::lock_guard lock(mutex_);
   if (std::size_t count = 0; absl::SimpleAtoi(std::string(beat.begin(), beat.end()), &count))
     watch_.hear(count, BootClock::now());
+}
+
+void SolePublisher::note_refusal(std::string_view topic, std::string_view cause) {
+  // Long enough for a city's topics to be tried in turn.
+  constexpr Duration kRefusalLasts = 30s;
+  const std::lock_guard lock(mutex_);
+  refusal_ = fmt::format("The broker {} refuses what is published on \"{}\": {}", broker_.address.text(),
+                         topic, cause);
+  refusal_lapses_ = BootClock::now() + kRefusalLasts;
+}
+
+std::optional<std::string> SolePublisher::trouble() const {
+  if (auto lost = watcher_.trouble()) return lost;
+  const std::lock_guard lock(mutex_);
+  return BootClock::now() < refusal_lapses_ ? std::optional(refusal_) : std::nullopt;
 }
 
 void SolePublisher::restart_watch() {

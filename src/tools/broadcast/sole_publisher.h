@@ -23,11 +23,11 @@ class SolePublisher {
   // for in its time.
   bool may_publish(Instant asked) const { return asked >= publishing_since_; }
   void publish(std::string topic, Bytes message, Instant asked);
-  bool is_connected() const { return watcher_.is_connected(); }  // From any thread.
-  const mqtt::Broker& broker() const { return broker_; }
+  std::optional<std::string> trouble() const;  // From any thread.
 
  private:
   void hear(ByteView beat);
+  void note_refusal(std::string_view topic, std::string_view cause);
   void restart_watch();
   bool should_take_over(std::size_t served, Instant now);
 
@@ -36,8 +36,10 @@ class SolePublisher {
   std::string beat_topic_;
   Instant publishing_since_ = Instant::max();
   Instant next_beat_;
-  std::mutex mutex_;
-  Watch watch_;  // Shared with the watcher's thread.
+  mutable std::mutex mutex_;
+  Watch watch_;          // Shared with the watcher's thread.
+  std::string refusal_;  // The latest. These two are shared with the publisher's thread.
+  Instant refusal_lapses_;
   mqtt::Session watcher_;
   std::optional<mqtt::Session> publisher_;
 };

@@ -8,8 +8,10 @@ namespace {
 constexpr std::size_t kMostAtWork = 16;
 constexpr std::size_t kMostCouriers = 512;
 constexpr std::size_t kMostWaitingBytes = 2 * Trail::kMostBytes;
+constexpr std::size_t kMostUnused = 16;  // The segments of two lists.
 constexpr Duration kTickEvery = 10ms;
-// A region commits this often. These requests count towards the sender's limit of reports.
+// A region commits this often. These requests count towards the sender's limits of reports and datagrams, so
+// long ones go less often.
 constexpr Duration kAskEvery = 100ms;
 // Without progress. Longer rides out a longer outage of one region, while those of others wait.
 constexpr int kMostTries = 600;
@@ -19,12 +21,19 @@ std::size_t bytes_of(const Original& one) { return one.packet.size() + one.certi
 }  // namespace
 
 void Trail::add(WallTime date, const Bytes& packet, const Bytes& certificate, Instant now) {
-  if (packet.size() + certificate.size() > kMostBytesAtOnce) return;
   const bool is_same = !kept_.empty() && *kept_.back().certificate == certificate;
-  kept_.push_back(
+  if (unused_.size() == kMostUnused) unused_.pop_front();
+  unused_.push_back(
       {now, date, packet, is_same ? kept_.back().certificate : std::make_shared<const Bytes>(certificate)});
-  bytes_ += packet.size();
-  forget_old(now);
+}
+
+void Trail::keep(WallTime date) {
+  for (Kept& one : unused_) {
+    if (one.date != date) continue;
+    bytes_ += one.packet.size();
+    forget_old(kept_.emplace_back(std::move(one)).came);
+  }
+  std::erase_if(unused_, [=](const Kept& one) { return one.date == date; });
 }
 
 void Trail::forget_old(Instant now) {
@@ -51,9 +60,9 @@ struct Couriers::Courier final : client::Driver {
   // Each load has a run of its own, so that no answer can be taken for another's.
   void load(Instant now) {
     client::CoreOptions options{.revoked_keys = address.revoked_keys};
-    for (std::size_t bytes = 0; !waiting.empty(); waiting.pop_front()) {
-      bytes += bytes_of(waiting.front());
-      if (bytes > Trail::kMostBytesAtOnce) break;
+    for (load_bytes = 0; !waiting.empty(); waiting.pop_front()) {
+      if (load_bytes > 0 && load_bytes + bytes_of(waiting.front()) > Trail::kMostBytesAtOnce) break;
+      load_bytes += bytes_of(waiting.front());
       options.originals.push_back(std::move(waiting.front()));
     }
     if (core) address.steering = core->steering();
@@ -67,7 +76,7 @@ struct Couriers::Courier final : client::Driver {
     if (!is_stored) core->tick(now.mono);
     if (now.mono < ask_at || is_done()) return;
     if (is_stored) load(now.mono);
-    ask_at = now.mono + kAskEvery;
+    ask_at = now.mono + kAskEvery * (1 + static_cast<int>(load_bytes / (2 * Trail::kMostBytesAtOnce)));
     ++tries;
     core->submit({.measured = now.wall, .position = address.position, .range_m = 0}, now.mono, now);
   }
@@ -79,7 +88,8 @@ struct Couriers::Courier final : client::Driver {
   std::deque<Original> waiting;
   std::uint64_t taken = 0;  // Of the trail.
   std::unique_ptr<client::Core> core;
-  bool is_stored = true;  // These two are of its load.
+  bool is_stored = true;  // These three are of its load.
+  std::size_t load_bytes = 0;
   int tries = 0;
   Instant ask_at;
 };
@@ -101,6 +111,12 @@ void Couriers::send(const Trail& trail, Address address) {
   std::size_t bytes = 0;
   for (const Original& one : courier.waiting) bytes += bytes_of(one);
   if (bytes < kMostWaitingBytes) courier.taken = trail.copy_after(courier.taken, courier.waiting);
+}
+
+bool Couriers::offer(const Trail& trail, Address address) {
+  if (couriers_.size() >= kMostAtWork / 2) return false;
+  send(trail, std::move(address));
+  return true;
 }
 
 std::span<const std::unique_ptr<Couriers::Courier>> Couriers::at_work() const {

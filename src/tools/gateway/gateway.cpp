@@ -1,12 +1,13 @@
 #include "gateway/gateway.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/stat.h>
 
 #include <csignal>
 #include <nlohmann/json.hpp>
+#include <shared_mutex>
 
 #include "gateway/config.h"
+#include "gateway/key_files.h"
 #include "gateway/pages.h"
 #include "gateway/worker.h"
 #include "http/get.h"
@@ -20,111 +21,104 @@ constexpr timespec kLookAtFilesEvery{0, 250'000'000};
 constexpr Duration kStuckAfter = 5s;
 constexpr Duration kLacksScenesAfter = 2s;  // Longer than a failover.
 
-class WatchedFile {
- public:
-  explicit WatchedFile(std::filesystem::path path) : path_(std::move(path)) {}
+// Several of an idle gateway's requests.
+constexpr Duration kClusterIsLostAfter = 10s;
 
-  // Calls `read` if the file is there, and is not as it was at the last call. Keeps what that throws.
-  void if_changed(const auto& read) {
-    struct stat now {};
-    if (stat(path_.c_str(), &now) != 0) return;
-    const Version version{now.st_ino, now.st_size, now.st_ctim.tv_sec, now.st_ctim.tv_nsec};
-    if (std::exchange(version_, version) == version) return;
-    std::string fault;
-    try {
-      read(path_);
-    } catch (const Error& error) {
-      fault = error.what();
-    }
-    const std::lock_guard lock(mutex_);
-    fault_ = fault;
-  }
-  // From any thread.
-  std::string fault() const {
-    const std::lock_guard lock(mutex_);
-    return fault_;
+// All that rests on one version of the key's file. Making it throws Error if that can't be used.
+struct Term {
+  Term(const Config& config, KeyFiles::Contents files, broadcast::NodeBook& nodes)
+      : key(std::move(files.key)),
+        sorter(key, !config.roots.empty()),
+        riders(key.members.size()),
+        scenes(config.scenes, key, riders, nodes) {
+    if (files.bindings) sorter.replace(std::move(files.bindings));
+    for (const roster::Member& member : key.members) shards.push_back(raw(member.id()) % config.threads);
   }
 
- private:
-  using Version = std::tuple<ino_t, off_t, time_t, long>;
-
-  std::filesystem::path path_;
-  Version version_;
-  mutable std::mutex mutex_;
-  std::string fault_;
+  roster::GatewayKey key;
+  Sorter sorter;
+  broadcast::Riders riders;
+  broadcast::Service scenes;
+  std::vector<std::size_t> shards;  // Of each member. No change of the list moves one.
 };
 
-// The threads that run on one version of the key's file.
 class Gateway {
  public:
-  Gateway(const Config& config, roster::GatewayKey key)
+  Gateway(const Config& config, KeyFiles::Contents files)
       : config_(config),
-        key_(std::move(key)),
-        key_file_(config.key),
-        bindings_file_(config.bindings()),
-        sorter_(key_, !config.roots.empty()),
-        riders_(key_.members.size()),
-        scenes_(config.scenes, key_, riders_) {
-    read_bindings();
-    if (!bindings_file_.fault().empty()) throw Error("{}", bindings_file_.fault());
-    const std::size_t most_unbound = (config.unbound_senders + config.threads - 1) / config.threads;
+        commons_(files.key.members.size(), config.unbound_senders, BootClock::now()),
+        term_(std::make_unique<Term>(config, std::move(files), commons_.nodes)) {
     for (std::size_t index = 0; index < config.threads; ++index)
-      workers_.emplace_back(key_, geonet::Verifier(config.roots, config.authorities), most_unbound, losses_,
-                            riders_);
+      workers_.emplace_back(term_->key, geonet::Verifier(config.roots, config.authorities), commons_,
+                            term_->riders);
     open_inputs();
-    for (Worker& worker : workers_)
-      threads_.emplace_back([this, &worker](const std::stop_token& stop) { worker.run(stop, ports_); });
+    start_threads();
     server_.emplace(http::Options{config.metrics.host, config.metrics.port},
-                    [this](const http::Request& request) { return page_of(request.path, snapshot()); });
-    spdlog::info("speaking for {} vehicles on {} threads, with metrics at {}", key_.members.size(),
-                 config.threads, config.metrics.text());
+                    [this](const http::Request& request) {
+                      const std::shared_lock lock(mutex_);
+                      return page_of(request.path, snapshot());
+                    });
   }
 
-  // Returns a newer key, or nothing once one of the signals has come.
-  std::optional<roster::GatewayKey> run(const sigset_t& signals) {
-    std::optional<roster::GatewayKey> newer;
-    while (!newer && sigtimedwait(&signals, nullptr, &kLookAtFilesEvery) < 0) {
-      const std::string old_fault = file_fault();
-      key_file_.if_changed([&](const std::filesystem::path& path) {
-        if (roster::GatewayKey key = roster::read_gateway_key(path); encode(key) != encode(key_))
-          newer = std::move(key);
-      });
-      if (!newer) read_bindings();
+  // Until one of the signals comes.
+  void run(KeyFiles& files, const sigset_t& signals) {
+    while (sigtimedwait(&signals, nullptr, &kLookAtFilesEvery) < 0) {
+      if (files.have_changed()) reread(files);
       note_scenes();
-      scenes_.set_clock_offset(snapshot().tally.clock_offset);
-      if (const std::string fault = file_fault(); !fault.empty() && fault != old_fault)
-        spdlog::error("{}. The last good file stays in use", fault);
+      term_->scenes.set_clock_offset(snapshot().tally.clock_offset);
     }
-    return newer;
   }
 
  private:
-  void read_bindings() {
-    bindings_file_.if_changed([&](const std::filesystem::path& path) {
-      const auto bindings = std::make_shared<const roster::Bindings>(path, key_);
-      if (bindings->serial() < sorter_.bindings()->serial())
-        throw Error("{}: it is older than the bindings in use", path.string());
-      if (bindings->size() > 0 && config_.roots.empty())
-        throw Error("{}: pseudonyms are bound, and no roots are given to check them by", path.string());
-      sorter_.replace(bindings);
-      spdlog::info("read {} bindings", bindings->size());
-    });
+  void start_threads() {
+    for (Worker& worker : workers_)
+      threads_.emplace_back([this, &worker](const std::stop_token& stop) { worker.run(stop, ports_); });
+    spdlog::info("speaking for {} vehicles on {} threads, with metrics at {}", term_->key.members.size(),
+                 config_.threads, config_.metrics.text());
+  }
+
+  void reread(KeyFiles& files) {
+    std::string fault;
+    try {
+      take_up(files.read());
+      spdlog::info("read {} bindings", term_->sorter.bindings()->size());
+    } catch (const Error& error) {
+      fault = error.what();
+      spdlog::error("{}. The last good files stay in use", fault);
+    }
+    const std::lock_guard lock(mutex_);
+    file_fault_ = fault;
+  }
+
+  void take_up(KeyFiles::Contents files) {
+    const auto in_use = term_->sorter.bindings();
+    if (!files.bindings && in_use->size() > 0) throw Error("{}: it is missing", config_.bindings().string());
+    if (files.bindings && files.key.key == term_->key.key && files.bindings->serial() < in_use->serial())
+      throw Error("{}: it is older than the bindings in use", config_.bindings().string());
+    if (encode(files.key) == encode(term_->key)) {
+      if (files.bindings) term_->sorter.replace(std::move(files.bindings));
+      return;
+    }
+    auto term = std::make_unique<Term>(config_, std::move(files), commons_.nodes);
+    // The inputs stay open, so messages only wait.
+    threads_.clear();
+    const std::lock_guard lock(mutex_);
+    for (Worker& worker : workers_) worker.change_key(term->key, term->riders);
+    commons_.losses.renumber(term->key.members.size());
+    term_.swap(term);
+    start_threads();
   }
 
   void note_scenes() {
-    const std::uint64_t count = scenes_.counters().scenes;
+    const std::uint64_t count = term_->scenes.counters().scenes;
     if (std::exchange(scene_count_, count) != count) last_scene_ = BootClock::now();
-  }
-
-  std::string file_fault() const {
-    return key_file_.fault().empty() ? bindings_file_.fault() : key_file_.fault();
   }
 
   void open_inputs() {
     const auto wake = [this] { std::ranges::for_each(workers_, &Worker::wake); };
     for (const UdpInput& input : config_.udp)
       ports_.emplace_back(
-          input, losses_,
+          input, commons_.losses,
           [this, pulse = Pulse()](const Endpoint& from, ByteView message) mutable {
             take(message, from, pulse);
           },
@@ -135,49 +129,52 @@ class Gateway {
           mqtt::SessionOptions{.topics = input.topics,
                                .on_message =
                                    [this, pulse = Pulse()](std::string_view topic, ByteView message) mutable {
+                                     const std::shared_lock lock(mutex_);
                                      take(message, std::string(topic), pulse);
                                    },
                                .on_lull = wake,
-                               .on_subscribed = [this] { losses_.note(BootClock::now()); }});
+                               .on_subscribed = [this] { commons_.losses.note(BootClock::now()); }});
     }
   }
 
   void take(ByteView message, Origin origin, Pulse& pulse) {
-    Parcel parcel = sorter_.sort(message, std::move(origin), read_clocks());
+    Parcel parcel = term_->sorter.sort(message, std::move(origin), read_clocks());
     if (parcel.sender.is_bound() && pulse.follows_silence(parcel.sender.number, parcel.arrived))
-      losses_.note(parcel.arrived);
-    Worker& worker = workers_[parcel.sender.number % workers_.size()];
+      commons_.losses.note(parcel.arrived);
+    const std::uint64_t number = parcel.sender.number;
+    Worker& worker = workers_[parcel.sender.is_bound() ? term_->shards[number] : number % workers_.size()];
     worker.add(std::move(parcel));
   }
 
   Snapshot snapshot() const {
     const Instant now = BootClock::now();
-    Snapshot snapshot{.name = key_.name,
-                      .vehicles = key_.members.size(),
-                      .bindings = sorter_.bindings()->size(),
+    Snapshot snapshot{.name = term_->key.name,
+                      .vehicles = term_->key.members.size(),
+                      .bindings = term_->sorter.bindings()->size(),
+                      .has_lost_cluster = now - commons_.nodes.heard() > kClusterIsLostAfter,
                       .lacks_scenes = !config_.scenes.empty() && now - last_scene_.load() > kLacksScenesAfter,
-                      .file_fault = file_fault(),
-                      .scenes = &scenes_.counters()};
+                      .file_fault = file_fault_,
+                      .scenes = &term_->scenes.counters()};
     for (const Worker& worker : workers_) {
       snapshot.tally.add(worker.tally());
       snapshot.is_stuck |= now - worker.last_turn() > kStuckAfter;
       snapshot.is_warming_up |= worker.is_warming_up(now);
     }
     for (const UdpIntake& port : ports_) snapshot.receive_drops += port.dropped();
-    for (std::size_t index = 0; index < sessions_.size(); ++index)
-      snapshot.brokers.push_back(
-          {config_.mqtt[index].broker.address.text(), sessions_[index].is_connected()});
-    for (const std::string& address : scenes_.lost_brokers()) snapshot.brokers.push_back({address, false});
+    snapshot.broker_troubles = term_->scenes.troubles();
+    for (const mqtt::Session& session : sessions_) {
+      if (const auto trouble = session.trouble()) snapshot.broker_troubles.push_back(*trouble);
+    }
     return snapshot;
   }
 
   const Config& config_;
-  roster::GatewayKey key_;
-  WatchedFile key_file_, bindings_file_;
-  Sorter sorter_;
-  Losses losses_{key_.members.size(), BootClock::now()};
-  broadcast::Riders riders_;
-  broadcast::Service scenes_;
+  Commons commons_;
+  // Guards the next two, which only the main thread changes. Workers need none, since they are stopped for a
+  // new term.
+  std::shared_mutex mutex_;
+  std::unique_ptr<Term> term_;
+  std::string file_fault_;
   std::uint64_t scene_count_ = 0;
   std::atomic<Instant> last_scene_ = BootClock::now();
   std::deque<Worker> workers_;
@@ -191,15 +188,16 @@ class Gateway {
 
 void run_gateway(const std::filesystem::path& config_file) {
   const Config config = read_config(config_file);
-  std::optional<roster::GatewayKey> key = roster::read_gateway_key(config.key);
+  KeyFiles files(config);
+  KeyFiles::Contents first = files.read();
   // Before any thread starts, so that none takes them.
   sigset_t signals;
   sigemptyset(&signals);
   for (const int signal : {SIGTERM, SIGINT}) sigaddset(&signals, signal);
   pthread_sigmask(SIG_BLOCK, &signals, nullptr);
   std::signal(SIGPIPE, SIG_IGN);
-  const node::BackgroundLog log(key->name);
-  while (key) key = Gateway(config, std::move(*key)).run(signals);
+  const node::BackgroundLog log(first.key.name);
+  Gateway(config, std::move(first)).run(files, signals);
   spdlog::info("stopped");
 }
 

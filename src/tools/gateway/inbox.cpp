@@ -5,6 +5,8 @@ namespace {
 
 // Longer lets a forger jump the queue more seldom, and keeps an honest unit behind for longer.
 constexpr Duration kSuspectFor = 5s;
+// A topic may name a tile, so a fleet goes through many. More holds more memory.
+constexpr std::size_t kMostKnownOrigins = 1 << 16;
 
 // A port is too easily changed to count.
 std::size_t hash_of(const Origin& origin) {
@@ -38,14 +40,25 @@ Inbox::Queue& Inbox::queue_for(const Parcel& parcel) {
   if (!parcel.sender.is_bound()) return unbound_;
   const auto waiting = waiting_.find(parcel.sender);
   const bool is_one_of_many = waiting != waiting_.end() && waiting->second == kManyOfOneSender;
-  const bool is_suspect =
-      parcel.envelope.seal && parcel.arrived < suspect_until_[hash_of(parcel.origin) % suspect_until_.size()];
+  const bool is_suspect = parcel.envelope.seal && parcel.arrived < suspect_until(parcel.origin);
   return is_one_of_many || is_suspect ? suspect_ : bound_;
 }
 
 void Inbox::suspect(const Origin& origin, Instant now) {
   const std::lock_guard lock(mutex_);
-  suspect_until_[hash_of(origin) % suspect_until_.size()] = now + kSuspectFor;
+  suspect_until(origin) = now + kSuspectFor;
+}
+
+void Inbox::vouch_for(const Origin& origin) {
+  const std::lock_guard lock(mutex_);
+  if (known_origins_.size() == kMostKnownOrigins) known_origins_.clear();
+  known_origins_.try_emplace(hash_of(origin));
+}
+
+Instant& Inbox::suspect_until(const Origin& origin) {
+  const std::size_t hash = hash_of(origin);
+  const auto known = known_origins_.find(hash);
+  return known != known_origins_.end() ? known->second : other_origins_[hash % other_origins_.size()];
 }
 
 void Inbox::take(std::size_t most, Instant now, std::vector<Parcel>& out) {

@@ -29,6 +29,8 @@ class Inbox {
   // A forgery came from there.
   void suspect(const Origin& origin, Instant now);
 
+  // A bound sender's new message came from there.
+  void vouch_for(const Origin& origin);
   std::uint64_t overloaded() const { return overloaded_; }
 
  private:
@@ -39,6 +41,7 @@ class Inbox {
     std::size_t bytes = 0;
   };
 
+  Instant& suspect_until(const Origin& origin);
   Queue& queue_for(const Parcel& parcel);
   void shed(const Parcel& parcel, Instant now);
 
@@ -47,8 +50,11 @@ class Inbox {
   Queue bound_{64 << 20, kLongestWait};  // About what a shard can translate in that time.
   Queue suspect_{4 << 20, kShortWait};
   Queue unbound_{4 << 20, kLongestWait};
-  Instant behind_since_;                         // bound_ has not been empty since.
-  std::array<Instant, 4096> suspect_until_{};    // By a hash of the origin.
+  Instant behind_since_;  // bound_ has not been empty since.
+  // Until when each is suspect, by its hash. Origins that have brought nothing good share their entries, so a
+  // forger who varies his address soon finds all of those taken, and spoils no other.
+  absl::flat_hash_map<std::size_t, Instant> known_origins_;
+  std::array<Instant, 64> other_origins_{};
   absl::flat_hash_map<SenderKey, int> waiting_;  // In bound_.
   std::atomic<std::uint64_t> overloaded_ = 0;
 };

@@ -22,6 +22,12 @@ class Losses {
   void note(std::size_t member, Instant now) { of_members_[member] = now; }
   Instant last(std::size_t member) const { return std::max(last_.load(), of_members_[member].load()); }
 
+  // For another list of members, while no other thread calls.
+  void renumber(std::size_t members) {
+    for (const auto& lost : of_members_) last_ = std::max(last_.load(), lost.load());
+    of_members_ = std::vector<std::atomic<Instant>>(members);
+  }
+
   // A message came too late. One sender can bring that about, so it takes several in a region to show a
   // stall.
   void note_late(RegionId region, std::uint64_t sender, Instant now);

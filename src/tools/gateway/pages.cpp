@@ -17,10 +17,9 @@ std::vector<std::string> troubles_of(const Snapshot& snapshot) {
   if (snapshot.is_warming_up) troubles.emplace_back("It has just started.");
   if (snapshot.lacks_scenes)
     troubles.emplace_back("It gets no fresh scene to publish. Check its clock, and the cluster.");
-  for (const auto& [address, is_connected] : snapshot.brokers) {
-    if (!is_connected)
-      troubles.push_back(fmt::format("The broker {} is not connected. The log says why.", address));
-  }
+  if (snapshot.has_lost_cluster)
+    troubles.emplace_back("No node serves it. Check its key, its clock and the cluster.");
+  troubles.insert(troubles.end(), snapshot.broker_troubles.begin(), snapshot.broker_troubles.end());
   if (!snapshot.file_fault.empty()) troubles.push_back(snapshot.file_fault);
   return troubles;
 }

@@ -10,17 +10,13 @@
 namespace harborline::gateway {
 
 struct Snapshot {
-  struct Broker {
-    std::string address;
-    bool is_connected = false;
-  };
-
   std::string name;
   Tally tally;
   std::size_t vehicles = 0;
   std::size_t bindings = 0;
   std::uint64_t receive_drops = 0;
-  std::vector<Broker> brokers;
+  std::vector<std::string> broker_troubles;
+  bool has_lost_cluster = false;
   bool is_stuck = false;
   bool is_warming_up = false;
   bool lacks_scenes = false;

@@ -7,9 +7,19 @@
 namespace harborline::gateway {
 namespace {
 
-// Within this, a CPM's sender describes its sensors. Until it has, a gateway that has just started can't know
-// how far it sees, or which of its objects are hearsay.
+// Within this, a CPM's sender describes its sensors. Until it has, a gateway can't know how far it sees, or
+// which of its objects are hearsay.
 constexpr Duration kWarmUp = 1100ms;
+// One whose objects name sensors has some to describe, so it is given this long, in case a description is
+// lost. Longer leaves one that never does so with no weight for longer.
+constexpr Duration kLongestWarmUp = 5 * kWarmUp;
+// A sender that is silent for this long may have gone for good, and would then never be asked for what it
+// signed.
+constexpr Duration kGoneAfter = 1200ms;
+// An idle gateway asks for a frame this often, to learn of new nodes before the old ones retire.
+constexpr Duration kKeepInTouchEvery = 2s;
+// Longer than a failover. A node says nothing to a sender that it shuts out.
+constexpr Duration kShutOutAfter = 2s;
 // Reports tell of a loss for this long, since the first may be lost too. Longer puts off a hider's catch.
 constexpr Duration kLossIsToldFor = 100ms;
 // After a silence this long, a node takes nothing for granted of a list.
@@ -49,13 +59,22 @@ struct Shard::Sender final : client::Driver {
   Sender(Shard& owner, SenderKey its_key)
       : shard(owner),
         key(its_key),
-        member(key.is_bound() ? &owner.key_.members[key.number] : nullptr),
+        member(key.is_bound() ? &owner.key_->members[key.number] : nullptr),
         id(member != nullptr ? member->id() : unbound_id(owner.outlet_.random())),
         translator(member != nullptr ? std::optional(member->outfit) : std::nullopt),
         reported(owner.now_.mono - kBreak) {}
 
+  bool may_pass_on_hearsay() const {
+    return member != nullptr && member->outfit.format != v2x::Format::kSdsm && !translator.knows_sensors() &&
+           shard.now_.mono - first_listed.value_or(shard.now_.mono) <
+               (translator.has_named_sensors() ? kLongestWarmUp : kWarmUp);
+  }
+  Couriers::Address address() const {
+    return {credentials(), core->steering(), position, shard.revoked_keys_};
+  }
+
   wire::Credentials credentials() const {
-    wire::Credentials own = shard.key_.credentials_of(id);
+    wire::Credentials own = shard.key_->credentials_of(id);
     own.certificate.withdrawal = withdrawal;
     return own;
   }
@@ -63,15 +82,20 @@ struct Shard::Sender final : client::Driver {
   void send(const Endpoint& to, ByteView datagram) override { shard.outlet_.send(to, datagram); }
   std::uint64_t random() override { return shard.outlet_.random(); }
   void deliver(const client::Delivered& scene) override { shard.on_scene(*this, scene); }
-  void asked_for_originals() override {
-    shard.couriers_.send(trail, {credentials(), core->steering(), position, shard.revoked_keys_});
-  }
+  void asked_for_originals() override { shard.couriers_.send(trail, address()); }
   void settle(const DeliveryRecord& record) override {
     if (is_listener(id)) return;
     ++(record.latency && !record.stale && !record.degraded ? shard.tally_.answered : shard.tally_.unanswered);
+    const Instant now = shard.now_.mono;
+    ignored_since = record.latency ? Instant::max() : std::min(ignored_since, now);
+    if (member != nullptr && now - kShutOutAfter > ignored_since)
+      shard.complaints_.note(
+          member->name, true, "unanswered",
+          "no node answers it: it may be revoked, or the key or the bindings here may be old", now);
   }
   void refused(Refusal cause) override {
     if (is_listener(id)) return;
+    ignored_since = Instant::max();
     ++shard.tally_.refusals.at(raw(cause));
     if (member != nullptr)
       shard.complaints_.note(member->name, true, name_of(cause), "a node refused its report",
@@ -91,6 +115,10 @@ struct Shard::Sender final : client::Driver {
   Instant alarm = Instant::max();         // Its earliest entry in alarms_.
   std::array<std::size_t, 16> digests{};  // Of its last messages, so that copies cost no check of a seal.
   std::size_t messages = 0;
+  bool has_room = false;           // Among the unbound.
+  bool has_offered_trail = false;  // Since its last report.
+  Instant ignored_since = Instant::max();
+  std::optional<Instant> first_listed;
   Instant heard;
   Instant reported;  // These three are of its last report.
   WallTime date;
@@ -99,18 +127,34 @@ struct Shard::Sender final : client::Driver {
   Instant distrusted_until;
 };
 
-Shard::Shard(const roster::GatewayKey& key, geonet::Verifier verifier, std::size_t most_unbound,
-             Losses& losses, Outlet& outlet, Instant started)
-    : key_(key),
-      verifier_(std::move(verifier)),
-      most_unbound_(most_unbound),
-      losses_(losses),
-      outlet_(outlet),
-      started_(started) {}
+Shard::Shard(const roster::GatewayKey& key, geonet::Verifier verifier, Commons& commons, Outlet& outlet,
+             Instant started)
+    : key_(&key), verifier_(std::move(verifier)), commons_(commons), outlet_(outlet), started_(started) {}
 
 Shard::~Shard() = default;
 
 bool Shard::is_warming_up(Instant now) const { return now - started_ < kWarmUp; }
+
+void Shard::change_key(const roster::GatewayKey& key) {
+  const bool is_rekeyed = std::exchange(key_, &key)->key != key.key;
+  absl::flat_hash_map<std::string, std::size_t> places;
+  for (std::size_t index = 0; index < key.members.size(); ++index) places[key.members[index].name] = index;
+  if (is_rekeyed && listener_) end_run(*listener_);
+  for (auto& [old_key, sender] : std::exchange(senders_, {})) {
+    if (is_rekeyed) end_run(*sender);
+    if (sender->member != nullptr) {
+      const auto place = places.find(sender->member->name);
+      if (place == places.end() || key.members[place->second].outfit != sender->member->outfit) {
+        end_run(*sender);
+        --tally_.bound_senders;
+        continue;
+      }
+      sender->member = &key.members[sender->key.number = place->second];
+    }
+    const SenderKey new_key = sender->key;
+    senders_.emplace(new_key, std::move(sender));
+  }
+}
 
 // ---- A message's path
 
@@ -125,7 +169,7 @@ Fate Shard::take(const Parcel& parcel, Now now) {
 void Shard::complain(const Parcel& parcel, Fate fate, std::string cause) {
   const std::string_view check = kFateNames[raw(fate)];
   if (parcel.sender.is_bound()) {
-    const std::string& name = key_.members[parcel.sender.number].name;
+    const std::string& name = key_->members[parcel.sender.number].name;
     if (!is_unverified(fate)) return complaints_.note(name, true, check, cause, now_.mono);
     cause += fmt::format(". It claims to be {}'s", name);
   }
@@ -138,15 +182,15 @@ Shard::Outcome Shard::receive(const Parcel& parcel) {
   const std::size_t digest = digest_of(*parcel.bytes);
   if (known != senders_.end() && contains(known->second->digests, digest)) return {Fate::kRepeated};
   if (const auto& seal = parcel.envelope.seal) {
+    if (parcel.sender.is_bound() && parcel.bytes->size() > Trail::kMostBytes)
+      return {Fate::kUnusable, "it is signed and over 64 KiB, which could not be kept as evidence"};
     if (const auto refusal = check_seal(*seal)) return *refusal;
   }
   auto newcomer = known == senders_.end() ? std::make_unique<Sender>(*this, parcel.sender) : nullptr;
   Sender& sender = newcomer ? *newcomer : *known->second;
   if (std::exchange(sender.withdrawal, parcel.withdrawal) != parcel.withdrawal) end_run(sender);
   Outcome outcome = translate(parcel, sender);
-  // Noise must not take a sender's room.
-  const bool deserves_room = outcome.fate != Fate::kMalformed && tally_.unbound_senders < most_unbound_;
-  if (newcomer && (sender.member != nullptr || deserves_room)) {
+  if (newcomer && (sender.member != nullptr || sender.has_room)) {
     ++(sender.member != nullptr ? tally_.bound_senders : tally_.unbound_senders);
     senders_.emplace(parcel.sender, std::move(newcomer));
   }
@@ -168,21 +212,31 @@ Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
   using v2x::Translation;
   const auto& seal = parcel.envelope.seal;
   std::optional<Outcome> untimely;
+  WallTime dated;
   Translation translation =
       sender.translator.translate(parcel.envelope, time_.time_at(now_), [&](WallTime date) {
+        dated = date;
         // An SDSM may give only its seconds, which come round again.
         untimely = check_date(seal && seal->made + kMostMisdating < date ? seal->made : date, sender);
         if (!untimely && seal && sender.member != nullptr)
           sender.trail.add(date, *parcel.bytes, verifier_.signer_of(*seal).bytes, now_.mono);
         return !untimely;
       });
+  // Noise must not take a sender's room.
+  const bool is_noise =
+      translation.outcome == Translation::kRefused && translation.flaw == Translation::kMalformed;
+  if (sender.member == nullptr && !sender.has_room && !is_noise)
+    sender.has_room = commons_.take_unbound_room();
   if (untimely) return *untimely;
   if (translation.outcome == Translation::kRefused) return {kFateOfFlaw[translation.flaw], translation.cause};
-  if (sender.member == nullptr && tally_.unbound_senders >= most_unbound_ && !senders_.contains(sender.key))
+  if (sender.member == nullptr && !sender.has_room)
     return {Fate::kUnbound,
             fmt::format("station {} is bound to no vehicle, and there is no room for more such",
                         parcel.envelope.station_id)};
-  if (translation.outcome == Translation::kReport) return report(translation, parcel.arrived, sender);
+  if (translation.outcome == Translation::kReport) {
+    sender.trail.keep(dated);
+    return report(translation, parcel.arrived, sender);
+  }
   return {translation.outcome == Translation::kSegment ? Fate::kSegment : Fate::kRepeated};
 }
 
@@ -201,7 +255,7 @@ std::optional<Shard::Outcome> Shard::check_date(WallTime date, Sender& sender) {
   }
   // Neither a replay nor a sender that is always late shows a stall.
   if (sender.member != nullptr && sender.core && date > sender.date && now_.mono - sender.reported < kBreak) {
-    losses_.note_late(sender.core->steering().region, sender.key.number, now_.mono);
+    commons_.losses.note_late(sender.core->steering().region, sender.key.number, now_.mono);
     if (!sender.came_late) sender.came_late = now_.mono;
   }
   return Outcome{Fate::kLate,
@@ -211,10 +265,18 @@ std::optional<Shard::Outcome> Shard::check_date(WallTime date, Sender& sender) {
 
 Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sender& sender) {
   Report& report = translation.report;
+  if (!sender.first_listed) sender.first_listed = now_.mono;
+  // Its objects must show meanwhile, so it goes as a stranger, who is a vehicle just if it has a size.
+  const bool is_doubted = sender.may_pass_on_hearsay();
   if (sender.member != nullptr) {
-    const bool may_describe_sensors = sender.member->outfit.format != v2x::Format::kSdsm;
-    if (is_warming_up(now_.mono) && may_describe_sensors && !sender.translator.knows_sensors())
-      return {Fate::kWarmingUp};
+    if (is_doubted != is_unbound(sender.id)) {
+      end_run(sender);
+      sender.id = is_doubted ? unbound_id(outlet_.random()) : sender.member->id();
+    }
+    if (is_doubted)
+      report.size = sender.member->outfit.station == Station::kVehicle
+                        ? size_or_typical(report.size, ObjectClass::kCar)
+                        : Size{};
     sender.omissions.note(translation);
     report.follows_loss = sender.member->thinned && follows_loss(sender);
   }
@@ -225,12 +287,13 @@ Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sen
   sender.position = report.position;
   sender.date = std::max(sender.date, report.measured);
   sender.came_late.reset();
-  return {Fate::kReported};
+  sender.has_offered_trail = false;
+  return {is_doubted ? Fate::kWarmingUp : Fate::kReported};
 }
 
 bool Shard::follows_loss(const Sender& sender) const {
-  return sender.reported <= losses_.last(sender.key.number) + kLossIsToldFor ||
-         (sender.came_late && losses_.was_stalled(sender.core->steering().region, *sender.came_late));
+  return sender.reported <= commons_.losses.last(sender.key.number) + kLossIsToldFor ||
+         (sender.came_late && commons_.losses.was_stalled(sender.core->steering().region, *sender.came_late));
 }
 
 // ---- The cluster
@@ -239,7 +302,8 @@ std::optional<std::string_view> Shard::submit(const Report& report, Instant due,
   if (!sender.core) {
     const client::CoreOptions options{.declines_objects = true,
                                       .revoked_keys = revoked_keys_,
-                                      .sends_whole = sender.member != nullptr && sender.member->thinned};
+                                      .sends_whole = sender.member != nullptr && sender.member->thinned,
+                                      .last_known = commons_.nodes.contacts()};
     sender.core = std::make_unique<client::Core>(sender.credentials(), sender, options);
     by_run_[sender.core->run()] = &sender;
   }
@@ -257,16 +321,26 @@ void Shard::end_run(Sender& sender) {
 
 // If the clock here is wrong, no message passes, and so none brings the frame that would show it.
 void Shard::ask_the_time(WallTime rumoured) {
-  if (time_.is_confirmed(now_.mono) || now_.mono < ask_the_time_at_ || key_.roads.empty()) return;
+  if (time_.is_confirmed(now_.mono) || now_.mono < ask_the_time_at_ || key_->roads.empty()) return;
   ask_the_time_at_ = now_.mono + kAskTheTimeEvery;
+  // A node answers a report that is early, and none that is late.
+  listen(std::max(rumoured, time_.time_at(now_)));
+}
+
+void Shard::keep_in_touch() {
+  if (now_.mono - std::max(commons_.nodes.heard(), listened_) >= kKeepInTouchEvery && !key_->roads.empty())
+    listen(time_.time_at(now_));
+}
+
+void Shard::listen(WallTime date) {
   if (!listener_) {
     listener_ = std::make_unique<Sender>(*this, SenderKey{SenderKey::kStation});
     listener_->id = listener_id(outlet_.random());
   }
-  const LatLon place = key_.roads[outlet_.random() % key_.roads.size()].post;
-  // A node answers a report that is early, and none that is late.
-  submit({.measured = std::max(rumoured, time_.time_at(now_)), .position = place, .range_m = 0}, now_.mono,
-         *listener_);
+  // The nodes that it last knew may have retired since.
+  if (now_.mono - std::exchange(listened_, now_.mono) > 2 * kKeepInTouchEvery) end_run(*listener_);
+  const LatLon place = key_->roads[outlet_.random() % key_->roads.size()].post;
+  submit({.measured = date, .position = place, .range_m = 0}, now_.mono, *listener_);
 }
 
 void Shard::on_datagram(ByteView datagram, Now now) {
@@ -283,9 +357,10 @@ void Shard::on_datagram(ByteView datagram, Now now) {
 }
 
 void Shard::on_scene(const Sender& sender, const client::Delivered& scene) {
+  commons_.nodes.note(sender.core->steering().contacts, now_.mono);
   if (time_.hear_cluster(scene.held->frame.head.time, scene.freshness.due, now_)) {
     tally_.clock_offset = time_.offset();
-    losses_.note(now_.mono);
+    commons_.losses.note(now_.mono);
     for (auto& [key, each] : senders_) each->distrusted_until = {};
   }
   if (sender.member != nullptr) outlet_.locate(sender.key.number, scene.held->frame.head.segment, now_.mono);
@@ -319,11 +394,13 @@ Instant Shard::next_deadline() const {
 
 void Shard::sweep() {
   sweep_at_ = now_.mono + kSweepEvery;
+  keep_in_touch();
   absl::erase_if(senders_, [&](const auto& entry) {
     Sender& sender = *entry.second;
     if (now_.mono - sender.heard < (sender.member != nullptr ? kBoundAreKeptFor : kUnboundAreKeptFor))
       return false;
     --(sender.member != nullptr ? tally_.bound_senders : tally_.unbound_senders);
+    commons_.unbound_room += sender.has_room ? 1 : 0;
     end_run(sender);
     return true;
   });
@@ -331,6 +408,10 @@ void Shard::sweep() {
   for (const auto& [key, sender] : senders_) {
     if (sender->member == nullptr) continue;
     sender->trail.forget_old(now_.mono);
+    const bool has_gone =
+        sender->core && !is_unbound(sender->id) && now_.mono - sender->reported > kGoneAfter;
+    if (has_gone && !sender->has_offered_trail)
+      sender->has_offered_trail = couriers_.offer(sender->trail, sender->address());
     for (std::string& phrase : sender->omissions.phrases(sender->translator))
       tally_.complaints.push_back({sender->member->name, true, "omission", std::move(phrase)});
     // One list may only be on its way.

@@ -4,8 +4,8 @@
 #include <queue>
 
 #include "client/core.h"
+#include "gateway/commons.h"
 #include "gateway/couriers.h"
-#include "gateway/losses.h"
 #include "gateway/sorter.h"
 #include "gateway/tally.h"
 #include "gateway/time_base.h"
@@ -23,9 +23,12 @@ class Shard {
   // A message whose date is further than this from the time of day is refused, as a node would a late one.
   static constexpr Duration kMostMisdating = 500ms;
 
-  Shard(const roster::GatewayKey& key, geonet::Verifier verifier, std::size_t most_unbound, Losses& losses,
-        Outlet& outlet, Instant started);
+  Shard(const roster::GatewayKey& key, geonet::Verifier verifier, Commons& commons, Outlet& outlet,
+        Instant started);
   ~Shard();
+
+  // Keeps all that it knows of each sender that stays as it was. The last key must outlast the call.
+  void change_key(const roster::GatewayKey& key);
 
   Fate take(const Parcel& parcel, Now now);
   void on_datagram(ByteView datagram, Now now);
@@ -56,21 +59,23 @@ class Shard {
   std::optional<std::string_view> submit(const Report& report, Instant due, Sender& sender);
   void end_run(Sender& sender);
   void ask_the_time(WallTime rumoured);
+  void listen(WallTime date);
+  void keep_in_touch();
   void on_scene(const Sender& sender, const client::Delivered& scene);
   void set_alarm(Sender& sender);
   void sweep();
   Now corrected_now() const { return {now_.mono, time_.time_at(now_)}; }
 
-  const roster::GatewayKey& key_;
+  const roster::GatewayKey* key_;
   geonet::Verifier verifier_;
-  std::size_t most_unbound_;
-  Losses& losses_;
+  Commons& commons_;
   Outlet& outlet_;
   Instant started_;
 
   Now now_;
   TimeBase time_;
   Instant ask_the_time_at_;
+  Instant listened_;
   Instant sweep_at_;
   std::unique_ptr<Sender> listener_;  // Its frames tell the time when no sender's do.
   absl::flat_hash_map<SenderKey, std::unique_ptr<Sender>> senders_;

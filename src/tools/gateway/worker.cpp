@@ -14,12 +14,18 @@ constexpr Duration kStall = 3 * kPublishEvery;
 
 }  // namespace
 
-Worker::Worker(const roster::GatewayKey& key, geonet::Verifier verifier, std::size_t most_unbound,
-               Losses& losses, broadcast::Riders& riders)
-    : losses_(losses),
-      riders_(riders),
-      inbox_(losses),
-      shard_(key, std::move(verifier), most_unbound, losses, *this, BootClock::now()) {}
+Worker::Worker(const roster::GatewayKey& key, geonet::Verifier verifier, Commons& commons,
+               broadcast::Riders& riders)
+    : losses_(commons.losses),
+      riders_(&riders),
+      inbox_(commons.losses),
+      shard_(key, std::move(verifier), commons, *this, BootClock::now()) {}
+
+void Worker::change_key(const roster::GatewayKey& key, broadcast::Riders& riders) {
+  take_parcels(SIZE_MAX, BootClock::now());
+  shard_.change_key(key);
+  riders_ = &riders;
+}
 
 void Worker::wake() {
   if (!inbox_.is_empty() && is_idle_.exchange(false)) bell_.ring();
@@ -56,13 +62,20 @@ bool Worker::turn(Instant began, std::deque<UdpIntake>& ports) {
   shard_.tick(read_clocks());
   bool has_input = false;
   for (UdpIntake& port : ports) has_input |= port.read();
-  inbox_.take(kMessagesPerTurn, began, parcels_);
-  for (const Parcel& parcel : parcels_) {
-    if (shard_.take(parcel, read_clocks()) == Fate::kBadSignature) inbox_.suspect(parcel.origin, began);
-  }
-  socket_.flush();
+  take_parcels(kMessagesPerTurn, began);
   if (began >= publish_at_) publish_tally(began);
   return has_input || has_answers || parcels_.size() == kMessagesPerTurn;
+}
+
+void Worker::take_parcels(std::size_t most, Instant now) {
+  inbox_.take(most, now, parcels_);
+  for (const Parcel& parcel : parcels_) {
+    const Fate fate = shard_.take(parcel, read_clocks());
+    if (fate == Fate::kBadSignature) inbox_.suspect(parcel.origin, now);
+    if (fate == Fate::kReported && parcel.sender.is_bound() && parcel.envelope.seal)
+      inbox_.vouch_for(parcel.origin);
+  }
+  socket_.flush();
 }
 
 void Worker::publish_tally(Instant now) {

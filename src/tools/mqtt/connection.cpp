@@ -1,6 +1,12 @@
 #include "mqtt/connection.h"
 
 #include <mqtt_protocol.h>
+#include <netdb.h>
+#include <poll.h>
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <array>
 
 namespace harborline::mqtt {
 namespace {
@@ -16,12 +22,40 @@ constexpr Duration kPatience = 3s;
 constexpr int kKeepAliveS = 5;  // The library's least.
 constexpr int kMessagesInABatch = 256;
 
+// A broker says nothing of what it refuses at QoS 0, so one message in so long goes at QoS 1. Shorter finds
+// one denied topic among many sooner.
+constexpr Duration kSampleEvery = 100ms;
+constexpr int kSampleExpiresS = 1;  // The least. A broker would otherwise keep it for absent subscribers.
+
+std::vector<std::string> numeric_hosts_of(const std::string& name) {
+  const addrinfo hints{.ai_socktype = SOCK_STREAM};
+  addrinfo* found = nullptr;
+  if (const int fault = getaddrinfo(name.c_str(), nullptr, &hints, &found))
+    throw Error("{}", gai_strerror(fault));
+  std::vector<std::string> hosts;
+  for (const addrinfo* one = found; one != nullptr; one = one->ai_next) {
+    std::array<char, NI_MAXHOST> host{};
+    getnameinfo(one->ai_addr, one->ai_addrlen, host.data(), host.size(), nullptr, 0, NI_NUMERICHOST);
+    hosts.emplace_back(host.data());
+  }
+  freeaddrinfo(found);
+  return hosts;
+}
+
+bool is_within(std::string_view filter, const char* topic) {
+  constexpr std::string_view kShared = "$share/";
+  if (filter.starts_with(kShared)) filter.remove_prefix(filter.find('/', kShared.size()) + 1);
+  bool matches = false;
+  mosquitto_topic_matches_sub(std::string(filter).c_str(), topic, &matches);
+  return matches;
+}
+
 Connection& connection_of(void* context) { return *static_cast<Connection*>(context); }
 const char* or_null(const std::string& text) { return text.empty() ? nullptr : text.c_str(); }
 
 }  // namespace
 
-Connection::Connection(const Broker& broker, const SessionOptions& options)
+Connection::Connection(const Broker& broker, const SessionOptions& options, Attempt attempt)
     : options_(options), client_(mosquitto_new(or_null(options.client_id), true, this), mosquitto_destroy) {
   if (!client_) check(MOSQ_ERR_ERRNO);
   check(mosquitto_int_option(client_.get(), MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5));
@@ -29,8 +63,18 @@ Connection::Connection(const Broker& broker, const SessionOptions& options)
   check(mosquitto_username_pw_set(client_.get(), or_null(broker.username), or_null(broker.password)));
   set_handlers();
   if (broker.uses_tls) secure(broker);
-  check(
-      mosquitto_connect_async(client_.get(), broker.address.host.c_str(), broker.address.port, kKeepAliveS));
+  connect(broker, attempt);
+}
+
+// TLS needs the broker's name, and the library gets past a name's first address only if it may wait. After a
+// refusal that takes no time.
+void Connection::connect(const Broker& broker, Attempt attempt) {
+  const std::vector<std::string> hosts = numeric_hosts_of(broker.address.host);
+  const std::size_t turn = attempt.turn % hosts.size();
+  const std::string& host = broker.uses_tls ? broker.address.host : hosts[turn];
+  const bool may_wait = broker.uses_tls && turn > 0 && attempt.follows_refusal;
+  check((may_wait ? mosquitto_connect : mosquitto_connect_async)(client_.get(), host.c_str(),
+                                                                 broker.address.port, kKeepAliveS));
 }
 
 void Connection::secure(const Broker& broker) {
@@ -51,13 +95,36 @@ void Connection::set_handlers() {
   mosquitto_unsubscribe_callback_set(
       client, [](mosquitto*, void* self, int) { connection_of(self).unanswered_since_.reset(); });
   mosquitto_message_callback_set(client, [](mosquitto*, void* self, const mosquitto_message* message) {
-    ++connection_of(self).messages_;
-    const ByteView bytes(static_cast<const std::uint8_t*>(message->payload), message->payloadlen);
-    if (const auto& handler = connection_of(self).options_.on_message) handler(message->topic, bytes);
+    connection_of(self).on_message(*message);
   });
+  mosquitto_publish_v5_callback_set(
+      client, [](mosquitto*, void* self, int id, int reason, const mosquitto_property*) {
+        connection_of(self).on_published(id, reason);
+      });
   mosquitto_log_callback_set(client, [](mosquitto*, void* self, int level, const char* line) {
     if (level == MOSQ_LOG_ERR && connection_of(self).detail_.empty()) connection_of(self).detail_ = line;
   });
+}
+
+void Connection::on_message(const mosquitto_message& message) {
+  ++messages_;
+  if (message.topic == nullptr) return;
+  // A topic may stand for a vehicle that only another broker is trusted to speak for.
+  const auto has_it = [&](const std::string& filter) { return is_within(filter, message.topic); };
+  if (std::ranges::none_of(options_.topics, has_it)) {
+    if (!std::exchange(has_warned_, true))
+      spdlog::warn("a broker sends topics that it was not asked for, such as {:?}. They are dropped",
+                   std::string_view(message.topic));
+    return;
+  }
+  const ByteView bytes(static_cast<const std::uint8_t*>(message.payload), message.payloadlen);
+  if (options_.on_message) options_.on_message(message.topic, bytes);
+}
+
+void Connection::on_published(int id, int reason) {
+  const auto sample = samples_.extract(id);
+  if (sample && reason >= MQTT_RC_UNSPECIFIED)
+    options_.on_refused(sample.mapped(), mosquitto_reason_string(reason));
 }
 
 void Connection::on_connect(int reason) {
@@ -99,12 +166,16 @@ void Connection::check(int result) const {
 }
 
 int Connection::exchange() {
+  // With TLS, the library takes a refused connection for one that is still being made.
+  pollfd state{descriptor()};
+  const bool is_refused = !is_up_ && poll(&state, 1, 0) > 0;
   messages_ = 0;
   // The library reads one packet at a time, and doesn't say whether there was one.
   for (int reads = 0; reads <= messages_ && reads < kMessagesInABatch; ++reads)
     check(mosquitto_loop_read(client_.get(), 1));
   if (wants_to_write()) check(mosquitto_loop_write(client_.get(), 1));
   check(mosquitto_loop_misc(client_.get()));
+  if (is_refused) throw Error("it refused the connection");
   if (unanswered_since_ && BootClock::now() - *unanswered_since_ > kPatience)
     throw Error("it does not answer");
   return messages_;
@@ -114,9 +185,31 @@ bool Connection::is_keeping_up(Instant now) const {
   return is_up_ && !wants_to_write() && now - unanswered_since_.value_or(now) < kProbeOverdue;
 }
 
+int Connection::publish_sample(const std::string& topic, ByteView message) {
+  mosquitto_property* expiry = nullptr;
+  check(mosquitto_property_add_int32(&expiry, MQTT_PROP_MESSAGE_EXPIRY_INTERVAL, kSampleExpiresS));
+  int id = 0;
+  const int result = mosquitto_publish_v5(client_.get(), &id, topic.c_str(), static_cast<int>(message.size()),
+                                          message.data(), 1, false, expiry);
+  mosquitto_property_free_all(&expiry);
+  if (result == MOSQ_ERR_SUCCESS) samples_[id] = topic;
+  return result;
+}
+
 void Connection::publish(const std::string& topic, ByteView message, Instant now) {
-  check(mosquitto_publish(client_.get(), nullptr, topic.c_str(), static_cast<int>(message.size()),
-                          message.data(), 0, false));
+  // Every topic in use has had its turn.
+  if (now > sample_at_ + 5 * kSampleEvery) sampled_.clear();
+  const bool is_sample = options_.on_refused && now >= sample_at_ && sampled_.insert(topic).second;
+  if (is_sample) sample_at_ = now + kSampleEvery;
+  int result = is_sample ? publish_sample(topic, message) : MOSQ_ERR_QOS_NOT_SUPPORTED;
+  if (result == MOSQ_ERR_QOS_NOT_SUPPORTED)
+    result = mosquitto_publish(client_.get(), nullptr, topic.c_str(), static_cast<int>(message.size()),
+                               message.data(), 0, false);
+  if (result != MOSQ_ERR_OVERSIZE_PACKET) {
+    check(result);
+  } else if (options_.on_refused) {
+    options_.on_refused(topic, fmt::format("{} bytes are over its limit", message.size()));
+  }
   if (unanswered_since_ || now < probe_at_) return;
   check(mosquitto_unsubscribe(client_.get(), nullptr, kProbeTopic));
   unanswered_since_ = now;

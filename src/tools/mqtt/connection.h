@@ -1,9 +1,11 @@
-// One attempt to reach a broker, for as long as it lasts. It never blocks, but to look up the broker's name.
+// One attempt to reach a broker, for as long as it lasts. It blocks only while it is made.
 #pragma once
 
 #include <mosquitto.h>
 
+#include <map>
 #include <optional>
+#include <set>
 
 #include "mqtt/session.h"
 
@@ -12,7 +14,12 @@ namespace harborline::mqtt {
 // Any call may throw Error, with its cause, and that ends the connection.
 class Connection {
  public:
-  Connection(const Broker& broker, const SessionOptions& options);
+  struct Attempt {
+    std::size_t turn = 0;  // Among the broker's addresses.
+    bool follows_refusal = false;
+  };
+
+  Connection(const Broker& broker, const SessionOptions& options, Attempt attempt);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
 
@@ -26,10 +33,14 @@ class Connection {
   void publish(const std::string& topic, ByteView message, Instant now);
 
  private:
+  void connect(const Broker& broker, Attempt attempt);
   void secure(const Broker& broker);
   void set_handlers();
   void on_connect(int reason);
   void on_subscribe(std::span<const int> reasons);
+  void on_message(const mosquitto_message& message);
+  void on_published(int id, int reason);
+  int publish_sample(const std::string& topic, ByteView message);
   void check(int result) const;
 
   const SessionOptions& options_;
@@ -37,6 +48,10 @@ class Connection {
   int messages_ = 0;
   std::optional<Instant> unanswered_since_ = BootClock::now();
   Instant probe_at_;
+  Instant sample_at_;
+  std::map<int, std::string> samples_;  // The topics of those that are unanswered, by id.
+  std::set<std::string> sampled_;       // In this round of the topics.
+  bool has_warned_ = false;
   std::string refusal_;
   std::string detail_;  // The library's own account of a failure.
   std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;

@@ -48,6 +48,8 @@ class Session::Loop {
     waiting_.push_back(std::move(outgoing));
   }
 
+  std::string address() const { return broker_.address.text(); }
+
   std::atomic<bool> is_connected = false, has_ended = false;
   std::atomic<std::uint64_t> published = 0, dropped = 0;
 
@@ -56,11 +58,14 @@ class Session::Loop {
     const std::stop_callback wake(stop, [this] { bell_.ring(); });
     std::string last_fault;
     for (Duration retry = kFirstRetry; !stop.stop_requested(); retry = std::min(2 * retry, kLastRetry)) {
+      const Instant began = BootClock::now();
       try {
         serve(stop);
       } catch (const Error& fault) {
         const bool was_connected = is_connected.exchange(false);
         if (was_connected) retry = kFirstRetry;
+        // An address that has worked is tried again first.
+        if (!was_connected) attempt_ = {attempt_.turn + 1, BootClock::now() - began < kLastRetry};
         if (std::exchange(last_fault, fault.what()) != fault.what() || was_connected)
           spdlog::warn("the broker {}: {}", broker_.address.text(), fault.what());
       }
@@ -72,7 +77,7 @@ class Session::Loop {
   }
 
   void serve(const std::stop_token& stop) {
-    Connection connection(broker_, options_);
+    Connection connection(broker_, options_, attempt_);
     while (!stop.stop_requested()) {
       bell_.await(kLongestSleep, connection.descriptor(),
                   connection.wants_to_write() ? POLLIN | POLLOUT : POLLIN);
@@ -102,6 +107,7 @@ class Session::Loop {
 
   Broker broker_;
   SessionOptions options_;
+  Connection::Attempt attempt_;
   Bell bell_;
   std::mutex mutex_;
   std::vector<Outgoing> waiting_;
@@ -122,6 +128,10 @@ void Session::publish(std::string topic, Bytes message, Instant good_until) {
 }
 
 bool Session::is_connected() const { return loop_->is_connected; }
+std::optional<std::string> Session::trouble() const {
+  if (is_connected()) return std::nullopt;
+  return fmt::format("The broker {} is not connected. The log says why.", loop_->address());
+}
 bool Session::has_ended() const { return loop_->has_ended; }
 std::uint64_t Session::published() const { return loop_->published; }
 std::uint64_t Session::dropped() const { return loop_->dropped; }

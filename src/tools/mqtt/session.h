@@ -1,9 +1,10 @@
-// A client of one MQTT 5 broker, on a thread of its own. All goes at QoS 0, and nothing is retained or kept
+// A client of one MQTT 5 broker, on a thread of its own. Nothing is retained, sent again or kept
 // for later, since what is late is of no use.
 #pragma once
 
 #include <functional>
 #include <memory>
+#include <optional>
 
 #include "base/bytes.h"
 #include "base/time.h"
@@ -19,6 +20,8 @@ struct SessionOptions {
   std::function<void(std::string_view topic, ByteView message)> on_message;
   std::function<void()> on_lull;        // After each batch of messages.
   std::function<void()> on_subscribed;  // Whatever was sent before this is lost.
+  // Of a message that is too large for the broker, or of a sample of others, which go at QoS 1.
+  std::function<void(std::string_view topic, std::string_view cause)> on_refused;
 };
 
 class Session {
@@ -32,6 +35,8 @@ class Session {
 
   // The broker has accepted it, and all its subscriptions.
   bool is_connected() const;
+  // A sentence for an operator, unless it is connected.
+  std::optional<std::string> trouble() const;
   // Only one that doesn't reconnect ever has.
   bool has_ended() const;
   std::uint64_t published() const;

@@ -1,0 +1,11 @@
+# GA11: long signed messages leave no evidence
+
+**Found** by a tester of gateways. A liar whose messages had 6.5 KB left none with its flag.
+
+**Cause.** A request could have eight datagrams, so longer messages were not kept, though they had weight. And a region asks for them only in its answer to a later report, which a silent liar never sends.
+
+**Fix.** A gateway's request may have 72 datagrams, which holds all that a flag keeps. A longer signed message is refused. Once a sender has been silent for 1.2 s, its messages are offered unasked, and the region keeps those that bear on a flag.
+
+**Left.** A liar that leaves the region with its very next report. Offering at every handoff would be 200 trails a second in the pilot, up to 13 MB.
+
+**Test.** `AShard.OffersWhatASenderSignedOnceThatFallsSilent` and `Couriers.BringANodeTheLongestSignedMessage`.
