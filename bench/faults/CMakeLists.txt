@@ -23,6 +23,8 @@ add_test(NAME Faults.CodedRoundsReadBackOnEveryDisk
          COMMAND fault-simulator --coded --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,4,40>)
 add_test(NAME Faults.ServiceReturnsOverANarrowBackhaul
          COMMAND fault-simulator --narrow --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,8,100>)
+add_test(NAME Faults.PromisesHoldWhereCopiesCrossInSlices
+         COMMAND fault-simulator --evidence 1000 --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,4,30>)
 add_test(NAME Faults.StateAndMemoryStayFlatAsVehiclesComeAndGo COMMAND fault-simulator --soak 16)
 add_test(NAME Faults.OneZoneOfThreeIsLost
          COMMAND fault-simulator --zones 3 --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,8,120>)

@@ -31,7 +31,7 @@ Lineage::Hashes Lineage::hash_of(const State& state) {
 }
 
 Lineage::Lineage(const World& world, RegionId region)
-    : world_(world), region_(region), newest_(hash_of({}).record) {
+    : world_(world), region_(region), newest_(hash_of(world.first_state).record) {
   version(newest_) = {.disks = ~0U, .committed = true};
 }
 

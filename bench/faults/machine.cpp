@@ -78,6 +78,7 @@ Machine::Machine(Ties ties, std::shared_ptr<const cluster::Cluster> cluster)
       lanes_(ties.world.chance(0.25) ? 2 : 1) {
   for (const RegionId region : cluster_->regions_of(static_cast<NodeId>(number_))) {
     disk_[region] = replica::genesis(region, cluster_->members_of(region));
+    disk_[region].state = ties.world.first_state;
   }
 }
 

@@ -24,6 +24,7 @@ struct Options {
   unsigned soak_minutes = 0;
   int zones = 0;
   std::size_t crowd = SIZE_MAX;
+  std::size_t evidence_kb = 0;
   bool costly = false;
   bool strain = false;
   bool narrow = false;
@@ -36,9 +37,21 @@ int checked(int result, const char* call) {
   return result;
 }
 
+// Signed messages of a vehicle that drives no more.
+State old_evidence(std::size_t kilobytes, World& world) {
+  State state;
+  while (state.size() < kilobytes) {
+    Bytes message(1000);
+    std::ranges::generate(message, [&] { return world.random(); });
+    state[{Table::kOriginal, Town::kEnrolled, world.random()}] = std::move(message);
+  }
+  return state;
+}
+
 bool run_seed(std::uint64_t seed, const Options& options, const Town& town, Tally& tally) {
   World world(seed, options.trace);
   world.crowd_limit = options.crowd;
+  world.first_state = old_evidence(options.evidence_kb, world);
   world.costly = options.costly;
   world.strained = options.strain;
   world.narrow = options.narrow;
@@ -142,6 +155,8 @@ int run(int argc, char** argv) {
                "Reports seem so dear that regions take clerks, and move between nodes");
   app.add_option("--crowd", options.crowd, "Spares front for a region that has this many vehicles")
       ->check(CLI::PositiveNumber);
+  app.add_option("--evidence", options.evidence_kb,
+                 "Each region begins with this many kilobytes of evidence");
   app.add_flag("--strain", options.strain, "Add drifting clocks, overload, new maps and vouches");
   app.add_flag("--narrow", options.narrow,
                "Leave the backhaul little spare bandwidth, and set off a rush on it");

@@ -11,7 +11,7 @@
 #include <utility>
 #include <vector>
 
-#include "base/bytes.h"
+#include "base/state.h"
 #include "bench/faults/tally.h"
 
 namespace harborline::faults {
@@ -91,6 +91,7 @@ class World {
 
   Tally tally;
   std::size_t crowd_limit = SIZE_MAX;  // Every machine's.
+  State first_state;                   // Every region's.
   bool costly = false;                 // Machines believe that one vehicle takes much of a core.
   bool strained = false;               // Clocks drift, and there are more kinds of fault.
   bool narrow = false;                 // The backhaul has little more than the usual bandwidth.

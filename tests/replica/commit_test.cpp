@@ -179,7 +179,7 @@ TEST(Commit, AFollowerThatFallsBehindSkipsTheValuesInBetween) {
   EXPECT_LT(sent_bytes, 3 * kLarge);
 }
 
-TEST(Commit, AFollowerFarBehindGetsTheWholeStateAndWritesOnlyTheDifference) {
+TEST(Commit, AFollowerFarBehindGetsAndWritesOnlyTheDifference) {
   Rig rig;
   rig.put(kCold, Bytes(kLarge));
   rig.put(kHot, Bytes{1});
@@ -191,7 +191,7 @@ TEST(Commit, AFollowerFarBehindGetsTheWholeStateAndWritesOnlyTheDifference) {
   rig.heal();
   rig.run(200ms);
   EXPECT_EQ(stored(rig, 2), stored(rig, 0));
-  EXPECT_GT(rig.traffic.bytes, kLarge);
+  EXPECT_LT(rig.traffic.bytes, kLarge);
   EXPECT_LT(rig.traffic.written_bytes, kLarge);
 }
 

@@ -10,7 +10,7 @@ constexpr std::size_t kBytesPerSecond = 100'000;
 
 void grow(Rig& rig, Duration time_to_send) {
   for (std::uint64_t key = 0; key < static_cast<std::uint64_t>(time_to_send / 1s); ++key)
-    rig.put({Table::kFlag, 1000 + key}, Bytes(kBytesPerSecond));
+    rig.put({Table::kFlag, 1000 + key}, rig.noise(kBytesPerSecond));
   rig.run(8s);
 }
 

@@ -121,9 +121,12 @@ void expect_healing(Rig& rig) {
   EXPECT_LT(longest_gap, kHandoverGap);
 }
 
-void run_seed(std::uint64_t seed) {
+void run_seed(std::uint64_t seed, std::size_t ballast_bytes) {
   SCOPED_TRACE(testing::Message() << "seed " << seed);
   Rig rig(kNodes, seed, 3 + static_cast<int>(seed % 3));
+  for (std::uint64_t id = 0; id < ballast_bytes / 4000; ++id)
+    rig.put({Table::kOriginal, id}, Bytes(4000, id));
+  if (ballast_bytes > 0) rig.put({Table::kParked, 1}, Bytes(100, 1));
   rig.held_percent = rig.draw(3) * 45;
   Nemesis nemesis(rig);
   rig.clients_complain = rig.draw(2) == 0;
@@ -149,15 +152,20 @@ void run_seed(std::uint64_t seed) {
   EXPECT_TRUE(rig.set_aside.empty());
 }
 
-TEST(RandomFaults, LoseNoCommitAndHealOnceTheyStop) {
+void run_seeds(std::size_t ballast_bytes) {
   std::uint64_t first = 1;
   std::uint64_t count = 40;
   if (const char* seeds = std::getenv("HARBORLINE_SEEDS")) {
     char colon = 0;
     std::istringstream(seeds) >> first >> colon >> count;
   }
-  for (std::uint64_t seed = first; seed < first + count && !HasFailure(); ++seed) run_seed(seed);
+  for (std::uint64_t seed = first; seed < first + count && !testing::Test::HasFailure(); ++seed)
+    run_seed(seed, ballast_bytes);
 }
+
+TEST(RandomFaults, LoseNoCommitAndHealOnceTheyStop) { run_seeds(0); }
+
+TEST(RandomFaults, LoseNoCommitWhereCopiesCrossInSlices) { run_seeds(400'000); }
 
 TEST(RandomFaults, GarbledMessagesAndHeadersStopNoNode) {
   std::vector<Bytes> samples;

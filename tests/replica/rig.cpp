@@ -46,6 +46,15 @@ class Rig::Node final : public Environment {
       rig_.give(index, [this, id = write.id](Registers& running) { running.synced(id, rig_.now_); });
     });
   }
+  // A failed disk hangs.
+  void read(const DiskRead& read) override {
+    rig_.at_time(std::max(synced_at, rig_.now_ + sync_time), [this, read, process = life] {
+      if (process != life || disk_failed || !disk) return;
+      Changes found;
+      for (const auto& [key, value] : entries_of(disk->state, Table::kParked)) found.push_back({key, value});
+      rig_.give(index, [=, this](Registers& running) { running.on_read(read, found, rig_.now_); });
+    });
+  }
   std::uint64_t random() override { return rig_.random_(); }
   std::vector<NodeId> preferred_nodes(RegionId /*region*/) override {
     return rig_.old_files.contains(index) ? rig_.old_files.at(index) : rig_.preferred_;
@@ -196,6 +205,12 @@ void Rig::carry(int from, int to, const Bytes& message) {
     sent = link_busy_until_[to] = std::max(link_busy_until_[to], now_) +
                                   Duration{1s} * std::ssize(message) / static_cast<int>(rate->second);
   }
+  if (const auto rate = bytes_per_second_from.find(from); rate != bytes_per_second_from.end()) {
+    Instant& busy_until = uplink_busy_until_[{from, to}];
+    sent = busy_until =
+        std::max(busy_until, sent) + Duration{1s} * std::ssize(message) / static_cast<int>(rate->second);
+  }
+  sent += distance[from] + distance[to];
   for (int copies = jitter > 0ms && draw(20) == 0 ? 2 : 1; copies > 0; --copies) {
     at_time(sent + kStep + Duration{draw(jitter.count() + 1)}, [=, this] {
       give(to, [=, this](Registers& registers) { registers.receive(id_of(from), kRegion, message, now_); });
@@ -280,6 +295,12 @@ void Rig::prefer(const std::vector<int>& nodes) {
       registers.placement_changed(expected, now_);
     });
   }
+}
+
+Bytes Rig::noise(std::size_t bytes) {
+  Bytes value(bytes);
+  std::ranges::generate(value, std::ref(random_));
+  return value;
 }
 
 Registers& Rig::at(int node) { return *nodes_.at(node)->registers; }

@@ -64,6 +64,8 @@ class Rig {
   std::size_t commits() const { return commits_; }
   Instant now() const { return now_; }
   std::uint64_t draw(std::uint64_t below) { return random_() % below; }
+  // No two parts are alike, so no slice of a copy stands for another.
+  Bytes noise(std::size_t bytes);
 
   bool idle = false;               // Leaders propose nothing but heartbeats.
   bool asleep = false;             // They propose nothing at all.
@@ -71,8 +73,10 @@ class Rig {
   bool expects_loss = false;
   bool clients_complain = false;  // Every node is told every 5 ms that the leader doesn't answer.
   std::uint64_t loss_percent = 0;
-  Duration jitter{};                               // Reorders messages, and repeats a few.
-  std::map<int, std::size_t> bytes_per_second_to;  // Messages to such a node wait in line.
+  Duration jitter{};                                 // Reorders messages, and repeats a few.
+  std::map<int, std::size_t> bytes_per_second_to;    // Messages to such a node wait in line.
+  std::map<int, std::size_t> bytes_per_second_from;  // For each of its links.
+  std::map<int, Duration> distance;                  // Added to each message to or from such a node.
   Traffic traffic;
   Layout layout;
   std::set<int> revoked;
@@ -102,6 +106,7 @@ class Rig {
   std::vector<NodeId> preferred_;
   std::set<std::pair<int, int>> blocked_;
   std::map<int, Instant> link_busy_until_;
+  std::map<std::pair<int, int>, Instant> uplink_busy_until_;
   Changes extra_;
 
   // Each proposal stores its own number, and has the one that it overwrote as its parent.

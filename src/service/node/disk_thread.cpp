@@ -12,20 +12,15 @@ namespace {
 constexpr std::size_t kMaxPendingBytes = 64 << 20;
 // Counted in watches and not by the clock, so that a node that was paused doesn't blame its disk.
 constexpr int kMaxWatchesOfOneSync = 10;
+// A sync is allowed one more for each of these. Fewer bytes allow for slower disks, and find a hung one
+// later.
+constexpr std::size_t kBytesPerWatch = 512 << 10;
 // A failed disk is tried this often. Less heals sooner, and lets a flapping disk disturb its regions more.
 constexpr Duration kProbeInterval = 5s;
-// It is mended when it syncs this much within kProbeInterval, which is also room for the store's log.
+// It is mended when it has room for this much, as the store's log needs, and syncs each step of that within
+// kProbeInterval. A disk that is any slower would be given up on again.
 constexpr std::size_t kProbeBytes = 16 << 20;
-
-// Parked dossiers come in bulk with each whole copy, however quick the disk is.
-std::size_t bytes_in(const replica::DiskWrite& write) {
-  std::size_t bytes = write.header.size();
-  if (!write.changes) return bytes;
-  for (const Change& change : *write.changes) {
-    if (change.key.table != Table::kParked) bytes += sizeof(Key) + (change.value ? change.value->size() : 0);
-  }
-  return bytes;
-}
+constexpr std::size_t kProbeStepBytes = 1 << 20;
 
 }  // namespace
 
@@ -80,15 +75,13 @@ void DiskThread::submit(std::size_t lane, std::vector<replica::DiskWrite> writes
 
 Instant DiskThread::gather(std::size_t lane, std::vector<replica::DiskWrite> writes) {
   std::unique_lock lock(mutex_);
-  if (!counters_.failure.empty() || (writes.empty() && pending_.writes.empty())) return Instant::max();
+  if (!counters_.failure.empty() || (writes.empty() && pending_.empty())) return Instant::max();
   const Instant now = read_clocks().mono;
   for (replica::DiskWrite& write : writes) {
     gathering_.add(write, now);
-    pending_.bytes += bytes_in(write);
-    pending_.last_of_lane[lane] = write.id;
-    pending_.writes.push_back(std::move(write));
+    pending_.add(lane, std::move(write));
   }
-  const bool overflowed = pending_.bytes > kMaxPendingBytes;
+  const bool overflowed = pending_.surplus_bytes() > kMaxPendingBytes;
   const Instant ends = gathering_.ends();
   lock.unlock();
   if (overflowed) fail(fmt::format("too slow: over {} MiB is waiting to be written", kMaxPendingBytes >> 20));
@@ -112,7 +105,7 @@ void DiskThread::scrub(OnScrubbed on_scrubbed) {
 
 void DiskThread::watch() {
   std::unique_lock lock(mutex_);
-  const bool hung = watches_of_this_sync_ && ++*watches_of_this_sync_ > kMaxWatchesOfOneSync;
+  const bool hung = watches_left_ && --*watches_left_ < 0;
   lock.unlock();
   if (hung) fail(fmt::format("too slow: one sync has taken over {} s", kMaxWatchesOfOneSync));
 }
@@ -142,6 +135,7 @@ void DiskThread::run(const std::stop_token& stop) {
 void DiskThread::wait_until_mended(const std::stop_token& stop) {
   for (Instant probe_at = read_clocks().mono + kProbeInterval;;) {
     std::unique_lock lock(mutex_);
+    std::ranges::copy(std::exchange(reads_under_way_, {}), std::back_inserter(reads_));
     changed_.wait_for(lock, stop, probe_at - read_clocks().mono, [this] { return !reads_.empty(); });
     const Reads reads = std::exchange(reads_, {});
     lock.unlock();
@@ -152,7 +146,7 @@ void DiskThread::wait_until_mended(const std::stop_token& stop) {
       spdlog::error("{}: {}", folder_.string(), error.what());
     }
     if (read_clocks().mono < probe_at) continue;
-    if (probe()) return handlers_.on_mended();
+    if (probe(stop)) return handlers_.on_mended();
     probe_at = read_clocks().mono + kProbeInterval;
   }
 }
@@ -160,23 +154,25 @@ void DiskThread::wait_until_mended(const std::stop_token& stop) {
 bool DiskThread::commit_next(const std::stop_token& stop) {
   const bool is_untidy = store_ && store_->needs_tidying();
   std::unique_lock lock(mutex_);
-  watches_of_this_sync_.reset();
+  watches_left_.reset();
   changed_.wait(lock, stop, [&] {
-    return !pending_.writes.empty() || !reads_.empty() || !scrubs_.empty() || is_untidy ||
+    return !pending_.empty() || !reads_.empty() || !scrubs_.empty() || is_untidy ||
            !counters_.failure.empty();
   });
   const auto has_gathered = [this] { return gathering_.ends() <= read_clocks().mono; };
   if (!has_gathered()) changed_.wait_for(lock, stop, gathering_.ends() - read_clocks().mono, has_gathered);
   if (stop.stop_requested() || !counters_.failure.empty()) return false;
   gathering_.close();
-  const Batch batch = std::exchange(pending_, {});
-  const Reads reads = std::exchange(reads_, {});
+  const std::vector<Backlog::Batch> batches = pending_.take();
+  reads_under_way_ = std::exchange(reads_, {});
   std::vector<OnScrubbed> scrubs = std::exchange(scrubs_, {});
-  watches_of_this_sync_ = 0;
+  watches_left_ = kMaxWatchesOfOneSync;
   lock.unlock();
 
-  if (!batch.writes.empty()) commit(batch);
-  answer(reads);
+  for (const Backlog::Batch& batch : batches) {
+    if (stop.stop_requested() || !commit(batch)) return false;
+  }
+  answer(std::exchange(reads_under_way_, {}));
   if (is_untidy) store_->tidy();
   follow_scrub(std::move(scrubs));
   return true;
@@ -195,28 +191,39 @@ void DiskThread::follow_scrub(std::vector<OnScrubbed> asked) {
   for (const OnScrubbed& on_scrubbed : std::exchange(scrubs_under_way_, {})) on_scrubbed(failure);
 }
 
-void DiskThread::commit(const Batch& batch) {
+bool DiskThread::commit(const Backlog::Batch& batch) {
+  std::unique_lock lock(mutex_);
+  watches_left_ = kMaxWatchesOfOneSync + static_cast<int>(batch.bytes / kBytesPerWatch);
+  lock.unlock();
   const Instant began = read_clocks().mono;
   store_->use_format(format_);
   store_->commit(batch.writes);
 
   // Under the lock, so that no lane hears of a sync after it has heard of a failure.
-  const std::lock_guard lock(mutex_);
+  lock.lock();
+  watches_left_ = kMaxWatchesOfOneSync;
   counters_.sync_time.add(read_clocks().mono - began);
-  if (!counters_.failure.empty()) return;
+  if (!counters_.failure.empty()) return false;
   for (const auto& [lane, through] : batch.last_of_lane) handlers_.on_synced(lane, through);
+  return true;
 }
 
 void DiskThread::answer(const Reads& reads) {
   for (const auto& [lane, read] : reads) handlers_.on_read(lane, read, store_->read(read));
 }
 
-bool DiskThread::probe() const try {
-  const Instant began = read_clocks().mono;
-  std::filesystem::create_directories(folder_);
-  replace_file(folder_ / "probe", Bytes(kProbeBytes), Readers::kOwner);
+bool DiskThread::probe(const std::stop_token& stop) const try {
+  make_folders(folder_);
+  const DataFile file(folder_ / "probe");
   std::filesystem::remove(folder_ / "probe");
-  return read_clocks().mono - began < kProbeInterval;
+  const Bytes step(kProbeStepBytes);
+  for (std::size_t offset = 0; offset < kProbeBytes; offset += step.size()) {
+    const Instant began = read_clocks().mono;
+    file.write_at(offset, step);
+    file.sync();
+    if (read_clocks().mono - began >= kProbeInterval || stop.stop_requested()) return false;
+  }
+  return true;
 } catch (const std::runtime_error&) {
   return false;
 }

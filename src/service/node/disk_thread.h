@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "node/backlog.h"
 #include "node/gathering.h"
 #include "node/store.h"
 #include "region/counters.h"
@@ -53,23 +54,17 @@ class DiskThread {
   DiskCounters counters() const;
 
  private:
-  struct Batch {
-    std::vector<replica::DiskWrite> writes;
-    std::map<std::size_t, replica::WriteId> last_of_lane;
-    std::size_t bytes = 0;
-  };
-
   using Reads = std::vector<std::pair<std::size_t, replica::DiskRead>>;  // With their lanes.
 
   void open(const wire::PublicKey& owner, const City* map);
   void read_store(const wire::PublicKey& owner, const City* map);
   void run(const std::stop_token& stop);
   bool commit_next(const std::stop_token& stop);
-  void commit(const Batch& batch);
+  bool commit(const Backlog::Batch& batch);  // False if the disk has been given up on.
   void answer(const Reads& reads);
   void follow_scrub(std::vector<OnScrubbed> asked);
   void wait_until_mended(const std::stop_token& stop);
-  bool probe() const;
+  bool probe(const std::stop_token& stop = {}) const;
   void fail(const std::string& cause);
 
   const std::filesystem::path folder_;
@@ -77,15 +72,16 @@ class DiskThread {
   std::string unreadable_;  // Why there is no store.
   Handlers handlers_;
   std::atomic<Format> format_{};
+  Reads reads_under_way_;
   std::vector<OnScrubbed> scrubs_under_way_;
 
   mutable std::mutex mutex_;
   std::condition_variable_any changed_;
-  Batch pending_;
+  Backlog pending_;
   Gathering gathering_;
   Reads reads_;
   std::vector<OnScrubbed> scrubs_;
-  std::optional<int> watches_of_this_sync_;  // Empty between syncs.
+  std::optional<int> watches_left_;  // Empty between syncs.
   DiskCounters counters_;
 
   std::jthread thread_;

@@ -28,6 +28,14 @@ struct DiskWrite {
   Bytes coded;  // The leader's shorter form of the changes, if any, which a store may keep in their place.
 };
 
+inline std::size_t bytes_in(const DiskWrite& write) {
+  std::size_t bytes = write.header.size();
+  if (!write.changes) return bytes;
+  for (const Change& change : *write.changes)
+    bytes += sizeof(Key) + (change.value ? change.value->size() : 0);
+  return bytes;
+}
+
 // Asks for a region's parked dossiers, as they are after the writes before it.
 struct DiskRead {
   RegionId region{};

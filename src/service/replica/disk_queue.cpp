@@ -6,7 +6,8 @@ namespace harborline::replica {
 
 WriteId DiskQueue::write(DiskWrite write, Instant now) {
   write.id = last_ = WriteId{raw(last_) + 1};
-  unsynced_.push_back({write.id, write.region, now});
+  unsynced_.push_back({write.id, write.region, now, bytes_in(write)});
+  unsynced_bytes_ += unsynced_.back().bytes;
   environment_.write(std::move(write));
   return last_;
 }
@@ -16,6 +17,7 @@ std::vector<RegionId> DiskQueue::synced(WriteId through, Instant now) {
   for (; !is_synced(through); unsynced_.pop_front()) {
     const Unsynced& write = unsynced_.front();
     regions.push_back(write.region);
+    unsynced_bytes_ -= write.bytes;
     if (now - write.started < kStall) continue;
     if (!stalled_lately(now)) stalls_ = 0;
     // A write that only waited behind another is no stall of its own.

@@ -19,6 +19,7 @@ class DiskQueue {
   void fail(std::string_view cause) { failure_ = cause; }
 
   bool is_synced(WriteId write) const { return unsynced_.empty() || write < unsynced_.front().id; }
+  std::size_t unsynced_bytes() const { return unsynced_bytes_; }
   // A write is stalled, or lately was.
   bool is_slow(Instant now) const;
   bool keeps_stalling(Instant now) const;
@@ -29,6 +30,7 @@ class DiskQueue {
     WriteId id;
     RegionId region;
     Instant started;
+    std::size_t bytes;
   };
 
   bool stalled_lately(Instant now) const;
@@ -36,7 +38,8 @@ class DiskQueue {
   Environment& environment_;
   WriteId last_{};
   std::deque<Unsynced> unsynced_;  // A replica waits for its writes before it makes many more.
-  int stalls_ = 0;                 // Since the disk last was not slow.
+  std::size_t unsynced_bytes_ = 0;
+  int stalls_ = 0;  // Since the disk last was not slow.
   Instant last_stall_ended_;
   Instant last_synced_;
   std::optional<std::string> failure_;

@@ -30,6 +30,7 @@ void Replica::stand(Epoch above, std::string_view why, Changes opening) {
   if (!own_doubt({}).may_stand()) return;
   promise_ = Epoch{raw(above) + 1};
   granted_.reset();
+  download_.drop_offers();
   tolerance_.deposed();
   unrest_.takeover_began(context_.now);
   store();
@@ -48,7 +49,7 @@ void Replica::tick(Standing& standing) {
   if (standing.tied) return withdraw();
   standing.wake_at = context_.now + retry_after(unrest_.backoff(context_.now));
   for (const NodeId voter : membership_after(promises_in(standing)).voters()) {
-    if (voter != context_.self) ask_for_promise(standing, voter);
+    if (voter != context_.self && download_.offer_of(voter) == nullptr) ask_for_promise(standing, voter);
   }
 }
 
@@ -96,15 +97,15 @@ void Replica::on_prepare(const Sender& sender, const pb::Prepare& prepare) {
     if (!std::holds_alternative<Out>(role_)) follow(from, epoch);
   }
   // Repeats that piled up during a pause, or cross a patch on a full link, mustn't each draw another.
-  const bool is_paced = granted_ && prepare.has_version();
-  if (is_paced && context_.now < granted_->patch_again_at) return;
+  if (prepare.has_version() && patched_.nonce == prepare.nonce() && context_.now < patched_.again_at) return;
   if (prepare.has_version() && !fetch_since(read(prepare.version()))) return;  // It will ask again.
   pb::Message reply;
   pb::Promise& promise = *reply.mutable_promise();
   promise.set_nonce(prepare.nonce());
   promise.set_round(prepare.round());
   promise.set_answers_version(prepare.has_version());
-  if (has_copy_ && prepare.has_version()) offer_since(read(prepare.version()), *promise.mutable_patch());
+  if (has_copy_ && prepare.has_version())
+    offer_since(read(prepare.version()), from, *promise.mutable_patch());
   for (const NodeId member : other_members()) {
     const Duration since = context_.now - last_append_of(member);
     if (since >= kSurelySilentAfter) continue;
@@ -112,10 +113,10 @@ void Replica::on_prepare(const Sender& sender, const pb::Prepare& prepare) {
     absence.set_node(raw(member));
     absence.set_silent_ms(std::chrono::floor<std::chrono::milliseconds>(since).count());
   }
-  if (is_paced) {
-    const int kilobytes = static_cast<int>(reply.ByteSizeLong() / 1000);
-    granted_->patch_again_at =
-        context_.now + kRetry / 2 + kilobytes * kLatePerKilobyte + unrest_.backoff(context_.now);
+  if (prepare.has_version()) {
+    const int kilobytes = static_cast<int>((reply.ByteSizeLong() + promise.patch().sliced_bytes()) / 1000);
+    patched_ = {prepare.nonce(),
+                context_.now + kRetry / 2 + kilobytes * kLatePerKilobyte + unrest_.backoff(context_.now)};
   }
   send_once_synced(from, std::move(reply));
 }

@@ -91,6 +91,12 @@ void Replica::on_append(NodeId from, const pb::Append& append) {
   ack.set_epoch(raw(epoch));
   ack.set_serial(append.serial());
   ack.set_beat(append.beat());
+  if (const pb::Message* offer = download_.offer_of(from)) {
+    ack.set_downloading(offer->append().alive().epoch() == raw(epoch) &&
+                        offer->append().serial() == append.serial());
+    if (ack.downloading()) return send(from, std::move(reply));
+  }
+  download_.drop_offers();
   const Loss loss = context_.disk.failure() ? Loss::kNone : accept(append);
   ack.set_knows_lost_commit(loss == Loss::kAlarming);
   if (has_copy_ && loss == Loss::kNone) write(copy_.version(), *ack.mutable_version());
@@ -149,6 +155,7 @@ void Replica::suspect_leader(int unanswered) {
 
 void Replica::link_lost(NodeId peer) {
   if (contains(preferred_, peer)) failed_links_.insert(peer);
+  download_.drop_offer(peer);
   if (auto* following = std::get_if<Following>(&role_);
       following && leader_ == peer && !following->given_up) {
     following->given_up = true;
@@ -190,6 +197,12 @@ void Replica::on_doubt(Following& following, const Sender& sender, const pb::Dou
 // Probes are counted, not timed. A pause of this node, however long, then counts as one, and the answers that
 // wait for it are read before it gives up.
 void Replica::probe(Following& following, bool tell_others) {
+  if (downloads_from_leader()) {
+    following = {.heard_at = following.heard_at,
+                 .tested_disk = following.tested_disk,
+                 .wake_at = context_.now + kRetry};
+    return;
+  }
   if (!following.given_up) {
     if (following.probes == 0 && leader_) tolerance_.probed(*leader_, context_.now);
     following.given_up = following.ran_out_of_probes = following.probes++ >= tolerance_.probes(context_.now);

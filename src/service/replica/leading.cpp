@@ -59,6 +59,7 @@ Leading& Replica::lead(Changes opening) {
   recovery_ = Recovery::kRecovered;
   standby_ = false;
   committed_.Clear();
+  download_ = {};
   membership_ = membership();
   seat_peers(leading);
   write_record(std::move(opening));
@@ -247,14 +248,14 @@ void Replica::ask(Leading& leading, Peer& peer, bool with_changes) {
   if (with_changes && !fetch_since(peer.version)) return;
   pb::Message message;
   pb::Append& append = *message.mutable_append();
-  offer_since(with_changes ? peer.version : version(), *append.mutable_patch());
+  offer_since(with_changes ? peer.version : version(), peer.node, *append.mutable_patch());
   if (with_changes && peer.version == leading.coded.from && version() == leading.coded.to)
     append.mutable_patch()->set_coded(leading.coded.bytes.data(), leading.coded.bytes.size());
   describe(leading, peer.node, *append.mutable_alive());
   if (!peer.asked_at) {
     peer.told_standby = append.alive().pace() == pb::PACE_STANDBY && !append.alive().stalled();
     peer.asked_at = context_.now;
-    const auto kilobytes = static_cast<int>(append.ByteSizeLong() / 1000);
+    const auto kilobytes = static_cast<int>((append.ByteSizeLong() + append.patch().sliced_bytes()) / 1000);
     peer.late_at = context_.now + std::min(late_after(leading), kLatest) + kilobytes * kLatePerKilobyte;
     peer.slow_at = context_.now + kLate + kilobytes * kLatePerKilobyte;
     peer.slowest_transfer = kilobytes * kSlowestPerKilobyte;
@@ -281,6 +282,11 @@ void Replica::on_ack(Leading& leading, const Sender& sender, const pb::Ack& ack)
   if (held > version()) return lose_leader();
   if (ack.knows_lost_commit() && !state().contains({Table::kLoss})) return own_to_loss(sender.node);
   if (ack.serial() != peer->serial) return;
+  if (ack.downloading()) {
+    peer->downloading_at = context_.now;
+    return keep_upload(peer->node);
+  }
+  uploads_.erase(peer->node);
 
   // A beat counts only with the recovery that was sent beside it.
   peer->heard(sender, leading.beat);

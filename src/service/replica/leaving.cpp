@@ -18,6 +18,7 @@ void Replica::give_up_copy(Loss loss) {
   }
   has_copy_ = false;
   copy_ = {};
+  last_sliced_.reset();
 }
 
 // Only a sole member itself can make a newer roster, so its disk is old.
@@ -40,6 +41,7 @@ void Replica::leave() {
   role_ = Out{};
   leader_.reset();
   vouching_.reset();
+  download_.drop_offers();
   if (!has_copy_ && !committed_.has_version()) return;
   role_ = Out{.wake_at = context_.now};
   if (context_.disk.failure()) return;

@@ -79,6 +79,13 @@ void write(const Membership& membership, pb::Membership& out) {
   write_nodes(membership.next, *out.mutable_next());
 }
 
+void pack_change(const Key& key, const Bytes* value, std::string& out) {
+  const PackedKey packed{key.id, key.part, raw(key.table),
+                         value != nullptr ? static_cast<std::uint32_t>(value->size()) : kErased};
+  out.append(reinterpret_cast<const char*>(&packed), sizeof packed);
+  if (value != nullptr) out.append(reinterpret_cast<const char*>(value->data()), value->size());
+}
+
 void pack_changes(const std::vector<Key>& keys, const State& state, std::string& out) {
   std::vector<const Bytes*> values;
   values.reserve(keys.size());
@@ -89,13 +96,14 @@ void pack_changes(const std::vector<Key>& keys, const State& state, std::string&
     bytes += entry != state.end() ? entry->second.size() : 0;
   }
   out.reserve(bytes);
-  for (auto value = values.begin(); const Key& key : keys) {
-    const Bytes* present = *value++;
-    const PackedKey packed{key.id, key.part, raw(key.table),
-                           present != nullptr ? static_cast<std::uint32_t>(present->size()) : kErased};
-    out.append(reinterpret_cast<const char*>(&packed), sizeof packed);
-    if (present != nullptr) out.append(reinterpret_cast<const char*>(present->data()), present->size());
-  }
+  for (auto value = values.begin(); const Key& key : keys) pack_change(key, *value++, out);
+}
+
+pb::Patch* patch_in(pb::Message& message) {
+  if (message.append().has_patch()) return message.mutable_append()->mutable_patch();
+  if (message.promise().has_patch()) return message.mutable_promise()->mutable_patch();
+  if (message.has_partial_rescue()) return message.mutable_partial_rescue();
+  return message.has_rescue() ? message.mutable_rescue() : nullptr;
 }
 
 std::optional<Changes> unpack_changes(const std::string& packed) {

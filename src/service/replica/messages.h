@@ -22,9 +22,14 @@ void write(const Roster& roster, pb::Roster& out);
 void write(const Membership& membership, pb::Membership& out);
 void write(const VouchRecord& record, pb::Vouch& out);
 
+// With no value, the key is erased.
+void pack_change(const Key& key, const Bytes* value, std::string& out);
 // A key that the state lacks is erased.
 void pack_changes(const std::vector<Key>& keys, const State& state, std::string& out);
 std::optional<Changes> unpack_changes(const std::string& packed);
+
+// Null if it has none.
+pb::Patch* patch_in(pb::Message& message);
 
 // The `version` field of a message.
 std::optional<Version> version_in(const auto& message) {

@@ -23,6 +23,11 @@ void Peer::answered(std::optional<Version> held, Instant now) {
   } else if (!steady_since) {
     steady_since = now;
   }
+  if (steady_since && now - *steady_since >= kSettling) {
+    unsettled_since.reset();
+  } else if (!unsettled_since) {
+    unsettled_since = now;
+  }
   if (is_late(now)) late_until = now + kLateMemory;
   if (now >= slow_at) slow_until = now + kLateMemory;
   if (fitness != Fitness::kSlowDisk) last_well = now;
@@ -59,9 +64,19 @@ bool Peer::is_steady(Instant now) const {
   return is_answering(now) && steady_since && now - *steady_since >= kSteady;
 }
 
+bool Peer::stays_unsteady(Instant now) const {
+  const bool keeps_up = version && vote() == Vote{node} && !(asked_at && now - *asked_at >= kServed);
+  return unsettled_since && now - *unsettled_since >= (keeps_up ? kSettling : kAbsence) &&
+         !is_downloading(now);
+}
+
+bool Peer::is_downloading(Instant now) const {
+  return asked_at && downloading_at >= *asked_at && now - downloading_at < kLongestSliceWait;
+}
+
 bool Peer::is_lost(Instant now) const {
   // It can answer nothing while a large copy is on its way.
-  const bool may_be_receiving = asked_at && now - *asked_at < slowest_transfer;
+  const bool may_be_receiving = is_downloading(now) || (asked_at && now - *asked_at < slowest_transfer);
   return is_revoked || fitness == Fitness::kFailedDisk || (now - last_well >= kAbsence && !may_be_receiving);
 }
 

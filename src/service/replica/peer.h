@@ -27,6 +27,7 @@ struct Peer {
   std::optional<Instant> asked_at;  // While that is unanswered.
   std::optional<Version> offered;   // By that Append, if it had changes.
   Duration slowest_transfer{};      // How long it may take over a narrow link. Zero once the link has broken.
+  Instant downloading_at{-1h};      // When it last said that it is fetching that Append's slices.
   std::uint64_t answered_serial = 0;
   Duration answered_in{};  // Of the latest that had changes.
   Instant polled_at{-1h};
@@ -47,8 +48,9 @@ struct Peer {
   bool only_heard = false;    // It has recovered and has spoken, but may not hear this leader.
   bool is_revoked = false;
   Fitness fitness{};
-  Instant last_well;                    // When it last answered with a sound disk.
-  std::optional<Instant> steady_since;  // Every answer since then was prompt and fit.
+  Instant last_well;                       // When it last answered with a sound disk.
+  std::optional<Instant> steady_since;     // Every answer since then was prompt and fit.
+  std::optional<Instant> unsettled_since;  // It has not been steady for kSettling on end since.
   std::optional<std::uint64_t> life;
   Recovery recovery{};
   std::uint64_t admit_at_beat = 0;  // The first that began in its present life.
@@ -68,6 +70,9 @@ struct Peer {
   bool is_quick(Instant now) const;
   bool is_answering(Instant now) const;
   bool is_steady(Instant now) const;
+  // It has had its time to become steady, and waiting for that would be waiting for ever.
+  bool stays_unsteady(Instant now) const;
+  bool is_downloading(Instant now) const;
   bool is_lost(Instant now) const;
 };
 

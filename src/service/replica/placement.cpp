@@ -66,9 +66,10 @@ std::vector<Move> fill_seat(const std::vector<NodeId>& members, std::optional<No
 std::vector<NodeId> guests(const std::vector<Peer>& peers, const Choice& choice, Instant now) {
   std::vector<NodeId> nodes;
   for (const Peer& peer : peers) {
-    const bool rest_steady = std::ranges::all_of(
-        peers, [&](const Peer& other) { return &other == &peer || other.is_steady(now); });
-    if (rest_steady && claim_of(peer.node, choice) != Claim::kMember) nodes.push_back(peer.node);
+    const bool rest_are_ready = std::ranges::all_of(peers, [&](const Peer& other) {
+      return &other == &peer || other.is_steady(now) || other.stays_unsteady(now);
+    });
+    if (rest_are_ready && claim_of(peer.node, choice) != Claim::kMember) nodes.push_back(peer.node);
   }
   std::ranges::stable_sort(nodes, std::greater{}, [&](NodeId node) {
     return std::pair(claim_of(node, choice), rank_of(node, choice.preferred));
@@ -105,9 +106,13 @@ std::optional<NodeId> choose_successor(NodeId leader, bool must_go, const std::v
                                        const std::vector<NodeId>& preferred, Instant now) {
   const auto order = [&](const Peer& peer) { return std::pair(peer.fitness, rank_of(peer.node, preferred)); };
   const Peer* best = nullptr;
+  // A leader that is far from all the others finds none steady, and can give up its seat only to a successor.
+  const bool is_guest = rank_of(leader, preferred) >= std::min(kMembers, preferred.size());
   for (const Peer& peer : peers) {
+    const bool is_ready = peer.is_steady(now) || (is_guest && peer.stays_unsteady(now) &&
+                                                  peer.is_answering(now) && peer.fitness == Fitness::kFit);
     const bool suits = must_go ? peer.is_answering(now) && peer.fitness != Fitness::kRetiring
-                               : peer.is_steady(now) && order(peer).second < rank_of(leader, preferred);
+                               : is_ready && order(peer).second < rank_of(leader, preferred);
     if (suits && (best == nullptr || order(peer) < order(*best))) best = &peer;
   }
   return best != nullptr ? std::optional(best->node) : std::nullopt;

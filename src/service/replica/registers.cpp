@@ -4,6 +4,14 @@
 #include "replica/replica.h"
 
 namespace harborline::replica {
+namespace {
+
+// So many regions ask for slices at once. More catches up sooner, and takes more of the link from commits.
+constexpr int kMostDownloads = 4;
+// None asks while the disk has this much to write. More keeps it busier, and holds commits up for longer.
+constexpr std::size_t kMostUnsyncedBytes = 4 << 20;
+
+}  // namespace
 
 struct Registers::Slot {
   Slot(Context& context, StoredReplica stored) : region(stored.region), replica(context, std::move(stored)) {}
@@ -11,6 +19,8 @@ struct Registers::Slot {
   RegionId region;
   Instant deadline = Instant::max();
   bool changed = false;
+  std::optional<DownloadRank> download_rank;
+  bool is_asking = false;
   Replica replica;
 };
 
@@ -26,6 +36,7 @@ void Registers::act(Slot& slot, const auto& action) {
   const auto before = slot.replica.visible_state();
   action(slot.replica);
   if (slot.replica.visible_state() != before) mark_changed(slot);
+  note_download(slot);
   const Instant deadline = slot.replica.deadline();
   if (deadline == slot.deadline) return;
   deadlines_.erase({std::exchange(slot.deadline, deadline), slot.region});
@@ -67,6 +78,20 @@ const Replica* Registers::find(RegionId region) const {
 
 void Registers::mark_changed(Slot& slot) {
   if (!std::exchange(slot.changed, true)) changed_.push_back(slot.region);
+}
+
+void Registers::note_download(Slot& slot) {
+  const Download& download = slot.replica.download();
+  if (std::exchange(slot.is_asking, download.is_asking())) --downloads_asking_;
+  if (slot.is_asking) ++downloads_asking_;
+  if (slot.download_rank) downloads_.erase({*slot.download_rank, slot.region});
+  slot.download_rank = download.rank();
+  if (slot.download_rank) downloads_.insert({*slot.download_rank, slot.region});
+}
+
+bool Registers::may_download() const {
+  return !downloads_.empty() && downloads_asking_ < kMostDownloads &&
+         context_->disk.unsynced_bytes() < kMostUnsyncedBytes;
 }
 
 void Registers::receive(NodeId from, RegionId region, ByteView message, Instant now) {
@@ -123,11 +148,14 @@ std::string Registers::vouch(RegionId region, const std::string& by, const std::
 
 void Registers::tick(Instant now) {
   // A tick may leave its replica due at once in a new role, but never in the same one.
-  while (next_deadline() <= now)
+  while (!deadlines_.empty() && deadlines_.begin()->first <= now)
     act(deadlines_.begin()->second, now, [](Replica& replica) { replica.tick(); });
+  while (may_download())
+    act(downloads_.begin()->second, now, [](Replica& replica) { replica.ask_for_slices(); });
 }
 
 Instant Registers::next_deadline() const {
+  if (may_download()) return context_->now;
   return deadlines_.empty() ? Instant::max() : deadlines_.begin()->first;
 }
 

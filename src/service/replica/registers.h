@@ -14,6 +14,7 @@
 #include "replica/disk.h"
 #include "replica/environment.h"
 #include "replica/placement.h"
+#include "replica/slices.h"
 #include "replica/status.h"
 #include "replica/unrest.h"
 
@@ -112,6 +113,8 @@ class Registers {
   Slot& open(StoredReplica stored);
   const Replica* find(RegionId region) const;
   void mark_changed(Slot& slot);
+  void note_download(Slot& slot);
+  bool may_download() const;
   // Every call that may change a replica goes through these, which note its deadline and what changed.
   void act(Slot& slot, const auto& action);
   void act(RegionId region, Instant now, const auto& action);
@@ -122,6 +125,8 @@ class Registers {
   std::vector<RegionId> changed_;
   // Exact, since most deadlines are put off before they come, and waking for one costs more than moving it.
   absl::btree_set<std::pair<Instant, RegionId>> deadlines_;
+  absl::btree_set<std::pair<DownloadRank, RegionId>> downloads_;  // Those that wait for a turn.
+  int downloads_asking_ = 0;
 };
 
 }  // namespace harborline::replica

@@ -57,6 +57,7 @@ void Replica::receive(NodeId from, const pb::Message& message) {
   if (sender.recovery != Recovery::kRecovered) tolerance_.restarted(from);
   tolerance_.heard(from, context_.now);
   absent_since_.erase(from);
+  takes_manifests_[from] = message.takes_manifests();
   if (from == leader_) leader_spoke_ = context_.now;
 
   const Roster roster = read(message.roster());
@@ -65,6 +66,8 @@ void Replica::receive(NodeId from, const pb::Message& message) {
   generations_[from] = roster.generation;
   if (auto* leading = std::get_if<Leading>(&role_); leading && roster.is_twin_of(roster_))
     leading->has_twin_roster = true;
+  if (message.has_want()) return on_want(from, message.want());
+  if (message.has_slice()) return on_slice(from, message.slice());
   // One that is behind will ask again, once it knows whom. An Ack says what is stored, whatever the roster.
   const bool is_behind = roster_.is_newer_than(roster);
   if (is_behind && !message.has_news()) send_roster(from);
@@ -92,6 +95,7 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
   if (leading && message.has_ack()) return on_ack(*leading, sender, message.ack());
   if (leading && message.has_echo()) return on_echo(*leading, sender, message.echo());
   if (standing && message.has_promise()) return on_promise(*standing, sender, message.promise());
+  if (message.has_manifest()) return on_manifest(from, message.manifest());
   if (message.has_refusal()) return on_refusal(from, message.refusal());
   if (leading && message.has_accept()) {
     leading->accepted = {.node = from, .last_well = context_.now};
@@ -109,6 +113,7 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
   if (message.has_vouch()) return on_vouch(from, read(message.vouch()));
   if (message.has_release()) return on_release(message.release());
   if (message.has_rescue()) return on_rescue(message.rescue());
+  if (message.has_partial_rescue()) return on_partial_rescue(message.partial_rescue());
   if (message.has_served()) return vouching_.reset();
   if (following && message.has_alive()) return hear_leader(from, message.alive());
   if (following && message.has_doubt()) return on_doubt(*following, sender, message.doubt());
@@ -117,7 +122,7 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
     pb::Message reply;
     reply.mutable_alive()->set_epoch(raw(promise_));
     reply.mutable_alive()->set_slow(true);
-    reply.mutable_alive()->set_stalled(context_.now - standing->since >= kStall);
+    reply.mutable_alive()->set_stalled(context_.now - standing->since >= kStall && !download_.has_offers());
     send(from, std::move(reply));
   } else if (following && message.has_handover() && version_in(message.handover()) == version() &&
              copy_.version().epoch == promise_) {
@@ -153,6 +158,7 @@ void Replica::synced() {
 // Its doubts tell the others. It goes on saying what it has, which may complete their quorum.
 void Replica::disk_failed() {
   deferred_.clear();
+  download_ = {};
   granted_.reset();
   vouching_.reset();
   if (std::holds_alternative<Out>(role_)) return;
@@ -196,6 +202,7 @@ void Replica::started_from_old_placement() {
 
 void Replica::tick() {
   if (context_.now >= shelve_at_) return shelve();
+  if (context_.now >= copies_deadline()) return expire_copies();
   if (vouching_ && context_.now >= vouching_->decide_at) {
     VouchRecord record = std::move(vouching_->record);
     vouching_.reset();
@@ -212,7 +219,8 @@ Instant Replica::deadline() const {
   const Instant of_role = std::visit(Overloaded{[this](const Leading& leading) { return deadline(leading); },
                                                 [](const auto& role) { return role.wake_at; }},
                                      role_);
-  return std::min({of_role, shelve_at_, vouching_ ? vouching_->decide_at : Instant::max()});
+  return std::min(
+      {of_role, shelve_at_, copies_deadline(), vouching_ ? vouching_->decide_at : Instant::max()});
 }
 
 std::optional<Version> Replica::version() const {
@@ -263,12 +271,12 @@ std::vector<NodeId> Replica::awaited_outsiders() const {
 }
 
 // A replica that is not behind is told the version alone.
-void Replica::offer_since(std::optional<Version> base, pb::Patch& patch) const {
+void Replica::offer_since(std::optional<Version> base, NodeId to, pb::Patch& patch) {
   if (base) base = std::min(*base, copy_.version());
   const std::optional<std::vector<Key>> keys = base ? copy_.keys_since(*base) : std::nullopt;
   if (base && keys) write(*base, *patch.mutable_base());
   write(copy_.version(), *patch.mutable_version());
-  pack_changes(keys ? *keys : copy_.all_keys(), copy_.state(), *patch.mutable_changes());
+  keys ? pack_changes(*keys, copy_.state(), *patch.mutable_changes()) : offer_whole(to, patch);
   if (base && keys && base->record() == copy_.version().record()) return;
   write(membership_, *patch.mutable_membership());
   *patch.mutable_lineage() = lineage_;
@@ -288,6 +296,7 @@ bool Replica::adopt(const pb::Patch& patch) {
     copy_.advance(to, changes);
   } else {
     changes = copy_.replace(to, std::move(changes));
+    if (!download_.has_offers()) download_ = {};
   }
   if (patch.has_membership()) {
     membership_ = read(patch.membership());
@@ -336,7 +345,13 @@ Bytes Replica::sign(pb::Message& message) const {
   message.set_life(life_);
   message.set_recovery(raw(recovery_));
   message.set_fitness(raw(self().fitness));
-  return schema::serialize(message);
+  message.set_takes_manifests(true);
+  if (const pb::Patch* patch = patch_in(message); patch == nullptr || patch->digests().empty())
+    return schema::serialize(message);
+  // A node that has just gone back to 0.6.0 would take a bare manifest for an empty state.
+  pb::Message wrapper;
+  *wrapper.mutable_manifest() = message;
+  return sign(wrapper);
 }
 
 void Replica::send(NodeId to, pb::Message message) { context_.environment.send(to, region_, sign(message)); }

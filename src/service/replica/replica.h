@@ -7,6 +7,7 @@
 #include <variant>
 
 #include "replica/disk_queue.h"
+#include "replica/download.h"
 #include "replica/lineage.h"
 #include "replica/roles.h"
 #include "replica/status.h"
@@ -47,6 +48,9 @@ class Replica {
   std::string vouch(VouchRecord record);
   void tick();
   Instant deadline() const;
+  const Download& download() const { return download_; }
+  // It is this replica's turn, of those whose downloads have a rank.
+  void ask_for_slices();
 
   std::optional<Epoch> serving_epoch() const;
   const State& state() const { return copy_.state(); }
@@ -87,7 +91,15 @@ class Replica {
   struct Granted {
     NodeId to;
     std::uint64_t nonce;
-    Instant patch_again_at = Instant::min();
+  };
+  // The last patch that went with a promise.
+  struct Patched {
+    std::uint64_t nonce = 0;
+    Instant again_at = Instant::min();
+  };
+  struct Upload {
+    std::shared_ptr<const SlicedCopy> copy;
+    Instant until;
   };
   struct Vouching {
     VouchRecord record;
@@ -107,7 +119,7 @@ class Replica {
   bool is_sole_member() const { return membership_.voters() == std::vector{context_.self}; }
   std::vector<NodeId> outsiders() const;
   std::vector<NodeId> awaited_outsiders() const;
-  void offer_since(std::optional<Version> base, pb::Patch& patch) const;
+  void offer_since(std::optional<Version> base, NodeId to, pb::Patch& patch);
   bool adopt(const pb::Patch& patch);
   pb::Header header() const;
   void store(Changes changes = {}, bool wipe = false, ByteView coded = {});
@@ -120,9 +132,24 @@ class Replica {
   void refuse(NodeId to, Epoch epoch);
   Sender self() const;
 
+  // copying.cpp
+  std::shared_ptr<const SlicedCopy> sliced_copy();
+  void offer_whole(NodeId to, pb::Patch& patch);
+  void keep_upload(NodeId to);
+  void on_want(NodeId from, const pb::Want& want);
+  void on_manifest(NodeId from, pb::Message message);
+  void use_own_slices();
+  void on_slice(NodeId from, const std::string& slice);
+  void take_downloads();
+  bool downloads_from_leader() const;
+  void expire_copies();
+  Instant copies_deadline() const;
+
   // shelving.cpp
   bool fetch_since(std::optional<Version> base);  // False until offer_since may be called.
   void send_rescue();
+  void on_partial_rescue(const pb::Patch& patch);
+  void complete_rescue();
   void shelve_later();
   void shelve();
 
@@ -250,6 +277,12 @@ class Replica {
   std::set<std::optional<Key>> reads_;           // That the disk has yet to answer.
   Instant shelve_at_ = Instant::max();
   bool owes_rescue_ = false;
+  std::optional<pb::Patch> partial_rescue_;  // It waits for this replica's parked dossiers.
+
+  Download download_;
+  std::map<NodeId, Upload> uploads_;
+  std::weak_ptr<const SlicedCopy> last_sliced_;
+  std::map<NodeId, bool> takes_manifests_;  // As each last said.
 
   std::uint64_t life_ = 0;
   Recovery recovery_ = Recovery::kBlank;
@@ -270,6 +303,7 @@ class Replica {
   std::map<NodeId, Instant> absent_since_;
   std::map<NodeId, Instant> appended_at_;  // The last Append of each, here or at one that has promised.
   std::optional<Granted> granted_;
+  Patched patched_;
   std::optional<Vouching> vouching_;
   Duration stand_backoff_{};
   Epoch outbid_by_{};  // It may be a newcomer's promise, which no endorsement tells of.

@@ -39,16 +39,44 @@ void Replica::on_read(const DiskRead& read, Changes found) {
     return;
   }
   reads_.clear();
+  use_own_slices();
+  complete_rescue();
   if (std::exchange(owes_rescue_, false)) send_rescue();
   if (auto* leading = std::get_if<Leading>(&role_)) progress(*leading);
 }
 
+// A disk that hangs never answers the read, and the others may well have the same parked dossiers.
 void Replica::send_rescue() {
   owes_rescue_ = !fetch_since(std::nullopt);
-  if (owes_rescue_ || !has_copy_) return;
-  pb::Message message;
-  offer_since(std::nullopt, *message.mutable_rescue());
-  for (const NodeId member : other_members()) send(member, message);
+  if (!has_copy_) return;
+  for (const NodeId member : other_members()) {
+    pb::Message message;
+    offer_since(std::nullopt, member,
+                owes_rescue_ ? *message.mutable_partial_rescue() : *message.mutable_rescue());
+    send(member, std::move(message));
+  }
+}
+
+void Replica::on_partial_rescue(const pb::Patch& patch) {
+  if (!partial_rescue_ || version_in(patch) > version_in(*partial_rescue_)) partial_rescue_ = patch;
+  if (fetch_since(std::nullopt)) complete_rescue();
+}
+
+void Replica::complete_rescue() {
+  std::optional<pb::Patch> patch = std::exchange(partial_rescue_, std::nullopt);
+  const std::optional<Changes> changes = patch ? unpack_changes(patch->changes()) : std::nullopt;
+  if (!patch || !changes) return;
+  patch->clear_changes();
+  for (const auto& [key, sent] : *changes) {
+    const Bytes* value = sent ? &*sent : nullptr;
+    if (value != nullptr && is_stub(key, *value)) {
+      const auto own = state().find(key);
+      if (own == state().end() || stub_of(own->second) != *value) return;
+      value = &own->second;
+    }
+    pack_change(key, value, *patch->mutable_changes());
+  }
+  on_rescue(*patch);
 }
 
 void Replica::shelve_later() {

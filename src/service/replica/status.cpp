@@ -103,7 +103,9 @@ void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& statu
   status.role = leading.last_commit_started ? Role::kLeader : Role::kCandidate;
   status.has_majority = is_served(now);
   status.lacks_commits = state().contains({Table::kLoss});
+  std::vector<NodeId> downloading;
   for (const Peer& peer : leading.peers) {
+    if (peer.is_downloading(now)) downloading.push_back(peer.node);
     const bool is_absent = peer.asked_at && now - std::max(*peer.asked_at, peer.last_well) >= kServed / 2;
     const bool is_changing = !membership_.may_lead(peer.node);
     if (!peer.version || peer.vote() != Vote{peer.node} || peer.fitness == Fitness::kSlowDisk || is_absent ||
@@ -117,6 +119,8 @@ void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& statu
   std::erase_if(unleased, [this](NodeId node) { return has_lease(node); });
   if (!status.has_majority && !is_synced()) {
     status.trouble = "can't commit, as its own disk doesn't finish a write";
+  } else if (!status.has_majority && !downloading.empty()) {
+    status.trouble = fmt::format("can't commit until its copy has reached {}: wait", names(downloading));
   } else if (!status.has_majority && !status.waiting_on.empty()) {
     status.trouble =
         fmt::format("can't commit without more of {}: start them or, if they are gone for good, vouch",

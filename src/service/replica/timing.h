@@ -111,12 +111,21 @@ inline constexpr int kStallsToStepAside = 3;
 inline constexpr Duration kHandover = 80ms;
 // A node must have kept up for this long before it is given more. Shorter rebalances sooner, and flaps more.
 inline constexpr Duration kSteady = 2s;
+// A sound member keeps its seat for this long while another answers but is not steady. Longer rides out more
+// passing trouble, and leaves a region badly spread for longer.
+inline constexpr Duration kSettling = 5s;
 // A member that is absent for this long is replaced. Shorter restores its copy sooner, and moves whole
 // regions for a reboot.
 inline constexpr Duration kAbsence = 30s;
 // One whose link holds stays for as long as its request would take at this pace, which is 100 kbit/s. Longer
 // allows for narrower links, and is later to replace a member that hangs.
 inline constexpr Duration kSlowestPerKilobyte = 80ms;
+// Slices that nobody has asked for or sent for this long are forgotten. Longer resumes a copy after a longer
+// outage, and costs memory.
+inline constexpr Duration kSlicesKept = 30s;
+// The longest wait for one slice. Longer allows for narrower links, and lets a sender that hangs keep other
+// regions waiting.
+inline constexpr Duration kLongestSliceWait = 10s;
 // How often a leader compares its members with the preferred nodes, and invites one more.
 inline constexpr Duration kPlanInterval = 300ms;
 // A region counts as served for this long after a commit.
