@@ -1,6 +1,5 @@
 """Recovery where a region's state is large for its network, or a disk is slow."""
 
-import json
 import os
 import resource
 import subprocess
@@ -9,9 +8,9 @@ import time
 import convoy
 from machines import Machines
 from network import WiredCluster, shell
-from rig import eventually
+from rig import PROGRAM, eventually, harborline
 
-VISITORS = 6000
+DEPARTED = 20_000  # Their dossiers take over ten seconds to cross one of the lines.
 # A disk of 3 MB/s, which takes no time over a small write.
 MODEST_DISK = """
 #include <sys/syscall.h>
@@ -26,34 +25,22 @@ extern "C" ssize_t pwrite(int file, const void* from, size_t bytes, off_t at) {
 """
 
 
-def write_visits(path):
-    """Each visitor reports three times from beside the road, and leaves a dossier."""
-    reports = []
-    for visitor in range(VISITORS):
-        lat, lon = convoy.lat_lon(10 + 8 * (visitor % 60), 150 + 8 * (visitor // 60 % 40))
-        reports += [
-            {"t": convoy.START + visitor / 800 + turn / 10, "vehicle": f"visitor-{visitor}", "lat": lat,
-             "lon": lon, "heading": 90, "speed": 0, "range": 3, "objects": []}
-            for turn in range(3)
-        ]
-    path.write_text("".join(json.dumps(one) + "\n" for one in sorted(reports, key=lambda one: one["t"])))
-    return path
-
-
 def test_a_large_region_restarts_over_narrow_lines(tmp_path):
     with WiredCluster(tmp_path, convoy.write_city(tmp_path / "city.geojson", 1), nodes=5) as cluster:
-        visits = write_visits(tmp_path / "visits.jsonl")
-        cluster.run("drive", "--reports", visits, "--out", tmp_path / "log.jsonl", "--threads", 1)
-        time.sleep(14)  # Until every member has them all parked.
-        cluster.drive(convoy.write_reports(tmp_path / "sent.jsonl", (0, 1)), tmp_path / "got.jsonl").finish()
+        cluster.run("down")
+        for name in cluster.names:
+            harborline(cluster.folder(name) / "data", 1, DEPARTED, program=PROGRAM.with_name("park_many"))
+        cluster.start_missing()
+        cluster.settle()
         for name in cluster.segment("road-0")["replicas"]:
             cluster.kill(name)
-            time.sleep(0.3)  # The rest elect another, so no two disks are alike.
+            time.sleep(0.5)  # The rest elect another, so the disks differ.
+        cluster.run("down")
         for name in cluster.names:
             with cluster.beside(name):
-                shell("tc qdisc replace dev cable root tbf rate 1mbit burst 16k latency 50ms")
+                shell("tc qdisc replace dev cable root tbf rate 5mbit burst 32k latency 100ms")
         cluster.start_missing()
-        cluster.run("status", "--wait", 15)
+        cluster.run("status", "--wait", 20)
 
 
 def test_a_modest_disk_rejoins_after_a_failed_write(tmp_path, city):
