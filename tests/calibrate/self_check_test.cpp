@@ -2,7 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "base/contains.h"
 #include "calibrate/accusations.h"
+#include "calibrate/driving_time.h"
 #include "calibrate/planted_lies.h"
 #include "sim/world.h"
 
@@ -12,7 +14,7 @@ namespace {
 using testing::HasSubstr;
 
 constexpr double kHourS = 3600;
-constexpr PromisedCatches kAllCaught{{{50, 50}, {50, 48}, {50, 45}}};
+constexpr PromisedCatches kAllCaught{{{100, 100}, {200, 198}, {50, 45}}};
 
 sim::Scenario town_for(double duration_s) {
   return {.duration_s = duration_s,
@@ -66,6 +68,70 @@ TEST(Findings, FailOnTooManyAccusedOrOnAnyOneLieButNotOnOneStrayFlag) {
               HasSubstr("too few chances to plant a hidden truck"));
 }
 
+TEST(Findings, HoldOnlyIfAsManyLiarsAreCaughtInTimeAsCheckDemands) {
+  const auto verdict = [](Catches trucks, Catches phantoms) {
+    return Findings{{40 * kHourS, 0}, {trucks, phantoms, {50, 45}}}.verdict();
+  };
+  EXPECT_EQ(verdict({1000, 990}, {1000, 990}), Findings::kHolds);
+  EXPECT_EQ(verdict({1000, 989}, {1000, 990}), Findings::kNotShown);
+  EXPECT_EQ(verdict({1000, 810}, {1000, 1000}), Findings::kFails);
+  EXPECT_EQ(verdict({1000, 1000}, {1000, 960}), Findings::kFails);
+  EXPECT_EQ(verdict({20, 20}, {1000, 1000}), Findings::kNotShown);
+}
+
+TEST(Findings, DoNotHoldOnlyBecauseTheAccusedWereTakenForLiars) {
+  EXPECT_EQ((Findings{{30 * kHourS, 0, {"a"}}, kAllCaught}.verdict()), Findings::kHolds);
+  EXPECT_THAT(text_of({{30 * kHourS, 0, {"a", "b", "c", "d", "e"}}, kAllCaught}),
+              HasSubstr("not yet shown for this make: too many are accused if"));
+}
+
+TEST(DrivingTime, CountsAWaitAtALightAndNoParking) {
+  const auto counted_s = [](int stop_s, Station station) {
+    DrivingTime driving;
+    Duration sum{};
+    for (int second = 0; second <= 20 + stop_s; ++second) {
+      const int moving_s = second - std::clamp(second - 10, 0, stop_s);
+      sum += driving.add({.arrives = WallTime{1h + second * 1s}, .station = station},
+                         {12.0F * static_cast<float>(moving_s), 0}, second == 0 ? 0s : 1s);
+    }
+    return seconds(sum);
+  };
+  EXPECT_EQ(counted_s(60, Station::kVehicle), 80);
+  EXPECT_EQ(counted_s(600, Station::kVehicle), 19);
+  EXPECT_EQ(counted_s(600, Station::kRoadside), 620);
+}
+
+TEST(Accusations, CountNoTimeParkedUnseeingAloneOrOffTheMap) {
+  const sim::Scenario scenario = town_for(4);
+  const sim::World town(scenario);
+  const auto driven_s = [&](const std::function<void(RecordedReport&)>& alter) {
+    const Source altered = [&](const auto& take) {
+      traffic_of(scenario)([&](RecordedReport recorded) {
+        alter(recorded);
+        take(std::move(recorded));
+      });
+    };
+    return count_accusations(town.city(), {}, altered, all_as_one, nullptr).at(kDefaultMake).driven_s;
+  };
+  EXPECT_GT(driven_s([](RecordedReport&) {}), 70);
+  EXPECT_EQ(driven_s([](RecordedReport& one) { one.report.position.lat += 0.3; }), 0);
+  EXPECT_EQ(driven_s([](RecordedReport& one) { one.group = "one owner"; }), 0);
+  EXPECT_EQ(driven_s([](RecordedReport& one) {
+              one.report.range_m = 0;
+              one.report.objects.clear();
+            }),
+            0);
+  std::map<std::string, Report> firsts;
+  EXPECT_EQ(driven_s([&](RecordedReport& one) {
+              Report& first = firsts.try_emplace(one.vehicle, one.report).first->second;
+              first.measured = one.report.measured;
+              first.speed_mps = 0;
+              for (Detection& object : first.objects) object.velocity = Vec2{};
+              one.report = first;
+            }),
+            0);
+}
+
 TEST(Accusations, AreWithinTheBudgetOnlyInEnoughDrivingToShowIt) {
   EXPECT_TRUE((Accusations{12 * kHourS, 1}.is_within_budget()));
   EXPECT_FALSE((Accusations{12 * kHourS, 2}.is_within_budget()));
@@ -83,7 +149,15 @@ TEST(Accusations, CountAHarshModelsVictimsAndSetRealLiarsAside) {
   const Accusations among_liars = count({.hold_all_flags = true});
   EXPECT_THAT(among_liars.set_aside, testing::Not(testing::IsEmpty()));
   EXPECT_EQ(among_liars.count, 0);
-  EXPECT_NEAR(among_liars.driven_s, 69 * 20, 40);
+
+  // In so busy a town, nearly all driving is witnessed.
+  std::map<std::string, DrivingTime> vehicles;
+  Duration driven{};
+  traffic_of(scenario)([&](const RecordedReport& one) {
+    if (!contains(among_liars.set_aside, one.vehicle))
+      driven += vehicles[one.vehicle].add(one, town.city().plane().to_plane(one.report.position), 100ms);
+  });
+  EXPECT_NEAR(among_liars.driven_s, seconds(driven), 40);
 }
 
 TEST(PlantedLies, AreCaughtByASoundModelAndNotByASlowOne) {

@@ -67,6 +67,14 @@ bool take_place(const std::filesystem::path& spare, const std::filesystem::path&
 
 }  // namespace
 
+void require_writable(const std::filesystem::path& output) {
+  if (output == "-") return;
+  if (std::filesystem::is_directory(output)) throw Error("{}: {}", output.string(), std::strerror(EISDIR));
+  const auto changed =
+      std::filesystem::exists(output) ? output : std::filesystem::absolute(output).parent_path();
+  if (access(changed.c_str(), W_OK) != 0) throw Error("{}: {}", output.string(), std::strerror(errno));
+}
+
 bool has_content(const std::filesystem::path& output) {
   std::error_code none;
   return output != "-" && std::filesystem::is_regular_file(output, none) &&

@@ -12,6 +12,9 @@ namespace harborline {
 // over, and a crash may leave the whole text only beside it, as NAME.harborline-new. Throws Error.
 void write_whole_output(const std::filesystem::path& path, std::string_view text);
 
+// Throws Error if an output plainly could not be written there. It changes nothing.
+void require_writable(const std::filesystem::path& output);
+
 // Whether writing there would replace something.
 bool has_content(const std::filesystem::path& output);
 

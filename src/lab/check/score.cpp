@@ -3,14 +3,13 @@
 #include <fmt/format.h>
 
 #include "check/trust_check.h"
+#include "model/promise.h"
 
 namespace harborline::check {
 namespace {
 
 // A lie is steady if this share of its witnessed steps carry it.
 constexpr double kSteadyShare = 0.9;
-constexpr double kLeastCaughtShare = 0.99;
-constexpr double kFalseFlagLimit = 0.02;
 
 double witnessed_s(const LieSummary& lie, WallTime until) {
   Duration total{};

@@ -29,11 +29,14 @@ Action declare(CLI::App& app) {
       ->required();
   app.add_option("--out", arguments->out, "Where to write the sensor model, as JSON")->required();
   app.add_option("--keep", arguments->keep, "A sensor model, whose other makes are kept in the new one");
-  app.add_flag("--force", arguments->force, "Write the model even if it can catch nothing for some make");
+  app.add_flag("--force", arguments->force,
+               "Write the model even if it can catch nothing for some make, or is unproven and replaces one "
+               "that passed");
   add_arrivals_option(app, arguments->arrivals);
   return [arguments] {
     // The model that --keep names may be brought up to date in place.
     require_apart({arguments->city, arguments->reports}, {arguments->out});
+    require_writable(arguments->out);
     trust::SensorModel model =
         arguments->keep.empty() ? trust::SensorModel{} : trust::read_sensor_model(arguments->keep);
     const auto [calibration, findings] =
@@ -47,7 +50,17 @@ Action declare(CLI::App& app) {
     }
     for (const auto& [id, make] : calibration.model.makes) {
       const std::string name = folded(make.name);
-      std::erase_if(model.makes, [&](const auto& kept) { return folded(kept.second.name) == name; });
+      const auto is_its = [&](const auto& kept) { return folded(kept.second.name) == name; };
+      const auto kept = std::ranges::find_if(model.makes, is_its);
+      if (kept != model.makes.end() && kept->second.has_passed && !arguments->force &&
+          findings.at(id).verdict() == calibrate::Findings::kNotShown) {
+        fmt::print(stderr,
+                   "{} keeps its earlier model, which passed, since this recording shows too little. --force "
+                   "replaces it.\n",
+                   calibrate::label_of(make.name));
+        continue;
+      }
+      std::erase_if(model.makes, is_its);
       model.put(make);
     }
     write_whole_output(arguments->out, trust::to_json(model));

@@ -20,6 +20,7 @@ int run(Options& options) {
   const cluster::Directory directory(options.directory);
   directory.authority();  // Without it, hours of sampling would be in vain.
   require_apart(directory.own_files(), {options.out});
+  if (!options.out.empty()) require_writable(options.out);
   const auto cluster = link::OperatorClient(directory).cluster();
   std::string& make = options.plan.make;
   make = cluster::Registry(directory, *cluster).make_as_enrolled(make);
@@ -40,8 +41,9 @@ int run(Options& options) {
   outcome.say(proof.text +
               (is_on_trial ? "Its model is published, and it is admitted." : "Its model is published."));
   outcome.published(next.publish());
+  const int status = outcome.print();  // First, since the cluster has changed even if the disk is full.
   if (!options.out.empty()) write_whole_output(options.out, trust::to_json(next.draft().sensor_model));
-  return outcome.print();
+  return status;
 }
 
 Action declare(CLI::App& app) {

@@ -1,5 +1,7 @@
 #include "calibrate/accusations.h"
 
+#include "calibrate/clear_view.h"
+#include "calibrate/driving_time.h"
 #include "replay/replay.h"
 
 namespace harborline::calibrate {
@@ -9,6 +11,8 @@ namespace {
 constexpr Duration kLongestInterval = 6s;
 // More would bear more liars, and would pass more makes whose rare errors last.
 constexpr double kMostLiarsShare = 0.03;
+// A report may follow the last before any scene has shown that one.
+constexpr Duration kSceneLag = 200ms;
 
 struct Drive {
   std::string vehicle;
@@ -17,6 +21,26 @@ struct Drive {
   Duration unaccused{};
   bool is_accused = false;
   bool is_held = false;
+  Eye eye;
+  WallTime witnessed;  // By the latest scene that shows it.
+  DrivingTime driving;
+
+  void read(const Scene& scene, const Stamp& stamp) {
+    is_accused |= stamp.down_weighted();
+    is_held |= stamp.down_weighted() && stamp.held;
+    const auto tries_it = [&](const SceneObject& object) {
+      return object.status == Status::kVerified && has_in_sector(eye, object);
+    };
+    if (std::ranges::any_of(scene.objects, tries_it)) witnessed = scene.time;
+  }
+
+  void add(const Plane& plane, const RecordedReport& recorded) {
+    const bool is_witnessed = witnessed >= last - kSceneLag;
+    const Duration interval = recorded.arrives - std::exchange(last, recorded.arrives);
+    eye = eye_of(plane, recorded.report);
+    const bool counts = is_witnessed && !is_accused && abs(interval) <= kLongestInterval;
+    unaccused += driving.add(recorded, eye.place, counts ? interval : Duration{});
+  }
 };
 
 Accusations sum_of(const std::vector<const Drive*>& drives) {
@@ -46,17 +70,14 @@ std::map<MakeId, Accusations> count_accusations(const City& city, const trust::S
       const auto* scene = std::get_if<SceneRecord>(&record);
       if (scene == nullptr) continue;
       for (const Contributor& contributor : scene->vehicles) {
-        if (!contributor.stamp || !contributor.stamp->down_weighted()) continue;
-        drives[contributor.vehicle].is_accused = true;
-        drives[contributor.vehicle].is_held |= contributor.stamp->held;
+        if (contributor.stamp) drives[contributor.vehicle].read(scene->scene, *contributor.stamp);
       }
     }
   };
   source([&](RecordedReport report) {
     Drive& drive = drives[vehicle_id(report.vehicle)];
     if (drive.vehicle.empty()) drive = {report.vehicle, tallied(report), report.arrives};
-    const Duration interval = report.arrives - std::exchange(drive.last, report.arrives);
-    if (!drive.is_accused && abs(interval) <= kLongestInterval) drive.unaccused += interval;
+    drive.add(city.plane(), report);
     replay.feed(std::move(report));
     read_scenes();
   });

@@ -29,13 +29,25 @@ float distance_from(const SceneObject& object, Vec2 place) {
   return Footprint{object.position, direction_of(object.heading_deg), object.size}.distance_to(place);
 }
 
+Eye eye_of(const Plane& plane, const Report& report) {
+  const Vec2 place = plane.to_plane(report.position);
+  return {place, direction_of(report.heading().value_or(0) + plane.north_heading_deg(place)), report.range_m,
+          report.fov_deg};
+}
+
+bool has_in_sector(const Eye& eye, const SceneObject& target) {
+  const Vec2 line = target.position - eye.place;
+  const float distance_m = norm(line);
+  return distance_m <= eye.range_m &&
+         dot(line, eye.ahead) >= distance_m * std::cos(eye.fov_deg / 2 * kRadiansPerDegree) - 0.01F &&
+         distance_from(target, eye.place) >= kOwnBodyM;
+}
+
 bool sees_clearly(const City& city, const Eye& eye, const SceneObject& target,
                   std::span<const SceneObject> scene) {
   const Vec2 line = target.position - eye.place;
   const float distance_m = norm(line);
-  if (distance_m > std::min(eye.range_m, target.kind == ObjectClass::kPedestrian ? 40.0F : 50.0F) ||
-      dot(line, eye.ahead) < distance_m * std::cos(eye.fov_deg / 2 * kRadiansPerDegree) - 0.01F ||
-      distance_from(target, eye.place) < kOwnBodyM)
+  if (distance_m > (target.kind == ObjectClass::kPedestrian ? 40.0F : 50.0F) || !has_in_sector(eye, target))
     return false;
 
   std::vector<Wall> walls;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "city/city.h"
+#include "model/report.h"
 #include "model/scene.h"
 
 namespace harborline::calibrate {
@@ -13,6 +14,11 @@ struct Eye {
   float range_m = 0;
   float fov_deg = 0;
 };
+
+Eye eye_of(const Plane& plane, const Report& report);
+
+// Within its range and field of view, whatever is in the way, and not its own vehicle.
+bool has_in_sector(const Eye& eye, const SceneObject& target);
 
 // As catches are counted: at least four fifths visible, and within 50 m, or 40 m for a person.
 bool sees_clearly(const City& city, const Eye& eye, const SceneObject& target,

@@ -3,18 +3,29 @@
 #include <fmt/format.h>
 
 #include "base/counted.h"
+#include "model/promise.h"
 
 namespace harborline::calibrate {
 namespace {
 
 constexpr double kDriveS = 600;
 constexpr double kHourS = 3600;
-constexpr double kPromised = 0.02;
 // How many standard deviations make a figure sure, on one side. A pass gives flags their consequences, so it
 // must be right 19 times in 20. A failure only keeps a make on trial, and four in five will do.
 constexpr double kPassSigmas = 1.645;
 constexpr double kFailSigmas = 0.84;
 constexpr int kLeastLies = 20;
+
+struct Demand {
+  double share = 0;  // To be caught in time.
+  int told = 0;      // Fewer can't show that share.
+};
+// `check` leaves moved cars out of promise 5, so they have only a floor.
+constexpr Demand demand_on(std::size_t lie) {
+  return kPromisedLies[lie].lie == trust::Lie::kMoved ? Demand{0.8, kLeastLies}
+                                                      : Demand{kLeastCaughtShare, 100};
+}
+
 constexpr int kBarWidth = 40;
 constexpr double kWidestAccused = 0.06;
 
@@ -32,8 +43,18 @@ bool is_surely_over_budget(const Accusations& accused) {
   return accused.count > 0 && share_of(least_for(accused.count), accused.driven_s) > kBudget;
 }
 
-bool is_too_slow(const Catches& catches) {
-  return catches.told >= kLeastLies && catches.in_time < kLeastCaught * catches.told;
+// With no ground truth, those that were set aside may be honest.
+bool rests_on_set_aside(const Accusations& accused) {
+  return !accused.set_aside.empty() && share_of(accused.count + static_cast<double>(accused.set_aside.size()),
+                                                accused.driven_s) >= kFalseFlagLimit;
+}
+
+Findings::Verdict verdict_on(const PromisedCatches& catches, std::size_t lie) {
+  const auto [told, in_time] = catches[lie];
+  const Demand demand = demand_on(lie);
+  if (in_time >= demand.share * told) return told >= demand.told ? Findings::kHolds : Findings::kNotShown;
+  const bool is_sure = told >= kLeastLies && least_for(told - in_time) > (1 - demand.share) * told;
+  return is_sure ? Findings::kFails : Findings::kNotShown;
 }
 
 std::string bar(double share, double mark) {
@@ -51,9 +72,9 @@ std::string plot_of(const Findings& findings) {
   for (std::size_t lie = 0; lie < findings.catches.size(); ++lie) {
     const auto [told, in_time] = findings.catches[lie];
     const double share = static_cast<double>(in_time) / std::max(told, 1);
-    text += fmt::format("  {:<22}{} {:.0f}% caught in time ({} of {}); at least {:.0f}%\n",
-                        kPromisedLies[lie].name, bar(share, kLeastCaught), 100 * share, in_time, told,
-                        100 * kLeastCaught);
+    text += fmt::format("  {:<22}{} {:.1f}% caught in time ({} of {}); at least {:.0f}%\n",
+                        kPromisedLies[lie].name, bar(share, demand_on(lie).share), 100 * share, in_time, told,
+                        100 * demand_on(lie).share);
   }
   return text;
 }
@@ -67,14 +88,17 @@ std::vector<std::string> reasons_of(const Findings& findings) {
   } else if (!fails && accused.in_ten_minutes() > kBudget) {
     reasons.push_back(
         fmt::format("it is over the budget, perhaps by chance, so record about {:.0f} more hours",
-                    std::ceil(std::max(accused.driven_s, most_for(0) * kDriveS / kPromised) / kHourS)));
+                    std::ceil(std::max(accused.driven_s, most_for(0) * kDriveS / kFalseFlagLimit) / kHourS)));
   } else if (!fails && findings.hours_wanted() > 0) {
     reasons.push_back(fmt::format("it needs about {:.0f} more hours of driving", findings.hours_wanted()));
   }
+  if (!fails && rests_on_set_aside(accused))
+    reasons.emplace_back("too many are accused if those with held flags are honest");
   for (std::size_t lie = 0; lie < findings.catches.size(); ++lie) {
-    if (is_too_slow(findings.catches[lie]))
+    const Findings::Verdict verdict = verdict_on(findings.catches, lie);
+    if (verdict == Findings::kFails)
       reasons.push_back(fmt::format("{} is too seldom caught in time", kPromisedLies[lie].name));
-    if (!fails && findings.catches[lie].told < kLeastLies)
+    if (!fails && verdict == Findings::kNotShown)
       reasons.push_back(fmt::format("the traffic gave too few chances to plant {}", kPromisedLies[lie].name));
   }
   return reasons;
@@ -91,14 +115,15 @@ double Findings::hours_wanted() const {
   const double each_s = accusations.count / std::max(accusations.driven_s, 1.0);
   for (int hours = 0;; ++hours) {
     const double driven_s = accusations.driven_s + hours * kHourS;
-    if (share_of(most_for(each_s * driven_s), driven_s) < kPromised) return hours;
+    if (share_of(most_for(each_s * driven_s), driven_s) < kFalseFlagLimit) return hours;
   }
 }
 
 Findings::Verdict Findings::verdict() const {
-  if (is_surely_over_budget(accusations) || std::ranges::any_of(catches, is_too_slow)) return kFails;
-  const bool has_enough_lies = std::ranges::min(catches, {}, &Catches::told).told >= kLeastLies;
-  return has_enough_lies && hours_wanted() == 0 ? kHolds : kNotShown;
+  if (is_surely_over_budget(accusations)) return kFails;
+  Verdict worst = hours_wanted() == 0 && !rests_on_set_aside(accusations) ? kHolds : kNotShown;
+  for (std::size_t lie = 0; lie < catches.size(); ++lie) worst = std::max(worst, verdict_on(catches, lie));
+  return worst;
 }
 
 std::string text_of(const Findings& findings) {

@@ -12,10 +12,9 @@ namespace harborline::calibrate {
 // Of ten-minute drives, by every route to a flag or a loss of weight. The promise is 2%, which leaves some
 // slack.
 inline constexpr double kBudget = 0.015;
-inline constexpr double kLeastCaught = 0.8;
 
 struct Accusations {
-  double driven_s = 0;  // By each vehicle until it was first accused.
+  double driven_s = 0;  // Among witnesses, by each vehicle until it was first accused.
   int count = 0;
   std::vector<std::string> set_aside;  // The few whose flags were held. They are taken for real liars.
 

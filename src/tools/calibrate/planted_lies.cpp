@@ -55,7 +55,7 @@ struct Sender {
   Eye eye;
   WallTime last;
   WallTime next_try;
-  bool is_down_weighted = false;
+  std::optional<WallTime> down_weighted;
   std::optional<Episode> episode;
 };
 
@@ -97,7 +97,8 @@ void Planter::read(Record record) {
     const auto found = by_alias_.find(contributor.vehicle);
     if (found == by_alias_.end()) continue;
     street.senders.push_back(found->second);
-    found->second->is_down_weighted |= contributor.stamp && contributor.stamp->down_weighted();
+    if (!found->second->down_weighted && contributor.stamp && contributor.stamp->down_weighted())
+      found->second->down_weighted = street.time;
   }
 }
 
@@ -106,7 +107,7 @@ void Planter::rename(const std::string& name, Sender& sender, WallTime now) {
   sender.alias = fmt::format("{}#{}", name, sender.lies++);
   by_alias_[vehicle_id(sender.alias)] = &sender;
   sender.next_try = now + kSettling;
-  sender.is_down_weighted = false;
+  sender.down_weighted.reset();
   sender.episode.reset();
 }
 
@@ -117,7 +118,7 @@ bool Planter::is_witnessed(const Sender& liar, const Episode& episode, const Str
   if (kPromisedLies[episode.promised].lie != Lie::kPhantom && !sees(liar)) return false;
   std::optional<GroupId> first;
   for (const Sender* other : street.senders) {
-    if (other->group == liar.group || other->group == first || other->episode || other->is_down_weighted ||
+    if (other->group == liar.group || other->group == first || other->episode || other->down_weighted ||
         liar.last - other->last > kLongestSilence || !sees(*other))
       continue;
     if (first) return true;
@@ -131,7 +132,7 @@ void Planter::try_to_begin(Sender& sender, const Street& street, WallTime now) {
   const auto lies_nearby = [&](const Sender* other) {
     return other->episode && norm(other->eye.place - sender.eye.place) < kApartM;
   };
-  if (sender.is_down_weighted || std::ranges::any_of(street.senders, lies_nearby)) return;
+  if (sender.down_weighted || std::ranges::any_of(street.senders, lies_nearby)) return;
   Episode episode{.promised = ++tries_ % std::size(kPromisedLies), .began = now};
   const PromisedLie& promised = kPromisedLies[episode.promised];
   if (promised.lie == Lie::kPhantom) {
@@ -173,7 +174,9 @@ bool Planter::follow(Sender& sender, const Street& street, Duration elapsed, boo
   if (episode.witnessed < allowed) return sender.last - episode.began < kLongestLie;
   Catches& tally = catches[sender.make][episode.promised];
   ++tally.told;
-  tally.in_time += sender.is_down_weighted ? 1 : 0;
+  // A slow sender's time runs out between two of its reports.
+  const WallTime due = sender.last - (episode.witnessed - allowed);
+  tally.in_time += sender.down_weighted && *sender.down_weighted <= due ? 1 : 0;
   return false;
 }
 
@@ -212,10 +215,8 @@ void Planter::tell(RecordedReport& recorded) {
     rename(recorded.vehicle, sender, now);
   }
   const Duration elapsed = now - std::exchange(sender.last, now);
-  const Vec2 place = city_.plane().to_plane(report.position);
-  sender.eye = {place, direction_of(report.heading().value_or(0) + city_.plane().north_heading_deg(place)),
-                report.range_m, report.fov_deg};
-  if (const auto segment = city_.segment_at(place)) {
+  sender.eye = eye_of(city_.plane(), report);
+  if (const auto segment = city_.segment_at(sender.eye.place)) {
     const Street& street = streets_[*segment];
     if (!sender.episode && now >= sender.next_try) try_to_begin(sender, street, now);
     if (sender.episode && !follow(sender, street, elapsed, recorded.thinned))

@@ -16,8 +16,6 @@ constexpr float kEncounterS = 15;
 constexpr float kNever = std::numeric_limits<float>::infinity();
 constexpr float kLongestLieS = 120;
 
-std::string label_of(const std::string& make) { return make.empty() ? "the default make" : make; }
-
 Pace pace_of(const Calibration& calibration, const std::string& make) {
   const auto found = calibration.paces.find(make_id(make));
   return found == calibration.paces.end() ? Pace{} : found->second;
@@ -61,6 +59,8 @@ std::string warning_of(const Calibration& calibration, const std::string& make) 
 }
 
 }  // namespace
+
+std::string label_of(const std::string& make) { return make.empty() ? "the default make" : make; }
 
 // The lie is told to the judge's own pairs, so that the figure can't drift from what they do.
 float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float>& open_nats, Lie lie,

@@ -5,6 +5,9 @@
 
 namespace harborline::calibrate {
 
+// A make's name, for a sentence.
+std::string label_of(const std::string& make);
+
 // From a plain lie's first report to its flag, in the open and before two witnesses. Infinite if it is never
 // caught. `open_nats` are the make's odds of seeing in such a view.
 float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float>& open_nats, trust::Lie lie,

@@ -61,11 +61,11 @@ bool sample_until(Duration driven, Instant end, const cluster::Directory& direct
 }
 
 // A fault of timing or mounting would be fitted as a poor sensor.
-std::string faults_in(Sample& sample, const std::string& make) {
+std::string faults_in(Sample& sample, MakeId make) {
   diagnosis::Diagnosis diagnosis;
   std::set<std::string> vehicles;
   sample.read([&](RecordedReport recorded) {
-    if (recorded.make == make) vehicles.insert(recorded.vehicle);
+    if (make_id(recorded.make) == make) vehicles.insert(recorded.vehicle);
     diagnosis.add(std::move(recorded));
   });
   std::map<std::string, std::vector<std::string>> by_check;
@@ -89,13 +89,13 @@ std::string faults_in(Sample& sample, const std::string& make) {
 Proof prove(const cluster::Directory& directory, const City& city, const Plan& plan) {
   const Instant end = read_clocks().mono + plan.longest;
   const MakeId make = make_id(plan.make);
-  Sample sample(city.plane(), plan.make);
+  Sample sample(city.plane(), make);
   replay::WorkerPool pool(available_cores(), [] { return false; });
   for (Duration wanted = kLeastDriving;;) {
     const bool can_go_on = sample_until(wanted, end, directory, city, plan, sample);
-    if (sample.driven() == 0s) return {.text = "None of its vehicles reported.\n"};
-    if (std::string faults = faults_in(sample, plan.make); !faults.empty())
-      return {.text = std::move(faults)};
+    if (!sample.has_heard_the_make()) return {.text = "None of its vehicles reported.\n"};
+    if (std::string faults = faults_in(sample, make); !faults.empty()) return {.text = std::move(faults)};
+    if (seconds(sample.driven()) < calibrate::kLeastDrivenS) return {.text = calibrate::text_of({})};
     const auto [calibration, findings] = calibrate::calibrate_and_check(
         city, [&](const auto& take) { sample.read(take); }, &pool);
     const auto found = findings.find(make);

@@ -28,19 +28,20 @@ void require(bool done) {
 
 }  // namespace
 
-Sample::Sample(Plane plane, std::string make)
-    : plane_(std::move(plane)), make_(std::move(make)), file_(std::tmpfile(), std::fclose) {
+Sample::Sample(Plane plane, MakeId make)
+    : plane_(std::move(plane)), make_(make), file_(std::tmpfile(), std::fclose) {
   require(file_ != nullptr);
 }
 
 void Sample::add(const RecordedReport& recorded) {
   const Vec2 place = plane_.to_plane(recorded.report.position);
   const Cell cell{std::floor(place.x / kCellM), std::floor(place.y / kCellM)};
-  if (recorded.make == make_) {
+  if (make_id(recorded.make) == make_) {
     for (int around = 0; around < 9; ++around)
       visited_[{cell.first + around % 3 - 1, cell.second + around / 3 - 1}] = recorded.arrives;
-    const Duration gap = recorded.arrives - std::exchange(last_arrivals_[recorded.vehicle], recorded.arrives);
-    if (gap > 0s && gap <= kLongestInterval) driven_ += gap;
+    Sender& sender = senders_[recorded.vehicle];
+    const Duration gap = recorded.arrives - std::exchange(sender.last, recorded.arrives);
+    driven_ += sender.driving.add(recorded, place, gap > 0s && gap <= kLongestInterval ? gap : 0s);
   } else if (recorded.arrives - visited_[cell] > 2 * kLongestInterval) {
     return;
   }

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "base/file.h"
+#include "calibrate/driving_time.h"
 #include "city/plane.h"
 #include "model/report.h"
 
@@ -13,23 +14,28 @@ namespace harborline::proving {
 
 class Sample {
  public:
-  Sample(Plane plane, std::string make);
+  Sample(Plane plane, MakeId make);
 
   // In order of arrival. It drops another make's report from where none of this one has just been.
   void add(const RecordedReport& recorded);
   void read(const std::function<void(RecordedReport)>& take);
 
-  Duration driven() const { return driven_; }  // By the make's vehicles.
+  bool has_heard_the_make() const { return !senders_.empty(); }
+  Duration driven() const { return driven_; }  // By the make's vehicles, with witnesses or without.
   std::uint64_t bytes() const { return bytes_; }
 
  private:
   using Cell = std::pair<int, int>;
+  struct Sender {
+    WallTime last;
+    calibrate::DrivingTime driving;
+  };
 
   Plane plane_;
-  std::string make_;
+  MakeId make_;
   FileHandle file_;
   absl::flat_hash_map<Cell, WallTime> visited_;
-  absl::flat_hash_map<std::string, WallTime> last_arrivals_;
+  absl::flat_hash_map<std::string, Sender> senders_;
   Duration driven_{};
   std::uint64_t bytes_ = 0;
 };
