@@ -1,6 +1,6 @@
 # VB13: a CPM sender that gives no heading is placed half its length ahead
 
-Found by a tester of the clients, in 0.6.0. It is open.
+Found by a tester of the clients, in 0.6.0.
 
 **Promise.** A vehicle's CPM gives the middle of its front, and its enrolled length places its centre.
 
@@ -10,4 +10,6 @@ the scenes, and was 8.25 m ahead of its place, with no mark. Among three other s
 **Cause, from reading.** `CpmReader::report_of` places the centre by the message's heading alone. `SenderTranslator::finish` then adds the heading of GeoNetworking's header or of the last places, and
 moves nothing.
 
-**Test.** `test_a_cpm_with_no_heading_is_moved_from_its_senders_front_to_its_centre` in tests/live/test_open_translation.py.
+**Fix.** The centre is placed once the header or the movement has given a heading.
+
+**Test.** `test_a_cpm_with_no_heading_is_moved_from_its_senders_front_to_its_centre` in tests/live/test_translation.py.

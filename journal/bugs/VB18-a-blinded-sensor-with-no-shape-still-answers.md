@@ -1,6 +1,6 @@
 # VB18: a sender is flagged though it says that its only sensor is blinded
 
-Found by a tester of the clients, in 0.6.0. It is open.
+Found by a tester of the clients, in 0.6.0.
 
 **Promise.** Honest senders are not flagged.
 
@@ -9,4 +9,6 @@ Found by a tester of the clients, in 0.6.0. It is open.
 
 **Cause, from reading.** `CpmReader::read_outlook` heeds a low confidence only if the sensor has a shape. Otherwise the enrolled range stands.
 
-**Test.** None yet.
+**Fix.** A sensor of under 50% confidence covers nothing, with or without a shape.
+
+**Test.** `Outlook.ABlindedSensorWithNoShapeCoversNothing`.

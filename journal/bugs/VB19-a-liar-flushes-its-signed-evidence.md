@@ -1,6 +1,6 @@
 # VB19: a liar chooses the signed messages that its flag keeps
 
-Found by a tester of the clients, in 0.6.0. It is open.
+Found by a tester of the clients, in 0.6.0.
 
 **Promise.** A flag keeps what its vehicle signed, as evidence for reviewers.
 
@@ -9,4 +9,6 @@ It was flagged, but none of the flag's 33 signed messages was one that had been 
 
 **Cause, from reading.** `Shard::translate` adds a message to the `Trail` as soon as its date passes, whether or not it ever becomes a report. The trail keeps the newest 64 KiB.
 
-**Test.** None yet, since the live tests can't sign a message of their own.
+**Fix.** A signed message joins the trail only once its list has been passed on.
+
+**Test.** `Trail.LosesNothingToListsThatAreNeverCompleted`.

@@ -1,6 +1,6 @@
 # VB2: an SDSM sender that has backed up is taken to face backwards
 
-Found by a tester of the clients, in 0.6.0. It is open.
+Found by a tester of the clients, in 0.6.0.
 
 **Promise.** An object is refuted only by witnesses that miss it in clear view, and honest vehicles are not flagged.
 
@@ -10,5 +10,7 @@ scenes, for the remaining 6 s.
 
 **Cause, from reading.** `Motion::complete` gives the direction of the last movement of over 2 m/s as a known heading, and keeps it for as long as the vehicle stands. So a slow turn should leave a
 wrong one too.
+
+**Fix.** A heading is taken from movement only above 5 m/s, at which nobody backs up, and only if both halves of the baseline agree, which one bad fix does not. Below that it is followed in steps of 3 m, forwards or backwards, and forgotten if a step lies across it. A sender that has never gone so fast has no heading.
 
 **Test.** `test_cars_that_have_backed_up_refute_nobody_behind_them` in tests/live/test_open_gateway_judging.py.

@@ -3,6 +3,7 @@
 import itertools
 from dataclasses import dataclass, replace
 
+import pytest
 from carried_street import carried, play
 from client_kit import enrol, kit
 from exchange import BROKER
@@ -57,7 +58,7 @@ class Parker(Car):
         return Parking("car", self.place, heading=270, backs_m=self.backs_m)
 
 
-@with_control("VB2: an SDSM sender's heading is that of its last movement")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_cars_that_have_backed_up_refute_nobody_behind_them(tmp_path, trigger):
     parkers = [Parker(f"parker{index}", place, fields={"format": "sdsm", "fov": 120}, facing=(-1, 0),
                       backs_m=2.5 * trigger) for index, place in enumerate([(-14, 6), (-16, -7)])]
@@ -67,7 +68,7 @@ def test_cars_that_have_backed_up_refute_nobody_behind_them(tmp_path, trigger):
     assert (statuses(log, PERSON, 3), log.flagged) == ({"unverified"}, set())
 
 
-@with_control("VB3: a loss on one input excuses the senders of all")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_restarts_of_an_unused_broker_free_no_hider_on_udp(tmp_path, trigger):
     street = Street([thinned(HIDER, (0,), False), *WITNESSES], [TRUCK, *PARKED], seconds=13)
     with carried(tmp_path, street) as exchange:
@@ -81,7 +82,7 @@ def test_restarts_of_an_unused_broker_free_no_hider_on_udp(tmp_path, trigger):
         assert play(exchange, street, sent(street), restarts, other_fleet).flagged == CAUGHT
 
 
-@with_control("VB4: a second message of one date is dropped as a repeat")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_list_in_two_sdsms_loses_no_object_and_frames_nobody(tmp_path, trigger):
     person = Box("pedestrian", (-95, 0))
     honest = replace(LIAR, name="honest", fields={"format": "sdsm"})

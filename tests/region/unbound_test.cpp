@@ -78,8 +78,10 @@ TEST_F(Unbound, AFloodChangesNothingThatVehiclesShowAndIsLimited) {
   EXPECT_GT(flooded.scene.objects.size(), 200);
   EXPECT_LE(flooded.scene.objects.size(), 4 + 256);
   EXPECT_TRUE(std::ranges::is_sorted(flooded.scene.objects, {}, &SceneObject::id));
-  EXPECT_FALSE(flooded.scene.truncated);
+  EXPECT_TRUE(flooded.scene.truncated);
   EXPECT_GT(sites[0].counters.refused[raw(Refusal::kTooFrequent)], 0);
+  play(1500ms);
+  EXPECT_FALSE(sites[0].scenes.back().scene.truncated);
 }
 
 TEST_F(Unbound, NoneOfThemNorAWallOfTheirsExcusesAHider) {

@@ -269,5 +269,53 @@ TEST(Orange, AnObjectsAnglesCountClockwiseFromNorth) {
   EXPECT_LT(norm(got.objects[0].velocity.value_or(Vec2{}) - Vec2{8, 0}), 0.01);
 }
 
+TEST(Outlook, ASectorHoldsNoBlindRegionHoweverSmall) {
+  for (const int radius : {5, 35, 70}) {
+    for (int north = 0; north < 400; north += 50) {
+      Street street;
+      street.report.heading_deg = 90;
+      const cpm::Region blind{.confidence = 1, .shape = cpm::Circle{cpm::Point{3300, north}, radius}};
+      const Report got =
+          street.send([&](cpm::Payload& payload) { payload.containers.push_back({cpm::Regions{blind}}); })
+              .report;
+      EXPECT_LE(got.range_m, 36.5) << radius << ' ' << north;
+      EXPECT_GE(got.range_m, 28);
+      EXPECT_TRUE(got.sector_is_partial);
+    }
+  }
+}
+
+TEST(Outlook, ALongTrucksFrontSensorReachesAsFarAsACars) {
+  Street street{{.size = {16.5F, 2.5F, 4}}};
+  street.report.heading_deg = 90;
+  const Report got =
+      street.send([](cpm::Payload& payload) {
+              sensors_in(payload)[0].shape = cpm::Radial{{600, 3000, 600}};
+            })
+          .report;
+  EXPECT_GT(got.range_m, 60);
+  EXPECT_GE(got.fov_deg, 50);
+}
+
+TEST(Outlook, ASectorIsPartialOnlyIfOtherShapesExplainWhatIsListed) {
+  for (const bool has_rear_sensor : {true, false}) {
+    Street street;
+    street.report.heading_deg = 90;
+    for (Detection& object : street.report.objects) object.offset = {-30, 5};
+    street.send([&](cpm::Payload& payload) {
+      sensors_in(payload)[0].shape = cpm::Radial{{600, 3000, 600}};
+      if (has_rear_sensor) sensors_in(payload).push_back({.shape = cpm::Radial{{600, 1200, 2400}}});
+    });
+    for (int message = 0; message < 10; ++message) street.send(drop_sensors);
+    EXPECT_EQ(street.send(drop_sensors).report.sector_is_partial, has_rear_sensor);
+  }
+}
+
+TEST(Outlook, ABlindedSensorWithNoShapeCoversNothing) {
+  EXPECT_EQ(
+      Street().send([](cpm::Payload& payload) { sensors_in(payload)[0] = {.confidence = 1}; }).report.range_m,
+      0);
+}
+
 }  // namespace
 }  // namespace harborline::v2x

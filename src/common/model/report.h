@@ -47,6 +47,9 @@ struct Report {
   // A gateway's word that it may have lost the reports just before this one. A sender's own counts for
   // nothing.
   bool follows_loss = false;
+  // Likewise, that `range_m` and `fov_deg` are only a part of the ground that the sender has declared. What
+  // it lists elsewhere then shows no wider sector. It travels in a request's head, and is not stored.
+  bool sector_is_partial = false;
 
   std::optional<float> heading() const {
     return is_heading(heading_deg) ? std::optional(heading_deg) : std::nullopt;

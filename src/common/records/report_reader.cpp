@@ -49,9 +49,10 @@ Station station_in(const Field& station) {
 // Returns the field "objects", unread.
 Field read_sender(JsonElement element, RecordedReport& out) {
   const auto [t, arrives, vehicle, group, make, station, thinned, lat, lon, heading, speed, sigma, length,
-              width, height, range, fov, objects] =
-      pick(element, {"t", "arrives", "vehicle", "group", "make", "station", "thinned", "lat", "lon",
-                     "heading", "speed", "sigma", "length", "width", "height", "range", "fov", "objects"});
+              width, height, range, fov, partial, objects] =
+      pick(element,
+           {"t", "arrives", "vehicle", "group", "make", "station", "thinned", "lat", "lon", "heading",
+            "speed", "sigma", "length", "width", "height", "range", "fov", "partial_sector", "objects"});
   const Report defaults;
   Report& report = out.report;
   report.measured = t.time();
@@ -71,6 +72,7 @@ Field read_sender(JsonElement element, RecordedReport& out) {
   report.size = {length.real_or(0), width.real_or(0), height.real_or(0)};
   report.range_m = range.real_or(defaults.range_m);
   report.fov_deg = fov.real_or(defaults.fov_deg);
+  report.sector_is_partial = partial.is_true();
   return objects;
 }
 

@@ -43,6 +43,7 @@ void put(const Detection& object, JsonText& json) {
   json.fixed<2>(R"(,"sigma":)", report.sigma_m);
   put_given(report.size, json);
   json.fixed<2>(R"(,"range":)", report.range_m).fixed<2>(R"(,"fov":)", report.fov_deg);
+  if (report.sector_is_partial) json.raw(R"(,"partial_sector":true)");
   json.raw(R"(,"objects":[)");
   for (const Detection& object : report.objects) put(object, json);
   json.raw("]}\n");

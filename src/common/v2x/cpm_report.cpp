@@ -11,6 +11,13 @@ namespace {
 // In two dimensions, 95% of errors are within this many standard deviations.
 constexpr float kSigmasInEllipse = 2.448F;
 constexpr int kLeastPercentSeen = 50;
+// A sender's shapes are not believed while most of about so many of its latest objects lie off them. Fewer
+// takes a tracker that carries objects on for one that lies.
+constexpr float kObjectsWeighed = 32;
+// A thinned list gives a group again within this.
+constexpr Duration kCrowdLasts = 1100ms;
+constexpr float kCrowdMarginM = 2;
+constexpr std::size_t kMostCrowds = 256;
 
 template <class Content>
 void for_each(const cpm::Payload& payload, const auto& act) {
@@ -19,11 +26,10 @@ void for_each(const cpm::Payload& payload, const auto& act) {
   }
 }
 
-// ETSI places a vehicle by the middle of its front. Orange's senders give their centres.
-Vec2 centre_from_reference(const Report& report, const Outfit& outfit) {
-  if (outfit.station == Station::kRoadside || outfit.format == Format::kOrange || !report.heading())
-    return {};
-  return direction_of(report.heading_deg) * (-size_or_typical(report.size, ObjectClass::kCar).length / 2);
+Vista search(const Outlook& outlook, const Outfit& outfit, Vec2 centre, const Report& report) {
+  const bool is_fixed = outfit.station == Station::kRoadside;
+  return outlook.vista_from(centre, report.size.length,
+                            is_fixed ? std::nullopt : std::optional(report.heading().value_or(0)));
 }
 
 cpm::Shape shape_of(const Report& report, Vec2 centre, cpm::Dictionary dictionary) {
@@ -39,21 +45,21 @@ cpm::Shape shape_of(const Report& report, Vec2 centre, cpm::Dictionary dictionar
 
 }  // namespace
 
+// ETSI places a vehicle by the middle of its front. Orange's senders give their centres.
+Vec2 centre_from_reference(const Report& report, const Outfit& outfit) {
+  if (outfit.station == Station::kRoadside || outfit.format == Format::kOrange || !report.heading())
+    return {};
+  const Size size = outfit.size.length > 0 ? outfit.size : report.size;
+  return direction_of(report.heading_deg) * (-size_or_typical(size, ObjectClass::kCar).length / 2);
+}
+
 WallTime time_of(const cpm::Payload& payload) {
   return kItsEpoch + std::chrono::milliseconds(payload.management.time.value);
 }
 
-void CpmReader::read_outlook(const cpm::Payload& payload, const Outfit& outfit, Vec2 centre, Report& report) {
+Outlook CpmReader::read_sensors(const cpm::Payload& payload, const Outfit& outfit, Vec2 centre,
+                                const Report& report) {
   const bool is_fixed = outfit.station == Station::kRoadside;
-  const auto turn_to = [&](Sector sector) {
-    report.range_m = sector.range_m;
-    report.fov_deg = sector.fov_deg;
-    if (is_fixed) report.heading_deg = sector.heading_deg;
-  };
-  const auto largest = [&](const Outlook& outlook) {
-    return outlook.largest_sector(centre,
-                                  is_fixed ? std::nullopt : std::optional(report.heading().value_or(0)));
-  };
   Outlook of_sensors(dictionary_of(outfit.format));
   std::optional<std::bitset<256>> relaying;
   bool has_own_sensor = false;
@@ -63,10 +69,10 @@ void CpmReader::read_outlook(const cpm::Payload& payload, const Outfit& outfit, 
       has_own_sensor |= sensor.type != cpm::Sensor::kOthersMessagesFused;
       if (sensor.type == cpm::Sensor::kOthersMessagesFused) {
         relaying->set(sensor.id);
-      } else if (sensor.shape && sensor.confidence.value_or(kLeastPercentSeen) >= kLeastPercentSeen) {
-        of_sensors.add(*sensor.shape);
+      } else if (sensor.confidence.value_or(kLeastPercentSeen) < kLeastPercentSeen) {
+        of_sensors.add_unsure();
       } else if (sensor.shape) {
-        of_sensors.add(centre, {});
+        of_sensors.add(*sensor.shape);
       }
     }
   });
@@ -80,20 +86,62 @@ void CpmReader::read_outlook(const cpm::Payload& payload, const Outfit& outfit, 
   const std::optional<float> heading_deg = is_fixed ? 0 : report.heading();
   if (!of_sensors.is_empty() && !(heading_deg && searched_heading_deg_ &&
                                   of_sensors.is_turned(searched_, *heading_deg - *searched_heading_deg_))) {
-    sector_ = largest(of_sensors);
+    vista_ = search(of_sensors, outfit, centre, report);
     searched_ = of_sensors;
     searched_heading_deg_ = heading_deg;
   }
-  if (sector_) turn_to(*sector_);
+  return of_sensors;
+}
 
-  // Regions hold for this message alone.
+// Regions hold for this message alone.
+std::optional<Vista> CpmReader::read_regions(const cpm::Payload& payload, Outlook now, const Outfit& outfit,
+                                             Vec2 centre, const Report& report) const {
+  bool is_as_its_sensors = crowds_.empty();
+  const bool is_from_memory = now.is_empty();
+  if (is_from_memory)
+    now.add(centre,
+            vista_ ? vista_->sector : Sector{report.range_m, report.fov_deg, report.heading().value_or(0)});
   for_each<cpm::Regions>(payload, [&](const cpm::Regions& regions) {
-    Outlook now = of_sensors;
-    if (now.is_empty()) now.add(centre, {report.range_m, report.fov_deg, report.heading().value_or(0)});
+    is_as_its_sensors = false;
     for (const cpm::Region& region : regions)
       region.confidence >= kLeastPercentSeen ? now.add(region.shape) : now.take_away(region.shape);
-    turn_to(largest(now));
   });
+  if (is_as_its_sensors) return vista_;
+  for (const Crowd& crowd : crowds_)
+    now.take_away(centre + step_between(report.position, crowd.place), crowd.radius_m);
+  Vista vista = search(now, outfit, centre, report);
+  if (is_from_memory && vista_) {
+    vista.has_more |= vista_->has_more;
+    std::ranges::transform(vista.farthest_m, vista_->farthest_m, vista.farthest_m.begin(), std::ranges::max);
+  }
+  return vista;
+}
+
+void CpmReader::take_sector(const Vista& vista, bool is_fixed, Report& report) {
+  report.range_m = vista.sector.range_m;
+  report.fov_deg = vista.sector.fov_deg;
+  if (is_fixed) report.heading_deg = vista.sector.heading_deg;
+  if (!vista.has_more) return;
+  for (const Detection& object : report.objects) {
+    const bool is_explained = vista.explains(object.offset, is_fixed ? 0 : report.heading().value_or(0));
+    unexplained_ += ((is_explained ? 0.0F : 1.0F) - unexplained_) / kObjectsWeighed;
+  }
+  report.sector_is_partial = unexplained_ < 0.5F;
+}
+
+// The object is the report's last.
+void CpmReader::note_crowd(const cpm::Object& object, const Report& report) {
+  const auto is_group = [](const cpm::Classification& one) {
+    return std::holds_alternative<cpm::Group>(one.kind);
+  };
+  if (!object.classes || std::ranges::none_of(*object.classes, is_group)) return;
+  const Detection& group = report.objects.back();
+  float radius_m = std::hypot(group.size.length, group.size.width) / 2;
+  if (const auto& outline =
+          std::get<cpm::Group>(std::ranges::find_if(*object.classes, is_group)->kind).outline)
+    radius_m = std::max(radius_m, Outlook::extent_m(*outline));
+  if (crowds_.size() == kMostCrowds) crowds_.erase(crowds_.begin());
+  crowds_.push_back({report.measured, displaced(report.position, group.offset), radius_m + kCrowdMarginM});
 }
 
 bool CpmReader::is_hearsay(const cpm::Object& object) const {
@@ -115,14 +163,21 @@ Report CpmReader::report_of(const cpm::Payload& payload, const Outfit& outfit) {
   });
   const Vec2 centre = centre_from_reference(report, outfit);
   if (centre != Vec2{}) report.position = displaced(report.position, centre);
-  read_outlook(payload, outfit, centre, report);
+  Outlook of_sensors = read_sensors(payload, outfit, centre, report);
+  std::erase_if(crowds_, [&](const Crowd& crowd) {
+    return std::chrono::abs(report.measured - crowd.listed) > kCrowdLasts;
+  });
   for_each<cpm::Objects>(payload, [&](const cpm::Objects& objects) {
     report.objects.reserve(objects.listed.size());
     for (const cpm::Object& object : objects.listed) {
       has_named_sensors_ |= object.sensors.has_value();
-      if (!is_hearsay(object)) report.objects.emplace_back(detection_of(object)).offset += centre * -1;
+      if (is_hearsay(object)) continue;
+      report.objects.emplace_back(detection_of(object)).offset += centre * -1;
+      note_crowd(object, report);
     }
   });
+  if (const auto vista = read_regions(payload, std::move(of_sensors), outfit, centre, report))
+    take_sector(*vista, outfit.station == Station::kRoadside, report);
   return report;
 }
 

@@ -17,6 +17,9 @@ constexpr cpm::Dictionary dictionary_of(Format format) {
 WallTime time_of(const cpm::Payload& payload);
 cpm::Time cpm_time_of(WallTime time);
 
+// Zero unless the report has a heading.
+Vec2 centre_from_reference(const Report& report, const Outfit& outfit);
+
 // Reads one sender's CPMs. Only about one a second describes its sensors, so it remembers those.
 class CpmReader {
  public:
@@ -27,13 +30,26 @@ class CpmReader {
   bool has_named_sensors() const { return has_named_sensors_; }
 
  private:
-  void read_outlook(const cpm::Payload& payload, const Outfit& outfit, Vec2 centre, Report& report);
+  // An object that stands for several, none of which its sender lists by itself.
+  struct Crowd {
+    WallTime listed;
+    LatLon place;
+    float radius_m = 0;
+  };
+
+  void note_crowd(const cpm::Object& object, const Report& report);
+  Outlook read_sensors(const cpm::Payload& payload, const Outfit& outfit, Vec2 centre, const Report& report);
+  std::optional<Vista> read_regions(const cpm::Payload& payload, Outlook now, const Outfit& outfit,
+                                    Vec2 centre, const Report& report) const;
+  void take_sector(const Vista& vista, bool is_fixed, Report& report);
   bool is_hearsay(const cpm::Object& object) const;
 
-  std::optional<Sector> sector_;
+  std::optional<Vista> vista_;
   Outlook searched_{{}};  // For that, when its sender had this heading.
   std::optional<float> searched_heading_deg_;
   std::bitset<256> relaying_;  // The ids of its sensors that are others' messages.
+  float unexplained_ = 0;      // The share of its latest objects that lay off its ground.
+  std::vector<Crowd> crowds_;
   bool only_relays_ = false;
   bool has_named_sensors_ = false;
 };

@@ -9,10 +9,34 @@ namespace {
 constexpr Duration kBaseline = 400ms;
 constexpr Duration kLongestBaseline = 2500ms;
 constexpr Duration kLeastSpacing = 20ms;
-// Under this, a wandering fix would turn a standing vehicle round.
-constexpr float kLeastSpeedForHeadingMps = 2;
+// No vehicle backs up so fast. Less knows a slow one's heading sooner, and may turn it round.
+constexpr float kSurelyForwardsMps = 5;
+// A slower one's heading is followed from each step of this length. Shorter lets a wandering fix turn it.
+constexpr float kStepM = 3;
+// A step that lies further off its axis than 45 degrees shows that the heading is no longer known.
+constexpr float kLeastCosine = 0.7F;
 
 }  // namespace
+
+void Motion::follow_heading(Vec2 velocity, LatLon place) {
+  // One bad fix moves only one half of the baseline.
+  const Fix& middle = fixes_[(fixes_.size() - 1) / 2];
+  const auto keeps_pace = [&](const Fix& from, const Fix& to) {
+    return 2 * dot(step_between(from.place, to.place), velocity) >=
+           norm_squared(velocity) * seconds(to.time - from.time);
+  };
+  if (!keeps_pace(fixes_.front(), middle) || !keeps_pace(middle, fixes_.back())) return;
+  if (norm(velocity) >= kSurelyForwardsMps) {
+    heading_deg_ = heading_of(velocity);
+    headed_at_ = place;
+  }
+  if (!heading_deg_) return;
+  const Vec2 step = step_between(headed_at_, place);
+  if (norm(step) < kStepM) return;
+  const float cosine = dot(step, direction_of(*heading_deg_)) / norm(step);
+  heading_deg_ = std::abs(cosine) >= kLeastCosine ? std::optional(heading_of(step * cosine)) : std::nullopt;
+  headed_at_ = place;
+}
 
 void Motion::complete(Report& report) {
   const WallTime now = report.measured;
@@ -24,7 +48,8 @@ void Motion::complete(Report& report) {
     const Vec2 velocity =
         step_between(fixes_.front().place, report.position) * static_cast<float>(1 / seconds(baseline));
     if (norm(velocity) <= kMaxSpeedMps) {
-      if (norm(velocity) >= kLeastSpeedForHeadingMps) heading_deg_ = heading_of(velocity);
+      follow_heading(velocity, report.position);
+      if (!report.heading() && heading_deg_) report.heading_deg = *heading_deg_;
       if (!report.speed())
         report.speed_mps =
             report.heading() ? dot(velocity, direction_of(report.heading_deg)) : norm(velocity);

@@ -19,8 +19,11 @@ class Motion {
     LatLon place;
   };
 
+  void follow_heading(Vec2 velocity, LatLon place);
+
   std::deque<Fix> fixes_;  // In order of time.
   std::optional<float> heading_deg_;
+  LatLon headed_at_;  // Where it last had that.
 };
 
 }  // namespace harborline::v2x

@@ -1,5 +1,8 @@
 #include "v2x/outlook.h"
 
+#include <absl/container/inlined_vector.h>
+
+#include "base/compass.h"
 #include "base/overloaded.h"
 #include "model/report.h"
 #include "v2x/bits.h"
@@ -7,9 +10,14 @@
 namespace harborline::v2x {
 namespace {
 
-// Sensors sit at a vehicle's ends, so the ground right beside its centre is not asked about.
-constexpr float kStepM = 8;
-constexpr int kHalvings = 7;
+constexpr float kRayDeg = 360.0F / kRays;
+// Sensors sit at a vehicle's ends, so the ground within this of those is not asked about.
+constexpr float kBesideM = 5.75F;
+constexpr float kShortestBodyM = 4.5F;
+// Nothing could stand unseen in a narrower gap between two shapes.
+constexpr float kSeamM = 0.5F;
+// An object's centre may lie this far outside the ground on which it is seen.
+constexpr float kOverhangM = 5;
 // Misses count only this near, so a sector gains little by reaching farther.
 constexpr float kJudgedM = 50;
 // Covers the rounding of angles to 0.1 degrees.
@@ -17,6 +25,13 @@ constexpr float kSlackDeg = 0.3F;
 // A production car has about twenty sensors. Each patch or corner costs some microseconds.
 constexpr std::size_t kMostPatches = 256;
 constexpr std::size_t kMostCorners = 64;
+
+float near_m(float length_m) { return std::max(length_m, kShortestBodyM) / 2 + kBesideM; }
+
+// The ray just anticlockwise of a place.
+int ray_before(Vec2 offset, float heading_deg) {
+  return static_cast<int>((heading_of(offset) - heading_deg + 720) / kRayDeg) % kRays;
+}
 
 float metres(cpm::Length length) { return 0.1F * static_cast<float>(length); }
 
@@ -26,31 +41,55 @@ Vec2 place_of(const std::optional<cpm::Point>& point) {
 
 }  // namespace
 
-// The loops over rays have no branches, so that the compiler does several rays at once.
-void Outlook::Patch::paint(const OfRays<Vec2>& places, float colour, OfRays<float>& colours) const {
-  if (corners.empty()) {
-    const Patch shape = *this;  // A copy, which `colours` can't alias.
-    for (int ray = 0; ray < kRays; ++ray) {
-      const Vec2 offset = places[ray] - shape.origin;
-      const float along = dot(offset, shape.axis);
-      const bool is_inside =
-          (norm_squared({along / shape.along_m, cross(shape.axis, offset) / shape.across_m}) <= 1) &
-          ((shape.least_cosine <= -1) | (along >= shape.least_cosine * norm(offset)));
-      colours[ray] = is_inside ? colour : colours[ray];
-    }
+bool Vista::explains(Vec2 offset, float heading_deg) const {
+  const int ray = ray_before(offset, heading_deg);
+  return norm(offset) <= std::max(farthest_m[ray], farthest_m[(ray + 1) % kRays]) + kOverhangM;
+}
+
+void Outlook::Patch::cross_with(Vec2 start, Vec2 direction, std::vector<Stretch>& out) const {
+  const Vec2 from = start - origin;
+  absl::InlinedVector<float, 8> cuts;
+  const auto cut_at_edge = [&](Vec2 one, Vec2 other) {
+    const float side = cross(direction, one - from);
+    const float other_side = cross(direction, other - from);
+    if ((side > 0) != (other_side > 0))
+      cuts.push_back(dot(one + (other - one) * (side / (side - other_side)) - from, direction));
+  };
+  if (!corners.empty()) {
+    for (Vec2 last = corners.back(); const Vec2 next : corners) cut_at_edge(std::exchange(last, next), next);
+    std::ranges::sort(cuts);
+    for (std::size_t cut = 1; cut < cuts.size(); cut += 2) out.push_back({cuts[cut - 1], cuts[cut]});
     return;
   }
-  OfRays<int> is_inside{};
-  Vec2 last = corners.back();
-  for (const Vec2 next : corners) {
-    for (int ray = 0; ray < kRays; ++ray) {
-      const Vec2 offset = places[ray] - origin;
-      is_inside[ray] ^= ((last.y > offset.y) != (next.y > offset.y)) &
-                        ((cross(next - last, offset - last) > 0) == (next.y > last.y));
-    }
-    last = next;
+  if (along_m <= 0 || across_m <= 0) return;
+  // |p + t d| = 1, where the ellipse is the unit circle.
+  const auto scaled = [this](Vec2 way) {
+    return Vec2{dot(way, axis) / along_m, cross(axis, way) / across_m};
+  };
+  const Vec2 p = scaled(from);
+  const Vec2 d = scaled(direction);
+  const float spare = norm_squared(d) - square(cross(p, d));
+  if (spare <= 0) return;
+  const float enters_m = (-dot(p, d) - std::sqrt(spare)) / norm_squared(d);
+  const float leaves_m = (-dot(p, d) + std::sqrt(spare)) / norm_squared(d);
+  if (least_cosine <= -1) return out.push_back({enters_m, leaves_m});
+  cuts = {enters_m, leaves_m, -dot(from, direction)};
+  const Vec2 aside = Vec2{axis.y, -axis.x} * std::sqrt(1 - square(least_cosine));
+  for (const float side : {-1.0F, 1.0F}) cut_at_edge({}, (axis * least_cosine + aside * side) * along_m);
+  std::ranges::sort(cuts);
+  for (std::size_t cut = 1; cut < cuts.size(); ++cut) {
+    const Vec2 middle = from + direction * ((cuts[cut - 1] + cuts[cut]) / 2);
+    if (dot(middle, axis) >= least_cosine * norm(middle)) out.push_back({cuts[cut - 1], cuts[cut]});
   }
-  for (int ray = 0; ray < kRays; ++ray) colours[ray] = is_inside[ray] != 0 ? colour : colours[ray];
+}
+
+std::pair<Vec2, float> Outlook::Patch::bounds() const {
+  if (corners.empty()) return {origin, std::max(along_m, across_m)};
+  Vec2 centre;
+  for (const Vec2 corner : corners) centre += corner * (1 / static_cast<float>(corners.size()));
+  float radius_m = 0;
+  for (const Vec2 corner : corners) radius_m = std::max(radius_m, norm(corner - centre));
+  return {origin + centre, radius_m};
 }
 
 Outlook::Patch Outlook::wedge(Vec2 apex, Sector sector) {
@@ -105,39 +144,53 @@ void Outlook::append(const cpm::Shape& shape, std::vector<Patch>& patches) const
   if (patches.size() > kMostPatches) refuse("its sensors have over 256 shapes");
 }
 
-Outlook::OfRays<float> Outlook::reaches_m(Vec2 apex, Vec2 ahead) const {
-  static const auto kTurns = [] {
-    OfRays<Vec2> turns;
-    for (int ray = 0; ray < kRays; ++ray) turns[ray] = direction_of(kRayDeg * static_cast<float>(ray));
-    return turns;
-  }();
-  OfRays<Vec2> directions;
-  for (int ray = 0; ray < kRays; ++ray)
-    directions[ray] = ahead * kTurns[ray].y + Vec2{ahead.y, -ahead.x} * kTurns[ray].x;
-
-  OfRays<float> reaches{};
-  OfRays<float> steps{};
-  OfRays<Vec2> ends;
-  // Lengthens each ray that is at least `least_m` long, if its new end is seen. Returns whether any grew.
-  const auto advance = [&](float least_m, float step_m) {
-    for (int ray = 0; ray < kRays; ++ray) ends[ray] = apex + directions[ray] * (reaches[ray] + step_m);
-    for (const Patch& patch : seen_) patch.paint(ends, step_m, steps);
-    for (const Patch& patch : unseen_) patch.paint(ends, 0, steps);
-    int grown = 0;
-    for (int ray = 0; ray < kRays; ++ray) {
-      const int grows = (reaches[ray] >= least_m) & (steps[ray] > 0);
-      reaches[ray] += step_m * static_cast<float>(grows);
-      grown += grows;
-      steps[ray] = 0;
+std::array<float, kRays> Outlook::reaches_m(Vec2 apex, float length_m, float heading_deg,
+                                            std::array<float, kRays>& farthest_m) const {
+  std::array<float, kRays> reaches{};
+  std::array<Vec2, kRays> directions;
+  std::vector<Stretch> stretches;
+  for (int ray = 0; ray < kRays; ++ray) {
+    directions[ray] = direction_of(heading_deg + kRayDeg * static_cast<float>(ray));
+    stretches.clear();
+    for (const Patch& patch : seen_) patch.cross_with(apex, directions[ray], stretches);
+    std::ranges::sort(stretches, {}, &Stretch::from_m);
+    for (const auto [from_m, to_m] : stretches) {
+      farthest_m[ray] = std::max(farthest_m[ray], to_m);
+      const float reached_m = std::max(reaches[ray], near_m(length_m));
+      if (from_m <= reached_m + kSeamM && to_m >= reached_m) reaches[ray] = std::min(to_m, kMaxOffsetM);
     }
-    return grown > 0;
-  };
-  float longest_m = 0;
-  while (longest_m < kMaxOffsetM && advance(longest_m, kStepM)) longest_m += kStepM;
-  for (int halving = 1; halving <= kHalvings; ++halving)
-    advance(kStepM, kStepM / static_cast<float>(1 << halving));
+  }
+  for (const Patch& patch : unseen_) {
+    bool is_met = false;
+    for (int ray = 0; ray < kRays; ++ray) {
+      stretches.clear();
+      patch.cross_with(apex, directions[ray], stretches);
+      for (const auto [from_m, to_m] : stretches) {
+        is_met |= to_m > 0;
+        const bool is_beside = stretches.front().from_m < length_m / 2 && to_m < near_m(length_m);
+        if (!is_beside) reaches[ray] = std::clamp(from_m, 0.0F, reaches[ray]);
+      }
+    }
+    if (is_met) continue;
+    // It lies between two rays.
+    const auto [centre, radius_m] = patch.bounds();
+    const int before = ray_before(centre - apex, heading_deg);
+    for (const int ray : {before, (before + 1) % kRays})
+      reaches[ray] = std::clamp(norm(centre - apex) - radius_m, 0.0F, reaches[ray]);
+  }
   for (float& reach : reaches) reach = std::round(2 * reach) / 2;
   return reaches;
+}
+
+float Outlook::extent_m(const cpm::Shape& shape) {
+  Outlook outlook({});
+  outlook.add(shape);
+  float extent_m = 0;
+  for (const Patch& patch : outlook.seen_) {
+    const auto [centre, radius_m] = patch.bounds();
+    extent_m = std::max(extent_m, norm(centre) + radius_m);
+  }
+  return extent_m;
 }
 
 bool Outlook::is_turned(const Outlook& other, float turn_deg) const {
@@ -162,11 +215,13 @@ bool Outlook::is_turned(const Outlook& other, float turn_deg) const {
          std::ranges::equal(unseen_, other.unseen_, is_same);
 }
 
-Sector Outlook::largest_sector(Vec2 apex, std::optional<float> heading_deg) const {
+Vista Outlook::vista_from(Vec2 apex, float length_m, std::optional<float> heading_deg) const {
   const auto heading_of_ray = [&](int ray) {
     return heading_deg.value_or(0) + kRayDeg * static_cast<float>(ray);
   };
-  const OfRays<float> reaches = reaches_m(apex, direction_of(heading_of_ray(0)));
+  Vista vista;
+  const std::array<float, kRays> reaches = reaches_m(apex, length_m, heading_of_ray(0), vista.farthest_m);
+  if (has_unsure_) vista.farthest_m.fill(kMaxOffsetM);
 
   const auto worth = [](Sector sector) {
     const float judged_m = std::min(sector.range_m, kJudgedM);
@@ -182,7 +237,14 @@ Sector Outlook::largest_sector(Vec2 apex, std::optional<float> heading_deg) cons
       if (worth(sector) > worth(best)) best = sector;
     }
   }
-  return best;
+  vista.sector = best;
+  for (int ray = 0; ray < kRays; ++ray) {
+    const bool is_within = std::abs(std::remainder(heading_of_ray(ray) - best.heading_deg, 360.0F)) <=
+                           best.fov_deg / 2 + kSlackDeg;
+    vista.has_more |=
+        vista.farthest_m[ray] > std::max(is_within ? best.range_m : 0, near_m(length_m)) + kSeamM;
+  }
+  return vista;
 }
 
 }  // namespace harborline::v2x

@@ -14,6 +14,20 @@ struct Sector {
   float heading_deg = 0;
 };
 
+// The ground is searched along so many rays, clockwise from its sender's heading.
+inline constexpr int kRays = 72;
+
+// What a sender's ground comes to, from its centre.
+struct Vista {
+  // The sender answers for every miss in its sector, so this is the largest that lies wholly within the
+  // ground.
+  Sector sector;
+  bool has_more = false;                  // Ground, outside that.
+  std::array<float, kRays> farthest_m{};  // That it may list anything.
+
+  bool explains(Vec2 offset, float heading_deg) const;
+};
+
 // The ground that a sender perceives, in metres east and north of its reference position.
 class Outlook {
  public:
@@ -22,19 +36,25 @@ class Outlook {
   void add(const cpm::Shape& shape) { append(shape, seen_); }
   void add(Vec2 apex, Sector sector);
   void take_away(const cpm::Shape& shape) { append(shape, unseen_); }
-  bool is_empty() const { return seen_.empty(); }
+  // A sensor that may list objects, and can't be relied on to.
+  void add_unsure() { has_unsure_ = true; }
+  void take_away(Vec2 centre, float radius_m) { unseen_.push_back(wedge(centre, {radius_m, 360})); }
+  bool is_empty() const { return seen_.empty() && !has_unsure_; }
 
-  // The sender answers for every miss in its sector, so this is the largest that lies wholly within the
-  // ground. It is centred on `heading_deg`, or on whichever heading gives the most.
-  Sector largest_sector(Vec2 apex, std::optional<float> heading_deg) const;
+  // `apex` is the centre of a sender that is `length_m` long. The sector is centred on `heading_deg`, or on
+  // whichever heading gives the most.
+  Vista vista_from(Vec2 apex, float length_m, std::optional<float> heading_deg) const;
+  // How far a shape goes from the point that it is given about.
+  static float extent_m(const cpm::Shape& shape);
   // Whether it is the other, turned clockwise by so much, but for a message's rounding.
   bool is_turned(const Outlook& other, float turn_deg) const;
 
  private:
-  static constexpr int kRays = 72;
-  static constexpr float kRayDeg = 360.0F / kRays;
-  template <typename T>
-  using OfRays = std::array<T, kRays>;
+  // Of a ray.
+  struct Stretch {
+    float from_m = 0;
+    float to_m = 0;
+  };
 
   // An ellipse, cut down to a wedge if `least_cosine` is over -1; or else a polygon.
   struct Patch {
@@ -45,20 +65,24 @@ class Outlook {
     float least_cosine = -1;
     std::vector<Vec2> corners;
 
-    // Gives `colour` to each of the places that it contains.
-    void paint(const OfRays<Vec2>& places, float colour, OfRays<float>& colours) const;
+    // Appends where the ray lies within it.
+    void cross_with(Vec2 start, Vec2 direction, std::vector<Stretch>& out) const;
+    // The centre and the radius of a circle that holds it.
+    std::pair<Vec2, float> bounds() const;
   };
 
   static Patch wedge(Vec2 apex, Sector sector);
   void append(const cpm::Shape& shape, std::vector<Patch>& patches) const;
   float heading_at(cpm::AngleValue angle) const;
   Sector sector_of(const cpm::Sweep& sweep) const;
-  // How far the ground goes along each ray, clockwise from `ahead`.
-  OfRays<float> reaches_m(Vec2 apex, Vec2 ahead) const;
+  // How far the ground goes unbroken along each ray.
+  std::array<float, kRays> reaches_m(Vec2 apex, float length_m, float heading_deg,
+                                     std::array<float, kRays>& farthest_m) const;
 
   cpm::Dictionary dictionary_;
   std::vector<Patch> seen_;
   std::vector<Patch> unseen_;
+  bool has_unsure_ = false;
 };
 
 }  // namespace harborline::v2x

@@ -131,6 +131,7 @@ void SenderTranslator::translate_cpm(const Envelope& envelope, IsTimely is_timel
   if (!is_enrolled_) outfit_.station = has<cpm::FromVehicle>(*whole) ? Station::kVehicle : Station::kRoadside;
   knows_sensors_ |= has<cpm::Sensors>(*whole);
   finish(cpms_.report_of(*whole, outfit_), envelope, result);
+  note_passed_on(result.report.measured);
 }
 
 void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives, IsTimely is_timely,
@@ -142,7 +143,10 @@ void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives
     outfit_.station =
         message.equipment.value == sdsm::Message::kRoadside ? Station::kRoadside : Station::kVehicle;
   Report report = report_of(message, outfit_, arrives);
-  if (admits(report.measured, is_timely, result)) finish(std::move(report), envelope, result);
+  if (parts_.is_continued_by(report)) std::erase(passed_on_, report.measured);
+  if (!admits(report.measured, is_timely, result)) return;
+  note_passed_on(report.measured);
+  if (parts_.join(report)) finish(std::move(report), envelope, result);
 }
 
 bool SenderTranslator::admits(WallTime date, IsTimely is_timely, Translation& result) const {
@@ -152,12 +156,21 @@ bool SenderTranslator::admits(WallTime date, IsTimely is_timely, Translation& re
   return result.outcome == Translation::kSegment;
 }
 
-void SenderTranslator::finish(Report report, const Envelope& envelope, Translation& result) {
+void SenderTranslator::note_passed_on(WallTime date) {
   if (passed_on_.size() == kRememberedReports) passed_on_.pop_front();
-  passed_on_.push_back(report.measured);
+  passed_on_.push_back(date);
+}
+
+void SenderTranslator::finish(Report report, const Envelope& envelope, Translation& result) {
   if (outfit_.station == Station::kVehicle) {
+    const bool is_at_its_front = outfit_.format != Format::kSdsm && !report.heading();
     if (envelope.fix) complete_from(*envelope.fix, report);
     motion_.complete(report);
+    if (const Vec2 centre = is_at_its_front ? centre_from_reference(report, outfit_) : Vec2{};
+        centre != Vec2{}) {
+      report.position = displaced(report.position, centre);
+      for (Detection& object : report.objects) object.offset += centre * -1;
+    }
     // An unbound sender is itself an object only if it has a size.
     if (!is_enrolled_) report.size = size_or_typical({}, ObjectClass::kCar);
   }

@@ -6,6 +6,7 @@
 #include "v2x/cpm_report.h"
 #include "v2x/envelope.h"
 #include "v2x/motion.h"
+#include "v2x/sdsm_parts.h"
 #include "v2x/segments.h"
 
 namespace harborline::v2x {
@@ -43,12 +44,14 @@ class SenderTranslator {
   void translate_cpm(const Envelope& envelope, IsTimely is_timely, Translation& result);
   void translate_sdsm(const Envelope& envelope, WallTime arrives, IsTimely is_timely, Translation& result);
   bool admits(WallTime date, IsTimely is_timely, Translation& result) const;
+  void note_passed_on(WallTime date);
   void finish(Report report, const Envelope& envelope, Translation& result);
 
   Outfit outfit_;
   bool is_enrolled_;
   bool knows_sensors_ = false;
   Segments segments_;
+  SdsmParts parts_;
   CpmReader cpms_;
   Motion motion_;
   std::deque<WallTime> passed_on_;  // The dates of its latest reports.

@@ -139,7 +139,8 @@ struct Request {
     bool echoes = echoed.has_value();
     bool crops = crop_m > 0;
     bool has_originals = !originals.empty();
-    flag_byte(io, echoes, wants_borne_out, declines_objects, reads_rice, crops, has_originals);
+    flag_byte(io, echoes, wants_borne_out, declines_objects, reads_rice, crops, has_originals,
+              report.sector_is_partial);
     echoed = echoes ? std::optional(echoed.value_or(Acknowledged{})) : std::nullopt;
     if (echoed) io(*echoed);
     if (crops) io(Varint{crop_m}, acknowledged_window);

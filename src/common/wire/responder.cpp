@@ -316,6 +316,7 @@ Responder::Opened Responder::read_request(Sender& sender, Run& run, ByteView mes
   if (!request_.originals.empty() && !sender.certificate.is_gateways) return Refusal::kMalformed;
   request_.sender = sender.identity;
   request_.report.follows_loss &= sender.certificate.is_gateways;  // No vehicle writes its own excuse.
+  request_.report.sector_is_partial &= sender.certificate.is_gateways;
   // Nothing is enrolled of a stranger, so its gateway shows by a length that it is a vehicle.
   if (is_unbound(sender.identity.vehicle) && request_.report.size.length == 0)
     request_.sender.station = Station::kRoadside;

@@ -307,8 +307,7 @@ void Engine::close(VehicleId vehicle) {
 bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<SceneObject>& objects) {
   const bool whole = tracker_.cut(city_.scene_area(segment), now, degraded, objects);
   coverage_.qualify(objects);
-  rumours_.add_to(objects, city_.scene_area(segment), tracker_.tracks(), now);
-  return whole;
+  return rumours_.add_to(objects, city_.scene_area(segment), tracker_.tracks(), now) && whole;
 }
 
 void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributor>& out) {

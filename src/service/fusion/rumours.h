@@ -20,8 +20,8 @@ class Rumours {
 
   // False if a limit left some of it out. Claims that are too far are taken out of the view.
   bool hear(tracker::View& view, const Area& area, tracker::Tracks& tracks, Instant now);
-  // The objects stay in order of id.
-  void add_to(std::vector<SceneObject>& objects, const Area& area, tracker::Tracks& tracks, Instant now);
+  // The objects stay in order of id. False if some may be missing, for want of room.
+  bool add_to(std::vector<SceneObject>& objects, const Area& area, tracker::Tracks& tracks, Instant now);
 
  private:
   struct Rumour {
@@ -30,15 +30,26 @@ class Rumours {
     VehicleId sender{};  // The last to list it.
     VehicleId begun_by{};
     std::optional<ObjectId> id;  // From when a scene first shows it.
+    std::uint64_t list = 0;      // The last that had it.
+    Instant shared_until;        // Two senders list it.
+    std::size_t neighbours = 0;  // Tracks that are near it, and that its list has too.
 
     Vec2 place_at(Instant time) const;
     bool has_lapsed(Instant now) const;
+    bool is_shared(const tracker::View& view) const;
+    void follow(const tracker::Claim& next, const tracker::View& view);
   };
 
+  // For each claim, nothing if a track shows it, or else how many are near it.
+  std::vector<std::optional<std::size_t>> neighbours_of(const tracker::View& view, tracker::Tracks& tracks,
+                                                        Instant now);
   Rumour* match(const tracker::Claim& claim, const tracker::View& view);
-  bool is_tracked(ObjectClass kind, Vec2 place, Instant time, tracker::Tracks& tracks, Instant now);
+  // Leaves in `near_` the shown tracks that may be such an object.
+  void find_tracks(ObjectClass kind, Vec2 place, Instant time, tracker::Tracks& tracks, Instant now);
 
   std::vector<Rumour> rumours_;
+  Instant lacks_until_;
+  std::uint64_t lists_ = 0;
   std::vector<tracker::Slot> near_;
 };
 

@@ -162,6 +162,10 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
   precedent.longest = std::max({precedent.longest * (1 - kRoomFadePerS * step_s),
                                 static_cast<float>(listed.size()), kShortestFullList});
   reach.room = static_cast<int>(std::lround(precedent.longest) - std::ssize(listed));
+  if (report.sector_is_partial) {
+    reach.range_m = std::max(report.range_m, profile.min_range_m);
+    if (ahead) return reach;
+  }
   if (reach.half_fov_deg >= 180 || (ahead && widest.second <= reach.half_fov_deg + kSeenPastDeg))
     return reach;
 

@@ -116,31 +116,36 @@ class Gateway {
 
   void open_inputs() {
     const auto wake = [this] { std::ranges::for_each(workers_, &Worker::wake); };
-    for (const UdpInput& input : config_.udp)
-      ports_.emplace_back(
-          input, commons_.losses,
-          [this, pulse = Pulse()](const Endpoint& from, ByteView message) mutable {
-            take(message, from, pulse);
-          },
-          wake);
+    const auto on_loss = [this](std::size_t index) {
+      commons_.losses.note_on_input(index, BootClock::now());
+    };
+    for (const UdpInput& input : config_.udp) {
+      const std::size_t index = ports_.size();
+      const auto on_message = [this, index, pulse = Pulse()](const Endpoint& from, ByteView message) mutable {
+        take(message, from, index, pulse);
+      };
+      ports_.emplace_back(input, std::bind_front(on_loss, index), on_message, wake);
+    }
     for (const MqttInput& input : config_.mqtt) {
-      sessions_.emplace_back(
-          input.broker,
-          mqtt::SessionOptions{.topics = input.topics,
-                               .on_message =
-                                   [this, pulse = Pulse()](std::string_view topic, ByteView message) mutable {
-                                     const std::shared_lock lock(mutex_);
-                                     take(message, std::string(topic), pulse);
-                                   },
-                               .on_lull = wake,
-                               .on_subscribed = [this] { commons_.losses.note(BootClock::now()); }});
+      const std::size_t index = ports_.size() + sessions_.size();
+      const auto on_message = [this, index, pulse = Pulse()](std::string_view topic,
+                                                             ByteView message) mutable {
+        const std::shared_lock lock(mutex_);
+        take(message, std::string(topic), index, pulse);
+      };
+      sessions_.emplace_back(input.broker,
+                             mqtt::SessionOptions{.topics = input.topics,
+                                                  .on_message = on_message,
+                                                  .on_lull = wake,
+                                                  .on_subscribed = std::bind_front(on_loss, index)});
     }
   }
 
-  void take(ByteView message, Origin origin, Pulse& pulse) {
+  void take(ByteView message, Origin origin, std::size_t input, Pulse& pulse) {
     Parcel parcel = term_->sorter.sort(message, std::move(origin), read_clocks());
+    parcel.input = input;
     if (parcel.sender.is_bound() && pulse.follows_silence(parcel.sender.number, parcel.arrived))
-      commons_.losses.note(parcel.arrived);
+      commons_.losses.note_on_input(input, parcel.arrived);
     const std::uint64_t number = parcel.sender.number;
     Worker& worker = workers_[parcel.sender.is_bound() ? term_->shards[number] : number % workers_.size()];
     worker.add(std::move(parcel));

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <atomic>
+#include <bit>
 #include <mutex>
 
 #include "base/ids.h"
@@ -15,11 +16,23 @@ namespace harborline::gateway {
 // in those, and must not be taken to hide it. All of a gateway's threads share one.
 class Losses {
  public:
+  // A bit for each. Any more share them.
+  using Inputs = std::uint64_t;
+  static constexpr std::size_t kInputs = 64;
+
   Losses(std::size_t members, Instant started) : last_(started), of_members_(members) {}
 
   // Any sender's may have been lost, up to now.
   void note(Instant now) { last_ = now; }
   void note(std::size_t member, Instant now) { of_members_[member] = now; }
+  // The same, of those that come by one input.
+  void note_on_input(std::size_t input, Instant now) { of_inputs_[input % kInputs] = now; }
+  Instant last_on(Inputs inputs) const {
+    Instant last;
+    for (; inputs != 0; inputs &= inputs - 1)
+      last = std::max(last, of_inputs_[std::countr_zero(inputs)].load());
+    return last;
+  }
   Instant last(std::size_t member) const { return std::max(last_.load(), of_members_[member].load()); }
 
   // For another list of members, while no other thread calls.
@@ -41,6 +54,7 @@ class Losses {
 
   std::atomic<Instant> last_;
   std::vector<std::atomic<Instant>> of_members_;
+  std::array<std::atomic<Instant>, kInputs> of_inputs_{};
   mutable std::mutex mutex_;
   absl::flat_hash_map<RegionId, Lateness> regions_;
 };

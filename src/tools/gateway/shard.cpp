@@ -124,7 +124,9 @@ struct Shard::Sender final : client::Driver {
   WallTime date;
   LatLon position;
   std::optional<Instant> came_late;  // Since then.
+  Losses::Inputs inputs = 0;         // That it has been heard by.
   Instant distrusted_until;
+  std::optional<WallTime> stray_date;  // If that is for this one alone.
 };
 
 Shard::Shard(const roster::GatewayKey& key, geonet::Verifier verifier, Commons& commons, Outlet& outlet,
@@ -189,6 +191,7 @@ Shard::Outcome Shard::receive(const Parcel& parcel) {
   auto newcomer = known == senders_.end() ? std::make_unique<Sender>(*this, parcel.sender) : nullptr;
   Sender& sender = newcomer ? *newcomer : *known->second;
   if (std::exchange(sender.withdrawal, parcel.withdrawal) != parcel.withdrawal) end_run(sender);
+  sender.inputs |= Losses::Inputs{1} << parcel.input % Losses::kInputs;
   Outcome outcome = translate(parcel, sender);
   if (newcomer && (sender.member != nullptr || sender.has_room)) {
     ++(sender.member != nullptr ? tally_.bound_senders : tally_.unbound_senders);
@@ -244,11 +247,15 @@ std::optional<Shard::Outcome> Shard::check_date(WallTime date, Sender& sender) {
   if (sender.member != nullptr || tally_.bound_senders == 0) time_.hear_sender(sender.key.number, date, now_);
   const Duration lead = date - time_.time_at(now_);
   if (std::chrono::abs(lead) <= kMostMisdating) {
-    if (now_.mono >= sender.distrusted_until) return std::nullopt;
+    // A clock that had made the stray date would not go on to make one that is much earlier.
+    const bool has_recovered = sender.stray_date && date < *sender.stray_date - kMostMisdating;
+    if (has_recovered || now_.mono >= sender.distrusted_until) return std::nullopt;
     return Outcome{Fate::kEarly, "its clock was ahead a moment ago"};
   }
   ask_the_time(date);
   if (lead > 0s) {
+    const bool is_alone = now_.mono >= sender.distrusted_until || sender.stray_date == date;
+    sender.stray_date = is_alone ? std::optional(date) : std::nullopt;
     sender.distrusted_until =
         std::max(sender.distrusted_until, now_.mono + std::min(lead + kMostMisdating, kLongestDistrust));
     return Outcome{Fate::kEarly, fmt::format("it is dated {:.1f} s ahead: check its clock", seconds(lead))};
@@ -292,7 +299,9 @@ Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sen
 }
 
 bool Shard::follows_loss(const Sender& sender) const {
-  return sender.reported <= commons_.losses.last(sender.key.number) + kLossIsToldFor ||
+  const Instant lost =
+      std::max(commons_.losses.last(sender.key.number), commons_.losses.last_on(sender.inputs));
+  return sender.reported <= lost + kLossIsToldFor ||
          (sender.came_late && commons_.losses.was_stalled(sender.core->steering().region, *sender.came_late));
 }
 

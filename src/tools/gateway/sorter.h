@@ -34,6 +34,7 @@ struct Parcel {
   Origin origin;
   Instant arrived;
   std::uint64_t withdrawal = 0;  // Its sender's latest, by the bindings that it was sorted by.
+  std::size_t input = 0;
 };
 
 class Sorter {

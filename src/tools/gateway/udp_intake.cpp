@@ -50,10 +50,10 @@ struct UdpIntake::Batch {
   std::array<Slot, kBatch> slots;
 };
 
-UdpIntake::UdpIntake(const UdpInput& input, Losses& losses, OnMessage on_message,
+UdpIntake::UdpIntake(const UdpInput& input, std::function<void()> on_loss, OnMessage on_message,
                      std::function<void()> on_lull)
     : prefix_bytes_(input.prefix_bytes),
-      losses_(losses),
+      on_loss_(std::move(on_loss)),
       on_message_(std::move(on_message)),
       on_lull_(std::move(on_lull)),
       batch_(std::make_unique<Batch>()),
@@ -81,7 +81,7 @@ bool UdpIntake::receive(Batch& batch) {
     if (const cmsghdr* control = CMSG_FIRSTHDR(&batch.headers[index].msg_hdr)) {
       std::uint32_t dropped = 0;
       std::memcpy(&dropped, CMSG_DATA(control), sizeof dropped);
-      if (dropped_.exchange(dropped) != dropped) losses_.note(BootClock::now());
+      if (dropped_.exchange(dropped) != dropped) on_loss_();
     }
     const Batch::Slot& slot = batch.slots[index];
     const ByteView datagram(slot.payload.data(), batch.headers[index].msg_len);

@@ -1,11 +1,12 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
+#include <memory>
 #include <mutex>
 
 #include "base/bytes.h"
 #include "base/endpoint.h"
-#include "gateway/losses.h"
 #include "settings/host_port.h"
 
 namespace harborline::gateway {
@@ -21,7 +22,8 @@ class UdpIntake {
   using OnMessage = std::function<void(const Endpoint& from, ByteView message)>;
 
   // `on_lull` follows each batch. Throws Error if it can't listen.
-  UdpIntake(const UdpInput& input, Losses& losses, OnMessage on_message, std::function<void()> on_lull);
+  UdpIntake(const UdpInput& input, std::function<void()> on_loss, OnMessage on_message,
+            std::function<void()> on_lull);
   ~UdpIntake();
 
   // Passes on a bounded part of what has come, unless another thread is doing so. True if more may be
@@ -37,7 +39,7 @@ class UdpIntake {
   bool receive(Batch& batch);
 
   std::size_t prefix_bytes_;
-  Losses& losses_;
+  std::function<void()> on_loss_;
   OnMessage on_message_;
   std::function<void()> on_lull_;
   std::mutex mutex_;

@@ -84,6 +84,7 @@ std::optional<std::string_view> Core::submit(const Report& report, Instant due, 
                                                    .base = wish == Wish::kScene ? base_ : latest_});
   pending.record = {sealer_.vehicle(), report.measured};
   pending.record.delay = clocks.wall + (due - now) - report.measured;
+  pending.sector_is_partial = sealer_.certificate().is_gateways && report.sector_is_partial;
   wire::write_report(report, pending.report);
 
   if (options_.revoked_keys && now >= ask_seeds_for_dismissals_at_) ask_seeds_for_dismissals(now);
@@ -216,6 +217,7 @@ wire::Request Core::head_of(const Pending& pending, Instant now) const {
                      .reads_rice = true,
                      .crop_m = options_.crop_m,
                      .originals = options_.originals};
+  head.report.sector_is_partial = pending.sector_is_partial;
   // A whole scene can't build on a cropped one, but a head builds on nothing.
   if (const auto& base = pending.base.held;
       base && (head.declines_objects || head.crop_m > 0 || !base->window)) {

@@ -125,6 +125,7 @@ class Core {
     std::uint32_t sequence = 0;
     Instant due;
     Bytes report;
+    bool sector_is_partial = false;
     Wish wish = Wish::kScene;
     Echo base;
     absl::InlinedVector<Attempt, 1> attempts;

@@ -1,4 +1,4 @@
-"""Open bugs in turning standard messages into reports, and back."""
+"""Turning standard messages into reports, and back."""
 
 import json
 import math
@@ -6,10 +6,9 @@ import socket
 
 import pytest
 from carried_street import PORT, carried, play
-from open_bug import with_control
 from rig import harborline
 from sketch import START, Ground
-from square import PARKED, PERSON
+from square import PARKED, PERSON, TRUCK, WITNESSES
 from street import Box, Car, Street, cars, statuses
 
 ITS_EPOCH = 1072915200 - 5
@@ -28,7 +27,7 @@ def orange_object(one):
                                 "confidence": 90}]}
 
 
-def orange_events(exchange, street, lead_s=lambda second: 0):
+def orange_events(exchange, street, lead_s=lambda second: 0, sensors=None):
     air = exchange.enter_context(socket.socket(type=socket.SOCK_DGRAM))
     stations = [car.name for car in street.vehicles]
 
@@ -38,6 +37,7 @@ def orange_events(exchange, street, lead_s=lambda second: 0):
         body = {"station_id": stations.index(report["vehicle"]),
                 "management_container": {"reference_time": date, "reference_position": place},
                 "originating_vehicle_container": {"orientation_angle": {"value": 900}},
+                "sensor_information_container": sensors,
                 "perceived_object_container": list(map(orange_object, report["objects"]))}
         message = {"message_type": "cpm", "version": "2.1.1", "message": body}
         air.sendto(json.dumps(message).encode(), ("127.0.0.1", PORT))
@@ -50,7 +50,7 @@ def others(street):
     return [one for one in street.reports() if "format" not in one]
 
 
-@with_control("VB11: a group of people is read as one person")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_senders_that_list_a_group_refute_none_of_its_members(tmp_path, trigger):
     places = [(0, 0), (-5, 5), (-5, -5), (5, 5), (5, -5), (0, 5), (0, -5)]
     people = [Box("pedestrian", place) for place in places]
@@ -66,7 +66,7 @@ def test_senders_that_list_a_group_refute_none_of_its_members(tmp_path, trigger)
     assert (any("refuted" in statuses(log, one, 3) for one in people), log.flagged) == (False, set())
 
 
-@with_control("VB12: one date that is ahead shuts its sender out for up to 10 s")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_one_misdated_message_costs_no_others(tmp_path, trigger):
     street = Street([Car("honest", (-20, 0), fields={"format": "orange"}), Car("far", (200, 0))], [PERSON], 7)
     with carried(tmp_path, street) as exchange:
@@ -85,7 +85,7 @@ def round_trip(folder, reports):
     return json.loads(text.splitlines()[-1])
 
 
-@with_control("VB13: the centre is placed before the heading is worked out")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_cpm_with_no_heading_is_moved_from_its_senders_front_to_its_centre(tmp_path, trigger):
     ground = Ground(53.54, 9.97)
     # With no heading, `convert` writes the place as it is given, which must then be the front.
@@ -95,9 +95,28 @@ def test_a_cpm_with_no_heading_is_moved_from_its_senders_front_to_its_centre(tmp
     assert math.dist(ground.place(round_trip(tmp_path, reports)), (0, 20)) < 0.5
 
 
-@with_control("VB14: writing a CPM ignores the senders file's length")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_recording_with_no_length_keeps_its_places_through_convert(tmp_path, trigger):
     ground = Ground(53.54, 9.97)
     report = {"t": START, "lat": ground.lat, "lon": ground.lon, "heading": 0, "speed": 0,
               "length": None if trigger else 18}
     assert math.hypot(*ground.place(round_trip(tmp_path, [report]))) < 0.1
+
+
+def test_a_sender_with_front_and_rear_sensors_does_not_answer_for_its_side(tmp_path):
+    def covered(_, seen):
+        return [one for one in seen if abs(one.place[1] + 20) < 1.5 * abs(one.place[0])]
+
+    def sensor(start, end):
+        angles = {"stationary_horizontal_opening_angle_start": start,
+                  "stationary_horizontal_opening_angle_end": end}
+        return {"sensor_id": start // 100, "sensor_type": 2,
+                "perception_region_shape": {"radial": {"range": 600} | angles}}
+
+    honest = Car("honest", (0, -20), tells=covered, fields={"format": "orange"})
+    bystanders = [Box("car", (east, north)) for east in (-24, 24) for north in (-50, 10)]
+    street = Street([honest, *WITNESSES], [TRUCK, *bystanders], seconds=7)
+    with carried(tmp_path, street) as exchange:
+        events = orange_events(exchange, street, sensors=[sensor(300, 1500), sensor(2100, 3300)])
+        log = play(exchange, street, others(street), events)
+    assert ("verified" in statuses(log, TRUCK, 3), log.flagged) == (True, set())
