@@ -2,6 +2,7 @@ import shutil
 
 import convoy
 import lateness
+import open_bug
 import pytest
 from rig import Cluster
 
@@ -13,6 +14,7 @@ SPREAD = {
 
 def pytest_configure(config):
     config.pluginmanager.register(lateness.Limit())
+    config.pluginmanager.register(open_bug.OnlyVerdicts())
 
 
 @pytest.hookimpl(tryfirst=True)

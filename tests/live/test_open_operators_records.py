@@ -112,4 +112,5 @@ def test_an_erasure_reaches_what_a_failed_restore_left(trio, tmp_path, trigger):
 @with_control("OB12: a change of the directory's own role is said to have reached no node")
 def test_a_change_of_ones_own_role_is_said_to_be_in_force(trio, tmp_path, trigger):
     trio.run("operators add", "maria", "--out", tmp_path / "maria")
-    trio.run("operators role", "admin" if trigger else "maria", "reviewer")
+    changed = trio.run("operators role", "admin" if trigger else "maria", "reviewer", check=False)
+    assert changed.returncode == 0, changed.stdout + changed.stderr

@@ -5,7 +5,7 @@ import subprocess
 from dataclasses import replace
 
 import pytest
-from open_bug import open_bug, with_control
+from open_bug import open_bug, require, with_control
 from rig import PROGRAM, ROOT
 from sketch import Sketch, Thing, lying, ring
 
@@ -17,12 +17,6 @@ def evaluated(folder, cell, *options):
     command = [PROGRAM.with_name("evaluate"), "--only", cell, "--cores", 2, "--json", folder / "cell"]
     subprocess.run([*map(str, command), *map(str, options)], check=True, capture_output=True)
     return json.loads((folder / "cell").read_text())
-
-
-def require(floor_holds, what):
-    """An expected failure must not hide a fall below today's figure, so this raises no AssertionError."""
-    if not floor_holds:
-        pytest.fail(f"worse than the known issue: {what}")
 
 
 def caught_in_time(cell, lie):
@@ -69,7 +63,7 @@ def test_nine_in_ten_of_a_mixed_fleets_liars_are_caught_in_time(tmp_path):
 def test_nothing_in_a_jam_is_verified_by_two_vehicles(tmp_path):
     lies = ["--seed", 4600002, "--drives", 0, "--makes", 200, "--lie-runs", 1]
     breaches = evaluated(tmp_path, "fleet/simulator/jam/default", *lies)["lies"]["breaches"]
-    require(set(breaches) <= {"thin_cover_decided"}, breaches)
+    require(breaches in ({}, {"thin_cover_decided": 1}), breaches)
     assert not breaches
 
 

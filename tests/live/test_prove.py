@@ -45,7 +45,7 @@ def test_a_make_whose_vehicles_are_often_flagged_raises_an_alarm(tmp_path):
         assert not cluster.status()["makes"][0]["alarm"]
 
 
-@pytest.mark.skipif("HARBORLINE_SLOW" not in os.environ, reason="it samples 25 hours of driving")
+@pytest.mark.skipif("HARBORLINE_SLOW" not in os.environ, reason="set HARBORLINE_SLOW: it samples 25 hours")
 def test_a_sound_make_is_admitted_with_a_model_of_its_own(tmp_path):
     larger = ("traffic.connected=480", "city.rows=3", "traffic.unconnected=200")
     with town(tmp_path, "liars=[]", *larger) as cluster:

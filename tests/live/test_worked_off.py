@@ -8,7 +8,7 @@ import convoy
 import pytest
 from browser import console, open_page
 
-pytestmark = pytest.mark.skipif("HARBORLINE_SLOW" not in os.environ, reason="it takes 11 minutes")
+pytestmark = pytest.mark.skipif("HARBORLINE_SLOW" not in os.environ, reason="set HARBORLINE_SLOW: 11 minutes")
 
 PARKS_AT_S = 12
 PARKED_FOR_S = 630
