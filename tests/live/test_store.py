@@ -28,6 +28,9 @@ def kernel_count(cluster, node, file, name):
 def test_repeated_power_cuts_keep_no_liar_free(tmp_path, city, monkeypatch):
     """No life of the cluster hears half of the lying that a flag takes."""
     monkeypatch.setattr(convoy, "LIES", (3.0, 17.0))
+    # The convoy stands where the lies begin, so that the phantom's place stays in sight.
+    monkeypatch.setattr(convoy, "centre", lambda second, place=convoy.centre(3): place)
+    monkeypatch.setattr(convoy, "SPEED", 0)
     with Cluster(tmp_path, city, nodes=3) as cluster:
         drive = cluster.drive(convoy.write_reports(tmp_path / "lies.jsonl", (1, 17)), tmp_path / "lies.log")
         drive.wait_until(2)
@@ -38,7 +41,7 @@ def test_repeated_power_cuts_keep_no_liar_free(tmp_path, city, monkeypatch):
             cluster.kill(*cluster.names)
             cluster.run("up")
         drive.process.communicate()
-        assert {"hider"} <= flagged_vehicles(cluster) <= {"hider", "inventor"}
+        assert flagged_vehicles(cluster) == {"hider", "inventor"}
 
 
 def test_a_round_costs_a_node_one_page_and_its_metric_says_so(tmp_path, city):
