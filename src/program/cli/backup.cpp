@@ -2,6 +2,7 @@
 #include "admin/erasure.h"
 #include "admin/nodes_file.h"
 #include "admin/operators.h"
+#include "backup/losses.h"
 #include "backup/restoring.h"
 #include "backup/taking.h"
 #include "base/counted.h"
@@ -21,9 +22,15 @@ void describe(const backup::Backup& backup, Outcome& outcome) {
   outcome["flags"] = contents.flags;
   outcome["events"] = contents.events;
   outcome["ledger_entries"] = backup.ledger_entries;
-  outcome.say(fmt::format("The backup of {} is whole. It has {}, of which {} flagged, {} and {} about them.",
-                          utc_text(backup.began), counted(contents.dossiers, "dossier"), contents.flagged,
-                          counted(contents.flags, "flag"), counted(contents.events, "decision")));
+  const std::size_t behind = backup::losses_in(backup).vehicles.size();
+  outcome["behind"] = behind;
+  const std::string verdict =
+      behind == 0 ? "is whole"
+                  : fmt::format("is of a cluster that had lost records of {}", counted(behind, "vehicle"));
+  outcome.say(fmt::format("The backup of {} {}. It has {}, of which {} flagged, {} and {} about them.",
+                          utc_text(backup.began), verdict, counted(contents.dossiers, "dossier"),
+                          contents.flagged, counted(contents.flags, "flag"),
+                          counted(contents.events, "decision")));
 }
 
 struct BackupOptions {

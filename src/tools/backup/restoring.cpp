@@ -3,6 +3,7 @@
 #include "admin/founding.h"
 #include "admin/membership.h"
 #include "admin/side_by_side.h"
+#include "backup/losses.h"
 #include "base/cores.h"
 #include "base/replace_file.h"
 #include "base/utc.h"
@@ -15,6 +16,7 @@
 #include "region/erasure.h"
 #include "region/format.h"
 #include "region/frame_number.h"
+#include "region/region.pb.h"
 #include "schema/message.h"
 #include "trust/dossier.h"
 #include "wire/key_file.h"
@@ -104,6 +106,16 @@ admin::FirstRecords first_records(const Backup& backup, const cluster::Cluster& 
         erased.contains(vehicle) ? stripped(stored) : with_flags_held(vehicle, stored, now, archives[home])));
     records[home].push_back({{Table::kParked, raw(vehicle)}, schema::serialize(parked)});
   }
+  // A loss from before the backup still raises its alarm, and has each home compare its dossiers with the
+  // record.
+  region::pb::Rollback alarm;
+  alarm.set_time_of_day_us(schema::microseconds_of(now));
+  std::set<RegionId> alarmed;
+  for (const VehicleId vehicle : losses_in(backup).vehicles)
+    alarmed.insert(custody::home_of(vehicle, records.size()));
+  for (const RegionId home : alarmed)
+    records[raw(home)].push_back({region::kRollbackKey, schema::serialize(alarm)});
+
   admin::FirstRecords first{first_epoch_of(cluster.incarnation)};
   for (std::size_t index = 0; index < records.size(); ++index) {
     archives[index].prepare_sync([](const FlagRecord&) { return false; }, records[index]);

@@ -1,13 +1,31 @@
 #include "backup/taking.h"
 
+#include "admin/survey_text.h"
+#include "backup/losses.h"
 #include "backup/region_reader.h"
 #include "binding/ledger.h"
+#include "cluster/registry.h"
 
 namespace harborline::backup {
 namespace {
 
 std::string content_of(const std::filesystem::path& path) {
   return std::filesystem::exists(path) ? InputFile(path).read_all(INT32_MAX) : "";
+}
+
+void require_no_loss(const Backup& backup, const cluster::Directory& directory,
+                     const cluster::Cluster& cluster) {
+  const std::vector<VehicleId> vehicles = losses_in(backup).unmended;
+  if (vehicles.empty()) return;
+  cluster::Registry registry(directory, cluster);
+  std::vector<std::string> names(vehicles.size());
+  std::ranges::transform(vehicles, names.begin(), [&](VehicleId each) { return registry.name_of(each); });
+  throw Error(
+      "the dossiers of {} have lost records, so the cluster can't be backed up. `harborline vouch "
+      "--all-stuck` puts "
+      "their flags back. Check any that is still named after that, and use `harborline dossier VEHICLE "
+      "--restore REASON`",
+      admin::some_of(names));
 }
 
 }  // namespace
@@ -19,6 +37,7 @@ Backup take_backup(const cluster::Directory& directory, Duration patience) {
   client.require_allowed(host::AskRecords{});
   RegionReader reader(client, patience);
   gather(reader, client.cluster()->city->region_count(), backup);
+  require_no_loss(backup, directory, *client.cluster());
   backup.highest_epoch = reader.highest_epoch();
   backup.cluster_file = *client.file().bytes;
 

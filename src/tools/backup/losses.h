@@ -1,0 +1,16 @@
+// A node finds that a dossier has lost records only some time after it starts, and shows it only while the
+// vehicle drives. A backup has every dossier and every archive, so it can tell for itself.
+#pragma once
+
+#include "backup/backup_file.h"
+
+namespace harborline::backup {
+
+struct Losses {
+  std::vector<VehicleId> vehicles;  // Whose dossiers have lost records.
+  // Of those, the ones that lack a flag or a decision which is on record, or that no operator has dealt with.
+  std::vector<VehicleId> unmended;
+};
+Losses losses_in(const Backup& backup);
+
+}  // namespace harborline::backup
