@@ -139,6 +139,22 @@ TEST(NodesFile, AHeaderSaysWhichColumnIsWhich) {
   EXPECT_EQ(nodes_in("a h\nb host\n"), "a|h|7400|8400 b|host|7400|8400 ");
 }
 
+TEST(NodesFile, KeepsItsZonesWhateverPartsTheCells) {
+  const ScratchFolder scratch;
+  for (const char* text : {"name\taddress\tport\tmetrics port\tzone\nquay\th\t7500\t8500\tnorth\n",
+                           "name\taddress\tport\tmetrics port\tzone\nquay\th\t7500\t\tnorth\n",
+                           "name\tsite of it\taddress\tzone\nquay\tPier 1\th:7500\tnorth\n",
+                           "name\taddress\tzone\nquay\t\th:7500\t\tnorth\n",
+                           "node name\t\tIP address\t\tfailure domain\nquay\th:7500\tnorth\n",
+                           "name address port metrics port zone\nquay h 7500 8500 north\n"}) {
+    std::ofstream(scratch.path() / "f") << text;
+    const cluster::Node node = read_nodes_file(scratch.path() / "f").front();
+    EXPECT_EQ(fmt::format("{} {} {} {}", node.name, node.host, node.metrics_port, node.zone),
+              "quay h 8500 north")
+        << text;
+  }
+}
+
 TEST(NodesFile, NamesTheLineAndCauseOfAFault) {
   const std::vector<std::pair<const char*, const char*>> cases{
       {"a h1\n\na h2\n", "f:3: there is a node named a"},

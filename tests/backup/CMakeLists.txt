@@ -1,1 +1,1 @@
-harborline_test(backup hl_backup)
+harborline_test(backup hl_backup hl_client)

@@ -9,6 +9,7 @@ namespace harborline {
 enum class Readers : std::uint8_t { kOwner, kAll };
 
 // After a crash the file is either as it was or whole, and once this returns it is whole. Throws Error.
+// A file has one draft, so the next write removes what a crash has left. Writers of one file take turns.
 void replace_file(const std::filesystem::path& path, ByteView content, Readers readers);
 
 // Makes a file's content, or a folder's list of names, survive a power cut. Throws Error.

@@ -2,6 +2,7 @@
 #include "admin/erasure.h"
 #include "admin/nodes_file.h"
 #include "admin/operators.h"
+#include "admin/survey_text.h"
 #include "backup/losses.h"
 #include "backup/restoring.h"
 #include "backup/taking.h"
@@ -10,6 +11,8 @@
 #include "binding/gateways.h"
 #include "cli/command.h"
 #include "cli/outcome.h"
+#include "cluster/revocations.h"
+#include "link/dial.h"
 
 namespace harborline::cli {
 namespace {
@@ -85,30 +88,105 @@ struct RestoreOptions {
   Outcome outcome;
 };
 
-std::vector<cluster::Node> nodes_in(const RestoreOptions& options, const admin::Survey& before) {
+std::vector<cluster::Node> nodes_in(const RestoreOptions& options, const std::vector<cluster::Node>& old) {
   if (!options.nodes_file.empty()) return admin::read_nodes_file(options.nodes_file);
   FoundingOptions local = options.local;
-  if (local.node_count == 0) return {};
-  if (!local.base_port && !before.nodes.empty()) local.base_port = before.nodes.front().node.endpoint.port;
+  if (local.node_count == 0) return old;
+  if (!local.base_port && !old.empty()) local.base_port = old.front().endpoint.port;
   return local.local_nodes();
 }
 
 // Vehicles know only addresses, and a new node tells them of itself when it is sent what was meant for one of
 // its predecessors.
-void name_addresses_to_forward(const admin::Survey& before, const cluster::Cluster& cluster,
+void name_addresses_to_forward(const std::vector<cluster::Node>& old, const cluster::Cluster& cluster,
                                Outcome& outcome) {
   const auto address_of = [](const cluster::Node& node) {
     return fmt::format(fmt::runtime(contains(node.host, ':') ? "[{}]:{}" : "{}:{}"), node.host,
                        node.endpoint.port);
   };
   outcome["forward"] = nlohmann::json::array();
-  for (const admin::NodeView& view : before.nodes) {
-    const cluster::Node* heir = cluster.find(cluster.find(view.node.id)->heirs_name());
-    if (heir == nullptr || address_of(*heir) == address_of(view.node)) continue;
+  const std::vector<cluster::Node> nodes = cluster::resolved(cluster.nodes);
+  for (const cluster::Node& gone : cluster::resolved(old)) {
+    const auto has_its_address = [&](const cluster::Node& node) {
+      return !node.is_revoked() && node.has_address_of(gone);
+    };
+    if (std::ranges::any_of(nodes, has_its_address)) continue;
+    const auto listed = std::ranges::find(nodes, gone.key, &cluster::Node::key);
+    const cluster::Node* heir = listed != nodes.end() ? cluster.find(listed->heirs_name()) : nullptr;
+    if (heir == nullptr) heir = cluster.find(cluster.active_nodes().front());
     if (outcome["forward"].empty())
       outcome.say("Vehicles look for the cluster where its nodes were. Forward UDP and TCP, where you can:");
-    outcome["forward"].push_back({{"from", address_of(view.node)}, {"to", address_of(*heir)}});
-    outcome.say(fmt::format("  from {} to {}", address_of(view.node), address_of(*heir)));
+    outcome["forward"].push_back({{"from", address_of(gone)}, {"to", address_of(*heir)}});
+    outcome.say(fmt::format("  from {} to {}", address_of(gone), address_of(*heir)));
+  }
+}
+
+void require_stopped(const admin::Survey& survey, const RestoreOptions& options) {
+  std::vector<std::string> refusing;
+  for (const admin::NodeView& view : survey.nodes) {
+    if (view.silence == link::kKeyRefused) refusing.push_back(view.node.name);
+  }
+  const bool is_refused = survey.shut_out || !refusing.empty();
+  if (is_refused && options.cluster_files.empty()) {
+    throw Error(
+        "the cluster is running on {}, and refuses this directory's operator, so it can't be asked which "
+        "keys are "
+        "revoked. Copy nodes/NAME/cluster from there, and give it with --cluster",
+        refusing.empty() ? "some node" : admin::some_of(refusing));
+  }
+  const auto is_led = [](const admin::RegionView& region) { return region.leader.has_value(); };
+  if (!options.force && (is_refused || std::ranges::any_of(survey.regions, is_led))) {
+    throw Error(
+        "the cluster is running. A restore revokes all its nodes, and loses what they have recorded since "
+        "the backup. Stop them, or give --force");
+  }
+  if (is_refused)
+    fmt::print(
+        stderr,
+        "Running nodes refuse this operator. Their revocations count only if a --cluster file has them.\n");
+}
+
+// The same restore may be run again, when its gateways and operators are gone already.
+void revoke_keys(admin::Publication& next, const RestoreOptions& options) {
+  const cluster::Cluster& draft = next.draft();
+  const auto has_act = [&](const char* kind, const std::string& name) {
+    return std::ranges::any_of(
+        draft.history, [&](const cluster::Act& act) { return act.kind == kind && act.subject == name; });
+  };
+  for (const std::string& name : options.vehicles) {
+    const VehicleId vehicle = vehicle_id(next.registry().name_as_enrolled(name));
+    if (!next.registry().find(vehicle) && !draft.sole_keys.contains(vehicle))
+      fmt::print(stderr, "No vehicle named \"{}\" is on record. That name is shut out all the same.\n", name);
+    admin::revoke_vehicle(next, name, admin::Risk::kAccept);
+  }
+  for (const std::string& name : options.gateways) {
+    const auto is_it = [&](const auto& entry) {
+      return entry.second.name == name && !entry.second.is_revoked;
+    };
+    if (std::ranges::any_of(draft.gateways, is_it) || !has_act(cluster::kGatewayRevoked, name))
+      binding::revoke_gateway(next, name);
+  }
+  for (const std::string& name : options.operators) {
+    if (contains(draft.operators, name, &cluster::Operator::name) ||
+        !has_act(cluster::kOperatorRevoked, name))
+      admin::revoke_operator(next, name);
+  }
+}
+
+void say_what_is_left_out(const backup::Lineage& lineage, const cluster::Cluster& cluster, Outcome& outcome) {
+  std::vector<std::string> drained;
+  for (const cluster::Node& node : cluster.nodes) {
+    if (node.standing == cluster::Standing::kDrained) drained.push_back(node.name);
+  }
+  if (!drained.empty())
+    outcome.say(
+        fmt::format("{} will have no regions until `nodes restore`, as before.", admin::some_of(drained)));
+  outcome["lacks_settings"] = lineage.lacks_settings;
+  if (lineage.lacks_settings) {
+    outcome.say(
+        "An earlier restore lacked some changes that these files have, and the cluster has been changed "
+        "since. "
+        "So only their revocations are taken. For their settings instead, restore in a new directory.");
   }
 }
 
@@ -120,22 +198,11 @@ int restore(RestoreOptions& options) {
   backup::furnish(directory, backup, options.cluster_files);
 
   admin::Publication next(directory);
-  const auto is_led = [](const admin::RegionView& region) { return region.leader.has_value(); };
-  if (!options.force && (next.before().shut_out || std::ranges::any_of(next.before().regions, is_led))) {
-    throw Error(
-        "the cluster is running. A restore revokes all its nodes, and loses what they have recorded since "
-        "the "
-        "backup. Stop them, or give --force");
-  }
-  for (const std::string& name : options.erased) admin::erase_name(next, name, admin::Risk::kAccept);
-  backup::restore(next, backup, nodes_in(options, next.before()), options.backup.string() + ".restored");
-  for (const std::string& name : options.vehicles) {
-    if (!next.registry().find(vehicle_id(next.registry().name_as_enrolled(name))))
-      fmt::print(stderr, "No vehicle named \"{}\" is on record. That name is shut out all the same.\n", name);
-    admin::revoke_vehicle(next, name, admin::Risk::kAccept);
-  }
-  for (const std::string& name : options.gateways) binding::revoke_gateway(next, name);
-  for (const std::string& name : options.operators) admin::revoke_operator(next, name);
+  require_stopped(next.before(), options);
+  const std::filesystem::path note_file = options.backup.string() + ".restored";
+  const backup::Lineage lineage = backup::catch_up(next, backup, options.cluster_files, note_file);
+  backup::restore(next, backup, nodes_in(options, lineage.nodes), options.erased, note_file);
+  revoke_keys(next, options);
   const auto cluster = next.publish(admin::Risk::kAccept).cluster;
 
   outcome["incarnation"] = cluster->incarnation;
@@ -146,7 +213,11 @@ int restore(RestoreOptions& options) {
                           next.before().cluster->version));
   outcome.say(fmt::format("Deploy the folders in {}, or start them here with `harborline up`.",
                           directory.nodes_path().string()));
-  name_addresses_to_forward(next.before(), *cluster, outcome);
+  say_what_is_left_out(lineage, *cluster, outcome);
+  name_addresses_to_forward(lineage.nodes, *cluster, outcome);
+  outcome.say(
+      "Vehicles with a library before 0.5.0 can't find new nodes. `harborline enrol` writes them files that "
+      "can.");
   warn_if_unprotected(*cluster);
   return outcome.print();
 }

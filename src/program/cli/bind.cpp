@@ -1,5 +1,6 @@
 #include "binding/bind.h"
 
+#include "admin/columns.h"
 #include "base/counted.h"
 #include "cli/command.h"
 #include "cli/outcome.h"
@@ -30,6 +31,13 @@ int run(Options& options) {
   outcome["files"] = bound.files;
   outcome.say(fmt::format("Read {}: {} new or changed, {} expired.", counted(list.rows.size(), "pseudonym"),
                           bound.changes, expired));
+  outcome["unbound"] = bound.unbound;
+  for (const std::string& name : bound.unbound) {
+    outcome.say(fmt::format(
+        "The ledger lacked a withdrawal of {}, so all its pseudonyms are now withdrawn. Bind again "
+        "those that were not stolen.",
+        admin::printable(name)));
+  }
   for (const auto& file : bound.files) outcome.say(fmt::format("Wrote {}.", file.string()));
   return outcome.print();
 }

@@ -40,10 +40,17 @@ struct Node {
   std::vector<wire::Signature> successions{};  // The authority's, if it replaced others. See succession.h.
   std::string zone;    // Nodes of one zone may all fail together. Empty if it has none.
   std::string heir{};  // The name that a restore gave its place to.
+  std::vector<wire::Signature> wide_successions{};
 
   const std::string& heirs_name() const { return heir.empty() ? name : heir; }
   bool is_revoked() const { return standing == Standing::kRevoked; }
+  // No node: a restore has skipped this id, which a node that it knew nothing of may have had.
+  bool is_skipped() const { return is_revoked() && name.empty(); }
   bool is_resolved() const { return endpoint.address != Endpoint{}.address; }
+  bool has_address_of(const Node& other) const {
+    return (host == other.host && endpoint.port == other.endpoint.port) ||
+           (is_resolved() && endpoint == other.endpoint);
+  }
   wire::Contact contact() const { return {id, endpoint, key}; }
 };
 
@@ -108,6 +115,12 @@ struct Cluster {
   // The number of the latest withdrawal of one of a vehicle's pseudonyms. A gateway whose bindings are from
   // before that may not speak for the vehicle.
   std::map<VehicleId, std::uint64_t> withdrawals;
+  // The numbers that it had before, never none. A number between two of them is of a withdrawal that only a
+  // rival file knows of.
+  std::map<VehicleId, std::set<std::uint64_t>> earlier_withdrawals;
+  // The signed bytes have the name of a vehicle that is erased, which only the authority can mend. It is not
+  // stored.
+  bool has_erased_name = false;
   std::uint32_t incarnation = 0;  // Rises with each restore from a backup.
 
   // Brings `placement` in line with the city and the active nodes, moving as little as it can.

@@ -37,6 +37,8 @@ void write(const Node& node, pb::Node& entry) {
   for (const wire::Signature& signature : node.successions) entry.add_successions(field_of(signature));
   entry.set_zone(node.zone);
   entry.set_heir(node.heir);
+  for (const wire::Signature& signature : node.wide_successions)
+    entry.add_wide_successions(field_of(signature));
 }
 
 Node read(const pb::Node& entry) {
@@ -51,6 +53,8 @@ Node read(const pb::Node& entry) {
             .heir = entry.heir()};
   for (const std::string& each : entry.successions())
     node.successions.push_back(key_in<wire::Signature>(each));
+  for (const std::string& each : entry.wide_successions())
+    node.wide_successions.push_back(key_in<wire::Signature>(each));
   return node;
 }
 
@@ -196,6 +200,9 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
     pb::Withdrawal& entry = *message.add_withdrawals();
     entry.set_vehicle(raw(vehicle));
     entry.set_number(number);
+    if (const auto before = cluster.earlier_withdrawals.find(vehicle);
+        before != cluster.earlier_withdrawals.end())
+      entry.mutable_earlier()->Add(before->second.begin(), before->second.end());
   }
   message.set_incarnation(cluster.incarnation);
   message.set_hold_all_flags(cluster.hold_all_flags);
@@ -245,8 +252,11 @@ std::optional<Content> decode_content(ByteView bytes, std::shared_ptr<const Byte
     cluster.dismissals[key_in(entry.key())] = key_in<wire::Signature>(entry.signature());
   for (const pb::Gateway& entry : message.gateways()) cluster.gateways[key_in(entry.key())] = read(entry);
   cluster.ledger_entries = message.ledger_entries();
-  for (const pb::Withdrawal& entry : message.withdrawals())
-    cluster.withdrawals[VehicleId{entry.vehicle()}] = entry.number();
+  for (const pb::Withdrawal& entry : message.withdrawals()) {
+    const VehicleId vehicle{entry.vehicle()};
+    cluster.withdrawals[vehicle] = entry.number();
+    for (const std::uint64_t number : entry.earlier()) cluster.earlier_withdrawals[vehicle].insert(number);
+  }
   cluster.incarnation = message.incarnation();
   cluster.hold_all_flags = message.hold_all_flags();
   for (const std::string& name : message.trial_makes()) cluster.trial_makes[make_id(name)] = name;

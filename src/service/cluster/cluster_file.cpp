@@ -146,8 +146,8 @@ void give_known_addresses(Cluster& cluster, const Cluster* previous) {
 
 Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority) {
   for (Node& node : cluster.nodes) {
-    if (node.is_revoked()) cluster.dismissals.try_emplace(node.key);
-    node.successions = sign_successions(cluster, node, authority);
+    if (node.is_revoked() && !node.is_skipped()) cluster.dismissals.try_emplace(node.key);
+    sign_successions(cluster, node, authority);
   }
   for (auto& [key, signature] : cluster.dismissals) signature = wire::dismiss(authority, key).signature;
   Envelope origin = cluster.origin ? parts_of(*cluster.origin).front() : Envelope{};
@@ -176,6 +176,12 @@ ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cl
   cluster->city = same_map ? previous->city : std::make_shared<const City>(std::move(content.plan));
   for (const Envelope& rival : std::span(parts).subspan(1))
     take_revocations(*cluster, content_of(rival, file, authority, previous).cluster);
+  const std::set<VehicleId> erased = erased_in(*cluster);
+  const auto names_one = [&](const Envelope& part) {
+    return names_any(content_of(part, file, authority, previous).cluster, erased);
+  };
+  cluster->has_erased_name = parts.size() == 1 ? names_any(*cluster, erased)
+                                               : !erased.empty() && std::ranges::any_of(parts, names_one);
   give_known_addresses(*cluster, previous);
   Edition edition{cluster->version};
   crypto_generichash(edition.digest.data(), edition.digest.size(), file->data(), file->size(), nullptr, 0);
@@ -202,12 +208,19 @@ ClusterFile join(const ClusterFile& own, const ClusterFile& other) {
   return open_cluster(joined(own, other), own.cluster->authority, own.cluster.get());
 }
 
-ClusterFile resolve_hosts(const ClusterFile& file, const std::function<bool(NodeId)>& only,
-                          const std::function<bool(NodeId)>& is_sound) {
-  std::vector<Node> nodes = file.cluster->nodes;
+ClusterFile without_rivals(const ClusterFile& file) {
+  return open_cluster(encode(parts_of(*file.bytes).front()), file.cluster->authority, file.cluster.get());
+}
+
+std::vector<Node> resolved(std::vector<Node> nodes, const std::function<bool(NodeId)>& only,
+                           const std::function<bool(NodeId)>& is_sound) {
   std::vector<std::future<void>> lookups;  // Each waits for its thread as it is destroyed.
   for (Node& node : nodes) {
-    if (node.is_revoked() || (only && !only(node.id)) || look_up(node.host, AI_NUMERICHOST)) continue;
+    if (node.is_revoked() || (only && !only(node.id))) continue;
+    if (const auto spelled_out = look_up(node.host, AI_NUMERICHOST)) {
+      node.endpoint.address = *spelled_out;
+      continue;
+    }
     if (lookups.size() == kLookupsAtOnce) lookups.clear();
     lookups.push_back(std::async(std::launch::async, [&node, &is_sound] {
       node.endpoint.address =
@@ -215,6 +228,12 @@ ClusterFile resolve_hosts(const ClusterFile& file, const std::function<bool(Node
     }));
   }
   lookups.clear();
+  return nodes;
+}
+
+ClusterFile resolve_hosts(const ClusterFile& file, const std::function<bool(NodeId)>& only,
+                          const std::function<bool(NodeId)>& is_sound) {
+  std::vector<Node> nodes = resolved(file.cluster->nodes, only, is_sound);
   if (std::ranges::equal(nodes, file.cluster->nodes, {}, &Node::endpoint, &Node::endpoint)) return file;
   auto cluster = std::make_shared<Cluster>(*file.cluster);
   cluster->nodes = std::move(nodes);

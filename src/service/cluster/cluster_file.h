@@ -54,9 +54,14 @@ std::optional<std::string> fault_in_format(const Cluster& cluster);
 // files to each other end with one.
 ClusterFile join(const ClusterFile& own, const ClusterFile& other);
 
+// The file that rules in it, as it was signed.
+ClusterFile without_rivals(const ClusterFile& file);
+
 // Looks up every host name, which may block for many seconds. One that doesn't resolve keeps its address.
 // A node that `is_sound` keeps its address while that is one of those that its name has.
 ClusterFile resolve_hosts(const ClusterFile& file, const std::function<bool(NodeId)>& only = {},
                           const std::function<bool(NodeId)>& is_sound = {});
+std::vector<Node> resolved(std::vector<Node> nodes, const std::function<bool(NodeId)>& only = {},
+                           const std::function<bool(NodeId)>& is_sound = {});
 
 }  // namespace harborline::cluster

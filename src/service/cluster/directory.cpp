@@ -43,6 +43,19 @@ std::filesystem::path NodeFolder::revoked_path(const wire::PublicKey& key) const
   return root_ / fmt::format("revoked-{:02x}", fmt::join(key, ""));
 }
 
+Paths NodeFolder::stray_cluster_files() const {
+  Paths strays;
+  for (const auto& folder : {root_, root_.parent_path().parent_path()}) {
+    std::error_code unreadable;
+    for (const auto& entry : std::filesystem::directory_iterator(folder, unreadable)) {
+      const std::filesystem::path& path = entry.path();
+      if (path.stem() == "cluster" && path.extension().string().size() == std::strlen(".XXXXXX"))
+        strays.push_back(path);
+    }
+  }
+  return strays;
+}
+
 MemberKey NodeFolder::key() const { return wire::read_key_file<MemberKey>(key_path(), "node"); }
 
 void NodeFolder::write_key(const MemberKey& key) const { wire::write_key_file(key_path(), "node", key); }

@@ -44,6 +44,8 @@ class NodeFolder {
   std::filesystem::path log_path() const { return root_ / "log"; }
   std::filesystem::path key_path() const { return root_ / "key"; }
   std::filesystem::path revoked_path(const wire::PublicKey& key) const;
+  // The drafts, cluster.XXXXXX, that a crash of 0.6.0 or earlier has left here or in the directory.
+  Paths stray_cluster_files() const;
 
   MemberKey key() const;
   void write_key(const MemberKey& key) const;

@@ -82,6 +82,7 @@ void Registry::read_new_lines() {
         const Enrolment enrolment = enrolment_in(line);
         const VehicleId id = vehicle_id(enrolment.name);
         if (!listed_.contains(id) && !erased_.contains(id)) remember(enrolment);
+        has_erased_line_ |= erased_.contains(id);
         if (std::int64_t time_us = 0; line[kUnauditedKey].get(time_us) == simdjson::SUCCESS)
           unaudited_.try_emplace(id, Duration{time_us});
       }
@@ -146,14 +147,16 @@ Enrolment Registry::enrol(const Enrolment& enrolment) {
   return find(id).value_or(enrolment);
 }
 
-void Registry::blank_out(const std::set<VehicleId>& vehicles) {
-  if (!std::filesystem::exists(path_)) return;
+void Registry::blank_out_erased() {
+  const std::lock_guard lock(mutex_);
+  read_new_lines();
+  if (!std::exchange(has_erased_line_, false)) return;
   std::ifstream in(path_, std::ios::binary);
   std::fstream out(path_, std::ios::binary | std::ios::in | std::ios::out);
   std::streamoff offset = 0;
   for (std::string text; std::getline(in, text); offset += std::ssize(text) + 1) {
     const auto line = nlohmann::json::parse(text, nullptr, false);
-    if (line.is_object() && vehicles.contains(vehicle_id(line.value("name", ""))))
+    if (line.is_object() && erased_.contains(vehicle_id(line.value("name", ""))))
       out.seekp(offset) << std::string(text.size(), ' ');
   }
   if (!out.flush()) throw Error("{}: can't be written: {}", path_.string(), std::strerror(errno));

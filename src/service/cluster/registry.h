@@ -27,8 +27,8 @@ class Registry {
   // Records the enrolment, in place of any earlier one of that name. A caller that notes no act for the audit
   // gives the time.
   void record(const Enrolment& enrolment, std::optional<WallTime> unaudited = std::nullopt);
-  // Writes spaces over their lines, so that other processes keep their places in the file.
-  void blank_out(const std::set<VehicleId>& vehicles);
+  // Writes spaces over the lines of erased vehicles, so that other processes keep their places in the file.
+  void blank_out_erased();
   // Makes all that was recorded survive a power cut.
   void sync() const;
 
@@ -58,6 +58,7 @@ class Registry {
   std::mutex mutex_;
   Enrolments listed_;
   std::set<VehicleId> erased_;
+  bool has_erased_line_ = false;
   absl::flat_hash_map<VehicleId, Enrolment> vehicles_;  // All others, and those recorded since.
   FleetSpellings spellings_;
   absl::flat_hash_map<VehicleId, WallTime> unaudited_;

@@ -49,42 +49,128 @@ std::map<VehicleId, Acts> by_vehicle(const Acts& acts) {
   return found;
 }
 
-void take_sole_keys(Cluster& cluster, const Cluster& other) {
+// Two acts of rival files are in no order, unless a restore lies between them. Its leap of the version shows
+// that. The times must agree, since a directory that has missed the restore can still sign.
+class Order {
+ public:
+  Order(const Cluster& one, const Cluster& other) {
+    for (const Cluster* cluster : {&one, &other}) {
+      for (const Act& act : cluster->history) {
+        if (act.kind == kClusterRestored) restores_.insert(act.version);
+      }
+    }
+  }
+
+  bool is_before(const Act& earlier, const Act& later) const {
+    const auto restore = restores_.upper_bound(earlier.version);
+    return restore != restores_.end() && *restore <= later.version && earlier.time < later.time;
+  }
+  // Whether `acts` has each of `others`, or one that is later.
+  bool outdate(const Acts& acts, const Acts& others) const {
+    return std::ranges::all_of(others, [&](const Act& other) {
+      return acts.contains(other) ||
+             std::ranges::any_of(acts, [&](const Act& act) { return is_before(other, act); });
+    });
+  }
+  // Whether the cluster has a later act about the same subject, of one of these kinds.
+  bool is_overruled(const Act& act, const Cluster& cluster,
+                    std::initializer_list<std::string_view> kinds) const {
+    return !restores_.empty() && std::ranges::any_of(cluster.history, [&](const Act& own) {
+      return is_before(act, own) && own.subject == act.subject && contains(kinds, own.kind);
+    });
+  }
+
+ private:
+  std::set<std::uint64_t> restores_;  // Their versions.
+};
+
+void take_sole_keys(Cluster& cluster, const Cluster& other, const Order& order) {
   auto own_acts = by_vehicle(revoking_acts(cluster));
   for (const auto& [vehicle, acts] : by_vehicle(revoking_acts(other))) {
     const Acts& own = own_acts[vehicle];
-    if (std::ranges::includes(own, acts)) continue;
+    if (order.outdate(own, acts)) continue;
     const auto sole = other.sole_keys.find(vehicle);
-    const bool other_knew_all = std::ranges::includes(acts, own) && sole != other.sole_keys.end();
-    cluster.sole_keys[vehicle] = other_knew_all ? sole->second : std::nullopt;
+    const bool other_is_later = order.outdate(acts, own) && sole != other.sole_keys.end();
+    cluster.sole_keys[vehicle] = other_is_later ? sole->second : std::nullopt;
     // A rekeying also says which group and profile the new key has.
-    if (const auto listed = other.vehicles.find(vehicle); other_knew_all && listed)
+    if (const auto listed = other.vehicles.find(vehicle); other_is_later && listed)
       cluster.vehicles[vehicle] = *listed;
   }
 }
 
-void take_gateways(Cluster& cluster, const Cluster& other) {
+bool knows_withdrawal(const Cluster& cluster, VehicleId vehicle, std::uint64_t number) {
+  const auto own = cluster.withdrawals.find(vehicle);
+  if (own == cluster.withdrawals.end() || own->second < number) return false;
+  const auto earlier = cluster.earlier_withdrawals.find(vehicle);
+  return own->second == number || earlier == cluster.earlier_withdrawals.end() ||
+         number < *earlier->second.begin() || earlier->second.contains(number);
+}
+
+// If each has one that the other lacks, the bindings of neither are good. A number above both says so.
+void take_withdrawals(Cluster& cluster, const Cluster& other) {
+  for (const auto& [vehicle, number] : other.withdrawals) {
+    if (knows_withdrawal(cluster, vehicle, number)) continue;
+    std::uint64_t& own = cluster.withdrawals[vehicle];
+    const bool other_knew_all = own == 0 || knows_withdrawal(other, vehicle, own);
+    if (other_knew_all) cluster.earlier_withdrawals.erase(vehicle);
+    if (const auto earlier = other.earlier_withdrawals.find(vehicle);
+        earlier != other.earlier_withdrawals.end())
+      cluster.earlier_withdrawals[vehicle].insert(earlier->second.begin(), earlier->second.end());
+    if (!other_knew_all) cluster.earlier_withdrawals[vehicle].insert({own, number});
+    own = other_knew_all ? number : std::max(own, number) + 1;
+  }
+}
+
+void take_gateways(Cluster& cluster, const Cluster& other, const Order& order) {
   for (const auto& [key, gateway] : other.gateways) {
     if (gateway.is_revoked) cluster.gateways[key] = gateway;
   }
-  for (const auto& [vehicle, number] : other.withdrawals)
-    cluster.withdrawals[vehicle] = std::max(cluster.withdrawals[vehicle], number);
   const Acts known = revoking_acts(cluster);
   for (const Act& act : revoking_acts(other)) {
     if (act.kind != kGatewayNarrowed || !act.nameless || known.contains(act)) continue;
+    if (order.is_overruled(act, cluster, {kGatewayAdded, kGatewayChanged})) continue;
     for (auto& [key, gateway] : cluster.gateways) {
       if (gateway.name == act.subject) gateway.vehicles.erase(*act.nameless);
     }
   }
 }
 
+void take_operators(Cluster& cluster, const Cluster& other, const Order& order) {
+  const Acts known = revoking_acts(cluster);
+  for (const Act& act : other.history) {
+    if ((act.kind != kOperatorRevoked && act.kind != kRoleSet) || known.contains(act)) continue;
+    for (Operator& each : cluster.operators) {
+      if (each.name != act.subject) continue;
+      const Operator* there = other.operator_with(each.key);
+      if (act.kind == kOperatorRevoked && there == nullptr &&
+          !order.is_overruled(act, cluster, {kOperatorAdded}))
+        cluster.dismissals.try_emplace(each.key);
+      if (act.kind == kRoleSet && there != nullptr && !order.is_overruled(act, cluster, {kRoleSet}))
+        each.role = std::max(each.role, there->role);
+    }
+  }
+}
+
+// What came before an erasure takes nothing more from its vehicle, and its file would bring the name back.
+bool has_revoking_acts_of(const Cluster& cluster, const Cluster& other) {
+  const Acts known = revoking_acts(cluster);
+  const Order order(cluster, other);
+  return std::ranges::all_of(revoking_acts(other), [&](const Act& act) {
+    return known.contains(act) || std::ranges::any_of(known, [&](const Act& own) {
+             return own.nameless == act.nameless && own.kind == kVehicleErased && order.is_before(act, own);
+           });
+  });
+}
+
 bool knows(const Cluster& cluster, const Node& node) {
   const Node* listed = cluster.find(node.id);
-  return (listed != nullptr && listed->key == node.key) || cluster.dismissals.contains(node.key);
+  return node.is_skipped() || (listed != nullptr && listed->key == node.key) ||
+         cluster.dismissals.contains(node.key);
 }
 
 void displace(Cluster& cluster, const Node& node) {
-  if (cluster.dismissals.try_emplace(node.key).second) cluster.displaced.insert(node.key);
+  if (!node.is_skipped() && cluster.dismissals.try_emplace(node.key).second)
+    cluster.displaced.insert(node.key);
 }
 
 // A node that only the other lists may hold a quorum, and as a stranger it would serve on and hear of no
@@ -129,11 +215,10 @@ bool has_revocations_of(const Cluster& cluster, const Cluster& other) {
     return node.is_revoked() && cluster.node_with(node.key) != nullptr;
   };
   const auto is_known = [&](const auto& withdrawal) {
-    const auto own = cluster.withdrawals.find(withdrawal.first);
-    return own != cluster.withdrawals.end() && own->second >= withdrawal.second;
+    return knows_withdrawal(cluster, withdrawal.first, withdrawal.second);
   };
   return cluster.format >= other.format && std::ranges::all_of(other.withdrawals, is_known) &&
-         std::ranges::includes(revoking_acts(cluster), revoking_acts(other)) &&
+         has_revoking_acts_of(cluster, other) &&
          std::ranges::includes(cluster.revoked_keys, other.revoked_keys) &&
          std::ranges::none_of(other.nodes, is_let_in) &&
          std::ranges::all_of(other.nodes, [&](const Node& node) { return knows(cluster, node); });
@@ -141,8 +226,10 @@ bool has_revocations_of(const Cluster& cluster, const Cluster& other) {
 
 void take_revocations(Cluster& cluster, const Cluster& other) {
   cluster.format = std::max(cluster.format, other.format);  // A raised format shuts out older programs.
-  take_sole_keys(cluster, other);
-  take_gateways(cluster, other);
+  const Order order(cluster, other);
+  take_sole_keys(cluster, other, order);
+  take_gateways(cluster, other, order);
+  take_withdrawals(cluster, other);
   cluster.revoked_keys.insert(other.revoked_keys.begin(), other.revoked_keys.end());
   for (const auto& [key, signature] : other.dismissals) {
     if (!other.displaced.contains(key) && cluster.displaced.erase(key) > 0) cluster.dismissals.erase(key);
@@ -151,18 +238,12 @@ void take_revocations(Cluster& cluster, const Cluster& other) {
   // A file of format 2 may have no dismissals, but it marks its revoked nodes and names its revoked
   // operators.
   for (const Node& node : other.nodes) {
-    if (node.is_revoked()) cluster.dismissals.try_emplace(node.key);
+    if (node.is_revoked() && !node.is_skipped()) cluster.dismissals.try_emplace(node.key);
   }
+  take_operators(cluster, other, order);
   const Acts known = revoking_acts(cluster);
   for (const Act& act : other.history) {
-    if (!revokes(act) || known.contains(without_name(act))) continue;
-    cluster.history.push_back(act);
-    for (Operator& each : cluster.operators) {
-      if (each.name != act.subject) continue;
-      const Operator* there = other.operator_with(each.key);
-      if (act.kind == kOperatorRevoked && there == nullptr) cluster.dismissals.try_emplace(each.key);
-      if (act.kind == kRoleSet && there != nullptr) each.role = std::max(each.role, there->role);
-    }
+    if (revokes(act) && !known.contains(without_name(act))) cluster.history.push_back(act);
   }
   const std::vector<NodeId> before = cluster.active_nodes();
   take_nodes(cluster, other);
@@ -174,12 +255,47 @@ void take_revocations(Cluster& cluster, const Cluster& other) {
 }
 
 std::set<VehicleId> erased_in(const Cluster& cluster) {
-  std::set<VehicleId> erased;
+  std::map<VehicleId, WallTime> erasures;
   for (const Act& act : cluster.history) {
-    if (act.kind == kVehicleErased && act.nameless) erased.insert(*act.nameless);
-    if (act.kind == kRekey) erased.erase(vehicle_id(act.subject));
+    if (act.kind == kVehicleErased && act.nameless) erasures[*act.nameless] = act.time;
+    if (act.kind != kRekey) continue;
+    // A rival's rekeying may have the higher version, and yet have come first.
+    const auto erasure = erasures.find(vehicle_id(act.subject));
+    if (erasure != erasures.end() && act.time >= erasure->second) erasures.erase(erasure);
+  }
+  std::set<VehicleId> erased;
+  for (const auto& [vehicle, time] : erasures) {
+    const auto sole = cluster.sole_keys.find(vehicle);
+    if (sole == cluster.sole_keys.end() || !sole->second) erased.insert(vehicle);
   }
   return erased;
+}
+
+std::vector<Erasure> erasures_in(const Cluster& cluster) {
+  const std::set<VehicleId> erased = erased_in(cluster);
+  std::vector<Erasure> erasures;
+  std::set<VehicleId> met;
+  for (auto act = cluster.history.rbegin(); act != cluster.history.rend(); ++act) {
+    const std::optional<VehicleId> vehicle = act->nameless;
+    if (act->kind == kVehicleErased && vehicle && met.insert(*vehicle).second)
+      erasures.push_back({*vehicle, act->version, erased.contains(*vehicle) ? WallTime::max() : act->time});
+  }
+  return erasures;
+}
+
+bool names_any(const Cluster& cluster, const std::set<VehicleId>& vehicles) {
+  const auto names_one = [&](const Act& act) {
+    const auto vehicle = vehicle_of(act);
+    return !act.nameless && vehicle && vehicles.contains(*vehicle);
+  };
+  return !vehicles.empty() &&
+         (std::ranges::any_of(vehicles, [&](VehicleId each) { return cluster.vehicles.contains(each); }) ||
+          std::ranges::any_of(cluster.history, names_one));
+}
+
+void note_withdrawal(Cluster& cluster, VehicleId vehicle, std::uint64_t number) {
+  if (std::uint64_t& own = cluster.withdrawals[vehicle]; own < number)
+    cluster.earlier_withdrawals[vehicle].insert(std::exchange(own, number));
 }
 
 void forget_erased(Cluster& cluster) {

@@ -9,6 +9,9 @@ namespace harborline::cluster {
 
 inline constexpr const char* kEnrolled = "enrol";
 inline constexpr const char* kGatewayWidened = "gateway_widened";  // Its detail is the vehicle.
+inline constexpr const char* kGatewayAdded = "gateway_added";
+inline constexpr const char* kGatewayChanged = "gateway_changed";
+inline constexpr const char* kOperatorAdded = "operator_added";
 inline constexpr const char* kNodeAdded = "node_added";
 inline constexpr const char* kNodeRestored = "node_restored";
 // The kinds of act that shut out a key, or take powers from it.
@@ -26,14 +29,30 @@ inline constexpr const char* kRoleSet = "role_set";
 
 // Those that no rekeying has admitted since.
 std::set<VehicleId> erased_in(const Cluster& cluster);
-// Takes out their enrolments, and their names from the history.
+struct Erasure {
+  VehicleId vehicle{};
+  std::uint64_t version = 0;
+  WallTime before = WallTime::max();  // If it has been admitted again, what was recorded from then on stays.
+
+  bool operator==(const Erasure&) const = default;
+};
+// Each vehicle's latest.
+std::vector<Erasure> erasures_in(const Cluster& cluster);
+// Takes out erased vehicles' enrolments, and their names from the history.
 void forget_erased(Cluster& cluster);
+
+// Whether the enrolments or the unpacked history have the name of any of these.
+bool names_any(const Cluster& cluster, const std::set<VehicleId>& vehicles);
+
+// Raises the vehicle's number of withdrawal, by one that was made in knowledge of all before it.
+void note_withdrawal(Cluster& cluster, VehicleId vehicle, std::uint64_t number);
 
 // And knows its nodes, as it does if it descends from `other`.
 bool has_revocations_of(const Cluster& cluster, const Cluster& other);
 
 // Their acts join the history too. A vehicle that each revoked or rekeyed without knowing of the other is
-// left with no key, since either key may be the stolen one.
+// left with no key, since either key may be the stolen one. But no act that a restore lost undoes one that
+// was made after that restore.
 void take_revocations(Cluster& cluster, const Cluster& other);
 
 }  // namespace harborline::cluster

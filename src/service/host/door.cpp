@@ -1,7 +1,6 @@
 #include "host/door.h"
 
 #include "base/text_hash.h"
-#include "cluster/succession.h"
 #include "schema/message.h"
 
 namespace harborline::host {
@@ -11,6 +10,8 @@ namespace {
 constexpr Duration kKeepFramesFor = 2s;
 // More datagrams tell a vehicle of a long list sooner, and crowd out its scene.
 constexpr std::size_t kMostDismissalsAtOnce = 3 * wire::Dismissals::kMost;
+// More keep count of a larger fleet through a flood of false datagrams, and take more memory.
+constexpr std::size_t kMostStrays = 1 << 16;
 
 }  // namespace
 
@@ -79,13 +80,14 @@ void Door::nod(const Endpoint& to) { context_.driver.send_datagrams(to, std::arr
 void Door::give_notice(const Endpoint& to, ByteView datagram) {
   const cluster::Cluster& cluster = *context_.cluster;
   const cluster::Node* self = cluster.find(context_.self);
-  if (self == nullptr || self->successions.empty()) return;
+  if (self == nullptr || (self->successions.empty() && self->wide_successions.empty())) return;
   const auto sealed = wire::parse_datagram(datagram);
   const auto* header = sealed ? std::get_if<wire::CertifiedHeader>(&sealed->header) : nullptr;
   if (header == nullptr) return;
-  if (auto succession = cluster::succession_of(cluster, *self, context_.driver.random()))
-    context_.driver.send_datagrams(
-        to, wire::datagram_of({header->run, cluster.authority, std::move(*succession)}));
+  if (strays_.size() == kMostStrays) strays_.clear();
+  for (const wire::Succession& succession :
+       strays_[header->run].answer(cluster, *self, now_, context_.driver.random()))
+    context_.driver.send_datagrams(to, wire::datagram_of({header->run, cluster.authority, succession}));
 }
 
 // The node can't tell which it lacks, so a long list begins at a random place.

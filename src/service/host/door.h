@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/stray.h"
 #include "host/router.h"
 #include "wire/dismissal.h"
 #include "wire/postponed.h"
@@ -57,6 +58,7 @@ class Door {
   std::map<SegmentId, Recent> frames_;
   std::vector<wire::Dismissal> dismissals_;     // Those that are signed.
   std::vector<std::uint32_t> address_digests_;  // By node.
+  std::map<wire::RunId, cluster::Stray> strays_;
   Bytes datagrams_;
   wire::Postponed spares_;
   Instant now_;  // As it was last told.

@@ -11,12 +11,8 @@ constexpr int kSearchesAtOnce = 8;
 // In one region. More end sooner, and wake more parked dossiers together.
 constexpr std::ptrdiff_t kVehiclesAtOnce = 8;
 
-// Ids are hashes, so their sum tells sets apart.
-Bytes mark_of(const std::set<VehicleId>& erased) {
-  std::uint64_t sum = 0;
-  for (const VehicleId vehicle : erased) sum += raw(vehicle);
-  return encode(sum);
-}
+// Ids are hashes, so it tells erasures apart.
+std::uint64_t mark_of(const cluster::Erasure& erasure) { return raw(erasure.vehicle) + erasure.version; }
 
 // Returns whether nothing was left to do. A dossier that is elsewhere may be on its way between two regions
 // that have each looked for it, so its home waits until it is back.
@@ -29,42 +25,68 @@ bool strip_dossier(VehicleId vehicle, RegionId id, region::Region& region, const
 }
 
 // The same.
-bool erase_records(VehicleId vehicle, region::Region& region, const State& state, Instant now) {
-  Changes changes = erasure_of(vehicle, state);
+bool erase_records(const cluster::Erasure& erasure, region::Region& region, const State& state, Instant now) {
+  Changes changes = erasure_of(erasure.vehicle, state, erasure.before);
   if (changes.empty()) return true;
   region::Archive& archive = region.amend_archive(now);
   archive.carry(std::move(changes));
-  archive.forget(vehicle);
+  archive.forget(erasure.vehicle, erasure.before);
   return false;
 }
 
-void drop_some(std::vector<VehicleId>& left, const auto& is_done) {
+void drop_some(std::vector<cluster::Erasure>& left, const auto& is_done) {
   const auto first = left.end() - std::min(std::ssize(left), kVehiclesAtOnce);
   left.erase(std::remove_if(first, left.end(), is_done), left.end());
 }
 
 }  // namespace
 
-void Eraser::go_on(Now now) {
+void Eraser::follow(const cluster::Cluster& cluster) {
+  std::vector<cluster::Erasure> erasures = cluster::erasures_in(cluster);
+  if (erasures == erasures_) return;
+  erasures_ = std::move(erasures);
+  std::vector<std::uint64_t> marks(erasures_.size());
+  std::ranges::transform(erasures_, marks.begin(), mark_of);
+  std::ranges::sort(marks);
+  marks_ = encode(marks);
+  tasks_.clear();
+}
+
+// A vehicle that has been admitted again keeps its dossier, which may have pairs against it by now.
+Eraser::Task Eraser::task_for(Epoch epoch, ByteView done) const {
+  const auto marks = decode<std::vector<std::uint64_t>>(done).value_or(std::vector<std::uint64_t>{});
+  Task task{epoch};
+  for (const cluster::Erasure& erasure : erasures_) {
+    if (std::ranges::binary_search(marks, mark_of(erasure))) continue;
+    task.records_left.push_back(erasure);
+    if (erasure.before == WallTime::max()) task.dossiers_left.push_back(erasure);
+  }
+  return task;
+}
+
+void Eraser::go_on(const std::shared_ptr<const cluster::Cluster>& cluster, Now now) {
+  if (std::exchange(followed_, cluster).lock() != cluster) follow(*cluster);
+  if (erasures_.empty()) return;
   int searches = 0;
   for (const auto& led : leaderships_) {
     const RegionId id = led.first;
     region::Region& region = led.second->region();
-    const std::set<VehicleId>& erased = region.archive().erased();
-    if (erased.empty()) continue;
     const State& state = registers_.state(id);
-    const Bytes mark = mark_of(erased);
-    if (std::ranges::equal(mark, region::value_of(state, region::kErasedKey))) continue;
-    Task& task = tasks_[id];
-    if (task.epoch != led.second->epoch() || task.mark != mark)
-      task = {led.second->epoch(), mark, {erased.begin(), erased.end()}, {erased.begin(), erased.end()}};
-    drop_some(task.dossiers_left,
-              [&](VehicleId vehicle) { return strip_dossier(vehicle, id, region, state, now); });
-    drop_some(task.records_left, [&](VehicleId vehicle) {
-      return searches++ < kSearchesAtOnce && erase_records(vehicle, region, state, now.mono);
+    const ByteView done = region::value_of(state, region::kErasedKey);
+    if (std::ranges::equal(marks_, done)) continue;
+    auto found = tasks_.find(id);
+    if (found == tasks_.end() || found->second.epoch != led.second->epoch())
+      found = tasks_.insert_or_assign(id, task_for(led.second->epoch(), done)).first;
+    Task& task = found->second;
+
+    drop_some(task.dossiers_left, [&](const cluster::Erasure& erasure) {
+      return strip_dossier(erasure.vehicle, id, region, state, now);
+    });
+    drop_some(task.records_left, [&](const cluster::Erasure& erasure) {
+      return searches++ < kSearchesAtOnce && erase_records(erasure, region, state, now.mono);
     });
     if (task.dossiers_left.empty() && task.records_left.empty())
-      region.amend_archive(now.mono).carry({{region::kErasedKey, mark}});
+      region.amend_archive(now.mono).carry({{region::kErasedKey, marks_}});
   }
 }
 

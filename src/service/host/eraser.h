@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cluster/revocations.h"
 #include "host/access_log.h"
 
 namespace harborline::host {
@@ -12,18 +13,23 @@ class Eraser {
       : leaderships_(leaderships), registers_(registers) {}
 
   // Does a little of it. Call it about once a second.
-  void go_on(Now now);
+  void go_on(const std::shared_ptr<const cluster::Cluster>& cluster, Now now);
 
  private:
   struct Task {
     Epoch epoch{};
-    Bytes mark;  // For kErasedKey, once none is left.
-    std::vector<VehicleId> dossiers_left;
-    std::vector<VehicleId> records_left;
+    std::vector<cluster::Erasure> dossiers_left;
+    std::vector<cluster::Erasure> records_left;
   };
+
+  void follow(const cluster::Cluster& cluster);
+  Task task_for(Epoch epoch, ByteView done) const;
 
   const AccessLog::Leaderships& leaderships_;
   const replica::Registers& registers_;
+  std::weak_ptr<const cluster::Cluster> followed_;
+  std::vector<cluster::Erasure> erasures_;
+  Bytes marks_;  // Of those, for kErasedKey once none is left.
   std::map<RegionId, Task> tasks_;
 };
 

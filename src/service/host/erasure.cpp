@@ -11,6 +11,19 @@
 #include "trust/dossier.h"
 
 namespace harborline::host {
+namespace {
+
+// Outcomes have neither a time nor a place.
+bool is_from_before(WallTime before, const Key& key, const Bytes& value) {
+  if (before == WallTime::max()) return true;
+  if (key.table == Table::kFlag)
+    return schema::read_flag(key, value).value_or(FlagEvidence{}).flag.time < before;
+  if (key.table == Table::kClearance)
+    return schema::read_flag_event(key, value).value_or(FlagEvent{}).time < before;
+  return key.table == Table::kOriginal && decode<Original>(value).value_or(Original{}).date < before;
+}
+
+}  // namespace
 
 bool has_unstripped(VehicleId vehicle, const State& state) {
   const auto has_places = [](ByteView stored) {
@@ -25,12 +38,13 @@ bool has_unstripped(VehicleId vehicle, const State& state) {
          });
 }
 
-Changes erasure_of(VehicleId vehicle, const State& state) {
+Changes erasure_of(VehicleId vehicle, const State& state, WallTime before) {
   Changes changes;
   for (const Table table : {Table::kFlag, Table::kClearance, Table::kOutcomes, Table::kOriginal}) {
     const auto end = state.upper_bound({table, raw(vehicle), UINT64_MAX});
-    for (auto own = state.lower_bound({table, raw(vehicle)}); own != end; ++own)
-      changes.push_back({own->first});
+    for (auto own = state.lower_bound({table, raw(vehicle)}); own != end; ++own) {
+      if (is_from_before(before, own->first, own->second)) changes.push_back({own->first});
+    }
   }
   // Reading every clip would hold up the region's scenes. An id is stored as these bytes.
   const Bytes id = encode(vehicle);
@@ -38,11 +52,12 @@ Changes erasure_of(VehicleId vehicle, const State& state) {
     if (key.id == raw(vehicle) || memmem(value.data(), value.size(), id.data(), id.size()) == nullptr)
       continue;
     std::optional<FlagEvidence> evidence = schema::read_flag(key, value);
-    if (!evidence) continue;
+    if (!evidence || evidence->flag.time >= before) continue;
     region::leave_out({vehicle}, *evidence);
     if (Bytes stored = schema::stored(*evidence); stored != value)
       changes.push_back({key, std::move(stored)});
   }
+  if (before != WallTime::max()) return changes;
   if (auto round = schema::parse<region::pb::SavedTracks>(region::value_of(state, region::kTracksKey))) {
     auto& members = *round->mutable_absentees()->mutable_members();
     const auto own = std::ranges::find(members, raw(vehicle), &region::pb::SavedAbsentees::Member::vehicle);

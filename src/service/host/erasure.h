@@ -3,13 +3,14 @@
 
 #include "base/ids.h"
 #include "base/state.h"
+#include "base/time.h"
 
 namespace harborline::host {
 
 // Whether a dossier of the vehicle that is held here, or is leaving, has yet to be stripped.
 bool has_unstripped(VehicleId vehicle, const State& state);
 // The changes that take out the rest: its flags' records, its testimony in others', and where it was last
-// heard.
-Changes erasure_of(VehicleId vehicle, const State& state);
+// heard. Given a time, only the records from before it.
+Changes erasure_of(VehicleId vehicle, const State& state, WallTime before = WallTime::max());
 
 }  // namespace harborline::host

@@ -251,7 +251,7 @@ void Host::sweep(Now now) {
   ++sweeps_;
   door_.sweep(now.mono);
   accesses_.note_recordings(now);
-  eraser_.go_on(now);
+  eraser_.go_on(context_.cluster, now);
   relay_.drop_old(now.mono);
   queue_.sweep(now.mono);
 

@@ -98,8 +98,8 @@ void Mesh::dial(NodeId id, Peer& peer) {
     add_link(id, std::nullopt, std::move(socket), agreement);
   };
   const auto on_failed = [this, id](const std::string& cause) { fail_dial(id, cause); };
-  const auto takes_heir = [this, id, &peer](const wire::Succession& succession) {
-    return !peer.heir && is_unknown_heir(id, succession);
+  const auto takes_heir = [this, &peer](const wire::Succession& succession) {
+    return !peer.heir && is_unknown_heir(succession);
   };
   peer.dial = std::make_shared<Dial>(io_, self_, callee, Dial::Handlers{on_linked, on_failed, takes_heir});
   peer.dial->start(peer.failed_at ? *peer.failed_at + kRedialInterval - read_clocks().mono : 0us);
@@ -113,10 +113,10 @@ void Mesh::fail_dial(NodeId id, const std::string& cause) {
   report_lost(id, cause);
 }
 
-bool Mesh::is_unknown_heir(NodeId id, const wire::Succession& succession) const {
+// Whose heir it is does not matter: it can name only a few, and all that is taken from it is a signed file.
+bool Mesh::is_unknown_heir(const wire::Succession& succession) const {
   const cluster::Cluster& cluster = *file_.cluster;
-  return contains(succession.predecessors, id) &&
-         !contains(cluster.nodes, succession.key, &cluster::Node::key) &&
+  return !succession.predecessors.empty() && !contains(cluster.nodes, succession.key, &cluster::Node::key) &&
          !cluster.dismissals.contains(succession.key) && succession.is_signed_by(cluster.authority);
 }
 

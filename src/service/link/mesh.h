@@ -87,7 +87,7 @@ class Mesh {
 
   void dial(NodeId id, Peer& peer);
   void fail_dial(NodeId id, const std::string& cause);
-  bool is_unknown_heir(NodeId id, const wire::Succession& succession) const;
+  bool is_unknown_heir(const wire::Succession& succession) const;
   void link_to_heir(NodeId id, Socket socket, const Agreement& agreement);
   void add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket socket,
                 const Agreement& agreement);

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "base/replace_file.h"
+#include "cluster/directory.h"
 
 namespace harborline::node {
 namespace {
@@ -188,6 +189,8 @@ void DiskThread::follow_scrub(std::vector<OnScrubbed> asked) {
     if (entry.is_directory())
       failure = fmt::format("remove the folders in {}, which have old data", folder_.string());
   }
+  for (const auto& copy : cluster::NodeFolder(folder_.parent_path()).stray_cluster_files())
+    failure = fmt::format("remove {}, which is an old copy of the cluster file", copy.string());
   for (const OnScrubbed& on_scrubbed : std::exchange(scrubs_under_way_, {})) on_scrubbed(failure);
 }
 

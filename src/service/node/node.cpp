@@ -189,7 +189,8 @@ class Node {
     };
     const auto succession = [this] {
       const cluster::Cluster& cluster = *file_.cluster;
-      return cluster::succession_of(cluster, *cluster.node_with(self_.key)).value_or(wire::Succession{});
+      return cluster::succession_for_link(cluster, *cluster.node_with(self_.key))
+          .value_or(wire::Succession{});
     };
     return {is_listed, on_admitted, [this] { ++links_refused_; },
             [this](const link::Hello& hello) { complain_of_release(hello); }, succession};

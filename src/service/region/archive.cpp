@@ -158,15 +158,21 @@ void Archive::sweep(const IsClosed& shows_closed, Changes& out) {
 }
 
 void Archive::drop_forgotten() {
-  for (const VehicleId vehicle : std::exchange(to_forget_, {})) {
-    std::erase_if(flags_, [=](const FlagRecord& flag) { return flag.vehicle == vehicle; });
-    for (FlagRecord& flag : flags_) std::erase(flag.witnessed_by, vehicle);
-    std::erase_if(events_, [=](const FlagEvent& event) { return event.vehicle == vehicle; });
-    const auto is_own = [=](const Key& key) { return key.id == raw(vehicle); };
-    std::erase_if(event_keys_, is_own);
-    std::erase_if(clips_, is_own);
-    outcomes_.erase(vehicle);
-    originals_.drop_if(vehicle, [](WallTime /*date*/) { return true; });
+  for (const auto& entry : std::exchange(to_forget_, {})) {
+    const VehicleId vehicle = entry.first;
+    const auto is_old = [&](WallTime time) { return time < entry.second; };
+    const auto goes = [&](const auto& record) { return record.vehicle == vehicle && is_old(record.time); };
+    for (FlagRecord& flag : flags_) {
+      if (is_old(flag.time)) std::erase(flag.witnessed_by, vehicle);
+      if (goes(flag)) clips_.erase(key_of(flag));
+    }
+    std::erase_if(flags_, goes);
+    for (std::ptrdiff_t index = std::ssize(events_); index-- > 0;) {
+      if (goes(events_[index])) event_keys_.erase(event_keys_.begin() + index);
+    }
+    std::erase_if(events_, goes);
+    if (entry.second == WallTime::max()) outcomes_.erase(vehicle);
+    originals_.drop_if(vehicle, is_old);
   }
 }
 

@@ -41,8 +41,8 @@ class Archive {
   void add(FlagEvent event) { new_events_.push_back(std::move(event)); }
   // Other changes of the state, which go with the next sync.
   void carry(Changes changes) { std::ranges::move(changes, std::back_inserter(carried_)); }
-  // Those changes erase this vehicle.
-  void forget(VehicleId vehicle) { to_forget_.insert(vehicle); }
+  // Those changes erase this vehicle, or its records from before that time.
+  void forget(VehicleId vehicle, WallTime before = WallTime::max()) { to_forget_.emplace(vehicle, before); }
   // A flag may come long after its witnesses were heard, and after their erasure.
   void set_erased(std::set<VehicleId> erased) { erased_ = std::move(erased); }
   const std::set<VehicleId>& erased() const { return erased_; }
@@ -87,7 +87,7 @@ class Archive {
   std::vector<FlagEvidence> new_flags_;
   std::vector<FlagEvent> new_events_;
   Changes carried_;
-  std::set<VehicleId> to_forget_;
+  std::set<std::pair<VehicleId, WallTime>> to_forget_;
   std::set<VehicleId> erased_;
 };
 

@@ -25,14 +25,11 @@ std::string file_name_of(std::string_view name) {
   return text + ".key";
 }
 
-// A cluster's directory has keys of its own with such names.
-void require_no_other_key(const std::vector<cluster::Enrolment>& enrolments,
-                          const std::filesystem::path& folder) {
-  for (const cluster::Enrolment& enrolment : enrolments) {
-    const std::filesystem::path file = folder / file_name_of(enrolment.name);
-    if (wire::is_key_file(file, "authority") || wire::is_key_file(file, "operator"))
-      throw Error("{}: it holds another kind of key, which would be lost: give another --out", file.string());
-  }
+// The keys of gateways, and of a cluster's directory, have such names too.
+void require_no_other_keys(const std::vector<cluster::Enrolment>& enrolments,
+                           const std::filesystem::path& folder) {
+  for (const cluster::Enrolment& enrolment : enrolments)
+    require_no_other_key(folder / file_name_of(enrolment.name), "vehicle");
 }
 
 void record(Publication& next, const std::vector<cluster::Enrolment>& enrolments) {
@@ -45,7 +42,7 @@ void record(Publication& next, const std::vector<cluster::Enrolment>& enrolments
 
 std::vector<Issued> issue(Publication& next, const std::vector<cluster::Enrolment>& enrolments,
                           const std::filesystem::path& folder) {
-  std::filesystem::create_directories(folder);
+  make_folders(folder);
   const cluster::Issuer issuer(next.directory().authority(), next.before().cluster);
   std::vector<Issued> issued;
   issued.reserve(enrolments.size());
@@ -64,6 +61,13 @@ std::vector<Issued> issue(Publication& next, const std::vector<cluster::Enrolmen
 }
 
 }  // namespace
+
+void require_no_other_key(const std::filesystem::path& file, std::string_view kind) {
+  for (const std::string_view other : {"authority", "operator", "node", "gateway", "vehicle"}) {
+    if (other != kind && wire::is_key_file(file, other))
+      throw Error("{}: it holds another kind of key, which would be lost: give another --out", file.string());
+  }
+}
 
 // Two spellings of one group would count as independent witnesses, so each
 // group and make takes the first on record, or else the first in the list.
@@ -103,7 +107,7 @@ Enrolled enrol(const cluster::Directory& directory, const std::vector<Applicatio
   Publication next(directory);
   const cluster::Issuer issuer(directory.authority(), next.before().cluster);
   const std::vector<cluster::Enrolment> enrolments = enrolments_of(vehicles, next.registry());
-  require_no_other_key(enrolments, folder);
+  require_no_other_keys(enrolments, folder);
   bool any_new = false;
   bool any_changed = false;
   for (std::size_t index = 0; index < vehicles.size(); ++index) {
@@ -121,7 +125,7 @@ Enrolled enrol(const cluster::Directory& directory, const std::vector<Applicatio
     next.draft().vehicles[id] = enrolment;
     next.note(cluster::kEnrolled, enrolment.name, description_of(enrolment));
   }
-  std::filesystem::create_directories(folder);
+  make_folders(folder);
   // A newcomer's certificate says all that a node needs, so with too few nodes in reach its listing can wait
   // for the next version, and can't be made from a stale one.
   std::optional<Published> published;
@@ -152,7 +156,7 @@ Enrolled rekey(const cluster::Directory& directory, const std::vector<Applicatio
   Publication next(directory);
   const cluster::Issuer issuer(directory.authority(), next.before().cluster);
   std::vector<cluster::Enrolment> enrolments = enrolments_of(vehicles, next.registry());
-  require_no_other_key(enrolments, folder);
+  require_no_other_keys(enrolments, folder);
   for (std::size_t index = 0; index < vehicles.size(); ++index) {
     cluster::Enrolment& enrolment = enrolments[index];
     const VehicleId id = vehicle_id(enrolment.name);

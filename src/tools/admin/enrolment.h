@@ -17,6 +17,9 @@ struct Enrolled {
   std::optional<Published> published;
 };
 
+// Throws Error if writing a key of this kind there would destroy one of another.
+void require_no_other_key(const std::filesystem::path& file, std::string_view kind);
+
 // Each laid over what is on record of its vehicle.
 std::vector<cluster::Enrolment> enrolments_of(std::vector<Application> vehicles, cluster::Registry& registry);
 // Throws Error if a fleet's own gateway has a vehicle of another group.

@@ -85,6 +85,16 @@ std::optional<std::string> failure_to_scrub(link::OperatorClient& client, const 
   return std::nullopt;
 }
 
+// A restore may have lost a rekeying, which would outrank an erasure from before it.
+bool is_erased_since_restore(VehicleId vehicle, const cluster::Cluster& cluster) {
+  const auto last =
+      std::find_if(cluster.history.rbegin(), cluster.history.rend(), [&](const cluster::Act& act) {
+        return act.kind == cluster::kClusterRestored ||
+               (act.kind == cluster::kVehicleErased && act.nameless == vehicle);
+      });
+  return cluster::erased_in(cluster).contains(vehicle) && last->kind == cluster::kVehicleErased;
+}
+
 }  // namespace
 
 VehicleId erase_name(Publication& next, const std::string& name, Risk risk) {
@@ -93,10 +103,9 @@ VehicleId erase_name(Publication& next, const std::string& name, Risk risk) {
   if (risk == Risk::kRefuse && !next.registry().find(vehicle) && !draft.sole_keys.contains(vehicle))
     throw Error("no vehicle named \"{}\" is enrolled. If its record is lost, give --force", name);
   draft.sole_keys[vehicle] = std::nullopt;
-  if (!cluster::erased_in(draft).contains(vehicle)) next.note(cluster::kVehicleErased, "").nameless = vehicle;
+  if (!is_erased_since_restore(vehicle, draft)) next.note(cluster::kVehicleErased, "").nameless = vehicle;
   cluster::forget_erased(draft);
   next.registry().adopt(draft);
-  next.once_stored([&next, vehicle] { next.registry().blank_out({vehicle}); });
   return vehicle;
 }
 
@@ -119,6 +128,8 @@ std::vector<std::string> erase_places(const cluster::Directory& directory,
       left[index] = fmt::format("{}: {}", view.node.name, *failure);
   });
   std::erase(left, "");
+  if (client.cluster()->has_erased_name)
+    left.emplace_back("a rival cluster file has brought a name back meanwhile");
   if (const auto revoked = directory.root() / "revoked"; exists(revoked))
     left.push_back(fmt::format("{} has the data of revoked nodes: remove it", revoked.string()));
   return left;

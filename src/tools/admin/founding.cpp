@@ -46,12 +46,11 @@ void write_genesis(const cluster::NodeFolder& folder, const cluster::Cluster& cl
 
 void enlist(const cluster::NodeFolder& folder, cluster::Node node, cluster::Cluster& cluster) {
   require_distinct(node, cluster.nodes);
-  if (cluster.nodes.size() == kMaxNodes)
+  if (std::ranges::count(cluster.nodes, false, &cluster::Node::is_skipped) == kMaxNodes)
     throw Error("over the limit of {} nodes, revoked ones too", kMaxNodes);
   const cluster::MemberKey key{{wire::random_seed()}, cluster.authority};
-  std::filesystem::create_directories(folder.root());
+  make_folders(folder.root());
   folder.write_key(key);
-  sync_path(folder.root().parent_path());
   node.id = static_cast<NodeId>(cluster.nodes.size());
   node.key = key.secret.public_key();
   cluster.nodes.push_back(std::move(node));
@@ -68,9 +67,9 @@ Bytes sign_within_limit(const cluster::Cluster& cluster, const wire::SigningKey&
 cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
                                const trust::SensorModel& sensor_model,
                                const std::vector<cluster::Node>& nodes) {
-  std::filesystem::create_directories(directory.root());
+  make_folders(directory.root());
   // Making the folder is also what keeps two foundings from running at once.
-  if (directory.has_cluster() || !std::filesystem::create_directory(directory.nodes_path())) {
+  if (directory.has_cluster() || !make_folders(directory.nodes_path())) {
     throw Error(
         "{}: it holds a cluster, or part of one. Founding it again would forget every flag: use another "
         "directory, or remove this one",

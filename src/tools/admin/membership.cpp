@@ -15,6 +15,9 @@ namespace {
 
 // A region that is between leaders or members is given this long before a change is refused.
 constexpr Duration kHiccup = 3s;
+// A vehicle that knows only nodes from after the backup finds the new ones if one of its seeds has such an
+// id. More allow for more of those nodes, and make its search longer.
+constexpr std::size_t kIdsSkipped = 32;
 
 cluster::Node& node_named(Publication& next, const std::string& name) {
   return next.draft().nodes.at(raw(next.draft().named(name).id));
@@ -75,9 +78,11 @@ void archive_folder(const cluster::Directory& directory, const std::string& name
   if (!std::filesystem::exists(folder.root())) return;
   stop_nodes({folder}, Stop::kAfterHandover);
   const std::filesystem::path archive = directory.root() / "revoked";
-  std::filesystem::create_directories(archive);
+  make_folders(archive);
   std::filesystem::rename(folder.root(),
                           archive / fmt::format("{}-{:.3f}", name, unix_seconds(read_clocks().wall)));
+  sync_path(archive);
+  sync_path(directory.nodes_path());
 }
 
 // The key is on disk before any file lists it, and waits aside until one does.
@@ -86,21 +91,59 @@ cluster::NodeFolder admit(Publication& next, const cluster::Node& node) {
   cluster::NodeFolder waiting(directory.root() / "joining" / node.name);
   std::filesystem::remove_all(waiting.data_path());  // A restore that failed may have left it.
   enlist(waiting, node, next.draft());
-  sync_path(directory.root());
   next.once_stored([&directory, waiting] {
     archive_folder(directory, waiting.name());
-    std::filesystem::create_directories(directory.nodes_path());
+    make_folders(directory.nodes_path());
     std::filesystem::rename(waiting.root(), directory.node(waiting.name()).root());
     sync_path(directory.nodes_path());
   });
   return waiting;
 }
 
+// After a wrong choice, a vehicle would use one new node's key at another's address for good. So the address
+// decides, even for a node that is long gone, and an address in doubt is left to the wide successions.
+void name_heirs(const std::vector<cluster::Node>& listed, cluster::Cluster& cluster) {
+  const std::vector<cluster::Node> nodes = cluster::resolved(listed);
+  std::vector<std::string> active;
+  for (const cluster::Node& node : nodes) {
+    if (node.standing == cluster::Standing::kActive) active.push_back(node.name);
+  }
+  if (active.empty()) throw Error("the cluster has no nodes left: name the new ones");
+
+  std::vector<cluster::Node> gone = cluster.nodes;
+  std::erase_if(gone, std::mem_fn(&cluster::Node::is_skipped));
+  for (cluster::Node& old : gone) old.standing = cluster::Standing::kActive;  // Or it is not looked up.
+  gone = cluster::resolved(std::move(gone));
+  const auto at_address_of = [&](const cluster::Node& old) {
+    return std::ranges::find_if(nodes, [&](const cluster::Node& node) { return node.has_address_of(old); });
+  };
+
+  std::map<std::string, std::string> heirs;
+  std::size_t turn = 0;
+  for (const cluster::Node& old : gone) {
+    if (cluster.find(old.id)->is_revoked()) continue;
+    const auto may_have_its_address = [&](const cluster::Node& node) {
+      return node.endpoint.port == old.endpoint.port && (!node.is_resolved() || !old.is_resolved());
+    };
+    auto heir = at_address_of(old);
+    if (heir == nodes.end()) heir = std::ranges::find(nodes, old.name, &cluster::Node::name);
+    if (heir == nodes.end() && std::ranges::any_of(nodes, may_have_its_address)) continue;
+    heirs[old.name] = heir != nodes.end() ? heir->name : active[turn++ % active.size()];
+  }
+  for (const cluster::Node& old : gone) {
+    std::string& heir = cluster.nodes.at(raw(old.id)).heir;
+    if (heirs.contains(old.heirs_name())) heir = heirs.at(old.heirs_name());
+    if (const auto there = at_address_of(old); there != nodes.end()) heir = there->name;
+  }
+}
+
 }  // namespace
 
 void require_room_to_grow(const cluster::Cluster& cluster) {
   std::set<std::string_view> names;  // An heir has its predecessor's.
-  for (const cluster::Node& node : cluster.nodes) names.insert(node.heirs_name());
+  for (const cluster::Node& node : cluster.nodes) {
+    if (!node.is_skipped()) names.insert(node.heirs_name());
+  }
   if (names.size() >= cluster::kActivePerRegion) return;
   throw Error(
       "a cluster of one or two nodes stays that size, since a machine that was restored from a backup of "
@@ -112,7 +155,10 @@ void require_room_to_grow(const cluster::Cluster& cluster) {
 void add_node(Publication& next, const std::string& name, const std::string& address,
               const std::string& zone) {
   cluster::Cluster& draft = next.draft();
-  if (address.empty() && !std::ranges::all_of(draft.nodes, node::is_local))
+  const auto is_elsewhere = [](const cluster::Node& each) {
+    return !each.is_skipped() && !node::is_local(each);
+  };
+  if (address.empty() && std::ranges::any_of(draft.nodes, is_elsewhere))
     throw Error("this cluster is on several machines: give the new node's address");
   cluster::Node node = address.empty() ? next_local_node(name, draft.nodes) : node_at(name, address);
   node.zone = zone_named(zone, draft.nodes);
@@ -175,33 +221,21 @@ void replace_node(Publication& next, const std::string& name, const std::string&
 
 std::vector<cluster::NodeFolder> replace_every_node(Publication& next,
                                                     const std::vector<cluster::Node>& nodes) {
-  if (nodes.empty()) throw Error("the cluster has no nodes left: name the new ones");
   cluster::Cluster& draft = next.draft();
-  std::map<std::string, std::string> heirs;
-  std::size_t turn = 0;
-  for (const cluster::Node& old : draft.nodes) {
-    if (old.is_revoked()) continue;
-    auto heir = std::ranges::find_if(nodes, [&](const cluster::Node& node) {
-      return node.host == old.host && node.endpoint.port == old.endpoint.port;
-    });
-    if (heir == nodes.end()) heir = std::ranges::find(nodes, old.name, &cluster::Node::name);
-    heirs[old.name] = (heir != nodes.end() ? *heir : nodes[turn++ % nodes.size()]).name;
-  }
-  for (cluster::Node& old : draft.nodes) {
-    if (heirs.contains(old.heirs_name())) old.heir = heirs.at(old.heirs_name());
-    old.standing = cluster::Standing::kRevoked;
-  }
+  name_heirs(nodes, draft);
+  for (cluster::Node& old : draft.nodes) old.standing = cluster::Standing::kRevoked;
+  for (std::size_t count = 0; count < kIdsSkipped; ++count)
+    draft.nodes.push_back(
+        {.id = static_cast<NodeId>(draft.nodes.size()), .standing = cluster::Standing::kRevoked});
   next.once_stored([&directory = next.directory()] {
     const std::vector<cluster::NodeFolder> old = directory.node_folders();
     stop_nodes(old, Stop::kAtOnce);
     for (const cluster::NodeFolder& folder : old) archive_folder(directory, folder.name());
   });
-  std::filesystem::create_directories(next.directory().nodes_path());
+  make_folders(next.directory().nodes_path());
   std::vector<cluster::NodeFolder> folders;
-  for (cluster::Node node : nodes) {
-    node.standing = cluster::Standing::kActive;
-    folders.push_back(admit(next, node));
-  }
+  folders.reserve(nodes.size());
+  for (const cluster::Node& node : nodes) folders.push_back(admit(next, node));
   draft.placement.clear();
   draft.place_regions();
   return folders;

@@ -26,6 +26,21 @@ Cells words_in(const std::string& line) {
   return absl::StrSplit(line, absl::ByAnyChar(" \t,;\""), absl::SkipEmpty());
 }
 
+// A heading of two words is one, or the columns after it would be misplaced.
+Cells headings_among(const Cells& words) {
+  Cells headings;
+  for (const std::string& word : words) {
+    const std::string both = headings.empty() ? "" : plain_heading(headings.back() + word);
+    if (both == "metricsport" || both == "ipaddress" || contains(kNameHeadings, both) ||
+        contains(kZoneHeadings, both)) {
+      headings.back() += word;
+    } else {
+      headings.push_back(word);
+    }
+  }
+  return headings;
+}
+
 // Where each part of a node stands in a line.
 struct Columns {
   std::optional<char> delimiter;  // Without one, cells are words.
@@ -41,7 +56,10 @@ struct Columns {
 std::optional<Columns> header_in(const std::string& line, bool is_first) {
   Columns columns{.name = {}, .address = {}, .metrics_port = {}};
   if (const std::size_t at = line.find_first_of(",;"); at != std::string::npos) columns.delimiter = line[at];
-  const Cells headings = columns.delimiter ? absl::StrSplit(line, *columns.delimiter) : words_in(line);
+  if (!columns.delimiter && contains(line, '\t') && line.find("\t\t") == std::string::npos)
+    columns.delimiter = '\t';
+  const Cells headings =
+      columns.delimiter ? absl::StrSplit(line, *columns.delimiter) : headings_among(words_in(line));
   columns.count = headings.size();
   for (std::size_t index = headings.size(); index-- > 0;) {
     const std::string heading = plain_heading(headings[index]);
@@ -56,7 +74,10 @@ std::optional<Columns> header_in(const std::string& line, bool is_first) {
 }
 
 Cells cells_in(const std::string& line, const Columns& columns, std::string_view source, std::size_t number) {
-  if (!columns.delimiter) return words_in(line);
+  // A line with more tabs than its columns need has been lined up by hand.
+  const std::size_t tabs = std::ranges::count(line, '\t');
+  if (!columns.delimiter || (columns.delimiter == '\t' && (tabs == 0 || tabs >= columns.count)))
+    return words_in(line);
   std::vector<TableRow> rows = split_table(line, *columns.delimiter, source, number);
   return rows.empty() ? Cells{} : std::move(rows.front().cells);
 }

@@ -1,9 +1,11 @@
 #include "admin/operators.h"
 
 #include "admin/addresses.h"
+#include "admin/enrolment.h"
 #include "base/contains.h"
 #include "base/replace_file.h"
 #include "cluster/revocations.h"
+#include "schema/message.h"
 #include "wire/key_file.h"
 
 namespace harborline::admin {
@@ -15,6 +17,10 @@ auto operator_named(cluster::Cluster& cluster, const std::string& name) {
   return found;
 }
 
+void copy_whole(const std::filesystem::path& from, const std::filesystem::path& to, Readers readers) {
+  if (exists(from)) replace_file(to, schema::bytes_in(InputFile(from).read_all(INT32_MAX)), readers);
+}
+
 }  // namespace
 
 Published add_operator(const cluster::Directory& directory, const std::string& name, cluster::Role role,
@@ -24,6 +30,7 @@ Published add_operator(const cluster::Directory& directory, const std::string& n
   cluster::Cluster& draft = next.draft();
   if (home.has_cluster() && home.operator_key().authority != draft.authority)
     throw Error("{}: it is another cluster's directory", home.root().string());
+  require_no_other_key(home.operator_key_path(), "operator");
   next.require_newest();
 
   // The key is on disk before any file lists it. It waits aside until the nodes know it, since `home` may
@@ -36,11 +43,11 @@ Published add_operator(const cluster::Directory& directory, const std::string& n
   if (!resumes) {
     if (contains(draft.operators, name, &cluster::Operator::name))
       throw Error("there is an operator named {} already", name);
-    std::filesystem::create_directories(aside.root());
+    make_folders(aside.root());
     const cluster::MemberKey key{{wire::random_seed()}, draft.authority};
     aside.write_operator_key(key);
     draft.operators.push_back({name, key.secret.public_key(), role});
-    next.note("operator_added", name, cluster::kRoleNames.at(raw(role)));
+    next.note(cluster::kOperatorAdded, name, cluster::kRoleNames.at(raw(role)));
   }
   Published published = next.publish();
   const bool is_own = std::filesystem::equivalent(home.root(), directory.root());
@@ -51,10 +58,8 @@ Published add_operator(const cluster::Directory& directory, const std::string& n
   if (is_own) return published;
   std::error_code in_use;
   std::filesystem::remove(aside.root(), in_use);
-  for (const auto& file : {directory.cluster_path(), directory.registry_path()}) {
-    if (std::filesystem::exists(file))
-      std::filesystem::copy(file, home.root(), std::filesystem::copy_options::overwrite_existing);
-  }
+  copy_whole(directory.registry_path(), home.registry_path(), Readers::kOwner);
+  copy_whole(directory.cluster_path(), home.cluster_path(), Readers::kAll);
   return published;
 }
 

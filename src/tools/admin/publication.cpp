@@ -236,6 +236,7 @@ void Publication::postpone() {
 Published Publication::publish(Risk risk) {
   if (risk == Risk::kRefuse) require_newest();
   list_vehicles();
+  cluster::forget_erased(draft_);
   ++draft_.version;
   spell_as_enrolled(draft_.sensor_model, registry_);
   const cluster::ClusterFile file =
@@ -243,6 +244,7 @@ Published Publication::publish(Risk risk) {
                             draft_.authority, before_.cluster.get());
   directory_.keep(file, client_.file());
   for (const auto& step : steps_) step();
+  registry_.blank_out_erased();
   client_.adopt(file);
   leave_with_stopped_nodes();
   std::filesystem::remove(directory_.postponed_acts_path());

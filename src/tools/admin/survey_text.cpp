@@ -202,6 +202,11 @@ std::string troubles_text(const Survey& survey) {
                           fmt::join(alarms, "\n  "));
   }
   text += nodes_advice(survey) + seats_advice(survey) + clocks_advice(survey);
+  if (survey.cluster->has_erased_name) {
+    text +=
+        "The cluster file still has the name of an erased vehicle, and no node can sign another\n"
+        "  To do: Run `harborline publish` where authority.key is.\n";
+  }
 
   std::map<std::pair<bool, std::vector<std::string>>, std::vector<std::string>> alike;
   for (std::size_t region = 0; region < survey.regions.size(); ++region) {
@@ -244,6 +249,7 @@ std::string status_json(const Survey& survey) {
             {"settled", survey.is_settled()}, {"null_trust", null_trust_json(survey.nodes)},
             {"makes", makes_json(survey)},    {"zones", zones_json(survey)}};
   json["format"] = raw(cluster.format);
+  json["has_erased_name"] = cluster.has_erased_name;
   for (const Segment& segment : cluster.city->segments()) {
     if (segment.retired()) continue;
     Json entry{{"segment", segment.name}, {"region", region_name(segment.region)}};

@@ -1,5 +1,6 @@
 #include "backup/restoring.h"
 
+#include "admin/erasure.h"
 #include "admin/founding.h"
 #include "admin/membership.h"
 #include "admin/side_by_side.h"
@@ -7,7 +8,7 @@
 #include "base/cores.h"
 #include "base/replace_file.h"
 #include "base/utc.h"
-#include "binding/ledger.h"
+#include "binding/bind.h"
 #include "cluster/revocations.h"
 #include "custody/custody.h"
 #include "host/erasure.h"
@@ -131,7 +132,7 @@ void list_own_operator(admin::Publication& next) {
   const cluster::MemberKey key{{wire::random_seed()}, draft.authority};
   directory.write_operator_key(key);
   draft.operators.push_back({fmt::format("restorer-{}", draft.incarnation), key.secret.public_key()});
-  next.note("operator_added", draft.operators.back().name);
+  next.note(cluster::kOperatorAdded, draft.operators.back().name);
 }
 
 void leave_note(const cluster::Directory& directory, const std::filesystem::path& note_file) try {
@@ -162,29 +163,33 @@ void furnish(const cluster::Directory& directory, const Backup& backup, const Pa
     replace_file(directory.ledger_path(), schema::bytes_in(backup.ledger), Readers::kOwner);
 }
 
-void restore(admin::Publication& next, const Backup& backup, std::vector<cluster::Node> nodes,
-             const std::filesystem::path& note_file) {
+Lineage catch_up(admin::Publication& next, const Backup& backup, const Paths& cluster_files,
+                 const std::filesystem::path& note_file) {
+  const wire::PublicKey authority = next.draft().authority;
+  std::vector given{opened(backup.cluster_file, authority, "the backup's cluster file")};
+  for (const std::filesystem::path& path : cluster_files) given.push_back(opened(path, authority));
+  Lineage lineage = settle_lineage(
+      next, given, exists(note_file) ? std::optional(opened(note_file, authority)) : std::nullopt);
+  if (const auto path = next.directory().ledger_path(); exists(path))
+    binding::take_withdrawals(binding::Ledger(path), next.draft());
+  return lineage;
+}
+
+void restore(admin::Publication& next, const Backup& backup, const std::vector<cluster::Node>& nodes,
+             const std::vector<std::string>& erased, const std::filesystem::path& note_file) {
   cluster::Cluster& draft = next.draft();
-  if (std::filesystem::exists(note_file)) {
-    const cluster::ClusterFile earlier = opened(note_file, draft.authority);
-    cluster::take_revocations(draft, *earlier.cluster);
-    next.registry().adopt(draft);
-    draft.version = std::max(draft.version, earlier.cluster->version);
-  }
   draft.version += kVersionLeap;
   draft.incarnation = incarnation_after(draft, backup);
   const WallTime now = std::max(read_clocks().wall, backup.began);
   next.note(cluster::kClusterRestored, "", loss_since(backup, now));
   next.once_stored([&directory = next.directory(), note_file] { leave_note(directory, note_file); });
 
-  if (nodes.empty())
-    std::ranges::remove_copy_if(draft.nodes, std::back_inserter(nodes), &cluster::Node::is_revoked);
+  for (const std::string& name : erased) admin::erase_name(next, name, admin::Risk::kAccept);
   const std::vector<cluster::NodeFolder> folders = admin::replace_every_node(next, nodes);
   const admin::FirstRecords first = first_records(backup, draft, now);
   admin::side_by_side(folders.size(), available_cores(),
                       [&](std::size_t index) { admin::write_genesis(folders[index], draft, first); });
   list_own_operator(next);
-  next.registry().blank_out(cluster::erased_in(draft));
 }
 
 std::string loss_since(const Backup& backup, WallTime now) {

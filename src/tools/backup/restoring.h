@@ -3,6 +3,7 @@
 
 #include "admin/publication.h"
 #include "backup/backup_file.h"
+#include "backup/lineage.h"
 
 namespace harborline::backup {
 
@@ -10,10 +11,15 @@ namespace harborline::backup {
 // these other cluster files. Throws Error.
 void furnish(const cluster::Directory& directory, const Backup& backup, const Paths& cluster_files);
 
-// Drafts the next incarnation, on `nodes` or else on the same machines, and writes their folders. The file
-// `mark` stays with the backup, and tells a directory that has missed this restore of it. Throws Error.
-void restore(admin::Publication& next, const Backup& backup, std::vector<cluster::Node> nodes,
-             const std::filesystem::path& note_file);
+// Has the draft start from the latest that those files and `note_file` know. That one stays with the backup,
+// and tells a directory that has missed a restore of it. Throws Error.
+Lineage catch_up(admin::Publication& next, const Backup& backup, const Paths& cluster_files,
+                 const std::filesystem::path& note_file);
+
+// Then drafts the next incarnation, on `nodes` and without the `erased` vehicles, and writes the nodes'
+// folders. Throws Error.
+void restore(admin::Publication& next, const Backup& backup, const std::vector<cluster::Node>& nodes,
+             const std::vector<std::string>& erased, const std::filesystem::path& note_file);
 
 // Says which records a restore loses.
 std::string loss_since(const Backup& backup, WallTime now);

@@ -1,6 +1,8 @@
 #include "binding/bind.h"
 
 #include "base/counted.h"
+#include "base/replace_file.h"
+#include "cluster/revocations.h"
 
 namespace harborline::binding {
 namespace {
@@ -21,6 +23,15 @@ std::size_t enter_all(const PseudonymList& list, cluster::Registry& registry, Le
   return vehicles.size();
 }
 
+std::map<VehicleId, std::uint64_t> withdrawals_missed(const Ledger& ledger, const cluster::Cluster& cluster) {
+  std::map<VehicleId, std::uint64_t> missed = cluster.withdrawals;
+  for (const auto& [vehicle, number] : ledger.withdrawals()) {
+    if (const auto listed = missed.find(vehicle); listed != missed.end() && listed->second <= number)
+      missed.erase(listed);
+  }
+  return missed;
+}
+
 }  // namespace
 
 void require_latest(const Ledger& ledger, admin::Publication& next, admin::Risk risk) {
@@ -29,6 +40,22 @@ void require_latest(const Ledger& ledger, admin::Publication& next, admin::Risk 
       "{}: it has {} entries, and the cluster has known {}. Restore the latest copy or, if that is lost, "
       "run `harborline bind --force`",
       next.directory().ledger_path().string(), ledger.entries(), next.draft().ledger_entries);
+}
+
+void take_withdrawals(const Ledger& ledger, cluster::Cluster& draft) {
+  for (const auto& [vehicle, number] : ledger.withdrawals()) {
+    if (number <= draft.withdrawals[vehicle]) continue;
+    draft.withdrawals[vehicle] = number;
+    draft.earlier_withdrawals.erase(
+        vehicle);  // The ledger knew those in between, and has not kept their numbers.
+  }
+}
+
+std::vector<roster::Binding> bindings_in_force(const Ledger& ledger, const cluster::Cluster& cluster) {
+  const auto missed = withdrawals_missed(ledger, cluster);
+  std::vector<roster::Binding> bindings = ledger.in_force(read_clocks().wall);
+  std::erase_if(bindings, [&](const roster::Binding& binding) { return missed.contains(binding.vehicle); });
+  return bindings;
 }
 
 std::filesystem::path write_bindings_of(const wire::PublicKey& gateway, const cluster::Cluster& cluster,
@@ -55,23 +82,32 @@ Bound bind(const cluster::Directory& directory, const PseudonymList& list,
   Ledger ledger(directory.ledger_path());
   require_latest(ledger, next, risk);
   const std::uint64_t before = ledger.entries();
+  take_withdrawals(ledger, next.draft());
+  const auto missed = withdrawals_missed(ledger, next.draft());
   const std::size_t vehicles = enter_all(list, next.registry(), ledger);
-  std::filesystem::create_directories(folder);
+  Bound bound{ledger.entries() - before};
+  // After the list, which may be an old one that has the stolen pseudonym.
+  for (const auto& [vehicle, number] : missed) {
+    ledger.withdraw_all({vehicle, number});
+    bound.unbound.push_back(next.registry().name_of(vehicle));
+  }
+  make_folders(folder);
   // No gateway gets a binding until it is both in the ledger and audited.
   ledger.commit();
-  Bound bound{ledger.entries() - before};
   const std::uint64_t audited = std::exchange(next.draft().ledger_entries, ledger.entries());
   for (const auto& [vehicle, number] : ledger.withdrawals())
-    next.draft().withdrawals[vehicle] = std::max(next.draft().withdrawals[vehicle], number);
+    cluster::note_withdrawal(next.draft(), vehicle, number);
   if (before < audited)
     next.note("ledger_restored", "", fmt::format("{} entries are lost", audited - before));
   if (ledger.entries() > std::min(before, audited))
     next.note("bind", "",
               fmt::format("{} of {}", counted(ledger.entries() - std::min(before, audited), "pseudonym"),
                           counted(vehicles, "vehicle")));
-  if (bound.changes > 0 || before != audited) bound.published = next.publish();
+  if (bound.changes > 0 || before != audited ||
+      next.draft().withdrawals != next.before().cluster->withdrawals)
+    bound.published = next.publish();
 
-  const std::vector<roster::Binding> in_force = ledger.in_force(read_clocks().wall);
+  const std::vector<roster::Binding> in_force = bindings_in_force(ledger, next.draft());
   for (const auto& [key, gateway] : next.draft().gateways) {
     if (!gateway.is_revoked)
       bound.files.push_back(write_bindings_of(key, next.draft(), in_force, directory.authority(), folder));

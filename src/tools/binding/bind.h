@@ -11,6 +11,12 @@ namespace harborline::binding {
 // pseudonym which this one lacks is bound a second time.
 void require_latest(const Ledger& ledger, admin::Publication& next, admin::Risk risk);
 
+// Gives the draft the withdrawals that only the ledger knows of.
+void take_withdrawals(const Ledger& ledger, cluster::Cluster& draft);
+
+// Without those of a vehicle whose latest withdrawal the ledger lacks, since any may be the stolen one.
+std::vector<roster::Binding> bindings_in_force(const Ledger& ledger, const cluster::Cluster& cluster);
+
 // Writes NAME.bindings in the folder.
 std::filesystem::path write_bindings_of(const wire::PublicKey& gateway, const cluster::Cluster& cluster,
                                         std::span<const roster::Binding> all,
@@ -20,7 +26,8 @@ std::filesystem::path write_bindings_of(const wire::PublicKey& gateway, const cl
 struct Bound {
   std::uint64_t changes = 0;
   std::optional<admin::Published> published;
-  Paths files;  // One for each gateway.
+  std::vector<std::string> unbound;  // Vehicles that lost every pseudonym, as the ledger lacked a withdrawal.
+  Paths files;                       // One for each gateway.
 };
 
 Bound bind(const cluster::Directory& directory, const PseudonymList& list,

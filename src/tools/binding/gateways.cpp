@@ -3,6 +3,7 @@
 #include "admin/addresses.h"
 #include "admin/enrolment.h"
 #include "base/counted.h"
+#include "base/replace_file.h"
 #include "binding/bind.h"
 #include "broadcast/road_places.h"
 #include "cluster/revocations.h"
@@ -46,7 +47,8 @@ void enrol(admin::Publication& next, const admin::Application& application, clus
 }
 
 void note_changes(admin::Publication& next, const cluster::Gateway* before, const cluster::Gateway& gateway) {
-  next.note(before == nullptr ? "gateway_added" : "gateway_changed", gateway.name, description_of(gateway));
+  next.note(before == nullptr ? cluster::kGatewayAdded : cluster::kGatewayChanged, gateway.name,
+            description_of(gateway));
   if (!gateway.group && (before == nullptr || before->group)) next.note("gateway_independent", gateway.name);
   const auto note_each = [&](const char* kind, const std::set<VehicleId>& some,
                              const std::set<VehicleId>& less) {
@@ -86,6 +88,7 @@ AddedGateway add_gateway(const cluster::Directory& directory, const GatewayAppli
   next.require_newest();
   const Ledger ledger(directory.ledger_path());
   require_latest(ledger, next, admin::Risk::kRefuse);
+  take_withdrawals(ledger, next.draft());
 
   std::vector<admin::Application> vehicles;
   std::ranges::transform(application.senders, std::back_inserter(vehicles), &convert::Sender::application);
@@ -121,15 +124,15 @@ AddedGateway add_gateway(const cluster::Directory& directory, const GatewayAppli
   note_changes(next, before, gateway);
   next.draft().gateways[key.key] = gateway;
   admin::require_whole_fleets(next.draft());
-  std::filesystem::create_directories(folder);
+  make_folders(folder);
 
   // The key follows from the cluster file, so if this is cut short, running it again gives the same one.
   admin::Published published = next.publish();
   roster::write_gateway_key(key_file, key);
   return {gateway,
           std::move(published),
-          {key_file,
-           write_bindings_of(key.key, next.draft(), ledger.in_force(read_clocks().wall), authority, folder)}};
+          {key_file, write_bindings_of(key.key, next.draft(), bindings_in_force(ledger, next.draft()),
+                                       authority, folder)}};
 }
 
 void revoke_gateway(admin::Publication& next, const std::string& name) {

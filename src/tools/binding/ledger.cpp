@@ -19,11 +19,13 @@ node::Database opened(const std::filesystem::path& path) {
                   "CREATE TABLE IF NOT EXISTS bindings (pseudonym INTEGER PRIMARY KEY, vehicle, expires_us);",
                   kFormat)
           .c_str());
-  // The numbers follow the time of day, so that they go on rising in an old copy.
+  // The numbers follow the time of day, in milliseconds, so that they go on rising in an old copy.
   database.execute(
       "CREATE TABLE IF NOT EXISTS withdrawals (vehicle INTEGER PRIMARY KEY, number);"
-      "CREATE TRIGGER IF NOT EXISTS withdraw AFTER UPDATE ON bindings WHEN new.expires_us < old.expires_us "
-      "BEGIN INSERT INTO withdrawals VALUES (new.vehicle, CAST(strftime('%s') AS INTEGER)) "
+      "DROP TRIGGER IF EXISTS withdraw;"
+      "CREATE TRIGGER withdraw AFTER UPDATE ON bindings WHEN new.expires_us < old.expires_us "
+      "BEGIN INSERT INTO withdrawals "
+      "VALUES (new.vehicle, CAST((julianday() - julianday(0, 'unixepoch')) * 86400000 AS INTEGER)) "
       "ON CONFLICT DO UPDATE SET number = max(number + 1, excluded.number); END");
   return database;
 }
@@ -53,6 +55,14 @@ VehicleId Ledger::enter(const roster::Binding& binding) {
   const auto holder = static_cast<VehicleId>(read_.number(0));
   read_.next_row();
   return holder;
+}
+
+void Ledger::withdraw_all(const roster::Withdrawal& missed) {
+  node::Statement(database_, "REPLACE INTO withdrawals VALUES (?, ?)")
+      .run(stored(missed.vehicle), static_cast<std::int64_t>(missed.number + 1));
+  node::Statement(database_, "UPDATE bindings SET expires_us = 0 WHERE vehicle = ? AND expires_us > 0")
+      .run(stored(missed.vehicle));
+  entries_ += sqlite3_changes(database_.handle());
 }
 
 void Ledger::commit() {

@@ -13,6 +13,8 @@ class Ledger {
 
   // Returns whose the pseudonym is. If that is this vehicle, it takes the new expiry.
   VehicleId enter(const roster::Binding& binding);
+  // Withdraws every pseudonym of the vehicle, under a number above this one.
+  void withdraw_all(const roster::Withdrawal& missed);
   void commit();
 
   // Counts the changes of all time, so an old copy has fewer.

@@ -1,0 +1,171 @@
+#include <gmock/gmock.h>
+
+#include "admin/enrolment.h"
+#include "admin/erasure.h"
+#include "admin/membership.h"
+#include "admin/operators.h"
+#include "binding/bind.h"
+#include "binding/gateways.h"
+#include "cluster/revocations.h"
+#include "tests/backup/site.h"
+#include "wire/key_file.h"
+
+namespace harborline::backup {
+namespace {
+
+using admin::Publication;
+using admin::Risk;
+
+constexpr std::string_view kName = "the-mayors-car";
+constexpr geonet::CertificateId kStolen{1};
+constexpr geonet::CertificateId kOther{2};
+
+class Restoring : public testing::Test, protected Site {
+ protected:
+  Restoring() : Site(admin::local_nodes(5, std::nullopt)) {
+    admin::enrol(directory(), {{.name = car}, {.name = "bus"}}, path("keys"));
+  }
+
+  binding::Bound bind(geonet::CertificateId pseudonym, Duration lasts) const {
+    return binding::bind(directory(), {"list", {{car, pseudonym, read_clocks().wall + lasts}}}, path("keys"),
+                         Risk::kAccept);
+  }
+  std::size_t count_of_bindings() const {
+    return binding::bindings_in_force(binding::Ledger(directory().ledger_path()), *file().cluster).size();
+  }
+  void give_depot(const std::string& vehicle) const {
+    binding::add_gateway(
+        directory(), {.name = "depot", .senders = {{.application = {.name = vehicle}}}, .independent = true},
+        path("keys"));
+  }
+  bool is_named() const { return !std::ranges::search(*file().bytes, kName).empty(); }
+  // Gives the last file of the old cluster.
+  cluster::ClusterFile lose_all() const {
+    cluster::ClusterFile last = file();
+    keep_only_the_authority();
+    return last;
+  }
+
+  std::string car{kName};
+};
+
+TEST_F(Restoring, RevokingAnErasedVehiclePutsNoNameBack) {
+  publish([&](Publication& next) { erase_name(next, car, Risk::kRefuse); });
+  publish([&](Publication& next) { revoke_vehicle(next, car, Risk::kAccept); });
+  EXPECT_FALSE(is_named());
+}
+
+TEST_F(Restoring, AnEarlierRekeyingBringsNoErasedNameBack) {
+  const Backup backup = back_up();
+  admin::rekey(directory(), {{.name = car}}, path("keys"));
+  const cluster::ClusterFile old = lose_all();
+  restore(backup, {.erased = {car}});
+  directory().keep(old);
+  EXPECT_FALSE(is_named());
+  EXPECT_EQ(erased_in(*file().cluster), std::set{vehicle_id(car)});
+}
+
+TEST_F(Restoring, AnOldFileUndoesNoLaterRoleNorGatewaysList) {
+  admin::add_operator(directory(), "omar", cluster::Role::kReviewer, cluster::Directory(path("omar")));
+  give_depot(car);
+  const Backup backup = back_up();
+  publish([](Publication& next) { set_role(next, "omar", cluster::Role::kViewer); });
+  give_depot("bus");
+  const cluster::ClusterFile old = lose_all();
+  restore(backup, {});
+  publish([](Publication& next) { set_role(next, "omar", cluster::Role::kAdministrator); });
+  give_depot(car);
+  directory().keep(old);
+  const auto cluster = file().cluster;
+  EXPECT_EQ(cluster->operator_with(cluster->key_of_operator("omar"))->role, cluster::Role::kAdministrator);
+  EXPECT_EQ(cluster->gateways.begin()->second.vehicles, std::set{vehicle_id(car)});
+}
+
+TEST_F(Restoring, AnOldLedgerRevivesNoWithdrawnPseudonym) {
+  bind(kStolen, 1h);
+  const Backup backup = back_up();
+  bind(kStolen, -1h);
+  restore(backup, {.given = lose_all()});
+  EXPECT_EQ(count_of_bindings(), 0U);
+  EXPECT_THAT(bind(kStolen, 2h).unbound, testing::ElementsAre(car));
+  EXPECT_EQ(count_of_bindings(), 0U);
+  EXPECT_THAT(bind(kOther, 1h).unbound, testing::IsEmpty());
+  EXPECT_EQ(count_of_bindings(), 1U);
+}
+
+TEST_F(Restoring, ALaterWithdrawalHidesNoneThatWasLost) {
+  bind(kStolen, 1h);
+  bind(kOther, 1h);
+  const Backup backup = back_up();
+  bind(kStolen, -1h);
+  const cluster::ClusterFile old = lose_all();
+  restore(backup, {});
+  bind(kOther, -1h);
+  EXPECT_EQ(count_of_bindings(), 1U);
+  directory().keep(old);
+  EXPECT_EQ(count_of_bindings(), 0U);
+}
+
+TEST_F(Restoring, AWithdrawalThatOnlyTheLedgerHasReachesTheNodes) {
+  bind(kStolen, 1h);
+  const Backup backup = back_up();
+  bind(kStolen, -1h);
+  const auto withdrawals = file().cluster->withdrawals;
+  std::filesystem::rename(directory().ledger_path(), path("ledger"));
+  lose_all();
+  std::filesystem::rename(path("ledger"), directory().ledger_path());
+  restore(backup, {});
+  EXPECT_EQ(file().cluster->withdrawals, withdrawals);
+}
+
+TEST_F(Restoring, ARepeatTakesTheSettingsAndNodesOfALaterFile) {
+  const Backup backup = back_up();
+  publish([](Publication& next) {
+    for (const char* node : {"n3", "n4"}) replace_node(next, node, "", "", Risk::kAccept);
+    add_node(next, "n5", "", "");
+    next.draft().hold_all_flags = true;
+  });
+  const cluster::ClusterFile later = file();
+  for (const bool in_new_directory : {false, true}) {
+    lose_all();
+    std::filesystem::remove(path("restored"));
+    restore(backup, {});
+    const cluster::ClusterFile first = in_new_directory ? lose_all() : file();
+    EXPECT_FALSE(restore(backup, {.given = later}).lacks_settings);
+    EXPECT_TRUE(file().cluster->hold_all_flags);
+    EXPECT_EQ(file().cluster->active_nodes().size(), 6U);
+    EXPECT_EQ(file().cluster->incarnation, 2U);
+    EXPECT_EQ(join(first, file()).edition, file().edition);
+  }
+}
+
+TEST_F(Restoring, ARepeatUndoesNoChangeThatFollowedTheFirst) {
+  const Backup backup = back_up();
+  admin::rekey(directory(), {{.name = car}}, path("keys"));
+  const cluster::ClusterFile later = lose_all();
+  restore(backup, {});
+  publish([](Publication& next) { next.draft().hold_all_flags = true; });
+  EXPECT_TRUE(restore(backup, {.given = later}).lacks_settings);
+  EXPECT_TRUE(file().cluster->hold_all_flags);
+  EXPECT_EQ(file().cluster->sole_keys, later.cluster->sole_keys);
+}
+
+TEST_F(Restoring, ADrainedNodeStaysDrained) {
+  publish([](Publication& next) { drain_node(next, "n4"); });
+  restore(back_up(), {});
+  const auto cluster = file().cluster;
+  EXPECT_EQ(cluster->named("n4").standing, cluster::Standing::kDrained);
+  EXPECT_THAT(cluster->regions_of(cluster->named("n4").id), testing::IsEmpty());
+}
+
+TEST_F(Restoring, NoKeyIsWrittenOverOneOfAnotherKind) {
+  give_depot("depot");
+  EXPECT_THROW(admin::enrol(directory(), {{.name = "depot"}}, path("keys")), Error);
+  EXPECT_THROW(admin::rekey(directory(), {{.name = "depot"}}, path("keys")), Error);
+  EXPECT_TRUE(wire::is_key_file(path("keys/depot.key"), "gateway"));
+  admin::enrol(directory(), {{.name = "operator"}}, path("keys"));
+  EXPECT_THROW(admin::add_operator(directory(), "omar", {}, cluster::Directory(path("keys"))), Error);
+}
+
+}  // namespace
+}  // namespace harborline::backup
