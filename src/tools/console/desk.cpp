@@ -9,6 +9,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/whole_number.h"
+#include "cluster/revocations.h"
 #include "console/flag_id.h"
 
 namespace harborline::console {
@@ -53,6 +54,12 @@ std::string Desk::operator_name() const {
   const auto cluster = client_.cluster();
   const cluster::Operator* found = cluster->operator_with(key_);
   return found == nullptr ? "" : found->name;
+}
+
+bool Desk::is_reviewer() const {
+  const auto cluster = client_.cluster();
+  const cluster::Operator* own = cluster->operator_with(key_);
+  return own != nullptr && own->role != cluster::Role::kViewer;
 }
 
 VehicleId Desk::vehicle_named(std::string_view name) {
@@ -158,7 +165,14 @@ Ledger Desk::ledger(Wait wait) {
   answered.merge(last_sure_);
   std::ranges::copy_if(answered, std::inserter(last_sure_, last_sure_.end()),
                        [](const auto& item) { return !item.second.lacks_quorum; });
-  return join(answered, std::move(silent), flag_client().cluster()->hold_all_flags);
+  for (const auto& item : answered) {
+    if (!last_sure_.contains(item.first)) last_sure_.insert(item);
+  }
+  const auto cluster = flag_client().cluster();
+  Ledger ledger = join(answered, std::move(silent), cluster->hold_all_flags);
+  // What a silent region last said may be from before an erasure.
+  if (!ledger.silent.empty()) leave_out(cluster::erased_in(*cluster), ledger);
+  return ledger;
 }
 
 std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, const Ledger& ledger) {
@@ -198,10 +212,7 @@ FlagEvidence Desk::clip_of(const LedgerFlag& flag) {
 }
 
 std::optional<std::vector<Original>> Desk::originals_of(const LedgerFlag& flag) {
-  const auto cluster = client_.cluster();
-  if (const cluster::Operator* own = cluster->operator_with(key_);
-      own == nullptr || own->role == cluster::Role::kViewer)
-    return std::nullopt;
+  if (!is_reviewer()) return std::nullopt;
   const std::uint64_t vehicle = raw(flag.record.vehicle);
   const auto page = ask_leader<host::RecordPage>(
       flag.region, host::AskRecords{flag.region, host::AskRecords::Part::kOriginals, vehicle, vehicle});

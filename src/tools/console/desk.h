@@ -36,6 +36,7 @@ class Desk {
   City city() const { return *client_.cluster()->city; }
   // The name that nodes record beside this operator's acts.
   std::string operator_name() const;
+  bool is_reviewer() const;  // Or more.
 
   // A name, or the hexadecimal id that stands for a vehicle whose enrolment is not known here.
   VehicleId vehicle_named(std::string_view name);
@@ -82,7 +83,7 @@ class Desk {
   std::mutex mutex_;
   std::uint64_t adopted_version_ = 0;
   std::map<VehicleId, std::string> learnt_names_;
-  Answered last_sure_;
+  Answered last_sure_;  // Or the last in doubt, of a region that has given no other.
   std::map<RegionId, NodeId> leaders_;
 };
 

@@ -81,6 +81,13 @@ void take_state_from(const trust::Dossier& dossier, LedgerFlag& flag) {
   flag.is_sure = open->confirmed != trust::Confirmed::kPerhaps || flag.state == FlagState::kConfirmed;
 }
 
+void leave_out(const std::set<VehicleId>& vehicles, Ledger& ledger) {
+  const auto is_one = [&](VehicleId vehicle) { return vehicles.contains(vehicle); };
+  std::erase_if(ledger.flags, [&](const LedgerFlag& flag) { return is_one(flag.record.vehicle); });
+  std::erase_if(ledger.events, [&](const auto& stored) { return is_one(stored.second.vehicle); });
+  for (LedgerFlag& flag : ledger.flags) std::erase_if(flag.record.witnessed_by, is_one);
+}
+
 Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vector<RegionId> silent,
             bool holds_all_flags) {
   std::map<std::pair<VehicleId, FlagKey>, LedgerFlag> flags;

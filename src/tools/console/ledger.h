@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "host/operator_messages.h"
 #include "replica/vouch.h"
@@ -45,6 +46,8 @@ struct Ledger {
 
 // Makes a flag's state sure, if its vehicle's dossier shows what that is.
 void take_state_from(const trust::Dossier& dossier, LedgerFlag& flag);
+
+void leave_out(const std::set<VehicleId>& vehicles, Ledger& ledger);
 
 // A region may be there twice, from an old leader and a new one.
 Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vector<RegionId> silent,

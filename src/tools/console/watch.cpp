@@ -96,6 +96,7 @@ void Watch::refresh_overview() {
   lock.unlock();
   Json overview = overview_of(survey, loads);
   overview["operator"] = desk_.operator_name();
+  overview["may_decide"] = desk_.is_reviewer();
   lock.lock();
   overview_ = std::move(overview);
 }

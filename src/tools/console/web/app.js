@@ -109,7 +109,7 @@ async function refresh() {
 }
 
 function sceneNote(answers, regionsInView, time, holes) {
-  if (!map.showsScenes) return ["Zoom in for the live scene"];
+  if (!map.showsScenes) return [`Zoom in for the ${time === null ? "live" : "archived"} scene`];
   // Their roads look empty, whatever is on them.
   const unserved =
     regionsInView.filter((index) => time === null && state.overview?.regions[index].health === "down");
@@ -128,7 +128,9 @@ function sceneNote(answers, regionsInView, time, holes) {
   const title = time === null ? "Live" : `Archive, ${when(time)}`;
   const extent =
     regionsInView.length > MOST_REGIONS ? `${title} in the middle ${MOST_REGIONS} regions` : title;
-  return [extent, ...parts.flatMap((part) => [" · ", part])];
+  return [
+    time === null ? extent : html("b", {class: "caution"}, extent), ...parts.flatMap((part) => [" · ", part])
+  ];
 }
 
 async function scenesAt(time, regions) {
@@ -142,6 +144,7 @@ async function refreshScenes() {
   const {time} = slider;
   const {answers, holes = []} = await scenesAt(time, regions.slice(0, MOST_REGIONS));
   scenes.show(answers, time === null);
+  map.setPast(time !== null);
   byId("scene-note").replaceChildren(...sceneNote(answers, regions, time, holes));
 }
 

@@ -27,6 +27,7 @@ export class CityMap {
   #regions = new Map();
   #states = [];
   #measure = "Health";
+  #showsPast = false;
   /** A region's index or a flag's id, which stands out. */
   #chosen = null;
   /** The flag that was last shown, which has a pin while it is chosen. */
@@ -102,11 +103,20 @@ export class CityMap {
     const isNewMeasure = measure !== this.#measure;
     this.#measure = measure;
     for (const [index, roads] of this.#regions) {
-      const tone = bandOf(measure, states[index]).tone;
+      const tone = this.#showsPast ? "idle" : bandOf(measure, states[index]).tone;
       if (roads.tone === tone && !isNewMeasure) continue;
       roads.tone = tone;
       this.#styleRoads(index);
     }
+  }
+
+  /** The pins and the roads' colours are of the present. @param {boolean} showsPast */
+  setPast(showsPast) {
+    if (showsPast === this.#showsPast) return;
+    this.#showsPast = showsPast;
+    this.leaflet.getPane("markerPane").hidden = showsPast;
+    this.leaflet.getContainer().classList.toggle("in-the-past", showsPast);
+    this.paint();
   }
 
   #restyle() {

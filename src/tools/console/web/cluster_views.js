@@ -82,11 +82,18 @@ export function nodesView() {
   };
 }
 
-const replicaPill = ({node, ready}) => (ready ? pill(node, "good") : pill(`${node} missing`, "bad"));
+function replicaPill({node, ready}, nodes) {
+  if (ready) return pill(node, "good");
+  const answers = nodes.some((each) => each.node === node && each.state !== "silent");
+  return answers ? pill(`${node} not ready`, "caution") : pill(`${node} missing`, "bad");
+}
 
-const regionFacts = (region) => facts([
+const regionFacts = (region, nodes) => facts([
   ["Leader", region.leader ?? "none"],
-  ["Replicas", html("span", {class: "bar wrapping"}, ...region.replicas.map(replicaPill))],
+  [
+    "Replicas",
+    html("span", {class: "bar wrapping"}, ...region.replicas.map((each) => replicaPill(each, nodes)))
+  ],
   ["Vehicles judged", count(region.dossiers)],
   ["Reports", amount(region.reports, "a second")],
   ["Refused", amount(region.refused, "a second")],
@@ -112,7 +119,7 @@ export function regionView(name, map) {
         html("h2", {class: "grow"}, `Region ${name}`), healthPill(region)),
       ...region.alarms.map((alarm) => html("p", {class: "receipt bad"}, prose(alarm))),
       ...region.troubles.map((trouble) => html("p", {class: "receipt caution"}, trouble)),
-      regionFacts(region));
+      regionFacts(region, overview.nodes));
     update(flags, ...ledger.flags.filter((flag) => flag.region === name && flag.open !== false).map(flagRow));
   };
   return {

@@ -46,10 +46,11 @@ export class DecisionForm {
   }
 
   /**
-   * @param {Record<string, object[]>} offer The flags that each decision would take. @param {string} operator
+   * @param {Record<string, object[]>} offer The flags that each decision would take. @param {object}
+   *   overview
    */
-  offer(offer, operator) {
-    this.#offer = offer;
+  offer(offer, {operator, may_decide: mayDecide}) {
+    this.#offer = mayDecide ? offer : {};
     this.#operator = operator;
     this.#show();
   }

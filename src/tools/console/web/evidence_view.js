@@ -76,16 +76,21 @@ export function evidenceView(id, {queue, map, reload}) {
   let lastState = null;
   let fetched = null;
   let fetchAt = 0;
+  let revision = null;
   let isOnMap = false;
   queue.current = id;
 
   const fetchEvidence = async (state) => {
     fetchAt = Infinity;
+    revision = state.overview.flags_revision;
     try {
       fetched = await get("evidence", {flag: id});
     } catch (error) {
       fetchAt = performance.now() + RETRY_MS;
-      return update(clip, problem(`${capitalised(error.message)}. Trying again`));
+      if (!fetched || queue.flags.has(id))
+        return update(clip, problem(`${capitalised(error.message)}. Trying again`));
+      // Even its address has the name of a vehicle that may have been erased.
+      return clip.isConnected && location.replace(listAddress);
     }
     if (!clip.isConnected) return;
     refresh(state);
@@ -94,7 +99,13 @@ export function evidenceView(id, {queue, map, reload}) {
 
   const refresh = (state) => {
     lastState = state;
-    if (performance.now() >= fetchAt) fetchEvidence(state);
+    if (queue.renamed.has(id)) {
+      forms.set(queue.renamed.get(id), form);
+      return location.replace(addressOf("flag", {id: queue.renamed.get(id)}));
+    }
+    const isOutdated = fetched && String(fetched.witnessed_by) !== String(queue.flags.get(id)?.witnessed_by);
+    if (performance.now() >= fetchAt || (isOutdated && revision !== state.overview.flags_revision))
+      fetchEvidence(state);
     const {ids} = queue;
     place.textContent = ids.includes(id) ? `${count(ids.indexOf(id) + 1)} of ${count(ids.length)}` : "";
     previous.disabled = !queue.beside(id, -1);
@@ -109,7 +120,7 @@ export function evidenceView(id, {queue, map, reload}) {
     update(remarks, ...(remark.length > 0 ? [html("p", {class: "muted"}, ...remark)] : []));
     if (!consent.isGivenFor(confirmed)) offer.cleared = [];
     form.dropOvertaken(queue.flags);
-    form.offer(offer, state.overview.operator);
+    form.offer(offer, state.overview);
   };
 
   return {

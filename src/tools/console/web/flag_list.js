@@ -42,6 +42,7 @@ export class FlagList {
   #news = button("", () => this.#rearrange(), {id: "news"});
   #vehicles = html("div", {class: "pad"});
   #list = html("div");
+  #empty = html("p", {class: "empty"});
   #body = html("div", {class: "body"}, this.#list, this.#vehicles,
     html("p", {class: "pad muted key"},
       "Keys: j and k move, Enter opens, x chooses, / searches, r shows new flags, Esc goes back."));
@@ -191,7 +192,7 @@ export class FlagList {
     }
     const offer = offerFor(this.#queue.chosenInList.map((id) => flags.get(id)));
     this.#form.dropOvertaken(flags);
-    this.#form.offer(offer, this.#state.overview.operator);
+    this.#form.offer(offer, this.#state.overview);
     this.#total.textContent =
       offer.cleared.length > 0 ? `${count(offer.cleared.length)} chosen` : counted(ids.length, "flag");
     this.#drawNews();
@@ -219,10 +220,7 @@ export class FlagList {
       this.#draw();
     };
     if (ids.length > this.#limit) parts.push(html("p", {class: "empty"}, button("Show more", showMore)));
-    if (ids.length === 0) {
-      const kind = query.show === "All" ? "" : `${query.show.toLowerCase()} `;
-      parts.push(html("p", {class: "empty"}, `No ${kind}flags${query.search.trim() ? " match" : ""}.`));
-    }
+    if (ids.length === 0) parts.push(this.#empty);
     this.#list.replaceChildren(...parts.filter(Boolean));
   }
 
@@ -236,6 +234,10 @@ export class FlagList {
 
   #drawNotes() {
     const {silent_regions: silent, unlisted, unnamed} = this.#state.ledger;
+    const {show, search} = this.#queue.query;
+    const kind = show === "All" ? "" : `${show.toLowerCase()} `;
+    this.#empty.textContent =
+      `No ${silent.length > 0 ? "known " : ""}${kind}flags${search.trim() ? " match" : ""}.`;
     const note = (text) => html("p", {class: "caution"}, text);
     update(this.#notes,
       ...(

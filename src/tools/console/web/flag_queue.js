@@ -35,6 +35,8 @@ export class FlagQueue {
   chosen = new Set(JSON.parse(sessionStorage.getItem("chosen")));
   /** The id of the flag that was last opened, or reached by keyboard. */
   current = sessionStorage.getItem("current");
+  /** @type {Map<string, string>} The ids that flags took when they were last heard, by their old ones. */
+  renamed = new Map();
   #heard = [];
 
   get ids() {
@@ -55,9 +57,9 @@ export class FlagQueue {
   hear(flags) {
     this.#heard = flags.map((flag) => ({flag, text: searchTextOf(flag)}));
     this.#followNames(flags);
-    const listed = this.ids.map((id) => [id, this.flags.get(id)]);
-    this.flags = new Map([...listed, ...flags.map((flag) => [flag.id, flag])]);
-    if (listed.length === 0) this.arrange();
+    this.flags = new Map(flags.map((flag) => [flag.id, flag]));
+    this.#dropUnlisted();
+    if (this.ids.length === 0) this.arrange();
   }
 
   /** @param {object} query What is left out has its default. @returns {boolean} Whether it is another. */
@@ -98,11 +100,22 @@ export class FlagQueue {
     const eventOf = ({t, serial, lat, lon}) => [t, serial, lat, lon].join();
     const known = new Set(flags.map(({id}) => id));
     const ids = new Map(flags.filter(({id}) => !this.flags.has(id)).map((flag) => [eventOf(flag), flag.id]));
-    const renamed = (id) =>
-      (known.has(id) || !this.flags.has(id) ? id : ids.get(eventOf(this.flags.get(id))) ?? id);
-    if (this.ids.every((id) => renamed(id) === id)) return;
+    this.renamed = new Map([...this.flags.values()]
+                             .filter((flag) => !known.has(flag.id) && ids.has(eventOf(flag)))
+                             .map((flag) => [flag.id, ids.get(eventOf(flag))]));
+    if (this.renamed.size === 0) return;
+    const renamed = (id) => this.renamed.get(id) ?? id;
     this.chosen = new Set([...this.chosen].map(renamed));
     this.groups = this.groups.map(({name, ids: listed}) => ({name, ids: listed.map(renamed)}));
+  }
+
+  // Its vehicle may have been erased, and nothing would keep its state up to date.
+  #dropUnlisted() {
+    const isListed = (id) => this.flags.has(id);
+    if (this.ids.every(isListed)) return;
+    this.chosen = new Set([...this.chosen].filter(isListed));
+    this.groups =
+      this.groups.map(({name, ids}) => ({name, ids: ids.filter(isListed)})).filter(({ids}) => ids.length > 0);
   }
 
   #matches() {

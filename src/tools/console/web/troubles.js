@@ -1,4 +1,5 @@
-// What needs an operator, in words, worst first.
+// What needs an operator, in words. A failover's row comes below the lasting ones, so as not to move their
+// links.
 import {count, html, link} from "./dom.js";
 import {addressOf} from "./routes.js";
 
@@ -19,12 +20,12 @@ export function troubles({regions, nodes, zones, makes}) {
     regions.filter(holds).map(({region}) => link(region, addressOf("region", {name: region})));
   const nodesThat = (holds) => nodes.filter(holds).map(({node}) => link(node, addressOf("nodes")));
   return [
-    ...trouble("bad", "No trusted scenes in", regionsThat(({health}) => health === "down")),
     ...trouble("bad", "Lost records noticed in", regionsThat(({alarms}) => alarms.length > 0)),
     ...trouble("bad", "No answer from", nodesThat(({state}) => state === "silent")),
     ...trouble("bad", "Disk failed on", nodesThat(({state}) => state === "out")),
     ...trouble("bad", "Far too many flags for the make",
       makes.filter(({alarm}) => alarm).map(({make}) => link(make, addressOf("nodes")))),
+    ...trouble("bad", "No trusted scenes in", regionsThat(({health}) => health === "down")),
     ...trouble("caution", "Replica missing in", regionsThat(({health}) => health === "exposed")),
     ...trouble("caution", "Regions would stop without zone",
       zones.filter((zone) => zone.loss_would_stop.length > 0)
