@@ -28,3 +28,10 @@ Printing the ids of a dossier's open flags would let an operator decide them.
 | have each region list the open flags of the dossiers that it holds or has parked | This removes the cause. It needs the same flag without a place, and a home would read every parked dossier each time that the console asks |
 
 **Tests.** `ADossierGivesIdsThatMeanItsOpenFlagsThoughNoRegionListsThem` in `tests/console/flag_id_test.cpp`. `AConfirmedFlagIsListedThoughTheRegionThatRaisedItHasLostItsRecord` in `tests/console/ledger_test.cpp` is a strict expected failure.
+
+## Mostly fixed in 0.7.0
+
+A flag with no record is now listed, with `null` for its time, kind and place, if a decision about it is on record, its vehicle is driving, or its vehicle was erased and admitted again. Each holder counts its dossiers' open flags, and the list
+asks for a dossier whose count is higher than its own. The expected failure passes, and `test_a_driving_vehicles_flag_is_listed_though_its_record_is_lost` in `tests/live/test_open_records.py` is new.
+
+**Left.** A parked vehicle's flag that nobody has decided is missing until it drives again. An index of parked flags would mend that, but would lack those that 0.6.0 parked.

@@ -1,6 +1,6 @@
 # OB3: the flags of a vehicle that was erased and rekeyed are in no list
 
-Found by a tester of the operator's tools. It is open. It looks like KO2, and takes no loss of records.
+Found by a tester of the operator's tools. It looks like KO2, and takes no loss of records.
 
 **Promise.** If `rekey` admits an erased vehicle again, it still has its open flags (the help of `erase`). `flags list --held` lists the flags that wait for an operator (docs/runbook.md).
 
@@ -10,4 +10,6 @@ Found by a tester of the operator's tools. It is open. It looks like KO2, and ta
 
 **Cause.** `host::erasure_of` deletes the flag's whole record and its events, while `region::strip` keeps the flag in the dossier. Nothing writes a record again at the `rekey`.
 
-**Test.** `test_a_liar_that_is_admitted_again_waits_among_the_held_flags`, in `tests/live/test_open_operators_tools.py`, expected to fail.
+**Test.** `test_a_liar_that_is_admitted_again_waits_among_the_held_flags`, in `tests/live/test_open_operators_tools.py`.
+
+**Fix.** As in KO2, the list asks for the dossier of each vehicle that was erased and has a key again.

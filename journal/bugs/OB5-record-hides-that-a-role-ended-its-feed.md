@@ -1,6 +1,6 @@
 # OB5: `record` exits with 0 after a change of role has ended its feed
 
-Found by a tester of the operator's tools. It is open. `archive keep` has the same trigger (TA4), and counts its losses elsewhere.
+Found by a tester of the operator's tools. `archive keep` has the same trigger (TA4), and counts its losses elsewhere.
 
 **Promise.** `record` exits with 1 if it may have lost any report (docs/console.md).
 
@@ -10,4 +10,6 @@ Found by a tester of the operator's tools. It is open. `archive keep` has the sa
 
 **Cause.** The nodes break her links, and refuse her new subscription. `console::record` ignores that refusal. The nodes still answer her surveys, so `ReportLosses` doubts none, though no `FeedProgress` comes.
 
-**Test.** `test_a_recording_that_a_change_of_role_cuts_short_says_so`, in `tests/live/test_open_operators_tools.py`, expected to fail.
+**Test.** `test_a_recording_that_a_change_of_role_cuts_short_says_so`, in `tests/live/test_open_operators_tools.py`.
+
+**Fix.** `record` fails if its operator has lost the role, as in TA4.

@@ -1,6 +1,6 @@
 # OB7: a new map costs the archive reports, and it marks no hole
 
-Found by a tester of the operator's tools. It is open.
+Found by a tester of the operator's tools.
 
 **Promise.** `archive keep` stores every report, and any time for which it may lack something is a hole (docs/console.md).
 
@@ -11,4 +11,6 @@ Found by a tester of the operator's tools. It is open.
 **Cause.** `Intake::add` in `console/archivist.cpp` files a report by its own copy of the map, which `take` renews only every 5 s. It drops one that is off that map, after counting it as received.
 From the code, a report whose place has gone to another region is filed under the old one for as long.
 
-**Test.** `test_the_archive_has_the_reports_on_a_road_that_was_just_lengthened`, in `tests/live/test_open_operators_records.py`, expected to fail.
+**Test.** `test_the_archive_has_the_reports_on_a_road_that_was_just_lengthened`, in `tests/live/test_open_operators_records.py`.
+
+**Fix.** The five seconds in which the map changed are a hole in every region. The reports are still not kept.

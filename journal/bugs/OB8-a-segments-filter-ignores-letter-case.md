@@ -1,6 +1,6 @@
 # OB8: `flags clear --segment` also clears a segment whose name differs in letter case
 
-Found by a tester of the operator's tools. It is open, and takes a map with two such names.
+Found by a tester of the operator's tools. It takes a map with two such names.
 
 **Promise.** `--segment` chooses only the flags that were raised on that segment (its help).
 
@@ -10,4 +10,6 @@ Found by a tester of the operator's tools. It is open, and takes a map with two 
 
 **Cause.** `FlagFilter::accepts` in `console/flag_filter.cpp` folds every field. That is right for makes and groups, but a map tells segments apart by their exact names.
 
-**Test.** `test_clearing_one_segments_flags_spares_anothers`, in `tests/live/test_open_operators_records.py`, expected to fail.
+**Test.** `test_clearing_one_segments_flags_spares_anothers`, in `tests/live/test_open_operators_records.py`.
+
+**Fix.** Where a map has names that differ only in letter case, the name must be exact.

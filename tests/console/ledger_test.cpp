@@ -1,6 +1,5 @@
 #include "console/ledger.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
@@ -193,12 +192,11 @@ TEST(Ledger, AClearTakesOnlyTheFlagsThatItNamesOrElseThoseWithoutAMark) {
   }
 }
 
-// KO2, a known issue. It passes only for as long as its inner check fails.
 TEST(Ledger, AConfirmedFlagIsListedThoughTheRegionThatRaisedItHasLostItsRecord) {
   const host::RegionFlags holder{
       .events = {{.vehicle = kLiar, .serial = 1, .kind = FlagEventKind::kConfirmed}}};
   const Ledger ledger = join({{RegionId{0}, {}}, {RegionId{1}, holder}}, {});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ledger.open_count(), 1U), "open_count");
+  EXPECT_EQ(ledger.open_count(), 1U);
 }
 
 }  // namespace

@@ -3,9 +3,10 @@
 import json
 import re
 import signal
+import sqlite3
 import subprocess
 import time
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from types import SimpleNamespace
 
 import convoy
@@ -165,3 +166,15 @@ def test_a_road_that_was_renamed_within_the_time_asked_for_is_not_shown_as_empty
     changed = re.search(r"--until ([\d.]+)", refused.stderr)[1]
     for side in ("--until", "--since"):
         assert harborline(*show, side, changed, check=False).returncode < 2
+
+
+def test_a_finished_archive_needs_no_side_file_and_a_stalled_reader_holds_no_lock(trio, tmp_path):
+    path = tmp_path / "archive"
+    with archiving(trio, path):
+        convoy.catch_liars(trio)
+    command = [PROGRAM, "archive", "show", path, "--segment", "road-0", "--reports", "-"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE) as reader:
+        assert reader.stdout.readline() and reader.poll() is None
+        assert list(tmp_path.glob("archive?*")) == []
+        with closing(sqlite3.connect(path)) as writer:
+            writer.execute("BEGIN EXCLUSIVE")

@@ -123,6 +123,7 @@ def test_an_erasure_that_comes_after_a_restore_leaves_the_disks_with_no_command(
     # Nothing is hidden once they are admitted again, so whatever is left would show.
     for name in erased:
         trio.run("rekey", name, "--out", tmp_path)
-    assert set(flags_of(trio)) == {"inventor-1"}
+    listed = json.loads(trio.run("flags list", "--json").stdout)["flags"]
+    assert {flag["id"]: flag["t"] is not None for flag in listed} == {"inventor-1": True, "hider-1": False}
     assert witnesses_against_the_inventor(trio) == witnesses
     assert json.loads(trio.run("dossier", "hider", "--json").stdout)["pairs"] == []

@@ -4,6 +4,7 @@ import json
 import signal
 
 import convoy
+import pytest
 from exchange import Exchange
 from liars import states
 from open_bug import with_control
@@ -22,7 +23,7 @@ def rewrite(reports, edit):
     return reports
 
 
-@with_control("OB7: for up to 5 s after a new map, the archive drops a new stretch's reports with no hole")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_the_archive_has_the_reports_on_a_road_that_was_just_lengthened(trio, tmp_path, city, trigger):
     plan = json.loads(city.read_text())
     plan["features"][-1]["geometry"]["coordinates"].append(convoy.lat_lon(5000, 0)[::-1])
@@ -41,7 +42,7 @@ def test_the_archive_has_the_reports_on_a_road_that_was_just_lengthened(trio, tm
     assert shown.returncode == 1 or len(kept.read_text().splitlines()) >= answered > 0
 
 
-@with_control("OB8: --segment also takes a segment whose name differs in letter case")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_clearing_one_segments_flags_spares_anothers(tmp_path, city, trigger):
     city.write_text(city.read_text().replace("road-5", "ROAD-0" if trigger else "ROAD-5"))
     with Cluster(tmp_path, city, nodes=3) as cluster:

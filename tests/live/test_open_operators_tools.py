@@ -6,6 +6,7 @@ import json
 import subprocess
 
 import convoy
+import pytest
 from client_kit import enrol
 from exchange import Exchange, page
 from machines import is_served
@@ -59,7 +60,7 @@ def test_an_erasure_that_is_repeated_from_the_audit_holds(trio, tmp_path, trigge
     assert (is_served(key), set(flags_of(trio))) == (False, {"inventor-1"})
 
 
-@with_control("OB3: the flags of a vehicle that was erased and rekeyed are in force, and in no list")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_liar_that_is_admitted_again_waits_among_the_held_flags(trio, tmp_path, trigger):
     convoy.catch_liars(trio)
     trio.run("flags hold", "hider-1", "--reason", "to be reviewed")
@@ -82,7 +83,7 @@ def test_one_group_verifies_nothing_once_it_is_admitted_again(trio, tmp_path, tr
     assert {one["status"] for scene in scenes for one in scene["objects"]} == {"unverified"}
 
 
-@with_control("OB5: `record` exits with 0 though a change of role has ended its feed")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_recording_that_a_change_of_role_cuts_short_says_so(trio, tmp_path, trigger):
     trio.run("operators add", "maria", "--role", "reviewer", "--out", tmp_path / "maria")
     with start_recording(tmp_path / "maria", tmp_path / "recorded", 7) as recorder:

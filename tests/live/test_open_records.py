@@ -7,7 +7,7 @@ import pytest
 from liars import catch
 from rig import Cluster, eventually
 from test_after_operators import dossier
-from test_lost_dossiers import members_of
+from test_lost_dossiers import lose_every_disk_of, members_of, stand
 from trial import copy_disk, end, paused, swap_disk
 
 
@@ -42,3 +42,17 @@ def test_a_flag_names_a_group_that_has_no_vehicles_left(tmp_path, city, trigger)
         catch(cluster, ["bus"])
         cluster.run("rekey", "bus", "--group", "west", "--out", tmp_path)
         assert json.loads(cluster.run("flags show", "bus-1", "--json").stdout)["group"] == "east"
+
+
+def test_a_driving_vehicles_flag_is_listed_though_its_record_is_lost(tmp_path, city):
+    with Cluster(tmp_path, city, nodes=10) as cluster:
+        cluster.settle()
+        convoy.catch_liars(cluster)
+        raised = cluster.segment("road-0")
+        shared = [len({*raised["replicas"]} & {*cluster.segment(f"road-{n}")["replicas"]}) for n in range(6)]
+        east = 500 * shared.index(min(shared)) + 250
+        stand(cluster, east, seconds=2)
+        lose_every_disk_of(cluster, raised["region"])
+        stand(cluster, east, seconds=2)
+        listed = json.loads(cluster.run("flags list", "--vehicle", "hider", "--json").stdout)["flags"]
+        assert [(flag["id"], flag["open"], flag["t"]) for flag in listed] == [("hider-1", True, None)]

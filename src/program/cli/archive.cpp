@@ -150,23 +150,27 @@ int show(const Options& options) {
   if (!options.log.empty() || options.reports.empty())
     log.emplace(options.log.empty() ? "-" : options.log, records::LogFormat{city, names});
   if (!options.reports.empty()) recording.emplace(options.reports);
+  std::vector<incidents::Hole> holes = archive.holes(around, span);
   for (WallTime from = std::max(span.from, kept.from - kStep); from < std::min(span.to, kept.to);
        from += kStep) {
     const Span step{from, std::min(from + kStep, span.to)};
+    std::ranges::move(archive.holes(around, step), std::back_inserter(holes));
+    const auto scenes = log ? archive.scenes(own, step, names) : std::vector<SceneRecord>();
+    const auto reports = recording ? archive.reports(around, step) : std::vector<RecordedReport>();
+    archive.let_go();  // The output's reader may take any time.
     if (log) {
-      for (const SceneRecord& record : archive.scenes(own, step, names))
+      for (const SceneRecord& record : scenes)
         if (record.scene.segment == segment) log->write(record);
       log->flush();
     }
     if (recording) {
-      write_reports(archive.reports(around, step), *recording);
+      write_reports(reports, *recording);
       recording->flush();
     }
   }
   if (log) log->finish();
   if (recording) recording->finish();
-  const auto holes = archive.holes(around, span);
-  print_holes(stderr, holes);
+  print_holes(stderr, incidents::joined(holes));
   return holes.empty() ? 0 : 1;
 }
 

@@ -146,6 +146,7 @@ Action declare(CLI::App& app) {
 
   return [=] {
     console::Desk desk = arguments->desk();
+    arguments->filter.fit_to(desk.city());
     if (listing->parsed()) return list(*arguments, desk);
     if (exporting->parsed()) return export_bundle(*arguments, desk);
     return showing->parsed() ? show(*arguments, desk) : decide(*arguments, desk);

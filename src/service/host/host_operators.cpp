@@ -170,6 +170,9 @@ void Host::report_flags(const Asker& asker, const AskFlags& question, Instant no
       flags.outcomes = archive.outcomes();
       leave_out(archive.erased(), flags);
     }
+    for (const auto& [vehicle, held] : leadership->region().holdings().in_order()) {
+      if (held->synced && held->synced->flags > 0) flags.in_force[vehicle] = held->synced->flags;
+    }
     flags.lacks_quorum = !leadership->region().has_majority(now);
     const State& state = registers_.state(region);
     for (auto item = state.lower_bound({Table::kVouch});

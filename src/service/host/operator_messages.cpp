@@ -180,6 +180,7 @@ void put(const FlagsReply& reply, operators::Flags* out) {
     region->set_lacks_quorum(stored.lacks_quorum);
     region->set_revision(stored.revision);
     region->set_unchanged(stored.unchanged);
+    for (const auto& [vehicle, count] : stored.in_force) (*region->mutable_in_force())[raw(vehicle)] = count;
     for (const FlagRecord& flag : stored.flags) *region->add_flags() = schema::to_message(flag);
     for (const FlagEvent& event : stored.events) *region->add_events() = schema::to_message(event);
     for (const Bytes& vouch : stored.vouches) region->add_vouches(field_of(vouch));
@@ -198,6 +199,7 @@ std::optional<FlagsReply> flags_in(const operators::Flags& message) {
                                                                  .lacks_quorum = region.lacks_quorum(),
                                                                  .revision = region.revision(),
                                                                  .unchanged = region.unchanged()});
+    for (const auto& [vehicle, count] : region.in_force()) stored.in_force[VehicleId{vehicle}] = count;
     for (const auto& flag : region.flags()) stored.flags.push_back(schema::from_message(flag));
     for (const auto& event : region.events()) stored.events.push_back(schema::from_message(event));
     for (const std::string& vouch : region.vouches()) stored.vouches.emplace_back(vouch.begin(), vouch.end());

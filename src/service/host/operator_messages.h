@@ -152,11 +152,12 @@ struct RegionFlags {
   RegionId region{};
   std::vector<FlagRecord> flags;
   std::vector<FlagEvent> events;
-  std::vector<Bytes> vouches;  // The values of Table::kVouch.
-  bool lacks_quorum = false;   // Its leader has lost its majority, so another may know more.
-  FlagOutcomes outcomes;       // Of the events that are no longer kept.
-  std::uint64_t revision = 0;  // Of the flags, events and outcomes.
-  bool unchanged = false;      // The asker has that revision, so those three are left out.
+  std::vector<Bytes> vouches;                   // The values of Table::kVouch.
+  bool lacks_quorum = false;                    // Its leader has lost its majority, so another may know more.
+  FlagOutcomes outcomes;                        // Of the events that are no longer kept.
+  std::uint64_t revision = 0;                   // Of the flags, events and outcomes.
+  bool unchanged = false;                       // The asker has that revision, so those three are left out.
+  std::map<VehicleId, std::uint32_t> in_force;  // The open flags of each dossier that it holds, if any.
 };
 
 struct FlagsReply {

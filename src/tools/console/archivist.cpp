@@ -22,6 +22,7 @@ constexpr Duration kSurveyGap = 1s;
 constexpr std::size_t kMostWaitingObjects = 20'000'000;
 // How long the first and the last survey wait for every region. No later answer can make up for those.
 constexpr Duration kPatience = 3s;
+constexpr const char* kNewMap = "the map was changing";
 
 struct Gathered {
   struct OfRegion {
@@ -32,12 +33,16 @@ struct Gathered {
   std::vector<Hole> holes;
   std::vector<Hole> withdrawn;
   std::size_t objects = 0;
+  std::shared_ptr<const cluster::Cluster> cluster;  // At its end.
 };
 
 // Takes the feed on the client's thread, and notes what it lacks.
 class Intake {
  public:
-  explicit Intake(City city) : city_(std::move(city)) { gathered_.regions.resize(city_.region_count()); }
+  explicit Intake(const cluster::Cluster& cluster)
+      : city_(*cluster.city), map_generation_(cluster.map_generation) {
+    gathered_.regions.resize(city_.region_count());
+  }
 
   void hear(NodeId node, link::Reply&& reply) {
     const std::scoped_lock lock(mutex_);
@@ -64,9 +69,13 @@ class Intake {
       std::this_thread::sleep_for(kSurveyGap / 10);
   }
 
-  Gathered take(City city) {
+  Gathered take(Span watched, const std::shared_ptr<const cluster::Cluster>& cluster) {
     const std::scoped_lock lock(mutex_);
-    city_ = std::move(city);
+    // Its reports were filed by the old one.
+    if (std::exchange(map_generation_, cluster->map_generation) != cluster->map_generation)
+      gathered_.holes.push_back({kNoRegion, {watched.from, read_clocks().wall}, kNewMap});
+    city_ = *cluster->city;
+    gathered_.cluster = cluster;
     HoleFinder::Findings found = finder_.take();
     std::ranges::move(found.holes, std::back_inserter(gathered_.holes));
     gathered_.withdrawn = std::move(found.withdrawn);
@@ -85,8 +94,7 @@ class Intake {
   void add(SceneRecord record) {
     const Scene& scene = record.scene;
     if (raw(scene.segment) >= city_.segments().size())
-      return gathered_.holes.push_back(
-          {kNoRegion, {scene.time, scene.time + kSurveyGap}, "the map was changing"});
+      return gathered_.holes.push_back({kNoRegion, {scene.time, scene.time + kSurveyGap}, kNewMap});
     const RegionId region = city_.segment(scene.segment).region;
     finder_.on_scene(region, record);
     gathered_.objects += scene.objects.size() + 1;
@@ -95,6 +103,7 @@ class Intake {
 
   std::mutex mutex_;
   City city_;
+  std::uint32_t map_generation_;
   Gathered gathered_;
   HoleFinder finder_;
 };
@@ -136,14 +145,14 @@ void keep_archive(const cluster::Directory& directory, const std::filesystem::pa
   desk.client().require_any_node();
   desk.client().require_allowed(wanted);
   incidents::Archive archive(path, incidents::Archive::kWrite);
-  intake.emplace(desk.city());
+  intake.emplace(*desk.client().cluster());
   desk.client().follow(wanted,
                        [&](NodeId node, link::Reply&& reply) { intake->hear(node, std::move(reply)); });
   intake->await_all_regions(desk.client());
 
   std::optional<std::uint32_t> map_generation;
   const auto store = [&](Span watched, Gathered gathered) {
-    const auto cluster = desk.client().cluster();
+    const auto& cluster = gathered.cluster;
     if (std::exchange(map_generation, cluster->map_generation) != cluster->map_generation)
       archive.add_map(*cluster->city, watched.from);
     cluster::Registry& registry = desk.registry();
@@ -170,11 +179,12 @@ void keep_archive(const cluster::Directory& directory, const std::filesystem::pa
     }
     if (!is_last && read_clocks().mono < due) continue;
     storing.get();
-    storing = std::async(std::launch::async, store, watched, intake->take(desk.city()));
+    storing = std::async(std::launch::async, store, watched, intake->take(watched, desk.client().cluster()));
     watched.from = watched.to;
     due = read_clocks().mono + kWatch;
   }
   storing.get();
+  archive.finish();
 }
 
 }  // namespace harborline::console

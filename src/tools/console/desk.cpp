@@ -205,6 +205,7 @@ std::optional<Answer> Desk::ask_leader(RegionId region, const link::Question& qu
 }
 
 FlagEvidence Desk::clip_of(const LedgerFlag& flag) {
+  if (!flag.has_record) return {};
   auto clip = ask_leader<FlagEvidence>(
       flag.region, host::AskEvidence{flag.region, flag.record.vehicle, flag.record.key()});
   if (!clip) throw Error("region {}, which keeps the evidence, did not answer", region_name(flag.region));
@@ -213,6 +214,7 @@ FlagEvidence Desk::clip_of(const LedgerFlag& flag) {
 
 std::optional<std::vector<Original>> Desk::originals_of(const LedgerFlag& flag) {
   if (!is_reviewer()) return std::nullopt;
+  if (!flag.has_record) return std::vector<Original>{};
   const std::uint64_t vehicle = raw(flag.record.vehicle);
   const auto page = ask_leader<host::RecordPage>(
       flag.region, host::AskRecords{flag.region, host::AskRecords::Part::kOriginals, vehicle, vehicle});

@@ -15,6 +15,7 @@ bool FlagFilter::is_empty() const {
 
 bool FlagFilter::accepts(const Json& flag) const {
   if (!period.has(flag)) return false;
+  if (is_segment_exact && flag["segment"] != fields.at("segment")) return false;
   if (open_only && flag["open"] == false) return false;
   if (held_only && flag["last_known"] != "held") return false;
   return std::ranges::all_of(fields, [&](const auto& field) {
@@ -22,6 +23,14 @@ bool FlagFilter::accepts(const Json& flag) const {
     return field.second.empty() ||
            (value.is_string() && folded(value.get_ref<const std::string&>()) == folded(field.second));
   });
+}
+
+void FlagFilter::fit_to(const City& city) {
+  const std::string& name = fields["segment"];
+  const auto is_alike = [&](const Segment& segment) { return folded(segment.name) == folded(name); };
+  is_segment_exact = !name.empty() && std::ranges::count_if(city.segments(), is_alike) > 1;
+  if (is_segment_exact && !city.segment_named(name))
+    throw Error("'{}' may mean several segments, whose names differ in letter case", name);
 }
 
 void FlagFilter::require_known(Desk& desk) const {

@@ -10,6 +10,7 @@ struct Period {
   WallTime until = WallTime::max();
 
   bool has(const Json& record) const {
+    if (record["t"].is_null()) return *this == Period{};
     return unix_seconds(since) <= record["t"] && record["t"] < unix_seconds(until);
   }
   bool operator==(const Period&) const = default;
@@ -21,9 +22,12 @@ struct FlagFilter {
   bool open_only = false;
   bool held_only = false;
   Period period{};
+  bool is_segment_exact = false;  // A map may have names that differ only in letter case.
 
   bool is_empty() const;
   bool accepts(const Json& flag) const;
+  // Throws Error if the segment's name could mean several.
+  void fit_to(const City& city);
   // Throws Error for a make, group, segment or region that the cluster lacks, as a misspelt one is.
   void require_known(Desk& desk) const;
 };

@@ -45,6 +45,20 @@ void add_steps(const FlagOutcomes& dropped, std::vector<Step>& steps) {
   }
 }
 
+LedgerFlag without_record(VehicleId vehicle, FlagKey key) {
+  return {.record = {.vehicle = vehicle, .serial = key.serial, .tag = key.tag}, .has_record = false};
+}
+
+// A decision outlives the record of its flag, if they were made in different regions.
+void add_subjects(const FlagEvent& event, std::map<std::pair<VehicleId, FlagKey>, LedgerFlag>& flags) {
+  const auto next = flags.lower_bound({event.vehicle, {event.serial}});
+  const bool has_serial =
+      next != flags.end() && next->first.first == event.vehicle && next->first.second.serial == event.serial;
+  for (const FlagKey key :
+       event.flags.empty() && !has_serial ? std::vector{FlagKey{event.serial}} : event.flags)
+    flags.try_emplace({event.vehicle, key}, without_record(event.vehicle, key));
+}
+
 }  // namespace
 
 const LedgerFlag* Ledger::find(VehicleId vehicle, FlagKey key) const {
@@ -79,6 +93,21 @@ void take_state_from(const trust::Dossier& dossier, LedgerFlag& flag) {
   }
   if (open->confirmed == trust::Confirmed::kYes) flag.state = FlagState::kConfirmed;
   flag.is_sure = open->confirmed != trust::Confirmed::kPerhaps || flag.state == FlagState::kConfirmed;
+}
+
+void add_unrecorded(VehicleId vehicle, const trust::Dossier& dossier, Ledger& ledger) {
+  for (const trust::OpenFlag& open : dossier.open_flags) {
+    if (ledger.find(vehicle, open.key()) != nullptr) continue;
+    LedgerFlag flag = without_record(vehicle, open.key());
+    flag.hold = open.hold;
+    if (open.held()) flag.state = FlagState::kHeld;
+    if (open.confirmed == trust::Confirmed::kYes) flag.state = FlagState::kConfirmed;
+    for (LedgerFlag& other : ledger.flags) {
+      if (other.record.vehicle == vehicle && other.record.serial == open.serial)
+        other.shares_serial = flag.shares_serial = true;
+    }
+    ledger.flags.push_back(std::move(flag));
+  }
 }
 
 void leave_out(const std::set<VehicleId>& vehicles, Ledger& ledger) {
@@ -116,6 +145,9 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
     steps.push_back({stored.second});
     ledger.events.push_back(std::move(stored));
   }
+  for (const Step& step : steps) {
+    if (ledger.silent.empty() && !step.event.closes()) add_subjects(step.event, flags);
+  }
   std::ranges::stable_sort(steps, {}, &Step::turn);
   for (const Step& step : steps) {
     const FlagEvent& event = step.event;
@@ -126,6 +158,7 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
     }
   }
   for (auto& [id, flag] : flags) {
+    if (!flag.has_record && flag.is_closed()) continue;
     if (LedgerFlag* before = ledger.flags.empty() ? nullptr : &ledger.flags.back();
         before != nullptr && before->record.vehicle == id.first && before->record.serial == id.second.serial)
       before->shares_serial = flag.shares_serial = true;

@@ -23,6 +23,8 @@ struct LedgerFlag {
   std::vector<FlagEvent> history;     // The events that are still kept, oldest first.
   bool shares_serial = false;         // With another flag of its vehicle.
   bool is_sure = true;  // If not, a silent region may have decided it, and `state` is only the last known.
+  // If not, that was lost or erased, and `record` has only its vehicle and its key.
+  bool has_record = true;
 
   bool is_closed() const { return state >= FlagState::kWorkedOff; }
   // Null if it is open, or the event is no longer kept.
@@ -36,7 +38,8 @@ struct Ledger {
   std::vector<std::pair<RegionId, FlagEvent>> events;  // Oldest first, with the region that held the dossier.
   std::vector<std::pair<RegionId, replica::VouchRecord>> vouches;
   std::vector<std::pair<RegionId, host::Access>> accesses;  // Only once Desk::add_accesses has asked.
-  std::vector<RegionId> silent;  // These did not answer, so flags or events may be missing.
+  std::vector<RegionId> silent;                 // These did not answer, so flags or events may be missing.
+  std::map<VehicleId, std::uint32_t> in_force;  // As the holders count the flags of vehicles that drive.
 
   const LedgerFlag* find(VehicleId vehicle, FlagKey key) const;
   // Of the flags whose state is sure.
@@ -46,6 +49,9 @@ struct Ledger {
 
 // Makes a flag's state sure, if its vehicle's dossier shows what that is.
 void take_state_from(const trust::Dossier& dossier, LedgerFlag& flag);
+
+// Lists the dossier's open flags that the ledger lacks.
+void add_unrecorded(VehicleId vehicle, const trust::Dossier& dossier, Ledger& ledger);
 
 void leave_out(const std::set<VehicleId>& vehicles, Ledger& ledger);
 

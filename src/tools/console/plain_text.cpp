@@ -20,6 +20,7 @@ std::string plain(const Json& value) {
 }
 
 std::string utc(const Json& time_s) {
+  if (time_s.is_null()) return "no record";
   const auto time = std::chrono::floor<std::chrono::milliseconds>(from_unix_seconds(time_s.get<double>()));
   const auto second = std::chrono::floor<std::chrono::seconds>(time);
   return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(second.time_since_epoch().count()),
@@ -118,15 +119,17 @@ std::string outcomes_table(const Json& outcomes) {
 }
 
 std::string evidence_report(const Json& evidence) {
-  const std::string head =
-      columns({{"flag", fmt::format("{}: {} {}", plain(evidence["id"]), plain(evidence["kind"]),
-                                    plain(evidence["class"]))},
-               {"time", utc(evidence["t"])},
-               {"place", fmt::format("{}, {} on {} in {}", plain(evidence["lat"]), plain(evidence["lon"]),
-                                     plain(evidence["segment"]), plain(evidence["region"]))},
-               {"make", plain(evidence["make"])},
-               {"witnesses", plain(evidence["witnessed_by"])},
-               {"state", state_of(evidence)}});
+  const std::string head = columns(
+      {{"flag",
+        fmt::format("{}: {} {}", plain(evidence["id"]), plain(evidence["kind"]), plain(evidence["class"]))},
+       {"time", utc(evidence["t"])},
+       {"place", evidence["lat"].is_null()
+                     ? "no record"
+                     : fmt::format("{}, {} on {} in {}", plain(evidence["lat"]), plain(evidence["lon"]),
+                                   plain(evidence["segment"]), plain(evidence["region"]))},
+       {"make", plain(evidence["make"])},
+       {"witnesses", plain(evidence["witnessed_by"])},
+       {"state", state_of(evidence)}});
   if (evidence["evidence"].empty()) return head + "\nNo evidence is kept for this flag.\n";
   std::vector<Row> rows{
       {"s before", "it claimed", "witnesses saw", "seen by", "boxes near", "sum", "pair score", "trust"}};

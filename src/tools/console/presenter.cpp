@@ -141,6 +141,10 @@ Json Presenter::flag(const LedgerFlag& flag) {
                {"held_because", explanation_of(flag.hold)},
                {"cleared", clearance_of(flag)},
                {"history", history}});
+  if (!flag.has_record) {
+    for (const char* unknown : {"t", "kind", "class", "lat", "lon", "segment", "region"})
+      json[unknown] = nullptr;
+  }
   return json;
 }
 
@@ -259,7 +263,7 @@ Json Presenter::audit(const Ledger& ledger) {
   std::multimap<WallTime, Json> by_time;
   std::set<std::pair<VehicleId, FlagKey>> sharing;
   for (const LedgerFlag& entry : ledger.flags) {
-    by_time.emplace(entry.record.time, flag(entry));
+    if (entry.has_record) by_time.emplace(entry.record.time, flag(entry));
     if (entry.shares_serial) sharing.emplace(entry.record.vehicle, entry.record.key());
   }
   for (const auto& [region, event] : ledger.events) {

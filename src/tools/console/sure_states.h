@@ -6,7 +6,8 @@
 
 namespace harborline::console {
 
-// The ledger, with as many of its doubts settled as dossiers can settle in about three seconds.
+// The ledger, with as many of its doubts settled as dossiers can settle in about three seconds. It also has
+// the flags in force whose records were lost or erased.
 Ledger checked_ledger(Desk& desk);
 
 }  // namespace harborline::console

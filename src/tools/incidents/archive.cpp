@@ -53,7 +53,8 @@ FileHandle lock_for(Archive::Use use, const std::filesystem::path& path) {
   return lock;
 }
 
-// Joins the neighbours of one region and cause.
+}  // namespace
+
 std::vector<Hole> joined(std::vector<Hole> holes) {
   std::ranges::sort(holes, {},
                     [](const Hole& hole) { return std::tie(hole.region, hole.cause, hole.span.from); });
@@ -70,15 +71,13 @@ std::vector<Hole> joined(std::vector<Hole> holes) {
   return out;
 }
 
-}  // namespace
-
 Archive::Archive(const std::filesystem::path& path, Use use) : lock_(lock_for(use, path)), database_(path) {
   try {
     database_.execute(
         "PRAGMA busy_timeout = 10000; PRAGMA secure_delete = ON; PRAGMA journal_size_limit = 0; PRAGMA "
         "synchronous = FULL");
     if (use == kWrite && number("SELECT count(*) FROM sqlite_schema") == 0) {
-      database_.execute(fmt::format("PRAGMA journal_mode = WAL; BEGIN; PRAGMA application_id = {}; "
+      database_.execute(fmt::format("BEGIN; PRAGMA application_id = {}; "
                                     "PRAGMA user_version = {}; {} COMMIT",
                                     kKindOfFile, kFormat, kTables)
                             .c_str());
@@ -86,11 +85,19 @@ Archive::Archive(const std::filesystem::path& path, Use use) : lock_(lock_for(us
     if (number("PRAGMA application_id") != kKindOfFile) throw Error("it is not an archive");
     if (number("PRAGMA user_version") != kFormat)
       throw Error("it was written by a later version of harborline");
+    if (use == kWrite) database_.execute("PRAGMA journal_mode = WAL");
   } catch (const Error& error) {
     throw Error("{}: {}", path.string(), error.what());
   }
   // A reader sees one moment of the file, so nothing is dropped between its holes and its blocks.
   if (use == kRead) database_.execute("BEGIN");
+}
+
+void Archive::let_go() { database_.execute("COMMIT; BEGIN"); }
+
+// It fails if a reader has the file open, which leaves it as sound as before.
+void Archive::finish() {
+  sqlite3_exec(database_.handle(), "PRAGMA journal_mode = DELETE", nullptr, nullptr, nullptr);
 }
 
 std::int64_t Archive::number(const char* query) {

@@ -28,6 +28,9 @@ struct Hole {
   std::string cause;
 };
 
+// Joins the neighbours of one region and cause.
+std::vector<Hole> joined(std::vector<Hole> holes);
+
 struct Limits {
   std::uint64_t bytes = std::uint64_t{100} << 30;
   Duration age = 7 * 24h;
@@ -45,6 +48,11 @@ class Archive {
   void add(Span watched, std::span<const Block> blocks, std::span<const Hole> holes, Limits limits,
            std::span<const Hole> withdrawn = {});
 
+  // Leaves one file, which can be read where nothing can be written.
+  void finish();
+
+  // The reader's next call sees a later moment. Until then the writer can't reuse the room of this one.
+  void let_go();
   // From the first moment that it has to the last. Nothing if it is empty.
   std::optional<Span> extent();
   City map_at(WallTime time);

@@ -144,7 +144,7 @@ export class CityMap {
 
   /** Pins the newest open flags, held ones first. @param {object[]} flags */
   setFlags(flags) {
-    const open = flags.filter((flag) => flag.open !== false);
+    const open = flags.filter((flag) => flag.open !== false && flag.lat !== null);
     this.#pinned = open.sort((a, b) => (b.state === "held") - (a.state === "held")).slice(0, MOST_PINS);
     this.#placePins();
   }

@@ -112,8 +112,9 @@ export const capitalised = (text) => text[0].toUpperCase() + text.slice(1);
 const TIME = new Intl.DateTimeFormat("en-GB", {timeStyle: "medium"});
 const DATE = new Intl.DateTimeFormat("en-GB", {dateStyle: "medium"});
 
-/** The time of day, with the date unless it is today. @param {number} unixSeconds */
+/** The time of day, with the date unless it is today. @param {number | null} unixSeconds */
 export function when(unixSeconds) {
+  if (unixSeconds === null) return "";
   const date = new Date(unixSeconds * 1000);
   const time = TIME.format(date);
   return date.toDateString() === new Date().toDateString() ? time : `${DATE.format(date)} ${time}`;

@@ -22,7 +22,7 @@ function heading(flag) {
   const matching = (text) => link(text, addressOf("flags", {search: text, show: "All"}));
   const parts = [
     link(flag.vehicle, addressOf("vehicle", {name: flag.vehicle})), `flag ${flag.serial}`, when(flag.t),
-    flag.make !== "default" && matching(flag.make), matching(flag.segment ?? flag.region)
+    flag.make !== "default" && matching(flag.make), flag.region && matching(flag.segment ?? flag.region)
   ];
   return html("div", {},
     html("div", {class: "bar"}, html("h2", {class: "grow"}, titleOf(flag)), statePill(flag)),
@@ -112,7 +112,7 @@ export function evidenceView(id, {queue, map, reload}) {
     next.disabled = !queue.beside(id, 1);
     const flag = queue.flags.get(id) ?? fetched;
     if (!flag) return;
-    if (!isOnMap) map.showFlag(flag);
+    if (!isOnMap && flag.lat !== null) map.showFlag(flag);
     isOnMap = true;
     update(head, heading(flag), standing(flag), ...flag.history.filter(({by}) => by).map(receipt));
     update(byRule, ...flag.history.filter(({by}) => !by).map(receipt));

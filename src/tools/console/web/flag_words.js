@@ -17,8 +17,9 @@ export const STATES = {
 export const mayBeOpen = (flag) => flag.open !== false;
 
 /** @returns {string} */
-export const titleOf = (flag) =>
-  `${capitalised(flag.kind)} ${flag.class === "unknown" ? "object" : flag.class}`;
+export const titleOf = (flag) => flag.kind === null
+  ? "Flag with no record"
+  : `${capitalised(flag.kind)} ${flag.class === "unknown" ? "object" : flag.class}`;
 
 export const statePill = (flag) => pill(STATES[flag.state].label, STATES[flag.state].tone);
 

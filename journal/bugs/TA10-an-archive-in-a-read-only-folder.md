@@ -1,0 +1,11 @@
+# TA10: an archive in a read-only folder can't be read
+
+Found in 0.6.0 by a tester of the operator's tools.
+
+**How it showed.** `archive show` exited with 2.
+
+**Cause.** The file stayed in SQLite's WAL mode, whose readers make side files.
+
+**Fix.** `archive keep` leaves that mode as it ends. A file whose keeper crashed, or was 0.6.0, still needs a folder that can be written.
+
+**Test.** `test_a_finished_archive_needs_no_side_file_and_a_stalled_reader_holds_no_lock` in `tests/live/test_archive.py`.
