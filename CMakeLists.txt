@@ -19,6 +19,13 @@ add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers -g1
                     -fno-math-errno -fno-trapping-math -ffp-contract=off -fno-semantic-interposition)
 # g++ 12 raises these falsely inside std::vector and std::string.
 add_compile_options("$<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow;-Wno-array-bounds;-Wno-restrict>")
+# g++ 12 splits off empty cold parts, and lld then loses the unwinding entry of the next function's. An exception
+# that passed through there would end the process.
+separate_arguments(link_flags UNIX_COMMAND "${CMAKE_CXX_FLAGS} ${CMAKE_SHARED_LINKER_FLAGS} ${CMAKE_EXE_LINKER_FLAGS}")
+execute_process(COMMAND ${CMAKE_CXX_COMPILER} ${link_flags} -Wl,--version OUTPUT_VARIABLE linker ERROR_QUIET)
+if("${linker} ${CMAKE_LINKER_TYPE}" MATCHES "LLD")
+  add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fno-reorder-blocks-and-partition>)
+endif()
 if(HARBORLINE_SANITIZE)
   add_compile_options(-O1 -fsanitize=address,undefined -fno-sanitize-recover=all -D_GLIBCXX_ASSERTIONS)
   add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-maybe-uninitialized>)  # Falsely, inside Asio.

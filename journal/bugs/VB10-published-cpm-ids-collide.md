@@ -1,6 +1,6 @@
 # VB10: in a large city, objects in published CPMs change ids and take others'
 
-Found by a tester of the clients, in 0.6.0. It is open.
+Found by a tester of the clients, in 0.6.0.
 
 **Promise.** An object keeps its id across frames.
 
@@ -10,4 +10,6 @@ ids, and 9 ids named first a car and then a person, in 3 runs of 3. None changed
 **Cause, from reading.** `cpm_object_of` in broadcast/forms.cpp keeps an id's low 16 bits, of which seven are then the region's number. So ids come round every 512 tracks, and sooner in a larger city.
 A clash is settled anew in each frame, by taking the next free id.
 
-**Test.** None yet, since the live tests have no reader of a published CPM's objects.
+**Fix.** A CPM's id is the scene's modulo the prime 65,521, so a region's come round only after that many tracks.
+
+**Test.** `AScenesCpm.GivesARegionsLaterObjectsIdsOfTheirOwn`.

@@ -140,5 +140,34 @@ TEST(ABulletin, IsMadeOnlyOfAFreshSceneWithTrust) {
   EXPECT_FALSE(made(30ms, false, true));
 }
 
+TEST(AScenesCpms, FitARadiosFrameAndLoseNoObject) {
+  for (const std::size_t count : {45, 46, 80, 1000}) {
+    std::size_t told = 0;
+    for (const Bytes& message : messages_of(bulletin_with(count), Form::kCpm241, kRadioFrameBytes)) {
+      EXPECT_LE(message.size(), kRadioFrameBytes);
+      told += objects_of(cpm::decode(message, cpm::Dictionary::kCdd241)).size();
+    }
+    EXPECT_EQ(told, count);
+  }
+}
+
+TEST(AScenesCpm, HasALabelOfWholeTriplesOfBytes) {
+  for (Bulletin bulletin = bulletin_with(1); bulletin.segment.size() < 140; bulletin.segment += 'a') {
+    const cpm::Message message = cpms_of(bulletin).at(0);
+    EXPECT_EQ(message.payload.scene_label.value_or(Bytes(1)).size() % 3, 0);
+    EXPECT_TRUE(std::ranges::equal(label_of(message).segment, bulletin.segment));
+  }
+}
+
+TEST(AScenesCpm, GivesARegionsLaterObjectsIdsOfTheirOwn) {
+  Bulletin bulletin = bulletin_with(1);
+  std::set<int> ids;
+  for (std::uint32_t count = 0; count < 2000; ++count) {
+    bulletin.scene.objects[0].id = ObjectId{count << 7 | 5};
+    ids.insert(objects_of(cpms_of(bulletin).at(0)).at(0).id.value_or(0));
+  }
+  EXPECT_EQ(ids.size(), 2000);
+}
+
 }  // namespace
 }  // namespace harborline::broadcast

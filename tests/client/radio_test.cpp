@@ -103,5 +103,13 @@ TEST(Radio, ALowerRateOrACropSavesBytesAndEveryReportIsStillAnswered) {
   }
 }
 
+TEST(RadioGauge, OneQuickSpellEndsNoSpares) {
+  RadioGauge gauge([] { return 0; });
+  Instant now{1h};
+  for (int flight = 0; flight < 200; ++flight)
+    gauge.note_flight(flight >= 100 && flight < 120 ? 30ms : 50ms, now += 100ms);
+  EXPECT_GT(gauge.protections({}, now).up.loss_steps, 0);
+}
+
 }  // namespace
 }  // namespace harborline::client

@@ -185,12 +185,13 @@ cpm::Time cpm_time_of(WallTime time) {
   return std::chrono::round<std::chrono::milliseconds>(time - kItsEpoch).count();
 }
 
-std::vector<cpm::Message> with_objects(const cpm::Message& head, std::span<const cpm::Object> objects) {
-  const int count = static_cast<int>(objects.size() + kObjectsInASegment - 1) / kObjectsInASegment;
+std::vector<cpm::Message> with_objects(const cpm::Message& head, std::span<const cpm::Object> objects,
+                                       std::size_t in_a_segment) {
+  const auto count = static_cast<int>((objects.size() + in_a_segment - 1) / in_a_segment);
   std::vector<cpm::Message> messages(std::max(count, 1), head);
   const auto perceived = static_cast<int>(std::min<std::size_t>(objects.size(), cpm::Byte::kMost));
   for (int number = 1; number <= count; ++number) {
-    const auto listed = objects.first(std::min(objects.size(), kObjectsInASegment));
+    const auto listed = objects.first(std::min(objects.size(), in_a_segment));
     objects = objects.subspan(listed.size());
     cpm::Payload& payload = messages[number - 1].payload;
     payload.containers.push_back({cpm::Objects{perceived, {listed.begin(), listed.end()}}});

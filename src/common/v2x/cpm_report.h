@@ -56,10 +56,11 @@ class CpmReader {
 
 // The most that common stacks can read.
 inline constexpr std::size_t kObjectsInASegment = 200;
-inline constexpr std::size_t kMaxObjectsInAList = 8 * kObjectsInASegment;
+inline constexpr std::size_t kMostSegments = 8;
 
 // One message, or several segments that each repeat the head.
-std::vector<cpm::Message> with_objects(const cpm::Message& head, std::span<const cpm::Object> objects);
+std::vector<cpm::Message> with_objects(const cpm::Message& head, std::span<const cpm::Object> objects,
+                                       std::size_t in_a_segment = kObjectsInASegment);
 std::vector<cpm::Message> cpms_of(const Report& report, const Outfit& outfit, std::uint32_t station_id);
 
 }  // namespace harborline::v2x

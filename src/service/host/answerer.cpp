@@ -64,7 +64,8 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
       accepted != nullptr ? accepted->held : std::nullopt,
       observed.disputes_time,
       request.sender.carried && region.archive().wants_originals(request.sender.vehicle, now.wall),
-      course_of(request)};
+      course_of(request),
+      request.wants_held && is_listener(request.sender.vehicle)};
   if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
     if (is_bound) crowd_.count(pending.vehicle);
@@ -143,7 +144,8 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
     wire::Answer answer{.sequence = pending.sequence,
                         .stale = waiter.stale || pending.disputes_time,
                         .steering = steering_for(pending, now.mono)};
-    answer.held = pending.flag_held;
+    answer.held = pending.wants_turn ? duties_.must_stand_by(pending.vehicle, scene.segment, now.mono)
+                                     : pending.flag_held;
     answer.wants_originals = pending.wants_originals && pending.next == id_;
     if (caller.from_front && crowd_.gathered()) {
       Bundle& bundle = bundle_of(caller, scene.segment);

@@ -4,6 +4,7 @@
 
 #include "host/crowd.h"
 #include "host/door.h"
+#include "host/duties.h"
 #include "host/feed.h"
 #include "host/fleet_clock.h"
 #include "host/testimony.h"
@@ -65,6 +66,7 @@ class Answerer {
     bool disputes_time = false;
     bool wants_originals = false;
     std::optional<Course> course;  // Of one that crops.
+    bool wants_turn = false;
   };
 
   // The answers that go through one front, as one frame.
@@ -98,6 +100,7 @@ class Answerer {
   RegionId id_;
   const City& city_;
   Crowd crowd_;
+  Duties duties_;
   std::vector<Bundle> bundles_;
   std::map<std::pair<NodeId, SegmentId>, WholeFrame> whole_frames_;  // The last to each front.
   absl::flat_hash_map<region::Ticket, Pending> pending_;

@@ -23,6 +23,9 @@ constexpr float kSquareM = 2000;
 // An object's perception quality is this or more just if it is verified.
 constexpr int kLeastVerifiedQuality = 8;
 
+// An id's low bits name its region, and are the same for most of a scene. A prime lets all the others count.
+constexpr std::uint32_t kIdModulus = 65521;
+
 using Ids = std::bitset<1 << 16>;
 
 Bytes json_of(const Bulletin& bulletin) {
@@ -40,7 +43,7 @@ Bytes json_of(const Bulletin& bulletin) {
 }
 
 cpm::Object cpm_object_of(const SceneObject& object, Vec2 reference, float north_deg, Ids& taken) {
-  auto id = static_cast<std::uint16_t>(raw(object.id));
+  auto id = static_cast<std::uint16_t>(raw(object.id) % kIdModulus);
   while (taken.test(id)) ++id;
   taken.set(id);
   cpm::Object told = v2x::cpm_object_of({.id = id,
@@ -73,7 +76,7 @@ cpm::Message head_of(const Bulletin& bulletin, Vec2 reference, std::size_t list)
   return head;
 }
 
-std::vector<cpm::Message> cpms_of(const Bulletin& bulletin) {
+std::vector<cpm::Message> cpms_of(const Bulletin& bulletin, std::size_t in_a_segment) {
   std::map<std::pair<float, float>, std::vector<const SceneObject*>> squares{{{0, 0}, {}}};
   for (const SceneObject& object : bulletin.scene.objects) {
     // A receiver would brake for it.
@@ -92,13 +95,42 @@ std::vector<cpm::Message> cpms_of(const Bulletin& bulletin) {
       objects.push_back(cpm_object_of(*object, reference, north_deg, taken));
     std::span<const cpm::Object> left = objects;
     for (std::size_t list = 0; list == 0 || !left.empty(); ++list) {
-      const std::size_t count = std::min(left.size(), v2x::kMaxObjectsInAList);
-      std::ranges::move(v2x::with_objects(head_of(bulletin, reference, list), left.first(count)),
-                        std::back_inserter(messages));
+      const std::size_t count = std::min(left.size(), v2x::kMostSegments * in_a_segment);
+      std::ranges::move(
+          v2x::with_objects(head_of(bulletin, reference, list), left.first(count), in_a_segment),
+          std::back_inserter(messages));
       left = left.subspan(count);
     }
   }
   return messages;
+}
+
+// The asn1c of Debian skips an addition three bytes at a time, and refuses a message if any are left over. So
+// three bytes of padding go where they add five or seven in all.
+Bytes padded(SceneLabel label) {
+  Bytes plain = v2x::Encoder<std::monostate>::encode(label, {});
+  if (plain.size() % 3 == 0) return plain;
+  label.padding = Bytes(3);
+  label.paddings_place = plain.size() % 3 == 1 ? 0 : 16;
+  return v2x::Encoder<std::monostate>::encode(label, {});
+}
+
+std::vector<Bytes> encoded_cpms_of(const Bulletin& bulletin, Form form, std::size_t in_a_segment) {
+  const cpm::Dictionary dictionary =
+      form == Form::kCpm211 ? cpm::Dictionary::kCdd211 : cpm::Dictionary::kCdd241;
+  std::vector<cpm::Message> messages = cpms_of(bulletin, in_a_segment);
+  SceneLabel label{.frame = static_cast<std::int64_t>(raw(bulletin.scene.frame)),
+                   .late_after = v2x::cpm_time_of(bulletin.late_after),
+                   .truncated = bulletin.scene.truncated,
+                   .count = static_cast<int>(messages.size()),
+                   .segment = {bulletin.segment.begin(), bulletin.segment.end()}};
+  std::vector<Bytes> encoded;
+  for (cpm::Message& message : messages) {
+    label.number = static_cast<int>(encoded.size()) + 1;
+    message.payload.scene_label = padded(label);
+    encoded.push_back(cpm::encode(message, dictionary));
+  }
+  return encoded;
 }
 
 }  // namespace
@@ -113,23 +145,15 @@ std::optional<Bulletin> bulletin_of(const client::Delivered& delivered, const Pl
   return Bulletin{setting.segment_name, plane, wire::scene_of(frame), late_after, centre};
 }
 
-std::vector<Bytes> messages_of(const Bulletin& bulletin, Form form) {
+std::vector<Bytes> messages_of(const Bulletin& bulletin, Form form, std::size_t most_bytes) {
   if (form == Form::kJson) return {json_of(bulletin)};
-  const cpm::Dictionary dictionary =
-      form == Form::kCpm211 ? cpm::Dictionary::kCdd211 : cpm::Dictionary::kCdd241;
-  std::vector<cpm::Message> messages = cpms_of(bulletin);
-  SceneLabel label{.frame = static_cast<std::int64_t>(raw(bulletin.scene.frame)),
-                   .late_after = v2x::cpm_time_of(bulletin.late_after),
-                   .truncated = bulletin.scene.truncated,
-                   .count = static_cast<int>(messages.size()),
-                   .segment = {bulletin.segment.begin(), bulletin.segment.end()}};
-  std::vector<Bytes> encoded;
-  for (cpm::Message& message : messages) {
-    label.number = static_cast<int>(encoded.size()) + 1;
-    message.payload.scene_label = v2x::Encoder<std::monostate>::encode(label, {});
-    encoded.push_back(cpm::encode(message, dictionary));
+  for (std::size_t in_a_segment = v2x::kObjectsInASegment;;) {
+    std::vector<Bytes> messages = encoded_cpms_of(bulletin, form, in_a_segment);
+    const std::size_t longest = std::ranges::max_element(messages, {}, &Bytes::size)->size();
+    in_a_segment = std::min(in_a_segment, bulletin.scene.objects.size());
+    if (longest <= most_bytes || in_a_segment <= 1) return messages;
+    in_a_segment = std::max<std::size_t>(in_a_segment * most_bytes / longest, 1);
   }
-  return encoded;
 }
 
 SceneLabel label_of(const cpm::Message& message) {

@@ -25,8 +25,11 @@ inline constexpr Duration kLeastTimeLeft = 10ms;
 std::optional<Bulletin> bulletin_of(const client::Delivered& delivered, const Plane& plane, Vec2 centre,
                                     Now now);
 
-// One for JSON, and one for each 200 objects of a CPM.
-std::vector<Bytes> messages_of(const Bulletin& bulletin, Form form);
+// What GeoNetworking carries, less BTP's header. It does not fragment.
+inline constexpr std::size_t kRadioFrameBytes = 1394;
+
+// One for JSON. A CPM has up to 200 objects, or as many as `most_bytes` hold.
+std::vector<Bytes> messages_of(const Bulletin& bulletin, Form form, std::size_t most_bytes = SIZE_MAX);
 
 // Our addition to a CPM's payload, which other stacks skip.
 struct SceneLabel {
@@ -35,8 +38,12 @@ struct SceneLabel {
   bool truncated = false;
   v2x::Int<1, 65536> number, count;  // Of the scene's messages.
   Bytes segment;
+  std::optional<Bytes> padding;  // An addition that means nothing, at this place among them.
+  std::size_t paddings_place = 0;
 
-  void fields(auto& io) { io.extensible(frame, late_after, truncated, number, count, segment); }
+  void fields(auto& io) {
+    io.extended(paddings_place, padding, frame, late_after, truncated, number, count, segment);
+  }
 };
 
 // Throws Error if the message has none.

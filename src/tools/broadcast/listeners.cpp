@@ -1,5 +1,8 @@
 #include "broadcast/listeners.h"
 
+#include "base/text_hash.h"
+#include "wire/duty.h"
+
 namespace harborline::broadcast {
 namespace {
 
@@ -17,10 +20,12 @@ Listeners::Listeners(const roster::GatewayKey& key, std::span<const roster::Road
   const std::uint64_t first = world_.random();
   client::Driver& driver = *this;
   for (const roster::Road& road : roads) {
-    auto core = std::make_unique<client::Core>(key.credentials_of(listener_id(first + listeners_.size())),
-                                               driver, options);
+    const std::string duty = world_.duty(listeners_.size());
+    const VehicleId id = duty.empty() ? listener_id(first + listeners_.size())
+                                      : wire::listener_for(text_hash("duty", duty + road.name), first);
+    auto core = std::make_unique<client::Core>(key.credentials_of(id), driver, options);
     by_run_[core->run()] = listeners_.size();
-    listeners_.push_back({road, std::move(core)});
+    listeners_.push_back({road, std::move(core), !duty.empty()});
   }
 }
 
@@ -30,6 +35,7 @@ void Listeners::on_datagram(ByteView datagram, Now now) {
   if (known == by_run_.end()) return;
   receiving_ = known->second;
   received_ = now;
+  stands_by_ = false;
   listeners_[receiving_].core->on_datagram(datagram, now.mono);
 }
 
@@ -39,7 +45,9 @@ void Listeners::deliver(const client::Delivered& scene) {
   if (const wire::FrameHead& head = scene.held->frame.head; !head.degraded && !contacts.empty())
     time_.hear(contacts.front().node, head.time, scene.freshness.due, received_);
   // After a change of map its post may belong to another road, which has a listener of its own.
-  if (scene.held->setting.segment_name == listeners_[receiving_].road.name) world_.deliver(receiving_, scene);
+  Listener& listener = listeners_[receiving_];
+  if (scene.held->setting.segment_name == listener.road.name && world_.deliver(receiving_, scene, stands_by_))
+    listener.able_until = received_.mono + 3 * kPeriod;
 }
 
 Instant Listeners::tick(Now now) {
@@ -51,7 +59,8 @@ Instant Listeners::tick(Now now) {
   for (next_slot_ = std::max(next_slot_, now.mono - kPeriod + kSlot); next_slot_ <= now.mono;
        next_slot_ += kSlot) {
     for (std::size_t index = slot_++ % kSlots; index < listeners_.size(); index += kSlots) {
-      auto& [road, core] = listeners_[index];
+      auto& [road, core, has_duty, able_until] = listeners_[index];
+      core->set_wants_held(has_duty && now.mono < able_until);
       core->submit({.measured = now.wall, .position = road.post, .range_m = 0}, now.mono, now);
     }
   }

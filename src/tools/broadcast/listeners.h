@@ -20,7 +20,11 @@ class Listeners final : client::Driver {
   struct World {
     std::function<void(const Endpoint&, ByteView)> send;
     std::function<std::uint64_t()> random;
-    std::function<void(std::size_t road, const client::Delivered&)> deliver;
+    // `stands_by` is the leader's word that another gateway has the road's duty. Returns whether this one
+    // could do it.
+    std::function<bool(std::size_t road, const client::Delivered&, bool stands_by)> deliver;
+    // Gateways that give the same for a road take turns at it. Empty for none.
+    std::function<std::string(std::size_t road)> duty;
   };
 
   Listeners(const roster::GatewayKey& key, std::span<const roster::Road> roads, NodeBook& nodes, World world);
@@ -33,10 +37,13 @@ class Listeners final : client::Driver {
   struct Listener {
     roster::Road road;
     std::unique_ptr<client::Core> core;
+    bool has_duty = false;
+    Instant able_until;  // It asks for the turn only while it could use it.
   };
 
   void send(const Endpoint& to, ByteView datagram) override { world_.send(to, datagram); }
   std::uint64_t random() override { return world_.random(); }
+  void told_held(bool held) override { stands_by_ = held; }
   void deliver(const client::Delivered& scene) override;
 
   NodeBook& nodes_;
@@ -45,6 +52,7 @@ class Listeners final : client::Driver {
   absl::flat_hash_map<wire::RunId, std::size_t> by_run_;
   std::size_t receiving_ = 0;
   Now received_;
+  bool stands_by_ = false;
   LeadersTime time_;
   std::size_t slot_ = 0;
   Instant next_slot_;

@@ -10,20 +10,24 @@ class RoadsideOutlet final : public Outlet {
  public:
   explicit RoadsideOutlet(const Output& output)
       : form_(output.form),
+        duty_(fmt::format("{} {}\n", raw(form_), output.unit.text())),
         unit_(socket_address_of(resolve(output.unit))),
         descriptor_(socket(unit_.any.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
     if (descriptor_ < 0) throw Error("can't send to {}: {}", output.unit.text(), std::strerror(errno));
   }
   ~RoadsideOutlet() override { close(descriptor_); }
 
+  std::string duty() const override { return duty_; }
+
   bool take(std::size_t /*road*/, const Bulletin& bulletin, Instant /*asked*/) override {
-    return std::ranges::all_of(messages_of(bulletin, form_), [this](const Bytes& message) {
+    return std::ranges::all_of(messages_of(bulletin, form_, kRadioFrameBytes), [this](const Bytes& message) {
       return sendto(descriptor_, message.data(), message.size(), 0, &unit_.any, unit_.size()) >= 0;
     });
   }
 
  private:
   Form form_;
+  std::string duty_;
   SocketAddress unit_;
   int descriptor_;
 };

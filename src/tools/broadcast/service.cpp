@@ -1,5 +1,7 @@
 #include "broadcast/service.h"
 
+#include <set>
+
 #include "base/contains.h"
 #include "broadcast/listeners.h"
 #include "client/udp_socket.h"
@@ -60,7 +62,8 @@ void Service::run(const std::stop_token& stop, const roster::GatewayKey& key, No
   Listeners listeners(key, roads_, nodes,
                       {.send = [&](const Endpoint& to, ByteView datagram) { socket.send(to, datagram); },
                        .random = wire::random_number,
-                       .deliver = std::bind_front(&Service::publish, this)});
+                       .deliver = std::bind_front(&Service::publish, this),
+                       .duty = std::bind_front(&Service::duty_of, this)});
   const auto on_datagram = [&](ByteView datagram) { listeners.on_datagram(datagram, now()); };
   while (!stop.stop_requested()) {
     for (int batch = 0; batch < kBatchesInATurn && socket.receive(on_datagram); ++batch) {
@@ -74,14 +77,27 @@ void Service::run(const std::stop_token& stop, const roster::GatewayKey& key, No
   }
 }
 
-void Service::publish(std::size_t road, const client::Delivered& delivered) {
+std::string Service::duty_of(std::size_t road) const {
+  std::set<std::string> duties;
+  for (const Route& route : routes_[road]) duties.insert(route.outlet->duty());
+  return fmt::format("{}", fmt::join(duties, ""));
+}
+
+bool Service::publish(std::size_t road, const client::Delivered& delivered, bool stands_by) {
   const LatLon origin = delivered.held->setting.origin;
   if (!plane_ || plane_->origin() != origin) plane_.emplace(origin);
   const auto bulletin = bulletin_of(delivered, *plane_, plane_->to_plane(roads_[road].post), now());
   ++(bulletin ? counters_.scenes : counters_.withheld);
-  if (!bulletin) return;
-  for (const Route& route : routes_[road])
-    counters_.published += route.outlet->take(route.road, *bulletin, delivered.freshness.due) ? 1 : 0;
+  if (!bulletin) return false;
+  bool is_able = true;
+  for (const Route& route : routes_[road]) {
+    const bool takes_turns = !route.outlet->duty().empty();
+    if (takes_turns && stands_by) continue;
+    const bool is_sent = route.outlet->take(route.road, *bulletin, delivered.freshness.due);
+    counters_.published += is_sent ? 1 : 0;
+    is_able &= is_sent || !takes_turns;
+  }
+  return is_able;
 }
 
 }  // namespace harborline::broadcast

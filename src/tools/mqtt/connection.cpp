@@ -93,7 +93,7 @@ void Connection::set_handlers() {
     connection_of(self).on_subscribe({reasons, static_cast<std::size_t>(count)});
   });
   mosquitto_unsubscribe_callback_set(
-      client, [](mosquitto*, void* self, int) { connection_of(self).unanswered_since_.reset(); });
+      client, [](mosquitto*, void* self, int) { connection_of(self).on_probe_answered(); });
   mosquitto_message_callback_set(client, [](mosquitto*, void* self, const mosquitto_message* message) {
     connection_of(self).on_message(*message);
   });
@@ -119,6 +119,12 @@ void Connection::on_message(const mosquitto_message& message) {
   }
   const ByteView bytes(static_cast<const std::uint8_t*>(message.payload), message.payloadlen);
   if (options_.on_message) options_.on_message(message.topic, bytes);
+}
+
+void Connection::on_probe_answered() {
+  const Instant now = BootClock::now();
+  slow_answers_ =
+      now - std::exchange(unanswered_since_, {}).value_or(now) > kProbeOverdue ? slow_answers_ + 1 : 0;
 }
 
 void Connection::on_published(int id, int reason) {

@@ -30,6 +30,8 @@ class Connection {
   bool is_up() const { return is_up_; }
   // Nothing waits to be written, and the broker has lately shown that it reads.
   bool is_keeping_up(Instant now) const;
+  // Its last few answers each took longer than a scene may.
+  bool is_slow() const { return slow_answers_ >= 3; }
   void publish(const std::string& topic, ByteView message, Instant now);
 
  private:
@@ -39,6 +41,7 @@ class Connection {
   void on_connect(int reason);
   void on_subscribe(std::span<const int> reasons);
   void on_message(const mosquitto_message& message);
+  void on_probe_answered();
   void on_published(int id, int reason);
   int publish_sample(const std::string& topic, ByteView message);
   void check(int result) const;
@@ -46,6 +49,7 @@ class Connection {
   const SessionOptions& options_;
   bool is_up_ = false;
   int messages_ = 0;
+  int slow_answers_ = 0;
   std::optional<Instant> unanswered_since_ = BootClock::now();
   Instant probe_at_;
   Instant sample_at_;

@@ -50,7 +50,7 @@ class Session::Loop {
 
   std::string address() const { return broker_.address.text(); }
 
-  std::atomic<bool> is_connected = false, has_ended = false;
+  std::atomic<bool> is_connected = false, has_ended = false, is_slow = false;
   std::atomic<std::uint64_t> published = 0, dropped = 0;
 
  private:
@@ -86,6 +86,7 @@ class Session::Loop {
       if (connection.is_up() && !is_connected.exchange(true))
         spdlog::info("connected to the broker {}", broker_.address.text());
       send_waiting(connection);
+      is_slow = connection.is_slow();
       std::this_thread::sleep_until(began + kShortestTurn);
     }
   }
@@ -132,6 +133,7 @@ std::optional<std::string> Session::trouble() const {
   if (is_connected()) return std::nullopt;
   return fmt::format("The broker {} is not connected. The log says why.", loop_->address());
 }
+bool Session::is_slow() const { return loop_->is_slow; }
 bool Session::has_ended() const { return loop_->has_ended; }
 std::uint64_t Session::published() const { return loop_->published; }
 std::uint64_t Session::dropped() const { return loop_->dropped; }

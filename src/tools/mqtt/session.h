@@ -35,6 +35,8 @@ class Session {
 
   // The broker has accepted it, and all its subscriptions.
   bool is_connected() const;
+  // The broker's answers keep taking longer than a scene may.
+  bool is_slow() const;
   // A sentence for an operator, unless it is connected.
   std::optional<std::string> trouble() const;
   // Only one that doesn't reconnect ever has.

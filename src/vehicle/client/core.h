@@ -92,6 +92,7 @@ class Core {
   void tick(Instant now);
   Instant next_deadline() const;
 
+  void set_wants_held(bool wants) { options_.wants_held = wants; }
   void set_crop(std::uint16_t radius_m) { options_.crop_m = radius_m; }
   void set_scene_interval(Duration interval) { options_.scene_interval = interval; }
 

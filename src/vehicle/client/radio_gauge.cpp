@@ -87,7 +87,10 @@ void RadioGauge::note_flight(Duration flight, Instant now) {
     period_ends_ = now + kPeriod;
     shortest_ = {Duration::max(), shortest_[0]};
   }
-  shortest_[0] = std::min(shortest_[0], flight);
+  // A path that is quicker only for a moment says nothing of the one that follows.
+  Duration& of_this_spell = spells_.at(flight_count_ / flights_.size() % spells_.size());
+  of_this_spell = flight_count_ % flights_.size() == 0 ? flight : std::min(of_this_spell, flight);
+  shortest_[0] = std::min(shortest_[0], std::ranges::max(spells_));
   flights_.at(flight_count_++ % flights_.size()) = flight;
   // It may have started in a jam, and has too few flights to tell.
   if (flight > kDeadline && flight_count_ < flights_.size()) {

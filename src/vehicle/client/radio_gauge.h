@@ -50,6 +50,7 @@ class RadioGauge {
   Flights flights_{};
   std::size_t flight_count_ = 0;
   std::array<Duration, 2> shortest_{Duration::max(), Duration::max()};  // In this period, and the last.
+  std::array<Duration, 4> spells_{};  // The shortest of each of the last few fillings of `flights_`.
   Instant period_ends_ = Instant::min();
 
   Sealer::Protections given_;

@@ -1,0 +1,11 @@
+# GA17: both gateways publish by UDP
+
+**Found** by a tester of gateways. A roadside unit got 101 CPMs in 5 s, for 50.
+
+**Cause.** Turns were taken only through a broker.
+
+**Fix.** They are taken through the segment's leader. The listeners of one unit and road share the high bits of their ids, and ask for `held`, which the leader sets for all but one. A gateway asks only while it gets fresh scenes and can send them. Under a leader of 0.6.0 both publish, as before.
+
+**Cost.** UDP has no receipts, so a gateway whose datagrams vanish on the way keeps its turn. Before, the other's still came.
+
+**Test.** `test_one_gateway_sends_to_a_roadside_unit_and_either_can`.
