@@ -32,6 +32,8 @@ Report Junction::report_of(const Driver& driver) const {
 
 void Junction::send(const std::string& name, Driver& driver) {
   if (round_ % driver.every != 0) return;
+  ++driver.sequence;
+  if (!driver.in_touch) return;
   Report report = report_of(driver);
   if (driver.tamper) driver.tamper(report, round_);
   std::normal_distribution<float> noise;
@@ -39,7 +41,8 @@ void Junction::send(const std::string& name, Driver& driver) {
   Identity& sender = driver.identity;
   sender.vehicle = vehicle_id(name);
   sender.group = group_id(driver.group, name);
-  const Arrival arrival{sender, report, city.plane().to_plane(report.position), now};
+  Arrival arrival{sender, report, city.plane().to_plane(report.position), now};
+  arrival.sequence = driver.sequence;
   if (!judging) return engine->fuse_unjudged(arrival, now);
   Judgement judgement = engine->judge(arrival, driver.dossier.stamp(), driver.dossier, now);
   driver.weight = judgement.stamp;

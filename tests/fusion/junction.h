@@ -26,6 +26,8 @@ struct Driver {
   std::optional<Stamp> weight;  // What its last report carried.
   int every = 1;                // It reports once in so many rounds.
   Identity identity;            // The junction fills in its vehicle and group.
+  bool in_touch = true;         // If not, its reports are lost on their way.
+  std::uint32_t sequence = 0;
 };
 
 class Junction {

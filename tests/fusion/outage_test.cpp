@@ -100,14 +100,35 @@ class Trial : Junction {
       }
       outcome.rose |= rises_in_a_round();
     }
-    outcome.witness_accused = std::ranges::any_of(drivers, [](const auto& entry) {
-      return entry.first != "liar" && entry.second.dossier.stamp().down_weighted();
-    });
+    outcome.witness_accused = accuses_a_witness();
     return outcome;
   }
 
+  // The outage comes in every second, so it swallows the same listings each time.
+  Outcome through_a_flutter() {
+    run(4s);
+    lying_ = true;
+    Outcome outcome;
+    for (; outcome.to_catch < kLongestTrial && !liar().dossier.stamp().down_weighted();
+         outcome.to_catch += 100ms) {
+      if (outcome.to_catch >= 1s && outcome.to_catch % (1s - case_.outage) == 0s) interrupt();
+      outcome.rose |= rises_in_a_round();
+    }
+    outcome.witness_accused = accuses_a_witness();
+    return outcome;
+  }
+
+  bool has_weight() { return liar().weight && !liar().dossier.stamp().down_weighted(); }
+  using Junction::time_to_catch;
+
  private:
   static constexpr Vec2 kCar{-4, -22};
+
+  bool accuses_a_witness() const {
+    return std::ranges::any_of(drivers, [](const auto& entry) {
+      return entry.first != "liar" && entry.second.dossier.stamp().down_weighted();
+    });
+  }
 
   // By ETSI's rules: a person twice a second, and a standing vehicle once.
   static void thin(Report& report, int turn) {
@@ -169,13 +190,10 @@ class Trial : Junction {
   }
 
   void lose_reports() {
-    std::map<std::string, int> usual;
-    for (auto& [name, driver] : drivers) {
-      if (case_.fault != (name == "liar" ? Fault::kWitnessesLost : Fault::kLiarLost))
-        usual[name] = std::exchange(driver.every, INT_MAX);
-    }
+    for (auto& [name, driver] : drivers)
+      driver.in_touch = case_.fault == (name == "liar" ? Fault::kWitnessesLost : Fault::kLiarLost);
     run(case_.outage);
-    for (const auto& [name, every] : usual) drivers[name].every = every;
+    for (auto& [name, driver] : drivers) driver.in_touch = true;
   }
 
   void interrupt() {
@@ -315,17 +333,58 @@ TEST(RepeatedOutages, AccuseNoHonestSender) {
     EXPECT_EQ(honest_accused_through(kFaultsOfNodes, Lie::kNone, sending), 0) << int{raw(sending)};
 }
 
-// These two are expected to fail: journal/bugs/IC1-repeated-outages-end-a-thinned-phantoms-run.md.
+// Expected to fail: journal/bugs/IC1-repeated-outages-end-a-thinned-phantoms-run.md.
 TEST(RepeatedOutages, JoinNoTwoGhosts) {
   ASSERT_EQ(honest_accused_through({{Fault::kNone}}, Lie::kTwoGhosts, Sending::kWhole), 0);
   const int accused = honest_accused_through(kFaultsOfNodes, Lie::kTwoGhosts, Sending::kWhole);
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accused, 0), "accused");
 }
 
+constexpr Fault kFaultsOfRadios[]{Fault::kAllLost, Fault::kLiarLost, Fault::kWitnessesLost};
+
 TEST(RepeatedOutages, OfTheRadioAccuseNoThinnedSender) {
-  const int accused = honest_accused_through({{Fault::kAllLost, Fault::kLiarLost, Fault::kWitnessesLost}},
-                                             Lie::kNone, Sending::kThinned);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accused, 0), "accused");
+  EXPECT_EQ(honest_accused_through(kFaultsOfRadios, Lie::kNone, Sending::kThinned), 0);
+}
+
+TEST_P(Outage, OfARadioRaisesNoTrustAndAccusesNoWitness) {
+  std::uint32_t seed = 1000 * raw(GetParam());
+  for (const Sending liar : kSendings) {
+    for (const Sending witnesses : kSendings) {
+      for (int draw = 0; draw < 12; ++draw) {
+        const Case given{GetParam(), liar, witnesses, draw, kFaultsOfRadios[draw % 3], 500ms};
+        SCOPED_TRACE(testing::Message()
+                     << "liar " << int{raw(liar)} << ", witnesses " << int{raw(witnesses)});
+        for (const Outcome& outcome :
+             {draw_outages(given, kFaultsOfRadios, ++seed), Trial(given).through_a_flutter()}) {
+          EXPECT_FALSE(outcome.rose) << seed;
+          EXPECT_FALSE(outcome.witness_accused) << seed;
+        }
+      }
+    }
+  }
+}
+
+TEST(FlutteringRadio, AccusesNoHonestSender) {
+  for (const Fault fault : kFaultsOfRadios) {
+    for (const Sending sending : {Sending::kWhole, Sending::kThinned}) {
+      for (int phase = 0; phase < 10; ++phase) {
+        const Outcome outcome =
+            Trial({Lie::kNone, sending, Sending::kThinned, phase, fault, 100ms * (1 + phase % 7)})
+                .through_a_flutter();
+        EXPECT_FALSE(outcome.witness_accused || outcome.to_catch < kLongestTrial) << phase;
+      }
+    }
+  }
+}
+
+// A hider can skip numbers at will.
+TEST(FlutteringRadio, LeavesAThinnedHiderNoWeightAndItsRunIsKept) {
+  for (int phase = 0; phase < 10; ++phase) {
+    Trial trial({Lie::kHidden, Sending::kThinned, Sending::kWhole, phase, Fault::kLiarLost, 300ms});
+    trial.through_a_flutter();
+    EXPECT_FALSE(trial.has_weight()) << phase;
+    EXPECT_TRUE(trial.time_to_catch(2s)) << phase;
+  }
 }
 
 // Its first listing may come a second after it began, and a run of 2.8 s takes three more.

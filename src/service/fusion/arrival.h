@@ -12,9 +12,10 @@ struct Arrival {
   Instant measured;             // report.measured on the region's monotonic time line, and never after `now`.
   bool age_is_guessed = false;  // `measured` rests on a clock that nothing had confirmed.
   // The rest matters only to a report that is judged.
-  WallTime time_of_day = report.measured;  // The node's, at `now`.
-  bool time_confirmed = false;             // Others have borne that out.
-  bool weightless = false;                 // Even if it fits.
+  WallTime time_of_day = report.measured;   // The node's, at `now`.
+  bool time_confirmed = false;              // Others have borne that out.
+  bool weightless = false;                  // Even if it fits.
+  std::optional<std::uint32_t> sequence{};  // Its sender numbers its reports in turn. A recording does not.
 };
 
 }  // namespace harborline::fusion

@@ -109,6 +109,7 @@ void Coverage::note_votes(const Voter& voter, const Source& source, bool late, I
   if (now > witness.overdue) witness.voting_since = now;
   witness.knew_until = source.knew_until();
   witness.overdue = voter.overdue;
+  witness.last_loss = source.last_loss();
   witness.say_until = source.denies_nothing() ? kLongAgo : voter.overdue;
   if (late) return keep_word(voter, true);
   if (!witness.has_voice) return;
@@ -202,6 +203,13 @@ bool Coverage::has_fallen_silent(ObjectId object, bool seen) const {
   };
   return std::ranges::any_of(roll_, [&](const auto& entry) {
     return now_ > entry.second.overdue + kLongestInterval && std::ranges::any_of(entry.second.word, says_so);
+  });
+}
+
+bool Coverage::loses_reports_near(Vec2 place) const {
+  return std::ranges::any_of(roll_, [&](const auto& entry) {
+    return now_ - entry.second.last_loss < kRememberedFor &&
+           norm(entry.second.member.place - place) < trust::kLookRangeM;
   });
 }
 

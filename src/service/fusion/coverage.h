@@ -109,6 +109,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   bool could_deny(Vec2 place, float within_m, int needed) const override;
   std::vector<trust::Figure> accounts_of(Vec2 place) const override;
   bool has_fallen_silent(ObjectId object, bool seen) const override;
+  bool loses_reports_near(Vec2 place) const override;
 
  private:
   struct Witness {
@@ -125,6 +126,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
     Instant knew_until = tracker::kLongAgo;  // Its votes answer the tracks that were here by then.
     Instant say_until = tracker::kLongAgo;   // It is no absentee until then.
     Instant overdue = tracker::kLongAgo;
+    Instant last_loss = tracker::kLongAgo;
 
     // What it may be saying that is in no tally: its last word, or else both of what is unknown.
     bool has_lapsed = false;

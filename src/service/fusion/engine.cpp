@@ -110,6 +110,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   };
   const bool searching = dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS;
   tracker_.locate(view, searching, now, std::ref(recall));
+  source.note_sequence(arrival.sequence);
   source.take(view, tracker_, upsets_, now, elapsed_s);
   resident.denials.begin(view, now);
   coverage_.take_back(vehicle, source, now);
@@ -129,7 +130,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   source.examine(examination, view, tracker_.tracks(), dossier, upsets_, now);
   trust::follow_body(examination, resident.body);
   examination.fit = trust::fit_of(examination.looks);
-  examination.contestable = lacks_witnesses || std::ranges::any_of(examination.looks, is_denied_unheard);
+  examination.contestable = lacks_witnesses || examination.broken_s > 0 ||
+                            std::ranges::any_of(examination.looks, is_denied_unheard);
   examination.listers = [&](const trust::Look& look) { return listers_of(tracker_, look, view.instant()); };
   examination.among_decks = trust::is_among_decks(city_.levels(), examination);
   examination.layouts = [this] { return layouts_near(tracker_, last_view_); };
@@ -146,7 +148,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   Judgement judgement{weightless && !committed.down_weighted() ? std::nullopt : std::optional(committed),
                       resident.clips.record({tracker_, examination, verdict, dossier, resident.denials, now}),
                       std::move(verdict.events)};
-  if (!weightless && !committed.down_weighted()) looks.list_misses(view.misses);
+  if (!weightless && !committed.down_weighted() && !source.keeps_losing_reports())
+    looks.list_misses(view.misses);
   tracker_.update(view, judgement.stamp, now);
   source.close(view, tracker_.tracks(), examination, dossier);
   coverage_.note_votes(tracker_.voter(), source, false, now);
@@ -169,6 +172,7 @@ void Engine::fuse_unjudged(const Arrival& arrival, Instant now) {
   place(arrival, voter != nullptr ? voter->alignment : tracker::Alignment{});
   tracker_.locate(last_view_, voter == nullptr, now);
   Source& source = sources_[arrival.sender.vehicle];
+  source.note_sequence(arrival.sequence);
   source.take(last_view_, tracker_, upsets_, now);
   tracker_.update(last_view_, std::nullopt, now);
   source.close(last_view_, tracker_.tracks());

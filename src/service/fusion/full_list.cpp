@@ -157,6 +157,15 @@ void FullList::note_break() {
   dues_.clear();
 }
 
+void FullList::note_loss() {
+  if (const Instant last = date_ - gap_; last - after_loss_ >= kSightingStands) broken_since_ = last;
+  after_loss_ = date_;
+}
+
+bool FullList::keeps_losing_reports() const {
+  return in_seconds(broken_for()) > (kMostLostListings + 1) * kRelistedPersonS;
+}
+
 void FullList::note_lost(const View& view, const tracker::Tracker& tracker) {
   std::erase_if(dues_, [&](const Due& due) { return !is_omitted(due, tracker); });
   const Duration usual = std::exchange(
@@ -245,6 +254,7 @@ void FullList::explain(trust::Examination& examination, const View& view, const 
   }
   if (!thinned_) return;
   forget_what_has_passed(examination, view);
+  examination.broken_s = in_seconds(broken_for());
   examination.relisted_s = {kRelistedPersonS, kRelistedPersonS, kRelistedS, kRelistedS};
   if (may_lack_listings()) mark_unknown(examination, tracks, dossier.pairs);
 }
@@ -285,7 +295,7 @@ void FullList::record(const trust::Examination& examination, trust::LastList& li
 }
 
 Instant FullList::answers_until(Instant heard, bool is_foreign) const {
-  if (may_lack_listings()) return tracker::kLongAgo;
+  if (may_lack_listings() || keeps_losing_reports()) return tracker::kLongAgo;
   // Its holder may have excused all that it omits after a silence.
   return is_foreign ? std::min(heard, denies_until()) : heard;
 }
@@ -310,7 +320,9 @@ void FullList::keep_shown(const View& view, tracker::Tracks& tracks) {
 }
 
 void FullList::retime(Duration later) {
-  for (Instant* date : {&date_, &first_date_, &after_drop_, &after_gap_, &heard_whole_}) *date += later;
+  for (Instant* date :
+       {&date_, &first_date_, &after_drop_, &after_gap_, &after_loss_, &broken_since_, &heard_whole_})
+    *date += later;
 }
 
 }  // namespace harborline::fusion

@@ -19,6 +19,8 @@ class FullList {
   void begin(const tracker::View& view, Duration gap);
   // The node has lost any number of the reports before that view.
   void note_break();
+  // The sender's numbers show that some of the reports before that view were lost on their way.
+  void note_loss();
   // Adds the sightings that still stand, and excuses those that were due in a report that never came. With
   // `after_drop`, the node or a gateway may have dropped that.
   void complete(tracker::View& view, tracker::Tracker& tracker, bool after_drop);
@@ -43,8 +45,11 @@ class FullList {
   // Misses have gone on since that date. Unless the list has gone through all its objects with no gap since
   // then, they are unknown until it has, and it is unproven until they have ended.
   void doubt_misses_since(Instant date);
+  Instant last_loss() const { return after_loss_; }
   bool is_unproven() const { return unproven_; }
-  bool denies_nothing() const { return may_lack_listings() && !is_inherited(); }
+  bool denies_nothing() const { return (may_lack_listings() && !is_inherited()) || keeps_losing_reports(); }
+  // Its losses have outlasted what is known of when each object is due, so its misses are no votes.
+  bool keeps_losing_reports() const;
   std::span<const tracker::Subject> unknown() const { return unknown_; }
   // Of the tracks that were here by `heard`, its omissions answer those that were by this instant.
   Instant answers_until(Instant heard, bool is_foreign) const;
@@ -60,6 +65,8 @@ class FullList {
 
   bool is_recent(Instant date) const { return thinned_ && date_ - date < kSightingStands; }
   bool may_lack_listings() const { return is_recent(first_date_) || is_recent(after_drop_); }
+  // For how long no stretch of its reports has come unbroken, in which it must have listed everything.
+  Duration broken_for() const { return is_recent(after_loss_) ? date_ - broken_since_ : 0s; }
   // The dossier's list stands in for those that another leader heard.
   bool is_inherited() const { return inherited_ && !is_recent(after_drop_); }
   // No track that began after this is refuted, since a silence may have swallowed its listing.
@@ -77,6 +84,8 @@ class FullList {
   Instant after_drop_ =
       tracker::kLongAgo;                   // The date of the last that may follow one which the node dropped.
   Instant after_gap_ = tracker::kLongAgo;  // Of the last that came later than is usual.
+  Instant after_loss_ = tracker::kLongAgo;  // Of the last that skipped a number.
+  Instant broken_since_ = tracker::kLongAgo;
   Instant heard_whole_ = tracker::kLongAgo;
   Instant silent_from_ = tracker::kLongAgo;
   Instant silent_to_ = tracker::kLongAgo;

@@ -108,6 +108,12 @@ void Source::note_gap(Duration gap, Instant now) {
   if (gap >= lesser.length) lesser = {gap, now};
 }
 
+void Source::note_sequence(std::optional<std::uint32_t> sequence) {
+  // A report that had no weight may come again.
+  skipped_ = sequence && sequence_ && *sequence - *sequence_ > 1;
+  sequence_ = sequence;
+}
+
 void Source::begin(const tracker::View& view, bool is_foreign, Instant now) {
   if (gap_ > 0s) last_gap_ = follows_on() ? gap_ : 0s;
   gap_ = view.measured - std::exchange(measured_, view.measured);
@@ -149,6 +155,7 @@ void Source::take(tracker::View& view, tracker::Tracker& tracker, const Upsets& 
   const bool has_gap = 2 * gap > 3 * kShortestInterval;
   // The sender did not choose a stall of the node, so no count of lost listings limits that excuse.
   if (gap > view.interval + kVoteGrace && upsets.stalled_within(gap, now)) list_.note_break();
+  if (skipped_ && has_gap && !was_foreign) list_.note_loss();
   list_.complete(view, tracker, (view.follows_loss || may_lack_some) && has_gap);
   list_.doubt_misses_since(std::exchange(missing_since_, tracker::kLongAgo));
   if (view.follows_loss && has_gap) {

@@ -32,6 +32,8 @@ class Source {
 
   // The seconds since the sender's last judged report, here or elsewhere. Moves the dossier's times on.
   float count(const Arrival& arrival, trust::Dossier& dossier, Instant now);
+  // Of the report that it takes next.
+  void note_sequence(std::optional<std::uint32_t> sequence);
   // Takes the view that was located last, from the sender itself. Says in it when the next is due, and adds
   // the sightings that still stand.
   void take(tracker::View& view, tracker::Tracker& tracker, const Upsets& upsets, Instant now,
@@ -51,6 +53,8 @@ class Source {
   Instant knew_until() const;
   // Whether it may have listed anything, for all that is known here.
   bool denies_nothing() const { return list_.denies_nothing(); }
+  Instant last_loss() const { return list_.last_loss(); }
+  bool keeps_losing_reports() const { return list_.keeps_losing_reports(); }
   // The tracks that it may be listing, though it has no vote on them.
   std::span<const tracker::Subject> unknown() const { return list_.unknown(); }
   // How long it takes to list all that it sees. One that is overdue may be slower than it has yet shown.
@@ -86,6 +90,8 @@ class Source {
   bool follows_on() const { return gap_ <= 2 * tracker::kLongestInterval; }
 
   std::optional<Counted> counted_;
+  std::optional<std::uint32_t> sequence_;
+  bool skipped_ = false;                  // The numbers before that one.
   Instant measured_ = tracker::kLongAgo;  // These three are of its latest report.
   Instant heard_ = tracker::kLongAgo;
   Duration gap_{};

@@ -44,8 +44,9 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
   const Observation observed = observe_time(region, request, testimony, caller, now);
   const region::Ticket ticket{++tickets_issued_};
   const region::Waiter waiter{ticket, caller.arrived, caller.hurried};
-  const region::Reception reception = region.accept(
-      request.sender, request.report, caller.unanswered ? std::nullopt : std::optional(waiter), observed.now);
+  const region::Reception reception =
+      region.accept(request.sender, request.report, caller.unanswered ? std::nullopt : std::optional(waiter),
+                    observed.now, request.sequence);
   if (const auto* elsewhere = std::get_if<region::Elsewhere>(&reception)) return elsewhere->region;
   const auto* accepted = std::get_if<region::Accepted>(&reception);
   // A recording keeps the late ones too, since they show what is wrong with a vehicle's clock. An unserved

@@ -49,7 +49,8 @@ class Region {
          Now now);
 
   // A well-formed report from an authenticated vehicle. With no waiter, no frame is cut for it.
-  Reception accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter, Now now);
+  Reception accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter, Now now,
+                   std::optional<std::uint32_t> sequence = {});
   // From now until conclude(), the reports that are accepted only become chores of the panel, which any
   // threads may then do. Nothing else may come between, but for refusals.
   void defer() { defers_ = true; }

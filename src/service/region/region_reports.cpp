@@ -20,8 +20,8 @@ void Region::expect(VehicleId vehicle) {
   engine_.expect(vehicle);
 }
 
-Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
-                         Now now) {
+Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter, Now now,
+                         std::optional<std::uint32_t> sequence) {
   wake(now.mono);
   shedding_.heed_drops(panel_, now.mono);
   if (is_unbound(sender.vehicle)) return accept_unbound(sender, report, waiter, now);
@@ -49,6 +49,8 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   const Duration age = now.wall - report.measured;
   const bool confirmed = outlet_.time_confirmed(now.mono);
   fusion::Arrival arrival{sender, report, position, now.mono - std::max(age, Duration{}), !confirmed};
+  // A gateway numbers its own requests, and not its sender's messages.
+  if (!sender.carried) arrival.sequence = sequence;
   if (confirmed && resident != nullptr) engine_.date(arrival, resident->dossier, now);
   const SegmentId segment = is_here ? *serving : *left;
   if (const auto refusal = fuse(arrival, resident, segment, waiter && waiter->hurried, now)) {
@@ -194,7 +196,8 @@ Region::Deferred::Deferred(Case admitted, const fusion::Arrival& lent, std::size
               lent.age_is_guessed,
               lent.time_of_day,
               lent.time_confirmed,
-              lent.weightless},
+              lent.weightless,
+              lent.sequence},
       desk(its_desk) {}
 
 void Region::assign(Case one, const fusion::Arrival& arrival, std::size_t desk) {

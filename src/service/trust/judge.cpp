@@ -59,7 +59,7 @@ void limit_creep(float moved_s, std::span<Pair> pairs) {
   }
 }
 
-// Trust falls at once, and rises only with witnessed agreement.
+// Trust falls at once. It rises only here, with witnessed agreement, and while no dispute is open.
 void update_trust(float agreed_s, Method method, Dossier& dossier) {
   float most = dossier.broad.mean();
   if (dossier.slow_sum >= kPromotion) most = std::min(most, 1 / (1 + dossier.slow_sum));
@@ -68,7 +68,8 @@ void update_trust(float agreed_s, Method method, Dossier& dossier) {
       most = std::min(most, std::max(pair.score(), kDownWeightedBelow));
   }
   if (!dossier.open_flags.empty()) most = std::min(most, kFlaggedTrust);
-  dossier.trust = std::min(most, dossier.trust + kTrustRisePerS * agreed_s);
+  const bool disputed = std::ranges::any_of(dossier.pairs, &Pair::is_open);
+  dossier.trust = std::min(most, dossier.trust + (disputed ? 0 : kTrustRisePerS * agreed_s));
 }
 
 }  // namespace
@@ -122,9 +123,12 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     }
     const float witnessed_s = update_broad(examination, findings, scales, dossier);
     if (observer_ != nullptr) return observer_->judged(examination, scales, dossier);
+    verdict.lost |=
+        std::ranges::any_of(dossier.pairs, [&](const Pair& pair) { return is_overdue(pair, scales); });
     const float agreed_s = verdict.lost ? 0 : witnessed_s;
-    const bool lying = std::ranges::any_of(
-        dossier.pairs, [](const Pair& pair) { return pair.serial != 0 && pair.length_s > 0; });
+    const bool lying = std::ranges::any_of(dossier.pairs, [](const Pair& pair) {
+      return pair.serial != 0 && (pair.length_s > 0 || pair.is_open());
+    });
     work_off(sender.vehicle, lying ? 0 : agreed_s, dossier, verdict.events);
     for (const Charge& charge : charges) {
       const OpenFlag* flag =

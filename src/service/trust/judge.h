@@ -19,7 +19,8 @@ struct Conviction {
 };
 
 struct Verdict {
-  bool lost = false;  // The vehicle has lost its position, so this report has no weight.
+  // This report has no weight: its vehicle has lost its position or its view, or only doubt spares it a flag.
+  bool lost = false;
   Mending mending;
   std::vector<Conviction> convictions;
   std::vector<FlagEvent> events;  // Undated.

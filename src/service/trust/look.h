@@ -243,6 +243,8 @@ class Unheard {
   virtual std::vector<Figure> accounts_of(Vec2 /*place*/) const { return {}; }
   // Whether a last word for the object, or against it, is from one that has missed its next report too.
   virtual bool has_fallen_silent(ObjectId /*object*/, bool /*seen*/) const { return false; }
+  // Whether a witness within sight of the place has lately lost reports, and so perhaps listings. It is slow.
+  virtual bool loses_reports_near(Vec2 /*place*/) const { return false; }
 
   // Whether so many could side with a vehicle that is taken to have missed an object, or to have listed one.
   bool could_side(bool with_a_miss, Vec2 place, float within_m, int needed) const {
@@ -287,7 +289,9 @@ struct Examination {
   float interval_s = 0;   // A gap between its reports that is usual of late, or that its rules allow.
   float least_interval_s = INFINITY;  // The lesser of its last two gaps.
   ByFamily<float> relisted_s{};       // A sighting may stand for so long before it is given again.
-  bool recalled = false;              // What it listed before is known only from its dossier.
+  // For so long, its thinned list has lost reports too often to show that it omits anything.
+  float broken_s = 0;
+  bool recalled = false;  // What it listed before is known only from its dossier.
   // The other vehicles that list an object. It is slow.
   std::function<std::vector<Lister>(const Look&)> listers{};
   // What each other group nearby lists, with weight or without. It is slow too.

@@ -58,6 +58,8 @@ struct Pair {
   // The screen: the cumulative sum of what each look added, less a drift for each that agreed.
   float sum() const { return kept + std::max(piece, run_guilt()) - kDriftPerS * agreed_s; }
   bool second_tier() const { return serial != 0 || peak > 0 || sum() >= kPromotion; }
+  // Nothing has yet shown the dispute to be over, or some of it waits for what is not heard.
+  bool is_open() const { return peak > 0 || provisional_s > 0; }
 
   // The second tier's Beta. Agreement counts only against pieces, so it banks no credit for a steady lie.
   float alpha() const { return 1 + kAgreementPerS * agreed_s; }

@@ -21,6 +21,9 @@ constexpr float kSumWorthS = 0.2F;
 // An object's place is unknown after a longer absence than kLongestPauseS, or one whose length is unsure by
 // this.
 constexpr float kUnsureAbsenceS = 0.4F;
+// Where no radio is known to fail, a disputed object that nobody speaks of is taken to have gone after this.
+// Longer keeps down the trust of more honest vehicles that stand still.
+constexpr float kLeftOpenS = 60;
 constexpr float kSoughtForS = 1;  // Longer lets more of an honest vehicle's separate errors join up.
 // A phantom person's limit is long only to spare one lasting ghost. Ghosts seldom flash or hop, so a person's
 // flash counts for this long, and its run for so much more in the slow sum.
@@ -113,6 +116,18 @@ bool was_first_to_see(const Pair& pair, const Look& look) {
 
 // The run then leaves no evidence behind when it ends.
 void annul(Pair& pair) { pair.strength = pair.piece = pair.length_s = 0; }
+
+// The object that the run goes on with may be another, so one look must not convict.
+void shorten(Pair& pair) {
+  pair.length_s = std::min(pair.length_s, std::max(pair.limit_s - kUpheldS, kUpheldS));
+}
+
+void lengthen(Pair& pair, const Cues& look, float span_s, const Scales& scales) {
+  pair.limit_s = scales.limit_s(pair.lie, pair.family);
+  pair.lengthen(look, span_s);
+  pair.strength = scales.strength_of(pair);
+  pair.piece = as_stored(scales.piece_of(pair));
+}
 
 // The object of a strong run may have braked, turned or turned back, and the vehicle's dates may have misled.
 void cast_adrift(const Examination& examination, Pair& pair) {
@@ -232,8 +247,7 @@ class Update {
           norm(pair.position + pair.velocity * moved_s_ - finding.position) >= pair.adrift_m ||
           nearest_look(pair, moved_s_) != nullptr)
         continue;
-      // It may be another, so one look must not convict.
-      pair.length_s = std::min(pair.length_s, std::max(pair.limit_s - kUpheldS, kUpheldS));
+      shorten(pair);
       return static_cast<int>(index);
     }
     return -1;
@@ -296,11 +310,13 @@ class Update {
   // A run that was upheld goes on without those that have fallen silent, but not against those that are
   // heard.
   bool must_wait(const Pair& pair, const Finding& finding) const {
+    const bool hidden = finding.lie == Lie::kHidden;
+    // Every listing of the object since the run began may have been lost.
+    if (hidden && examination_.broken_s > 0 && pair.length_s < kUpheldS) return true;
     const bool upheld = pair.length_s >= kUpheldS && pair.strength >= 1;
     const int late = unheard_seconders(examination_, finding);
     if (upheld && late == 0) return false;
     // A miss's margin allows for them already.
-    const bool hidden = finding.lie == Lie::kHidden;
     int needed = majority_on(finding) - (hidden && finding.pace > 0 ? 0 : late);
     // The silent keep a majority that they had, but a tie ends as it would if one of them had driven off.
     if (needed == 0 && late > 0 && examination_.unheard.has_fallen_silent(finding.track, !hidden)) needed = 1;
@@ -376,13 +392,13 @@ class Update {
     if (finding.stands || must_wait(pair, finding)) {
       witnessed_[index] = false;
       pair.provisional_s += span_s;
-      if (begins) lengthen(pair, finding.cues, kOpenedS);
+      if (begins) lengthen(pair, finding.cues, kOpenedS, scales_);
     } else if (pair.lie == Lie::kPhantom && !witnessed_[index] && awaits_witnesses(pair)) {
       carry(pair, span_s);
     } else {
       if (witnessed_[index])
         span_s += std::min(std::exchange(pair.provisional_s, 0), kMostProvisional * pair.limit_s);
-      lengthen(pair, finding.cues, std::max(span_s, kOpenedS));
+      lengthen(pair, finding.cues, std::max(span_s, kOpenedS), scales_);
     }
     pair.quiet_s = finding.pace > 0 || begins ? finding.ago_s : pair.quiet_s + scales_.heard_s;
     if (pair.serial != 0 && witnessed_[index] && pair.strength >= 1) dossier_.lied_s += scales_.step_s;
@@ -396,13 +412,6 @@ class Update {
         return std::min(pair.length_s, kMostMissedMoveS);
     }
     return 0;
-  }
-
-  void lengthen(Pair& pair, const Cues& look, float span_s) {
-    pair.limit_s = scales_.limit_s(pair.lie, pair.family);
-    pair.lengthen(look, span_s);
-    pair.strength = scales_.strength_of(pair);
-    pair.piece = as_stored(scales_.piece_of(pair));
   }
 
   // The pair's place is as of `ago_s` before this report.
@@ -498,6 +507,17 @@ class Update {
     return nearest == nullptr && awaits_witnesses(pair) && is_alteration(pair.lie);
   }
 
+  // Whether the votes on a disputed object have lapsed, and the vehicle is still there. The object may have
+  // gone, but failing radios look the same.
+  bool is_left_open(const Pair& pair, const Look* nearest) const {
+    if (pair.peak == 0 || pair.lie == Lie::kPhantom ||
+        norm(pair.position - examination_.position) > kJudgedRangeM)
+      return false;
+    if (nearest != nullptr && (speaks_for_vehicle(nearest, pair.lie) || nearest->others.sure >= 2))
+      return false;
+    return pair.quiet_s < kLeftOpenS || examination_.unheard.loses_reports_near(pair.position);
+  }
+
   // For a pair against which this report has nothing.
   void follow(Pair& pair) {
     const Look* nearest = nearest_look(pair, moved_s_);
@@ -531,7 +551,7 @@ class Update {
       // Witnesses have yet to answer a new sighting. If it was claimed before, none of them can look.
       pair.relisted = nearest->before == Before::kUnlisted;
       if (pair.relisted) return;
-      lengthen(pair, {}, scales_.heard_s);
+      lengthen(pair, {}, scales_.heard_s, scales_);
       pair.quiet_s = 0;
       if (pair.strength <= kDrift) end_run(pair);
       return;
@@ -544,17 +564,24 @@ class Update {
                              : pair.flooded             ? kLongestPauseS
                              : pair.lie == Lie::kHidden ? 0
                                                         : kLongestBlipS;
+    const bool left_open = is_left_open(pair, nearest);
     if (pair.quiet_s > patience_s) {
       // A miss that was never seen to end may be a matter of sight.
       if (!listed && !phantom) pair.piece = 0;
       if (listed && phantom && was_first_to_see(pair, *nearest)) annul(pair);
-      end_run(pair);
+      if (left_open && pair.strength >= 1) {
+        shorten(pair);
+      } else {
+        end_run(pair);
+      }
     }
     if (pair.length_s > 0 || unproved) return;
     // Trust waits for a report that shows the lie to be over, which one that a fault has cut short may not.
     const bool over =
         nearest != nullptr && claims(*nearest) ? speaks_for_vehicle(nearest, pair.lie) : phantom && !thinned_;
-    if (!examination_.resuming && (over || pair.quiet_s > kPairMemoryS)) pair.peak = 0;
+    if (!examination_.resuming &&
+        (over || (pair.quiet_s > kPairMemoryS && !left_open && examination_.broken_s == 0)))
+      pair.peak = 0;
     pair.agreed_s += scales_.heard_s * (listed || phantom ? 1 : kUnseenAgreement);
     if (pair.sum() <= 0) pair.kept = pair.agreed_s = 0;
   }
@@ -627,8 +654,18 @@ class Update {
 
 }  // namespace
 
+bool is_overdue(const Pair& pair, const Scales& scales) {
+  if (pair.provisional_s < kUpheldS || pair.length_s + pair.provisional_s < pair.limit_s ||
+      pair.quiet_s > kLongestPauseS)
+    return false;
+  Pair counted = pair;
+  lengthen(counted, pair.cues, pair.provisional_s, scales);
+  return counted.run_guilt() >= 1;
+}
+
 bool may_be_seconded(const Examination& examination, const Finding& finding) {
-  return examination.unheard.could_side(finding.lie == Lie::kHidden, finding.position, 0, 1) ||
+  return (finding.lie == Lie::kHidden && examination.broken_s > 0) ||
+         examination.unheard.could_side(finding.lie == Lie::kHidden, finding.position, 0, 1) ||
          unheard_seconders(examination, finding) > 0;
 }
 

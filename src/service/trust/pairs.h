@@ -20,7 +20,10 @@ struct Charge {
 std::vector<Charge> update_pairs(const Examination& examination, const Findings& findings,
                                  const Scales& scales, Dossier& dossier);
 
-// Whether any witness that is not heard could side with the vehicle.
+// Whether the pair's run would convict, if the time counted that waits for what is not heard.
+bool is_overdue(const Pair& pair, const Scales& scales);
+
+// Whether any witness that is not heard could side with the vehicle, or a lost report bear it out.
 bool may_be_seconded(const Examination& examination, const Finding& finding);
 
 // For a report whose position is lost. A run that is under way goes on, though only a later report that fits
