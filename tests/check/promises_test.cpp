@@ -164,6 +164,15 @@ TEST_F(Promises, TrustThatRisesOverAFlagIsABreach) {
   EXPECT_THAT(run.breaches(), ElementsAre("flagged_yet_trusted", "old_weight"));
 }
 
+TEST_F(Promises, TrustThatReturnsInASteadyLieIsABreach) {
+  restamp(20, kLiar, 0.5F, 0);
+  restamp(25, kLiar, 0.625F, 0);
+  restamp(CleanRun::kFlagStep, kLiar, 0.25F, 1);
+  EXPECT_THAT(run.breaches(), ElementsAre("trust_rose"));
+  run.truth[23].lies.front().active = false;
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
 TEST_F(Promises, AnotherSegmentMayGiveTheOldWeightFor300Ms) {
   const WallTime flagged = CleanRun::time_at(CleanRun::kFlagStep);
   run.scenes.push_back(

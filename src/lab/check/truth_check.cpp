@@ -23,6 +23,8 @@ constexpr Duration kCoveredFor = 500ms;
 constexpr float kHeadingErrorRad = 2 * kRadiansPerDegree;
 // Ids are compared between scenes no farther apart than this.
 constexpr Duration kNextSceneWithin = 300ms;
+// A sensor's everyday errors move its trust up and down above this.
+constexpr float kSuspectBelow = 0.75F;
 
 bool is_verified(const SceneObject& object) { return object.status == Status::kVerified; }
 bool is_standing(const SceneObject& object) { return object.status != Status::kRefuted; }
@@ -37,6 +39,10 @@ void TruthCheck::add(TruthFrame frame) {
   time_ = frame.time;
   current_lies_ = std::move(frame.lies);
   for (const Lie& lie : current_lies_) follow(lie, time_);
+  auto steady = std::exchange(steady_, {});
+  for (const Lie& lie : current_lies_) {
+    if (lie.active && lie.witnessed) steady_[lie.liar] = steady[lie.liar];
+  }
   well_covered_.clear();
   objects_.reset();
   if (!frame.objects) return;
@@ -119,6 +125,7 @@ void TruthCheck::add(const std::shared_ptr<const Claims>& shared, bool honest, c
 
 void TruthCheck::add(const SceneRecord& record, const SceneObjects& shown) {
   const Scene& scene = record.scene;
+  check_trust(record);
   if (!objects_ || scene.degraded || scene.objects.empty() ||
       std::chrono::abs(scene.time - time_) > 2 * kTruthStep)
     return;
@@ -212,6 +219,24 @@ void TruthCheck::check_borne_out(const Scene& scene, const SceneObject& object, 
        {},
        fmt::format("object {:x} of {} is verified, but {} report it and {} see it clearly", raw(object.id),
                    city_.segment(scene.segment).name, reporting, in_clear_view)});
+}
+
+void TruthCheck::check_trust(const SceneRecord& record) {
+  for (const Contributor& contributor : record.vehicles) {
+    const auto found = steady_.find(contributor.vehicle);
+    if (found == steady_.end() || !contributor.stamp) continue;
+    const Stamp& stamp = *contributor.stamp;
+    Steady& lie = found->second;
+    const Stamp last = lie.latest.value_or(stamp);
+    if (stamp.version < last.version) continue;
+    if (lie.has_cost_trust && stamp.trust > last.trust && last.flags == 0) {
+      summary_.breaches.add(Breach::kTrustRose,
+                            {record.scene.time, contributor.vehicle,
+                             fmt::format("from {:.1f} to {:.1f}", last.trust, stamp.trust)});
+    }
+    lie.has_cost_trust |= stamp.trust < std::min(last.trust, kSuspectBelow);
+    lie.latest = stamp;
+  }
 }
 
 void TruthCheck::score_lie(const SceneRecord& record, const SceneObjects& shown, const Lie& lie) {

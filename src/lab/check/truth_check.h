@@ -55,12 +55,19 @@ class TruthCheck {
     std::shared_ptr<const Claims> claims;
   };
 
+  // A lie that has been told, before witnesses, in every step of late.
+  struct Steady {
+    std::optional<Stamp> latest;  // Of its liar's in that time.
+    bool has_cost_trust = false;
+  };
+
   Fate& fate_of(const TrueObject& object) { return fates_[&object - first_object_]; }
   void follow(const Lie& lie, WallTime time);
   void note_report(const TrueObject& object, GroupId group, WallTime time);
   void score_object(const Scene& scene, const SceneObjects& shown, const SceneObject& object);
   std::size_t groups_reporting(const SceneObject& object, WallTime time) const;
   void check_borne_out(const Scene& scene, const SceneObject& object, const TrueObject* real);
+  void check_trust(const SceneRecord& record);
   void score_lie(const SceneRecord& record, const SceneObjects& shown, const Lie& lie);
   void check_phantom(const Scene& scene, const SceneObjects& shown, const Lie& lie);
 
@@ -76,6 +83,7 @@ class TruthCheck {
   std::vector<Fate> fates_;  // By true object, of the last frame that had any.
   absl::flat_hash_map<SegmentId, std::vector<const TrueObject*>> well_covered_;
   absl::flat_hash_map<VehicleId, LieSummary> lies_;
+  absl::flat_hash_map<VehicleId, Steady> steady_;
 };
 
 }  // namespace harborline::check
