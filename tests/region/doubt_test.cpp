@@ -430,6 +430,23 @@ TEST_F(ParkingTest, ANewLeaderKnowsHowFarTheySaw) {
   EXPECT_TRUE(dossier_of("liar").stamp().down_weighted());
 }
 
+TEST_F(ParkingTest, ThoseThatStoodStillTakeTimeToComeNear) {
+  park_two_at(-350);
+  for (int turn = 0; turn < 55; ++turn, play(100ms)) {
+    if (turn == 25) lie();
+    sites[0].region->note_cut(now.mono);
+  }
+  EXPECT_TRUE(dossier_of("liar").stamp().down_weighted());
+}
+
+TEST_F(ParkingTest, ALiarThatOnlyDoubtSparesHasNoWeight) {
+  park_two_at(-450);
+  lie();
+  for (int turn = 0; turn < 30; ++turn, play(100ms)) sites[0].region->note_cut(now.mono);
+  EXPECT_FALSE(sites[0].stamp_of("liar"));
+  EXPECT_TRUE(sites[0].flags.empty());
+}
+
 TEST_F(DoubtTest, ALiarGainsNothingFromACutAndItsRunGoesOnAfterIt) {
   start_a_steady_lie();
   play(1700ms);

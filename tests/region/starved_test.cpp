@@ -26,7 +26,8 @@ class Starved : public testing::Test, protected Cast {
     }
     cut(false);
   }
-  bool is_caught() const { return sites[0].stamp_of("liar").value().down_weighted(); }
+  // To have no weight is not to be caught.
+  bool is_caught() const { return sites[0].stamp_of("liar").value_or(Stamp{.trust = 1}).down_weighted(); }
 };
 
 TEST_F(Starved, AHidersTimeInDoubtOutlastsStalls) {

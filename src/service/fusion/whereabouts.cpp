@@ -8,9 +8,8 @@
 namespace harborline::fusion {
 namespace {
 
-// A silent vehicle may have gone on at the first, or have gained on its last speed at the second. More allows
-// for harder driving, and puts more ground in doubt.
-constexpr float kDrivesOnMps = 20;
+// A silent vehicle may have gained on its last speed at this. More allows for harder driving, and puts more
+// ground in doubt.
 constexpr float kSpeedsUpMps2 = 3;
 constexpr float kSmallestCellM = 32;
 
@@ -30,8 +29,7 @@ Whereabouts round_all(std::span<const Whereabouts> discs) {
 
 Whereabouts Whereabouts::after(Duration silent, Vec2 last_place, float speed_mps, float range_m) {
   const auto silent_s = static_cast<float>(seconds(silent));
-  const float mean_mps =
-      std::clamp(speed_mps + kSpeedsUpMps2 * silent_s / 2, kDrivesOnMps, trust::kFastestMps);
+  const float mean_mps = std::min(speed_mps + kSpeedsUpMps2 * silent_s / 2, trust::kFastestMps);
   return {last_place, mean_mps * silent_s, std::max(range_m, trust::kLookRangeM)};
 }
 
