@@ -1,6 +1,6 @@
 # IC1: repeated outages raise a thinned liar's trust, and can free it
 
-Found by the independent check of 0.6.0. It is mended for the faults of nodes, and open for those of a radio.
+Found by the independent check of 0.6.0. It is mended for the faults of nodes, and [RA4](RA4-a-liar-gains-trust-while-its-witnesses-radio-fails.md) and [RA5](RA5-a-failing-radio-gets-thinned-senders-flagged.md) mend it for those of a radio.
 
 **The promise.** No failure raises trust, and an outage adds at most half a second to a catch.
 
@@ -81,4 +81,4 @@ The first four were tried in a working copy.
 - A thinned liar that moves a car by 3 m, before thinned witnesses, was not caught in 9 s at these phases even with no fault. It is left out of the counts above, and was not traced.
 - Live, seven of 82 liars were over the limit while both gateways kept being killed. We traced four. Three had only one or two witnesses that could deny anything, too weak to convict, and the fourth met [overlapping faults'](../overlapping-faults.md) doubt and then had one witness.
 
-**Tests.** `RepeatedOutages` and `AgainAndAgainRaisesNoTrustAndAccusesNoWitness` in tests/fusion/outage_test.cpp. `JoinNoTwoGhosts` and `OfTheRadioAccuseNoThinnedSender` are expected to fail.
+**Tests.** `RepeatedOutages` and `AgainAndAgainRaisesNoTrustAndAccusesNoWitness` in tests/fusion/outage_test.cpp. `JoinNoTwoGhosts` is expected to fail.

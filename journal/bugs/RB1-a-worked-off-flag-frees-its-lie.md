@@ -12,6 +12,6 @@ After that it lists her in every report. Thirty seconds later it has no flag and
 **Cause,** from reading the code. `work_off` (trust/flags.cpp) drops the flag, but its pair keeps its `serial` for as long as it disagrees once in `kFlaggedMemoryS`. `Update::run` (trust/pairs.cpp) charges only a pair
 whose serial is zero, and `update_trust` (trust/judge.cpp) lets no pair take trust below 0.5. Repeating the lie does not restart the ten minutes either.
 
-**Fix.** None yet.
+**Fix.** Working a flag off frees its pairs to raise another.
 
-**Tests.** `test_a_lie_is_caught_again_once_its_flag_is_worked_off`, which uses `replay`, in `tests/live/test_open_flags_and_fleets.py`, expected to fail.
+**Tests.** `test_a_lie_is_caught_again_once_its_flag_is_worked_off`, which uses `replay`, in `tests/live/test_open_flags_and_fleets.py`.

@@ -11,6 +11,6 @@ and that of a phantom car or of a false place, length or velocity not in 67 s. H
 
 **Cause,** from reading the code. `Update::disagree` (trust/pairs.cpp) adds one report's `step_s` to `lied_s` for each listing that is charged. The time for which the listing stands lengthens the run, but is not added there.
 
-**Fix.** None yet.
+**Fix.** A thinned listing counts for as long as it lengthens the run.
 
-**Tests.** `test_a_thinned_liars_flag_is_held_after_ten_seconds` in `tests/live/test_open_flags_and_fleets.py`, expected to fail.
+**Tests.** `test_a_thinned_liars_flag_is_held_after_ten_seconds` in `tests/live/test_open_flags_and_fleets.py`.

@@ -3,6 +3,7 @@
 import json
 from dataclasses import replace
 
+import pytest
 from open_bug import with_control
 from rig import Cluster, read_log
 from sketch import Log, Sketch, lying, ring
@@ -32,7 +33,7 @@ def play(folder, street, before=lambda cluster: None, after=lambda cluster: None
     return Log(records["scene"] + records["flag"], street.ground)
 
 
-@with_control("RB1: a pair outlives its flag, and never raises another")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_lie_is_caught_again_once_its_flag_is_worked_off(tmp_path, trigger):
     """While it works the flag off, the liar lists its phantom in one report every 25 s."""
     again = 640
@@ -68,7 +69,7 @@ def test_two_liars_among_seven_honest_cars_frame_nobody(tmp_path, trigger):
     assert "lone" not in accused(play(tmp_path, Street([*fleets, Car("lone", (22, 8))], [CAR], seconds=9)))
 
 
-@with_control("RB3: each thinned listing counts as a tenth of a second of lying")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_thinned_liars_flag_is_held_after_ten_seconds(tmp_path, trigger):
     """It lists everything once a second, and in the control in every report."""
     def tells(at, seen):

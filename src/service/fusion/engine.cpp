@@ -137,6 +137,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   examination.layouts = [this] { return layouts_near(tracker_, last_view_); };
   examination.regard = [&](const trust::Look& look) { return regard_of(tracker_, view, look, now); };
   examination.clutter = &resident.clutter;
+  examination.unanswered = &resident.unanswered;
   resident.clips.lapse_unnamed_refutations(dossier.pairs);
   trust::Verdict verdict = judge_.judge(examination, dossier);
   if (!source.take_mending(verdict.mending.shift.has_value())) verdict.mending.shift.reset();
@@ -183,6 +184,18 @@ bool Engine::show(const Arrival& arrival, Instant now) {
   place(arrival, voter != nullptr ? voter->alignment : tracker::Alignment{});
   const bool has_unvoted = tracker_.show(last_view_, now);
   FullList::keep_shown(last_view_, tracker_.tracks());
+  // Scenes show what it alone lists, so its next judged report answers for that.
+  if (const auto resident = residents_.find(arrival.sender.vehicle); resident != residents_.end()) {
+    std::vector<ObjectId>& unanswered = resident->second.unanswered;
+    for (const tracker::Claim& claim : last_view_.claims) {
+      if (claim.slot == tracker::kNoSlot || unanswered.size() >= tracker::kMaxClaims) continue;
+      tracker::Track& track = tracker_.tracks()[claim.slot];
+      if (track.tally.reporters > 0) continue;
+      unanswered.push_back(track.id);
+      // Witnesses look only for what has lately been seen.
+      if (last_view_.instant() - track.seen > tracker::kGoneAfter) track.seen = last_view_.instant();
+    }
+  }
   return has_unvoted;
 }
 

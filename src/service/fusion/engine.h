@@ -140,6 +140,7 @@ class Engine {
     trust::StandingViews standing;
     trust::StandingWalls walls;
     trust::ClutterMemory clutter;
+    std::vector<ObjectId> unanswered;
   };
 
   void keep_last_word(VehicleId vehicle);

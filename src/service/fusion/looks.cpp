@@ -22,6 +22,7 @@ constexpr float kKnownVelocityMps = 1.5F;
 constexpr float kKnownPlaceM = 1.5F;  // And a place, likewise.
 // A track that nobody lists still gets a look for this long after two witnesses had it.
 constexpr Duration kWitnessedGoneAfter = 500ms;
+constexpr Duration kSlowInterval = 150ms;
 // Until the slowest deniers have been heard, liars may seem to be most of the witnesses.
 constexpr int kRoundsOfHearing = 15;
 // A far sighting may be off by this share of its range, up to the second, besides its object's gate.
@@ -325,10 +326,14 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
   }
 
   fetch(slots_.size());
+  // A slow witness can't answer a sighting that flashes, unless its vote is there when that comes back.
+  const Instant lone_since = view.interval > kSlowInterval ? now - tracker::kDeniedLifetime : Instant::min();
+  const auto may_flash = [lone_since](const Track& track) { return track.seen_by_two < lone_since; };
   tracker::keep_if(slots_, [&](Slot slot) {
     const Track& track = onlooker.forecast.tracks[slot];
     return (track.tally.reporters > 0) | (track.seen > now - tracker::kGoneAfter) | track.denied |
-           track.restored | (track.seen_by_two > now - kWitnessedGoneAfter) | matches.was_listed(slot);
+           track.restored | (track.seen_by_two > now - kWitnessedGoneAfter) | matches.was_listed(slot) |
+           may_flash(track);
   });
 
   unlisted_ = {end, slots_.size()};
@@ -338,6 +343,7 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
     look.listing = matches.is_excused(slot) ? Listing::kExcused : Listing::kNone;
     look.claim = {};
     look.confidence = 1;
+    look.awaited |= may_flash(onlooker.forecast.tracks[slot]) & !matches.was_listed(slot);
     settle(slot, look);
     if (may_have_moved_on(onlooker.forecast.tracks[slot], look)) look.listing = Listing::kExcused;
     look.last_error = last_error(onlooker, slot, look);

@@ -155,7 +155,7 @@ void Source::take(tracker::View& view, tracker::Tracker& tracker, const Upsets& 
   const bool has_gap = 2 * gap > 3 * kShortestInterval;
   // The sender did not choose a stall of the node, so no count of lost listings limits that excuse.
   if (gap > view.interval + kVoteGrace && upsets.stalled_within(gap, now)) list_.note_break();
-  if (skipped_ && has_gap && !was_foreign) list_.note_loss();
+  if (view.sender.thinned && skipped_ && has_gap && !was_foreign) list_.note_loss();
   list_.complete(view, tracker, (view.follows_loss || may_lack_some) && has_gap);
   list_.doubt_misses_since(std::exchange(missing_since_, tracker::kLongAgo));
   if (view.follows_loss && has_gap) {

@@ -60,6 +60,10 @@ Cover cover_of(const Examination& examination, std::span<const std::uint32_t> ho
   bool witnessed = false;
   const auto weigh = [&](const Look& box, bool holds) {
     if (is_small(box.likeliest()) || is_underneath(box, examination)) return;
+    // Its own trailer, which witnesses list apart.
+    if (holds && box.listing == Listing::kExcused && !lists(box) && !box.may_stand && is_measured(box) &&
+        box.reference.size.length < examination.report.size.length)
+      return;
     // Otherwise the box that witnesses see may be this vehicle's own, listed again.
     const bool second = holds && (body == nullptr || is_known_to_others(*body) || is_another(box));
     witnessed |= second && is_agreed(box);

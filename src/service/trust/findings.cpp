@@ -1,10 +1,12 @@
 #include "trust/findings.h"
 
+#include "base/contains.h"
 #include "base/ramp.h"
 #include "trust/likeness.h"
 #include "trust/occluders.h"
 #include "trust/placing.h"
 #include "trust/pose.h"
+#include "trust/scales.h"
 #include "trust/sides.h"
 
 namespace harborline::trust {
@@ -12,6 +14,8 @@ namespace {
 
 // A late look is at a sighting no older than this.
 constexpr float kLatestLookS = 0.6F;
+// A sighting is charged only once, so one miss does not answer it until the others have had their turn.
+constexpr float kAllVotedS = 0.9F * kReportS;
 
 // What two witnesses saw this lately is an object of its own, and no other one out of place.
 constexpr float kKnownForS = 20;
@@ -117,6 +121,10 @@ Kinship kinship_of(const Look& lone, const Look& missed, Vec2 sensor, bool jumpe
   const bool alike = family_of(claim) == family_of(reference);
   const float nearness = 1 / (1 + apart_m);
   if (norm(claim.position - reference.position) < kCrowdM) return {2 + nearness, 1};
+  // Nothing is judged by how it differs from clutter, so that stands only for a person or rider beside it.
+  if (!family_of(reference) && is_measured(missed) && family_of(claim) &&
+      (!is_small(claim) || apart_m > 2 * kCrowdM))
+    return {};
   // A range or bearing that is a little wrong puts a far object a long way off.
   const Vec2 sight = reference.position - sensor;
   const float range_m = norm(sight);
@@ -216,6 +224,9 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   findings_.agreeing = 0;
   missed_.clear();
   lone_.clear();
+  unanswered_.clear();
+  if (examination.unanswered != nullptr) unanswered_.swap(*examination.unanswered);
+  exact_ = is_exact(rates, dossier.tallies);
   const LookList& looks = examination.looks;
   for (std::size_t index = 0; index < looks.size(); ++index) {
     const Look& look = looks[index];
@@ -234,8 +245,9 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
       // It is no evidence yet, but how a run begins must not depend on who was looking.
       if (vanished(look)) find_miss(examination, index, dossier.pairs);
     } else if ((look.listing == Listing::kNone || (lists(look) && look.others.seen == 0)) &&
-               look.before == Before::kListed && (look.age_s < kLatestLookS || look.awaited)) {
-      find_phantom(examination, look, rates);
+               (look.before == Before::kListed ? look.age_s < kLatestLookS || look.awaited
+                                               : look.reporters == 0 && contains(unanswered_, look.object))) {
+      look_back(examination, look, rates);
     }
   }
   find_moves(examination, rates, dossier.pairs);
@@ -257,6 +269,15 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   }
   survey_.vote_past_denied_boxes(examination, model, rates, dossier.pairs);
   return findings_;
+}
+
+// A sighting that has been dropped is judged by the votes that come after it.
+void Finder::look_back(const Examination& examination, const Look& look, const Rates& rates) {
+  if (look.others.missed < (look.age_s < kAllVotedS ? 2 : 1) && examination.unanswered != nullptr) {
+    examination.unanswered->push_back(look.object);
+  } else {
+    find_phantom(examination, look, rates);
+  }
 }
 
 // A sighting that nobody shares, near an object that the report lacks, is that object in the wrong place.
@@ -380,11 +401,14 @@ void Finder::find_phantom(const Examination& examination, const Look& look, cons
   const Surroundings near =
       surroundings_of(examination.looks, look, claim, blur_of(claim.position - examination.position, rates));
   const float isolation = ramp(near.like_m, kEchoM, 2 * kEchoM);
-  const float strength = std::min(refusal, strongest_refusal(look, *family, isolation >= 1)) *
-                         ramp(near.like_m, kCrowdM, 2 * kCrowdM);
+  const float undoubted = std::min(refusal, strongest_refusal(look, *family, isolation >= 1));
+  const float strength =
+      undoubted *
+      (exact_ && is_small(*family) && near.like_m > kCrowdM ? 1 : ramp(near.like_m, kCrowdM, 2 * kCrowdM));
   if (strength <= kDrift) return;
   const float ago_s = late ? look.age_s : 0;
-  const float far = farness_of(claim.position - examination.position, look.may_be_misplaced, rates);
+  const float far =
+      farness_of(claim.position - examination.position, look.may_be_misplaced && !exact_, rates);
   // Beside a vehicle, a vehicle's box may be a piece of that one.
   const float reach = *family == Family::kLarge ? 2 : 1;
   const float piece = is_small(*family) ? 0 : ramp(near.vehicle_m / reach, kPieceM[1], kPieceM[0]);
@@ -402,6 +426,7 @@ void Finder::find_phantom(const Examination& examination, const Look& look, cons
        .cues = {strength},
        .ago_s = ago_s,
        .pace = std::lerp(1.0F, kAmbiguousPace, doubt),
+       .doubted = undoubted - strength,
        .isolation = isolation,
        .unanswered_s = !late && look.before == Before::kListed && look.others.seen == 0
                            ? std::min(look.tracked_s, kMostUnansweredS)

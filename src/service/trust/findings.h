@@ -23,6 +23,7 @@ struct Finding {
   float ago_s = 0;      // The sighting was this long before the report, and witnesses have only now looked.
   bool sudden = false;  // The vehicle listed the object in this place in its last report, as far as is known.
   float pace = 1;       // The share of its time that counts.
+  float doubted = 0;    // The strength that it would have besides, if it could be no honest error.
   float isolation = 0;  // From 0 to 1: how far a phantom is from anything that it could be an echo of.
   // By how many votes a false account loses, or a miss if all who have yet to speak miss the object too.
   int margin = 1;
@@ -56,6 +57,7 @@ class Finder {
  private:
   void find_moves(const Examination& examination, const Rates& rates, std::span<const Pair> pairs);
   void find_miss(const Examination& examination, std::size_t index, std::span<const Pair> pairs);
+  void look_back(const Examination& examination, const Look& look, const Rates& rates);
   void count_other_misses(const Examination& examination);
   void find_overlap(const Examination& examination, const Look& lone, const Rates& rates);
   void find_phantom(const Examination& examination, const Look& look, const Rates& rates);
@@ -65,8 +67,10 @@ class Finder {
 
   Survey survey_;
   Findings findings_;
+  bool exact_ = false;  // The vehicle has been seen to need no allowance for echoes or wrong ranges.
   std::vector<std::uint16_t> missed_;  // Looks at objects that witnesses see and the vehicle didn't list.
   std::vector<std::uint16_t> lone_;    // And the reverse.
+  std::vector<ObjectId> unanswered_;   // As of the report before.
 };
 
 }  // namespace harborline::trust

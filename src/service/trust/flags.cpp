@@ -53,6 +53,10 @@ void work_off(VehicleId vehicle, float agreed_s, Dossier& dossier, std::vector<F
   std::erase_if(dossier.open_flags, [&](const OpenFlag& flag) {
     if (flag.held() || flag.agreed_s < kWorkOffS) return false;
     events.push_back(event_of(vehicle, flag, FlagEventKind::kWorkedOff));
+    // A pair that has raised a flag raises no other.
+    for (Pair& pair : dossier.pairs) {
+      if (pair.serial == flag.serial) pair.serial = 0;
+    }
     return true;
   });
   if (dossier.open_flags.empty()) dossier.lied_s = 0;

@@ -7,6 +7,7 @@ namespace {
 constexpr float kLongestHearsayM = 19;
 // A box this near an object's ground may be a poor sighting of it.
 constexpr float kAsideM = 2;
+constexpr float kLowestDeckM = 1;  // Of a trailer.
 
 float stretch(float given_m, float true_m) { return (given_m - true_m) / std::sqrt(given_m * true_m); }
 
@@ -56,9 +57,10 @@ float size_error(const Figure& claim, const Figure& reference) {
       claim.kind == ObjectClass::kUnknown ? std::max(given.length, given.width) : given.width;
   const float narrower = face_m > 0 && real.width > 0 ? -stretch(face_m, real.width) : 0;
   // A trailer may be low, but no end of a truck is a car.
-  const bool as_car =
-      claim.kind == ObjectClass::kCar && given.height > 0 && real.height > 0 && reference.has_height;
-  return std::max({narrower, as_car ? -stretch(given.height, real.height) : 0, girth}) / 2;
+  const bool as_car = claim.kind == ObjectClass::kCar && real.height > 0 && reference.has_height;
+  const float lower =
+      given.height > 0 && claim.has_height ? -stretch(given.height, as_car ? real.height : kLowestDeckM) : 0;
+  return std::max({narrower, lower, girth}) / 2;
 }
 
 float shortfall(const Figure& claim, Family family) {

@@ -298,7 +298,9 @@ struct Examination {
   std::function<std::vector<Layout>()> layouts{};
   std::function<Regard(const Look&)> regard{};
   ClutterMemory* clutter = nullptr;  // From its last reports, if any are kept.
-  bool among_decks = false;          // What the report lacks or adds may all be on a level above or below it.
+  // Tracks that it has listed and then dropped, before witnesses could vote on them.
+  std::vector<ObjectId>* unanswered = nullptr;
+  bool among_decks = false;  // What the report lacks or adds may all be on a level above or below it.
 };
 
 }  // namespace harborline::trust

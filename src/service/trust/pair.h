@@ -44,6 +44,7 @@ struct Pair {
   float peak = 0;
   // Of reports since witnesses contradicted it. It is not stored, since only this judge could name them.
   float uncontradicted_s = INFINITY;
+  float counted_s = 0;  // For the last report that disagreed. Nor is this stored.
   bool came_back_elsewhere =
       false;                 // Its phantom, since it was last charged. It lasts a report, and is not stored.
   std::uint32_t serial = 0;  // Of the flag that it raised, if it has.

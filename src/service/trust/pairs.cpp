@@ -24,7 +24,11 @@ constexpr float kUnsureAbsenceS = 0.4F;
 // Where no radio is known to fail, a disputed object that nobody speaks of is taken to have gone after this.
 // Longer keeps down the trust of more honest vehicles that stand still.
 constexpr float kLeftOpenS = 60;
-constexpr float kSoughtForS = 1;  // Longer lets more of an honest vehicle's separate errors join up.
+constexpr float kDoubtLimits[]{1.5F,
+                               3};  // Of a run's length, over which its findings lose the benefit of doubt.
+constexpr float kJitterS = 0.02F;   // By which a steady sender's gaps differ.
+constexpr float kIdleStrength = 0.8F;  // A weaker run seldom comes to convict.
+constexpr float kSoughtForS = 1;       // Longer lets more of an honest vehicle's separate errors join up.
 // A phantom person's limit is long only to spare one lasting ghost. Ghosts seldom flash or hop, so a person's
 // flash counts for this long, and its run for so much more in the slow sum.
 constexpr float kPersonFlashS = 0.7F;
@@ -127,6 +131,13 @@ void lengthen(Pair& pair, const Cues& look, float span_s, const Scales& scales) 
   pair.lengthen(look, span_s);
   pair.strength = scales.strength_of(pair);
   pair.piece = as_stored(scales.piece_of(pair));
+}
+
+// Doubt slows a run, but does not stop one that witnesses keep refuting.
+Cues cues_for(const Pair& pair, const Finding& finding) {
+  Cues cues = finding.cues;
+  cues[kEvidence] += finding.doubted * ramp(pair.limits(), kDoubtLimits[0], kDoubtLimits[1]);
+  return cues;
 }
 
 // The object of a strong run may have braked, turned or turned back, and the vehicle's dates may have misled.
@@ -291,8 +302,17 @@ class Update {
       return (strength_of(pair.lie, pair.cues) - kDrift) * pair.length_s + kSumWorthS * pair.sum() +
              (pair.serial != 0 && pair.quiet_s < kLongestPauseS ? 1e3F : 0);
     };
-    const auto weakest = std::ranges::min_element(pairs_, {}, worth);
-    if (worth(*weakest) >= (finding.strength() - kDrift) * scales_.step_s * 2) return -1;
+    // However long it has lasted, a run that can't convict makes room for one that could.
+    Pair opened{.lie = finding.lie, .family = finding.family, .sudden = finding.sudden};
+    if (finding.pace > 0)
+      lengthen(opened, finding.cues, kHorizon * scales_.limit_s(finding.lie, finding.family), scales_);
+    const auto gives_way = [&](const Pair& pair) {
+      return opened.strength >= 1 && pair.strength < kIdleStrength && pair.serial == 0 && pair.length_s > 0;
+    };
+    const auto weakest = std::ranges::min_element(
+        pairs_, {}, [&](const Pair& pair) { return std::pair(!gives_way(pair), worth(pair)); });
+    if (!gives_way(*weakest) && worth(*weakest) >= (finding.strength() - kDrift) * scales_.step_s * 2)
+      return -1;
     end_run(*weakest);
     *weakest = {.lie = finding.lie};
     return static_cast<int>(weakest - pairs_.begin());
@@ -398,10 +418,13 @@ class Update {
     } else {
       if (witnessed_[index])
         span_s += std::min(std::exchange(pair.provisional_s, 0), kMostProvisional * pair.limit_s);
-      lengthen(pair, finding.cues, std::max(span_s, kOpenedS), scales_);
+      lengthen(pair, cues_for(pair, finding), std::max(span_s, kOpenedS), scales_);
     }
     pair.quiet_s = finding.pace > 0 || begins ? finding.ago_s : pair.quiet_s + scales_.heard_s;
-    if (pair.serial != 0 && witnessed_[index] && pair.strength >= 1) dossier_.lied_s += scales_.step_s;
+    pair.counted_s = begins ? first_span_s(finding) : scales_.step_s;
+    // A thinned list's lie stands between its listings.
+    if (pair.serial != 0 && witnessed_[index] && pair.strength >= 1)
+      dossier_.lied_s += std::max(thinned_ ? span_s : 0, scales_.step_s);
   }
 
   // A moved sighting may have lain on a neighbour at first, so that its object only seemed to vanish.
@@ -507,12 +530,14 @@ class Update {
     return nearest == nullptr && awaits_witnesses(pair) && is_alteration(pair.lie);
   }
 
+  bool is_still_at_issue(const Pair& pair) const {
+    return pair.peak > 0 && norm(pair.position - examination_.position) <= kJudgedRangeM;
+  }
+
   // Whether the votes on a disputed object have lapsed, and the vehicle is still there. The object may have
   // gone, but failing radios look the same.
   bool is_left_open(const Pair& pair, const Look* nearest) const {
-    if (pair.peak == 0 || pair.lie == Lie::kPhantom ||
-        norm(pair.position - examination_.position) > kJudgedRangeM)
-      return false;
+    if (pair.lie == Lie::kPhantom || !is_still_at_issue(pair)) return false;
     if (nearest != nullptr && (speaks_for_vehicle(nearest, pair.lie) || nearest->others.sure >= 2))
       return false;
     return pair.quiet_s < kLeftOpenS || examination_.unheard.loses_reports_near(pair.position);
@@ -540,6 +565,14 @@ class Update {
                         (pair.lie != Lie::kPhantom || nearest->listing != Listing::kExcused);
     pair.quiet_s += scales_.heard_s;
     pair.flooded |= is_flood();
+    // A report counts for the gap before it. If it has now stood for longer than that, so has its lie.
+    const float stood_s =
+        pair.uncontradicted_s == 0 && pair.length_s > 0 && (listed ? pair.lie != Lie::kHidden : !phantom)
+            ? scales_.heard_s - pair.counted_s
+            : 0;
+    const float owed_s = stood_s > kJitterS ? stood_s : 0;
+    pair.provisional_s += owed_s;
+    pair.quiet_s -= owed_s;
     // An outage may have taken the last of its evidence, and the tracks that would renew it.
     if (!listed && pair.lie == Lie::kHidden && examination_.recalled &&
         examination_.elapsed_s > kSlowestStepS)
@@ -551,7 +584,7 @@ class Update {
       // Witnesses have yet to answer a new sighting. If it was claimed before, none of them can look.
       pair.relisted = nearest->before == Before::kUnlisted;
       if (pair.relisted) return;
-      lengthen(pair, {}, scales_.heard_s, scales_);
+      lengthen(pair, {}, scales_.heard_s - owed_s, scales_);
       pair.quiet_s = 0;
       if (pair.strength <= kDrift) end_run(pair);
       return;
@@ -579,6 +612,10 @@ class Update {
     // Trust waits for a report that shows the lie to be over, which one that a fault has cut short may not.
     const bool over =
         nearest != nullptr && claims(*nearest) ? speaks_for_vehicle(nearest, pair.lie) : phantom && !thinned_;
+    // While listings are being lost, time shows nothing, and a false place may draw the reference after it.
+    if ((!over || pair.lie == Lie::kMoved) && is_still_at_issue(pair) &&
+        examination_.unheard.loses_reports_near(pair.position))
+      return;
     if (!examination_.resuming &&
         (over || (pair.quiet_s > kPairMemoryS && !left_open && examination_.broken_s == 0)))
       pair.peak = 0;

@@ -10,12 +10,16 @@ namespace {
 constexpr float kOwnTreesShare = 0.3F;
 // From these odds of seeing, a plain view is none of those in which its make loses trucks.
 constexpr float kSureNats = 7;
+constexpr float kMarginSlowing = 2;  // Of a run whose view is plain only with no margins.
+// A third of the least that the built-in model allows any make.
+constexpr float kExactVarianceM2 = 0.03F;
 
 // From 0 to 1: how surely nothing was in the way. Margins count once the make is known to lose what is partly
-// hidden.
+// hidden, and for a truck only if the make ever slips.
 float plainness_of(const Pair& pair, const Rates& learnt) {
   const Cues& cues = pair.cues;
-  if (learnt[kMissInPart] == 0)
+  if (learnt[kMissInPart] == 0 ||
+      (pair.family == Family::kLarge && learnt[kSlips] > 0 && learnt[kSlips] < kFlawlessSlips))
     return ramp(std::min({cues[kShown], cues[kShownAtCentre], 2 * cues[kShownPlainly]}), kBarePlainShare[0],
                 kBarePlainShare[1]);
   // With no vanishing to show that the view worked, a long vehicle nearby is doubt enough.
@@ -23,17 +27,33 @@ float plainness_of(const Pair& pair, const Rates& learnt) {
   return ramp(shown, kPlainShare[0], kPlainShare[1]);
 }
 
+// The same for a truck that has vanished, where only the margin round a lower vehicle could be in the way.
+float openness_of(const Pair& pair) {
+  const Cues& cues = pair.cues;
+  if (pair.family != Family::kLarge || !pair.sudden || 2 * cues[kTallestM] > cues[kHeightM] ||
+      std::min(cues[kShown], cues[kShownIfTaller]) < kPlainShare[0] ||
+      cues[kShownPlainly] < kPlainShare[1] * cues[kShownWider])
+    return 0;
+  return ramp(std::min({cues[kShownAtCentre], cues[kShownInMiddle], cues[kShownPastPeople]}), kPlainShare[0],
+              kPlainShare[1]);
+}
+
 // The limits for which a run in plain view must last to reach its full strength.
-float slowing_of(const Pair& pair, bool in_reach, const Rates& learnt, const Rates& usual) {
+float slowing_of(const Pair& pair, bool in_reach, const Rates& learnt, const MakeModel& model) {
   const bool free_miss = pair.sudden && pair.family == Family::kLarge;  // One is usual in dense traffic.
   const float others = std::max(pair.cues[kOtherMisses] - (free_miss ? 1.0F : 0.0F), 0.0F);
   const float by_others = pair.sudden ? 1 + kOtherMissSlowing[0] * others
                                       : kUnlistedSlowing * (1 + kOtherMissSlowing[1] * others);
   const float faint = in_reach ? 0 : ramp(pair.cues[kDistanceM], kFaintM[0], kFaintM[1]);
-  const float flicker = is_small(pair.family)
-                            ? ramp(learnt[kMissOpenSmall], kSmallFlickerRates[0], kSmallFlickerRates[1])
-                            : ramp(learnt[kMissOpen] / usual[kMissOpen], kFlickerTimes[0], kFlickerTimes[1]);
-  return by_others * std::lerp(1.0F, kFaintSlowing, faint) * std::lerp(1.0F, kFlickerSlowing, flicker);
+  const float flicker =
+      is_small(pair.family)
+          ? ramp(learnt[kMissOpenSmall], kSmallFlickerRates[0], kSmallFlickerRates[1])
+          : ramp(learnt[kMissOpen] / model.usual[kMissOpen], kFlickerTimes[0], kFlickerTimes[1]);
+  // Misses that are seen never to last do not explain the loss of a near truck.
+  const bool brief = free_miss && pair.cues[kDistanceM] < kFaintM[0] && learnt[kLongLapses] > 0 &&
+                     learnt[kLongLapses] < kFlickerTimes[0] * model.least[kLongLapses];
+  return by_others * std::lerp(1.0F, kFaintSlowing, faint) *
+         std::lerp(1.0F, kFlickerSlowing, brief ? 0 : flicker);
 }
 
 // A sensor that has never slipped, and listed the object at this distance a moment ago, still reaches it.
@@ -52,6 +72,12 @@ bool is_spotless(const Rates& rates, const Tallies& own) {
 
 bool is_flawless(const Rates& learnt, const Tallies& own) {
   return learnt[kSlips] > 0 && is_spotless(learnt, own);
+}
+
+bool is_exact(const Rates& rates, const Tallies& own) {
+  const Tally& depth = own[kDepthVariance];
+  return is_spotless(rates, own) && depth.samples >= kRateTraits[kDepthVariance].enough &&
+         depth.sum <= kExactVarianceM2 * depth.samples;
 }
 
 bool lists_people(const Tallies& own) {
@@ -121,10 +147,11 @@ float Scales::plain_strength(const Pair& pair) const {
   if (pair.cues[kEvidence] < (shown ? kLeastRunNats : kCoveredNats) || !(pair.sudden || obvious)) return 0;
   // Only a truck, or a vehicle that never slips, is judged as if an unknown make were a perfect one.
   const Rates& known = spotless || pair.family == Family::kLarge ? learnt : rates;
-  const float strength =
-      kPlainStrength * plainness_of(pair, known) * ramp(pair.cues[kFirmness], kFirm[0], kFirm[1]);
+  const float plainness =
+      std::max(plainness_of(pair, known), openness_of(pair) * std::min(pair.limits() / kMarginSlowing, 1.0F));
+  const float strength = kPlainStrength * plainness * ramp(pair.cues[kFirmness], kFirm[0], kFirm[1]);
   if (strength == 0) return 0;
-  float slowing = slowing_of(pair, obvious || shown, known, model.usual);
+  float slowing = slowing_of(pair, obvious || shown, known, model);
   // Where something is already in doubt, the trees know whether sensors that slip lose such an object. They
   // never excuse a truck, since a liar picks its moment.
   const float doubt = ramp(slowing, kAmbiguousSlowing[0], kAmbiguousSlowing[1]);

@@ -4,6 +4,7 @@
 #include "base/masks.h"
 #include "base/vectorised.h"
 #include "trust/likeness.h"
+#include "trust/scales.h"
 
 namespace harborline::trust {
 namespace {
@@ -206,6 +207,8 @@ void Visibility::note_lack(const Examination& examination, const Look& look) {
   Landmark landmark = landmark_of(look);
   if (examination.regard && !is_small(landmark.family)) landmark.regard = examination.regard(look);
   if (look.others.sure >= 2 || landmark.regard != Regard::kNone) lacked_.push_back(landmark);
+  if (own_->spotless && look.others.sure >= 2 && is_lost_against_a_side(look, examination.looks, sensor_))
+    own_->lost_one_against_a_side = true;
 }
 
 void Visibility::close(const Examination& examination, Dossier& dossier) {
@@ -242,6 +245,7 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
   const float step_s = std::min(examination.elapsed_s, kLongestPauseS);
   Voice& voice = voices_[own_->seat];
   if (voice.spoke_before == 0) weather_.hear(dossier.precedent.sun, examination.elapsed_s);
+  own_->spotless = is_spotless(dossier.make_rates, dossier.tallies);
   voice.place = sensor_;
   voice.make = sender.make;
   voice.on_trial = sender.on_trial;
@@ -369,9 +373,14 @@ void Visibility::weigh_votes(const LookList& looks) const {
       const bool screened =
           !several && kUnshownShare * (landmark.range_m - kSlackM) > own_m_[landmark.point()];
       if (dim || screened || (several && landmark.near_m - kSlackM > seen_m_[raw(landmark.family)]) ||
-          side < (several || patchy ? Side::kShown : Side::kUnknown) ||
-          is_lost_against_a_side(look, looks, sensor_))
+          side < (several || patchy ? Side::kShown : Side::kUnknown)) {
         look.miss_nats = kSharedNats;
+      } else if (is_lost_against_a_side(look, looks, sensor_)) {
+        // One that has never been seen to err is able against one vehicle's word, but no scene refutes her on
+        // it.
+        look.covered = false;
+        if (several || !own_->spotless || own_->lost_one_against_a_side) look.miss_nats = kSharedNats;
+      }
     }
     // Cameras at night miss a lidar's person as they would a liar's. So that miss counts against her lister,
     // but no scene refutes her on it.

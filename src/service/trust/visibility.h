@@ -76,6 +76,8 @@ class Visibility {
     float dark_m = 0;    // From which another of its make lacks people, and none lists any.
     float people_m = 0;  // Up to which its make is seen to detect people, if other makes are about.
     std::array<sight::Lapse, kPoints> glare{};
+    bool spotless = false;
+    bool lost_one_against_a_side = false;  // A person whom two others see.
   };
   enum class Side : std::uint8_t { kBlocked, kUnknown, kShown, kSeenPast };
 

@@ -1,0 +1,13 @@
+# JA8: one false report a second goes free among slow witnesses, or with a true one just behind it
+
+Found by a tester of 0.6.0.
+
+**How it showed.** No flag came in 30 s.
+
+**Cause.** A dropped sighting was judged only by its sender's next report, and nobody voted on it after 0.35 s.
+
+**Fix.** It stays on its sender's list of unanswered tracks until witnesses have voted. A slow witness votes on a lone track for as long as that lives.
+
+**What failed.** Keeping it until two had voted charged a sighting with one miss in every report, which kept a misplaced hider from being found lost.
+
+**Test.** `test_one_false_report_a_second_among_slow_witnesses` and `test_a_true_report_comes_just_behind_each_false_one` in tests/live/test_plain_lies.py.
