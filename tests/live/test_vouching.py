@@ -3,12 +3,13 @@
 import resource
 import shutil
 import subprocess
+import time
 from contextlib import ExitStack, contextmanager
 
 import convoy
 from network import WiredCluster
 from rig import PROGRAM, Cluster, eventually
-from trial import end, flagged_vehicles
+from trial import copy_disk, end, flagged_vehicles, swap_disk
 
 
 @contextmanager
@@ -58,6 +59,28 @@ def test_a_region_with_no_copy_left_begins_again_under_an_alarm(trio):
     trio.run("vouch", "--all-stuck", "--reason", "the loss is accepted")
     trio.settle()
     convoy.catch_liars(trio)
+
+
+def test_a_vouch_waits_for_a_node_that_is_starting_to_show_that_records_were_lost(tmp_path, city):
+    with Cluster(tmp_path, city, nodes=4) as cluster:
+        late, *restored = cluster.segment("road-0")["replicas"]
+        end(cluster, *cluster.names)
+        copies = {node: copy_disk(cluster, node) for node in restored}
+        cluster.run("up")
+        convoy.catch_liars(cluster)
+        end(cluster, *cluster.names)
+        for node in restored:
+            swap_disk(cluster, node, copies[node])
+        with started(cluster, restored):
+            eventually(lambda: all(region["leader"] for region in cluster.status()["regions"]))
+            command = [PROGRAM, "vouch", "--dir", cluster.dir, "--all-stuck", "--reason", "only copies"]
+            vouch = subprocess.Popen(command)
+            time.sleep(0.5)
+            with started(cluster, [late]):
+                vouch.wait()
+                cluster.run("status", "--wait", 10, check=False)
+                assert "knew of commits that are lost" not in cluster.run("status", check=False).stdout
+                assert list((cluster.folder(late) / "data").glob("superseded-*"))
 
 
 def test_a_vouch_that_could_not_put_flags_back_says_so_and_fails(trio):

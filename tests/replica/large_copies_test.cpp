@@ -82,6 +82,23 @@ TEST(LargeCopies, ACandidateThatIsFarBehindGetsTheCopyThatItMustAdopt) {
   EXPECT_LT(rig.traffic.bytes, kStateBytes * 3 / 2);
 }
 
+TEST(LargeCopies, ElectionsEndThoughEachLeaderBeginsWithALongRound) {
+  Rig rig(5);
+  narrow(rig);
+  std::uint32_t epoch = rig.epoch();
+  const std::uint32_t first = epoch;
+  rig.kill(0);
+  rig.run_until(
+      [&] {
+        if (std::exchange(epoch, rig.epoch()) != rig.epoch())
+          rig.put({Table::kWorking, 1}, rig.noise(3 * kBytesPerSecond));
+        return false;
+      },
+      25s);
+  EXPECT_TRUE(rig.leader());
+  EXPECT_LE(epoch, first + 4);
+}
+
 TEST(LargeCopies, ANodeThatDoesNotSayThatItTakesManifestsGetsTheCopyInOneMessage) {
   Rig rig(3);
   age(rig, Table::kOriginal);

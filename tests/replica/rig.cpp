@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kStep = 500us;
 constexpr Duration kRound = 100ms;
+constexpr std::size_t kPartBytes = 16 << 10;
 constexpr Key kProposalKey{Table::kChannel};
 constexpr Key kRoundKey{Table::kWorking};
 
@@ -207,8 +208,16 @@ void Rig::carry(int from, int to, const Bytes& message) {
   }
   if (const auto rate = bytes_per_second_from.find(from); rate != bytes_per_second_from.end()) {
     Instant& busy_until = uplink_busy_until_[{from, to}];
-    sent = busy_until =
-        std::max(busy_until, sent) + Duration{1s} * std::ssize(message) / static_cast<int>(rate->second);
+    const Instant begins = std::max(busy_until, sent);
+    const auto sent_by = [&](std::size_t bytes) {
+      return begins + from_seconds(static_cast<double>(bytes) / rate->second);
+    };
+    for (std::size_t bytes = kPartBytes; bytes < message.size(); bytes += kPartBytes) {
+      at_time(sent_by(bytes), [=, this] {
+        give(to, [=, this](Registers& registers) { registers.hear_part(id_of(from), kRegion, now_); });
+      });
+    }
+    sent = busy_until = sent_by(message.size());
   }
   sent += distance[from] + distance[to];
   for (int copies = jitter > 0ms && draw(20) == 0 ? 2 : 1; copies > 0; --copies) {

@@ -24,6 +24,8 @@ class Host : private replica::Environment {
   // `waited` is how long the datagram lay in the kernel's queue.
   void on_datagram(const Endpoint& from, ByteView datagram, Duration waited, Now now);
   void on_message(NodeId from, RegionId region, ByteView bytes, Now now);
+  // A long message is arriving.
+  void on_part(NodeId from, RegionId region, Now now) { registers_.hear_part(from, region, now.mono); }
   // Every lane hears of a link that broke or was refused.
   void on_link_lost(NodeId peer, Now now);
   void on_synced(replica::WriteId through, Now now);

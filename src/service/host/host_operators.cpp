@@ -113,6 +113,7 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                  [&](const RestartNode&) { feed_.reply(asker, Done{"restarting"}); },
                  [&](const Erase& order) { erase(asker, order, now); },
                  [](const ScrubFiles&) {},
+                 [](const ClaimRestarts&) {},
                  [&](const Vouch& order) { vouch(asker, operator_name, order, now); },
              },
              request.body);

@@ -282,6 +282,7 @@ std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request&
     case operators::Request::kSubscribe:
       return subscription_in(message.subscribe());
     case operators::Request::kAskStatus:
+      if (message.has_claim_restarts()) return ClaimRestarts{message.claim_restarts()};
       return AskStatus{};
     case operators::Request::kRestartNode:
       return RestartNode{};
@@ -358,6 +359,10 @@ Bytes serialize_request(const OperatorRequest& request) {
                  [&](const Subscribe& wanted) { put(wanted, out.mutable_subscribe()); },
                  [&](const AskStatus&) { out.mutable_ask_status(); },
                  [&](const RestartNode&) { out.mutable_restart_node(); },
+                 [&](const ClaimRestarts& claim) {
+                   out.mutable_ask_status();
+                   out.set_claim_restarts(claim.wanted);
+                 },
                  [&](const Erase& order) {
                    put({order.region, order.vehicle}, out.mutable_erase());
                  },

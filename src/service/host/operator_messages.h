@@ -74,6 +74,11 @@ struct Vouch {
 // The node hands over its regions and exits, for its supervisor to start it again.
 struct RestartNode {};
 
+// For the sole right to restart nodes, which each node gives to one session until that ends or gives it back.
+struct ClaimRestarts {
+  bool wanted = true;
+};
+
 // For a page of a region's record, from its leader. Nearly all ids are vehicles'.
 struct AskRecords {
   enum class Part : std::uint8_t {
@@ -105,7 +110,7 @@ struct ScrubFiles {};
 std::optional<std::string> fault_in_reason(const std::string& reason);
 
 using RequestBody = std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags,
-                                 HoldFlag, Vouch, RestartNode, AskRecords, Erase, ScrubFiles>;
+                                 HoldFlag, Vouch, RestartNode, AskRecords, Erase, ScrubFiles, ClaimRestarts>;
 
 struct OperatorRequest {
   std::uint64_t id = 0;

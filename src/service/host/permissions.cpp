@@ -30,6 +30,7 @@ cluster::Role role_for(const RequestBody& request) {
                         },
                         [](const Vouch&) { return kAdministrator; },
                         [](const RestartNode&) { return kAdministrator; },
+                        [](const ClaimRestarts&) { return kAdministrator; },
                         [](const Erase&) { return kAdministrator; },
                         [](const ScrubFiles&) { return kAdministrator; },
                     },

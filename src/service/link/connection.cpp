@@ -62,6 +62,8 @@ void Connection::deliver(const Message& message) {
     say_goodbye();
   } else if (!joiner_.add(message, pass_on)) {
     abort("its message has no end");
+  } else if (message.kind == MessageKind::kPart && handlers_.on_part) {
+    handlers_.on_part(message.region);
   }
 }
 

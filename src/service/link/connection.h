@@ -30,6 +30,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
     std::function<void(Connection&, const Message&)> on_message;
     // Called once. The cause is empty if both ends said goodbye, in which case nothing was lost.
     std::function<void(Connection&, const std::string& cause)> on_closed;
+    // A part of a long message has come. This one is optional.
+    std::function<void(RegionId)> on_part{};
   };
 
   Connection(Socket socket, const Agreement& agreement, const Tolerance& tolerance, Handlers handlers);

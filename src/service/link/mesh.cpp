@@ -160,8 +160,9 @@ void Mesh::add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket
   const auto on_end = [this, id](Connection& connection, const std::string& cause) {
     on_closed(id, connection, cause);
   };
+  const auto on_part = [this, id](RegionId region) { events_.on_part(id, region); };
   const auto connection = std::make_shared<Connection>(std::move(socket), agreement, tolerance_,
-                                                       Connection::Handlers{on_message, on_end});
+                                                       Connection::Handlers{on_message, on_end, on_part});
   Peer& peer = peers_[id];
   peer.links.push_back({connection, agreement.peer, callers_lane});
   if (const auto dial = std::exchange(peer.dial, nullptr)) dial->cancel();

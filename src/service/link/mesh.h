@@ -18,6 +18,8 @@ class Mesh {
    public:
     virtual ~Events() = default;
     virtual void on_message(NodeId from, RegionId region, ByteView message) = 0;
+    // A long message is arriving.
+    virtual void on_part(NodeId /*from*/, RegionId /*region*/) {}
     // A link broke or could not be made, so messages may be lost. `news` is false for a repeated failure.
     virtual void on_link_lost(NodeId peer, const std::string& cause, bool news) = 0;
     // The first link since a failure.

@@ -258,6 +258,12 @@ void Lane::on_message(NodeId from, RegionId region, ByteView message) {
   host_->on_message(from, region, message, clocks());
 }
 
+void Lane::on_part(NodeId from, RegionId region) {
+  if (lane_.has(region)) return host_->on_part(from, region, clocks());
+  shared_.lanes[raw(region) % lane_.count]->with_host(
+      [=](host::Host& host, Now now) { host.on_part(from, region, now); });
+}
+
 void Lane::on_link_lost(NodeId peer, const std::string& cause, bool news) {
   if (news) {
     ++counters_.links_lost;

@@ -101,6 +101,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   Duration processor_time() const override { return node::processor_time(); }
 
   void on_message(NodeId from, RegionId region, ByteView message) override;
+  void on_part(NodeId from, RegionId region) override;
   void on_link_lost(NodeId peer, const std::string& cause, bool news) override;
   void on_link_restored(NodeId peer) override;
   void on_cluster_file(Bytes file) override;

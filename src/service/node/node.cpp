@@ -90,6 +90,7 @@ class Node {
  public:
   Node(Keeper& keeper, cluster::NodeFolder folder, const Options& options)
       : keeper_(keeper),
+        unsupervised_(options.unsupervised),
         folder_(std::move(folder)),
         key_(folder_.key().secret),
         file_(keeper.newest()),
@@ -210,6 +211,10 @@ class Node {
   Sessions::Handlers session_handlers() {
     const auto on_request = [this](host::SessionId session, const std::string& name,
                                    const host::OperatorRequest& request) {
+      if (unsupervised_ && std::holds_alternative<host::RestartNode>(request.body)) {
+        return sessions_.answer_later(session, request.id)(
+            "nothing would start it again: run `nodes restart` in the directory where `up` started it");
+      }
       with_each_host([=](host::Host& host, Now now) { host.on_request(session, name, request, now); });
       if (std::holds_alternative<host::ScrubFiles>(request.body))
         disk_->scrub(sessions_.answer_later(session, request.id));
@@ -355,6 +360,7 @@ class Node {
   asio::io_context io_{1};
   asio::signal_set signals_{io_, SIGTERM, SIGINT};
   Keeper& keeper_;
+  const bool unsupervised_;
   const cluster::NodeFolder folder_;
   const wire::SecretKey key_;
   cluster::ClusterFile file_;

@@ -28,6 +28,8 @@ void Sessions::admit(const std::string& operator_name, link::Admitted caller) {
     } else if (const auto request = host::parse_request(message.body)) {
       if (const auto objection = host::objection_to(request->body, key, *file_.cluster))
         return answer_later(id, request->id)(*objection);
+      if (const auto* claim = std::get_if<host::ClaimRestarts>(&request->body))
+        return answer_later(id, request->id)(claim_restarts(id, operator_name, claim->wanted));
       handlers_.on_request(id, operator_name, *request);
     } else {
       connection.abort("it sent a malformed request");
@@ -43,6 +45,14 @@ void Sessions::admit(const std::string& operator_name, link::Admitted caller) {
   sessions_[id] = {caller.hello.caller, file_.cluster->operator_with(caller.hello.caller)->role, connection};
   connection->start();
   exchange_.announce(*connection, handlers_.is_file_stored());
+}
+
+std::string Sessions::claim_restarts(host::SessionId session, const std::string& operator_name, bool wanted) {
+  if (restarter_ != session && sessions_.contains(restarter_))
+    return restarter_name_ + " is restarting nodes";
+  restarter_ = wanted ? session : host::SessionId{};
+  restarter_name_ = operator_name;
+  return {};
 }
 
 void Sessions::dismiss(link::Admitted caller) {

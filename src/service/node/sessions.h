@@ -54,6 +54,8 @@ class Sessions {
     std::shared_ptr<link::Connection> connection;
   };
 
+  // Returns why not, or nothing.
+  std::string claim_restarts(host::SessionId session, const std::string& operator_name, bool wanted);
   void send(const ReplyLabel& label, ByteView reply);
 
   asio::io_context& io_;
@@ -62,6 +64,8 @@ class Sessions {
   link::ClusterExchange exchange_;
   Mailbox<ReplyLabel> replies_;
   std::map<host::SessionId, Session> sessions_;
+  host::SessionId restarter_{};  // It counts only while it is one of those.
+  std::string restarter_name_;
   std::size_t dismissing_ = 0;
   bool flush_posted_ = false;
   std::atomic<std::uint64_t> replies_dropped_ = 0;

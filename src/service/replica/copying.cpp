@@ -93,8 +93,15 @@ void Replica::ask_for_slices() {
   send(to, std::move(message));
 }
 
+// One takeover may mend a leader whose own line is narrow. If it did not, the next leader would only send the
+// same again.
+void Replica::hear_part(NodeId from) {
+  if (from == leader_ && unrest_.backoff(context_.now) > 0s) leaders_part_at_ = leader_spoke_ = context_.now;
+}
+
 // Its leader may be waiting for just this replica, and any other would have to as well.
 bool Replica::downloads_from_leader() const {
+  if (leader_ && leaders_part_at_ && context_.now - *leaders_part_at_ < kSpeaksWithin) return true;
   return leader_ && download_.offer_of(*leader_) != nullptr &&
          (download_.is_asking() || context_.now - leader_spoke_ < kSpeaksWithin);
 }

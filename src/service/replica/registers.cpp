@@ -101,6 +101,10 @@ void Registers::receive(NodeId from, RegionId region, ByteView message, Instant 
   act(open({region}), [&](Replica& replica) { replica.receive(from, *decoded); });
 }
 
+void Registers::hear_part(NodeId from, RegionId region, Instant now) {
+  act(region, now, [from](Replica& replica) { replica.hear_part(from); });
+}
+
 void Registers::synced(WriteId through, Instant now) {
   if (context_->disk.failure()) return;
   for (const RegionId region : context_->disk.synced(through, now)) {

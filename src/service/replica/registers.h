@@ -36,6 +36,8 @@ class Registers {
 
   // `region` must be one that preferred_nodes knows.
   void receive(NodeId from, RegionId region, ByteView message, Instant now);
+  // A long message is arriving, and the sender's next ones wait behind it.
+  void hear_part(NodeId from, RegionId region, Instant now);
   void synced(WriteId through, Instant now);
   void on_read(const DiskRead& read, Changes found, Instant now);
   // No write will complete again. This node's replicas step aside.

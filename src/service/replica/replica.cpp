@@ -58,7 +58,10 @@ void Replica::receive(NodeId from, const pb::Message& message) {
   tolerance_.heard(from, context_.now);
   absent_since_.erase(from);
   takes_manifests_[from] = message.takes_manifests();
-  if (from == leader_) leader_spoke_ = context_.now;
+  if (from == leader_) {
+    leader_spoke_ = context_.now;
+    leaders_part_at_.reset();
+  }
 
   const Roster roster = read(message.roster());
   if (roster.is_newer_than(roster_)) learn(roster);

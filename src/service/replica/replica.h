@@ -35,6 +35,7 @@ class Replica {
   Replica(Context& context, StoredReplica stored);
 
   void receive(NodeId from, const pb::Message& message);
+  void hear_part(NodeId from);
   void synced();
   void on_read(const DiskRead& read, Changes found);
   void disk_failed();
@@ -294,7 +295,8 @@ class Replica {
   std::optional<NodeId> leader_;
   Epoch leader_epoch_{};
   Instant leader_heard_;
-  Instant leader_spoke_;  // Anything at all, as a candidate too.
+  Instant leader_spoke_;                    // Anything at all, as a candidate too.
+  std::optional<Instant> leaders_part_at_;  // Of a message that has yet to end.
   bool standby_ = false;
   Tolerance tolerance_;
   Unrest unrest_;

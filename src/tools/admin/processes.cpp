@@ -61,7 +61,8 @@ pid_t spawn_node(const cluster::Directory& directory, const std::string& name, s
                                  "--name",
                                  name,
                                  "--threads",
-                                 std::to_string(threads)};
+                                 std::to_string(threads),
+                                 "--unsupervised"};
   std::vector<char*> arguments(words.size() + 1);
   std::ranges::transform(words, arguments.begin(), [](std::string& word) { return word.data(); });
   const std::filesystem::path log = directory.node(name).log_path();

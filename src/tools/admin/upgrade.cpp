@@ -1,5 +1,7 @@
 #include "admin/upgrade.h"
 
+#include <thread>
+
 #include "admin/processes.h"
 #include "admin/survey_text.h"
 #include "admin/zones.h"
@@ -10,6 +12,8 @@ namespace harborline::admin {
 namespace {
 
 constexpr Duration kOrderTimeout = 2s;
+// Two commands that claimed at the same moment try again after a random part of this.
+constexpr Duration kClaimAgainWithin = 300ms;
 
 std::vector<std::string> names_of(std::span<const cluster::Node> nodes) {
   std::vector<std::string> names;
@@ -37,6 +41,44 @@ std::vector<Instant> starts_of(const Survey& survey, NodeId node) {
   return view != survey.nodes.end() && view->status ? view->status->starts : std::vector<Instant>{};
 }
 
+bool shares_a_node(std::span<const cluster::Node> some, std::span<const cluster::Node> others) {
+  return std::ranges::any_of(
+      some, [&](const cluster::Node& node) { return contains(others, node.id, &cluster::Node::id); });
+}
+
+std::string how_to_go_on(std::span<const cluster::Node> waiting) {
+  if (waiting.empty()) return "No node is left to restart.";
+  return fmt::format("To go on, name these nodes: {}", fmt::join(names_of(waiting), " "));
+}
+
+// Returns a refusal, if any node gives one. A node forgets its claim as it restarts, so a command that has
+// most of them keeps those, and any other gives way.
+std::string claim_restarts(link::OperatorClient& client) {
+  std::string refusal;
+  int lead = 0;
+  for (const auto& [node, replies] : client.ask_all(host::ClaimRestarts{}, kOrderTimeout)) {
+    if (std::holds_alternative<host::Done>(replies.front())) ++lead;
+    if (const auto* failed = std::get_if<host::Failed>(&replies.front())) {
+      refusal = failed->cause;
+      --lead;
+    }
+  }
+  if (!refusal.empty() && lead <= 0) client.ask_all(host::ClaimRestarts{.wanted = false}, kOrderTimeout);
+  return refusal;
+}
+
+// Until the cluster is whole in a survey that began once no other command could take a node away.
+Survey await_turn(link::OperatorClient& client, Duration timeout, std::string& refusal) {
+  for (const Instant deadline = read_clocks().mono + timeout;;) {
+    refusal = claim_restarts(client);
+    Survey survey = take_survey(client);
+    // Nodes that were silent a moment ago may have answered the survey.
+    if (refusal.empty() && survey.is_settled()) refusal = claim_restarts(client);
+    if ((refusal.empty() && survey.is_settled()) || read_clocks().mono >= deadline) return survey;
+    std::this_thread::sleep_for(Duration{wire::random_number() % kClaimAgainWithin.count()});
+  }
+}
+
 void end_and_start(const cluster::Directory& directory, link::OperatorClient& client,
                    std::span<const cluster::Node> nodes, const StartOptions& options) {
   std::vector<cluster::NodeFolder> unsupervised;
@@ -45,8 +87,10 @@ void end_and_start(const cluster::Directory& directory, link::OperatorClient& cl
     if (node::is_local(node) && std::filesystem::exists(folder.key_path())) {
       unsupervised.push_back(folder);
     } else {
-      client.require_allowed(host::RestartNode{});
-      client.ask(node.id, host::RestartNode{}, kOrderTimeout);
+      for (const link::Reply& reply : client.ask(node.id, host::RestartNode{}, kOrderTimeout)) {
+        if (const auto* failed = std::get_if<host::Failed>(&reply))
+          throw Error("{} was left running, since {}", node.name, failed->cause);
+      }
     }
   }
   if (unsupervised.empty()) return;
@@ -74,30 +118,44 @@ std::vector<std::string> restart_nodes(const cluster::Directory& directory,
                                        const StartOptions& options) {
   link::OperatorClient client(directory);
   std::vector<cluster::Node> waiting = chosen_nodes(*client.cluster(), names, zone);
-  std::vector<std::string> all = names_of(waiting);
-  Survey survey = survey_until(client, options.timeout, &Survey::is_settled);
-  if (!survey.is_settled())
-    throw Error("every node was left running, since the cluster is not whole.\n{}", troubles_text(survey));
+  client.require_allowed(host::RestartNode{});
+  std::vector<std::string> restarted;
   while (!waiting.empty()) {
-    const std::vector<cluster::Node> step = next_to_restart(survey, waiting);
+    std::string rival;
+    const Survey before = await_turn(client, options.timeout, rival);
+    if (!rival.empty() || !before.is_settled()) {
+      throw Error("{} left running, since {}.\n{}{}",
+                  restarted.empty() ? "every node was" : "the other nodes were",
+                  rival.empty() ? "the cluster is not whole" : rival, troubles_text(before),
+                  restarted.empty() ? "" : how_to_go_on(waiting));
+    }
+    // The cluster is whole, so a silent node has no replica.
+    std::erase_if(waiting, [&](const cluster::Node& node) {
+      const bool is_silent = starts_of(before, node.id).empty();
+      if (is_silent) fmt::print(stderr, "leaving out {}, which is silent and has no replica\n", node.name);
+      return is_silent;
+    });
+    if (waiting.empty()) break;
+    const std::vector<cluster::Node> step = next_to_restart(before, waiting);
     fmt::print(stderr, "restarting {}\n", fmt::join(names_of(step), ", "));
     end_and_start(directory, client, step, options);
-    const Survey before = std::move(survey);
-    const auto is_done = [&](const Survey& latest) {
-      return latest.is_settled() && std::ranges::all_of(step, [&](const cluster::Node& node) {
-               const std::vector<Instant> starts = starts_of(latest, node.id);
-               return !starts.empty() && !contains(starts_of(before, node.id), starts.front());
-             });
-    };
-    survey = survey_until(client, options.timeout, is_done);
-    if (!is_done(survey)) {
-      throw Error("the cluster is not whole again after the restart of {}.\n{}To go on, name these nodes: {}",
-                  some_of(names_of(step)), troubles_text(survey), fmt::join(names_of(waiting), " "));
+    const Survey after = survey_until(client, options.timeout, [&](const Survey& latest) {
+      std::erase_if(waiting, [&](const cluster::Node& node) {
+        const std::vector<Instant> starts = starts_of(latest, node.id);
+        return contains(step, node.id, &cluster::Node::id) && !starts.empty() &&
+               !contains(starts_of(before, node.id), starts.front());
+      });
+      return latest.is_settled() && !shares_a_node(step, waiting);
+    });
+    if (!after.is_settled() || shares_a_node(step, waiting)) {
+      throw Error("{} after the restart of {}.\n{}{}",
+                  after.is_settled() ? "not every node is back" : "the cluster is not whole again",
+                  some_of(names_of(step)), troubles_text(after), how_to_go_on(waiting));
     }
-    std::erase_if(waiting,
-                  [&](const cluster::Node& node) { return contains(step, node.id, &cluster::Node::id); });
+    std::ranges::copy(names_of(step), std::back_inserter(restarted));
   }
-  return all;
+  if (restarted.empty()) throw Error("none of those nodes answers");
+  return restarted;
 }
 
 bool raise_format(Publication& next) {

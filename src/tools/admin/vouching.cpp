@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kFailoverTimeout = 2s;
 constexpr Duration kReplyTimeout = 3s;
 constexpr Duration kRestartTimeout = 10s;
+// Of its start, a node has shown its copies to their regions' leaders.
+constexpr Duration kSpeaksUpWithin = 1s;
 
 bool lacks_commits(const Survey& survey, RegionId region) {
   return std::ranges::any_of(survey.nodes, [region](const NodeView& view) {
@@ -27,16 +29,59 @@ struct Copy {
   const replica::ReplicaStatus* status;
 };
 
-// Empty if it was taken. One replica alone is asked, since any other may be cut off from those that know
-// better: the leader if the region is served, or else the one with the newest copy.
-std::string offer(link::OperatorClient& client, const Survey& survey, const host::Vouch& order) {
+std::vector<Copy> copies_of(const Survey& survey, RegionId region) {
   std::vector<Copy> copies;
   for (const NodeView& view : survey.nodes) {
     if (!view.status) continue;
     for (const replica::ReplicaStatus& replica : view.status->replicas) {
-      if (replica.route.region == order.region) copies.push_back({&view, &replica});
+      if (replica.route.region == region) copies.push_back({&view, &replica});
     }
   }
+  return copies;
+}
+
+// A node that is starting may yet complete a quorum, or show that records were lost. So each region must have
+// been stuck for a while, or else be served with every copy that is within reach.
+Survey survey_at_rest(link::OperatorClient& client) {
+  const Instant began = read_clocks().mono;
+  std::map<RegionId, Instant> led_at;
+  return survey_until(client, kRestartTimeout, [&](const Survey& survey) {
+    const Instant now = read_clocks().mono;
+    bool at_rest = true;
+    for (std::size_t index = 0; index < survey.regions.size(); ++index) {
+      Instant& last_led = led_at.try_emplace(static_cast<RegionId>(index), began).first->second;
+      if (survey.regions[index].leader) last_led = now;
+      at_rest &= last_led == now || now - last_led >= kFailoverTimeout;
+    }
+    const auto is_catching_up = [&](const replica::ReplicaStatus& replica) {
+      return survey.regions[raw(replica.route.region)].leader &&
+             (replica.role == replica::Role::kRecovering || replica.role == replica::Role::kCandidate);
+    };
+    return at_rest && std::ranges::all_of(survey.nodes, [&](const NodeView& view) {
+             if (!view.status) return now - began >= kFailoverTimeout;
+             return view.status->uptime >= kSpeaksUpWithin &&
+                    std::ranges::none_of(view.status->replicas, is_catching_up);
+           });
+  });
+}
+
+// Why a region that was vouched for is still not served, if its replicas show that.
+std::string obstacle_in(const Survey& survey, RegionId region) {
+  const std::vector<Copy> copies = copies_of(survey, region);
+  const auto newest = std::ranges::max_element(copies, {}, [](const Copy& copy) {
+    return std::tuple(copy.status->copy_epoch, copy.status->sequence, !copy.status->disk_failed);
+  });
+  if (newest == copies.end() || !newest->status->disk_failed) return "";
+  return fmt::format(
+      "the newest copy has not come from the failed disk of {}: mend it, or stop that node and vouch again, "
+      "which loses what it alone has",
+      newest->view->node.name);
+}
+
+// Empty if it was taken. One replica alone is asked, since any other may be cut off from those that know
+// better: the leader if the region is served, or else the one with the newest copy.
+std::string offer(link::OperatorClient& client, const Survey& survey, const host::Vouch& order) {
+  const std::vector<Copy> copies = copies_of(survey, order.region);
   if (copies.empty()) return "none of its replicas answers: start one";
   const std::optional<NodeId> leader = survey.regions[raw(order.region)].leader;
   if (leader && !lacks_commits(survey, order.region))
@@ -82,7 +127,7 @@ std::optional<std::string> sign_of_a_cut(const Survey& survey, const NodeView& v
 
 std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions, const SignVouch& sign,
                            const PutBackFlags& put_back_flags) {
-  Survey survey = survey_until(client, kFailoverTimeout, &Survey::all_led);
+  const Survey survey = survey_at_rest(client);
   if (regions.empty()) {
     for (std::size_t index = 0; index < survey.regions.size(); ++index) {
       const auto region = static_cast<RegionId>(index);
@@ -98,11 +143,22 @@ std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> r
   outcomes.reserve(regions.size());
   for (const RegionId region : regions)
     outcomes.push_back({region, false, offer(client, survey, sign(region))});
-  survey_until(client, kRestartTimeout, [&](const Survey& latest) {
-    for (Vouched& outcome : outcomes) outcome.served = latest.regions[raw(outcome.region)].leader.has_value();
-    return std::ranges::all_of(outcomes,
-                               [](const Vouched& each) { return each.served || !each.refusal.empty(); });
+  std::vector<RegionView> asked_in = survey.regions;
+  const Survey last = survey_until(client, kRestartTimeout, [&](const Survey& latest) {
+    bool is_done = true;
+    for (auto& [region, served, refusal] : outcomes) {
+      const RegionView& view = latest.regions[raw(region)];
+      served = view.leader && !(accepts_loss(region) && lacks_commits(latest, region));
+      // Only a leader can accept a loss, and the one that was asked may have been replaced.
+      if (view.leader && !served && std::exchange(asked_in[raw(region)].epoch, view.epoch) != view.epoch)
+        refusal = offer(client, latest, sign(region));
+      is_done &= served || (!refusal.empty() && (view.leader || !accepts_loss(region)));
+    }
+    return is_done;
   });
+  for (auto& [region, served, refusal] : outcomes) {
+    if (!served && refusal.empty()) refusal = obstacle_in(last, region);
+  }
   // With nothing to vouch for, it finishes what an earlier vouch could not.
   const auto was_taken = [](const Vouched& each) { return each.served && each.refusal.empty(); };
   if (outcomes.empty() || std::ranges::any_of(outcomes, was_taken)) put_back_flags();
