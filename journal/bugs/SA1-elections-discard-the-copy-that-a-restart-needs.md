@@ -27,6 +27,7 @@ for what it lacks, and then takes the message as if it had been long on its way.
 **Cost.** Three bytes in each message between replicas. A large copy takes a round trip for each 256 KB, and both ends hash it.
 
 **The same mistake elsewhere.** With slices, a region that 6,000 vehicles had just left was back 0.1 s after a power cut, on lines of 1 Mbit/s, and then held 12 elections in 15 s. Each leader's first round had 108 KB of working
-state, and that too outlasted its sender. A link cuts any long message into parts, and each part from the leader now counts as a sign of life. That holds only once the replicas have backed off, so an ordinary failover is as quick as before.
+state, and that too outlasted its sender. A link cuts any long message into parts, and each part from the leader now counts as a sign of life. That holds only for a new leader, so one whose own line narrows is still replaced.
+Counting parts only after a backoff was tried first: the region was then handed back to the deposed leader, and lost again, every 11 s.
 
 **Tests.** `tests/replica/large_copies_test.cpp`, `LoseNoCommitWhereCopiesCrossInSlices`, the simulator's `--evidence`, and `test_a_large_region_restarts_over_narrow_lines` in `tests/live/test_large_recovery.py`.

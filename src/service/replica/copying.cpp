@@ -93,10 +93,11 @@ void Replica::ask_for_slices() {
   send(to, std::move(message));
 }
 
-// One takeover may mend a leader whose own line is narrow. If it did not, the next leader would only send the
+// A takeover mends a settled leader whose own line has narrowed. A new leader's successor would only send the
 // same again.
 void Replica::hear_part(NodeId from) {
-  if (from == leader_ && unrest_.backoff(context_.now) > 0s) leaders_part_at_ = leader_spoke_ = context_.now;
+  const bool is_new = context_.now - leader_since_ < kWarmUp + kSpeaksWithin || unrest_.is_acute(context_.now);
+  if (from == leader_ && (is_new || leaders_part_at_)) leaders_part_at_ = leader_spoke_ = context_.now;
 }
 
 // Its leader may be waiting for just this replica, and any other would have to as well.

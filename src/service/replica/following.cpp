@@ -29,7 +29,10 @@ auto precedence(const Sender& sender, const pb::Doubt& doubt) {
 }  // namespace
 
 Following& Replica::follow(NodeId leader, Epoch epoch) {
-  if (epoch > leader_epoch_) tolerance_.leader_changed(context_.now);
+  if (epoch > leader_epoch_) {
+    tolerance_.leader_changed(context_.now);
+    leader_since_ = context_.now;
+  }
   leader_ = leader;
   leader_epoch_ = epoch;
   leader_spoke_ = context_.now;

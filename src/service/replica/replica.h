@@ -294,6 +294,7 @@ class Replica {
   std::map<NodeId, std::uint64_t> generations_;  // Of the roster that each knew when it last spoke.
   std::optional<NodeId> leader_;
   Epoch leader_epoch_{};
+  Instant leader_since_;
   Instant leader_heard_;
   Instant leader_spoke_;                    // Anything at all, as a candidate too.
   std::optional<Instant> leaders_part_at_;  // Of a message that has yet to end.
