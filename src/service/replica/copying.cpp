@@ -96,7 +96,8 @@ void Replica::ask_for_slices() {
 // A takeover mends a settled leader whose own line has narrowed. A new leader's successor would only send the
 // same again.
 void Replica::hear_part(NodeId from) {
-  const bool is_new = context_.now - leader_since_ < kWarmUp + kSpeaksWithin || unrest_.is_acute(context_.now);
+  const bool is_new =
+      context_.now - leader_since_ < kWarmUp + kSpeaksWithin || unrest_.is_acute(context_.now);
   if (from == leader_ && (is_new || leaders_part_at_)) leaders_part_at_ = leader_spoke_ = context_.now;
 }
 
