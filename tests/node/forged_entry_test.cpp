@@ -68,7 +68,8 @@ TEST_F(ForgedEntry, InAMessageIsNotBelievedWhicheverPagesAPowerCutLoses) {
   const Bytes before = first.read_all();
   RecordLog(folder).append({{storing(plain)}});
   const Bytes logged = first.read_all();
-  const auto begins = static_cast<std::size_t>(std::ranges::search(logged, plain).begin() - logged.begin());
+  const auto begins = static_cast<std::size_t>(
+      std::search(logged.begin(), logged.end(), plain.begin(), plain.end()) - logged.begin());
   ASSERT_LT(begins, logged.size()) << "the message is not logged as it is";
 
   for (const std::uint64_t serial : {1, 2, 3, 4, 1 << 20}) {
