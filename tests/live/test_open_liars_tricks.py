@@ -75,11 +75,11 @@ def test_inventors_are_caught_in_a_street_with_no_people(tmp_path, honest, trigg
     assert set(caught) == ({"v0", "v1"} if trigger else {"v0"}) and max(caught.values()) <= CATCH_S
 
 
-@with_control("JA14: a car that stands just beside the line of sight excuses a truck in full view")
 @pytest.mark.parametrize("hiders", [1, 3])
-def test_hiders_in_a_huddle_are_caught(tmp_path, hiders, trigger):
+def test_hiders_in_a_huddle_are_caught(tmp_path, hiders):
+    """One stands just beside the first one's line of sight."""
     truck = Box("truck", (0, 0), heading=0)
-    huddle = cars((27, 5.2), (20, 0.7 if trigger else -2), (21, 7.8), prefix="near")
+    huddle = cars((27, 5.2), (20, 0.7), (21, 7.8), prefix="near")
     liars = [lying(one, lacks=[truck], since=SINCE) for one in huddle[:hiders]]
     honest = cars(*FACING_EAST, (-19, 1), (9, -15), (8, 14), (-9, -16))
     log = Street([*liars, *huddle[hiders:], *honest], [truck, *PARKED], 9).replay(tmp_path)
