@@ -10,6 +10,6 @@ Found by a tester of 0.6.0.
 
 Two more ways are closed. A restore takes the ledger's numbers into the cluster file, which [GW3](GW3-old-bindings-honour-a-withdrawn-pseudonym.md) had left. And a withdrawal after a restore no longer hides a lost one of the same vehicle: the file keeps each vehicle's earlier numbers, and a join of two that each lack one of the other's takes a number above both. Numbers are now milliseconds, so that two such seldom meet.
 
-**Cost.** That vehicle's sound pseudonyms must be bound again. The cluster file grows by 6 bytes for each withdrawal, in a field that 0.6.0 keeps and ignores.
+**Cost.** That vehicle needs a new batch. The cluster file grows by 6 bytes for each withdrawal, in a field that 0.6.0 keeps and ignores.
 
 **Test.** `AnOldLedgerRevivesNoWithdrawnPseudonym` and the two after it, in `tests/backup/restoring_test.cpp`.

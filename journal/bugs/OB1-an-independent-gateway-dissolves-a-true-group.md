@@ -1,6 +1,6 @@
 # OB1: `gateways add --independent` dissolves a group that `enrol` gave
 
-Found by a tester of the operator's tools. It is open, and takes only plain use.
+Found by a tester of the operator's tools. It takes only plain use.
 
 **Promise.** What only one group reports is never verified (docs/promises.md). With `--independent`, vehicles "keep their own groups" (its help). A group changes only by `rekey`, and a blank cell changes nothing (docs/deploying.md).
 
@@ -11,4 +11,6 @@ Found by a tester of the operator's tools. It is open, and takes only plain use.
 
 **Cause.** `group_for` in `binding/gateways.cpp` takes the vehicles' own group for the gateway's. `enrol` there later clears any group that equals the gateway's old one. Nothing records whether the gateway gave it. From the code, `--group OTHER` moves them the same way.
 
-**Test.** `test_one_group_verifies_nothing_once_its_gateway_is_independent`, in `tests/live/test_open_operators_tools.py`, expected to fail.
+**Fix.** The history shows whether a vehicle's group came with a change of that gateway. Only such a group is the gateway's to change.
+
+**Test.** `test_one_group_verifies_nothing_once_its_gateway_is_independent`, in `tests/live/test_open_operators_tools.py`.

@@ -1,6 +1,6 @@
 # OB4: `rekey` admits an erased vehicle as an independent witness of the default make
 
-Found by a tester of the operator's tools. It is open.
+Found by a tester of the operator's tools.
 
 **Promise.** What only one group reports is never verified (docs/promises.md). To leave a group takes `rekey NAME --group ""` (docs/deploying.md).
 
@@ -11,4 +11,6 @@ It is also of the default make, so neither its make's trial nor its model applie
 
 **Cause.** `forget_erased` drops the enrolment. `admin::rekey` accepts a vehicle that has only an entry in `sole_keys`, and `enrolments_of` then starts from the defaults. It could demand `--group` and `--make` for a vehicle that is not on record.
 
-**Test.** `test_one_group_verifies_nothing_once_it_is_admitted_again`, in `tests/live/test_open_operators_tools.py`, expected to fail.
+**Fix.** The cluster file notes the erased vehicles that had neither a group nor a make. `rekey` of any other needs `--group` and `--make`. Keeping the group was not built, since that of a small fleet tells who was erased.
+
+**Test.** `test_one_group_verifies_nothing_once_it_is_admitted_again`, in `tests/live/test_open_operators_tools.py`.

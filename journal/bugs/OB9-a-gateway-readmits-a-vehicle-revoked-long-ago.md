@@ -1,6 +1,6 @@
 # OB9: a gateway speaks for a vehicle that was revoked under 0.3.0 or earlier
 
-Found by a tester of the operator's tools. It is open.
+Found by a tester of the operator's tools.
 
 **Promise.** A revoked vehicle is shut out until a `rekey` (the help of `revoke`).
 
@@ -10,4 +10,6 @@ Found by a tester of the operator's tools. It is open.
 
 **Cause.** Those releases revoked a key, in `revoked_keys`, and not the vehicle. `enrol` in `binding/gateways.cpp` and the gateways' branch of `Cluster::is_revoked` look only at `sole_keys`, and not at `shown_revoked`.
 
-**Test.** `test_no_gateway_speaks_for_a_vehicle_that_was_revoked_before_the_upgrade`, in `tests/live/test_open_operators_records.py`, expected to fail.
+**Fix.** `gateways add` and the nodes ask one function, which also knows the revocations of those releases.
+
+**Test.** `test_no_gateway_speaks_for_a_vehicle_that_was_revoked_before_the_upgrade`, in `tests/live/test_open_operators_records.py`.

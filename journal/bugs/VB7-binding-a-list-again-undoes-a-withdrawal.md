@@ -1,6 +1,6 @@
 # VB7: binding the fleet's list again revives withdrawn pseudonyms
 
-Found by a tester of the clients, in 0.6.0. It is open.
+Found by a tester of the clients, in 0.6.0.
 
 **Promise.** A withdrawn pseudonym has no weight. The manual says to run `bind` before each batch, and not that a list must leave out what was withdrawn.
 
@@ -9,4 +9,6 @@ messages had weight again, in 3 runs of 3. It takes no `--force`, and no restore
 
 **Cause, from reading.** `Ledger::enter` overwrites an expiry with any other, later ones too. The ledger notes a withdrawal for the vehicle, and not for the pseudonym.
 
-**Test.** tests/live/test_open_withdrawal.py.
+**Fix.** That of OB6, which is the same bug.
+
+**Test.** tests/live/test_withdrawal.py.

@@ -89,6 +89,7 @@ TEST_F(Restoring, AnOldLedgerRevivesNoWithdrawnPseudonym) {
   EXPECT_EQ(count_of_bindings(), 0U);
   EXPECT_THAT(bind(kStolen, 2h).unbound, testing::ElementsAre(car));
   EXPECT_EQ(count_of_bindings(), 0U);
+  EXPECT_EQ(bind(kStolen, 2h).kept_out, 1U);
   EXPECT_THAT(bind(kOther, 1h).unbound, testing::IsEmpty());
   EXPECT_EQ(count_of_bindings(), 1U);
 }

@@ -51,7 +51,7 @@ def test_clearing_one_segments_flags_spares_anothers(tmp_path, city, trigger):
         assert "cleared" not in states(cluster).values()
 
 
-@with_control("OB9: a gateway speaks for a vehicle that was revoked under 0.3.0 or earlier")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_no_gateway_speaks_for_a_vehicle_that_was_revoked_before_the_upgrade(tmp_path, trigger):
     kit, town = tmp_path / "kit", tmp_path / "town.geojson"
     scenario = ("--scenario", ROOT / "scenarios" / "town.toml", "--duration", 2, "--kit", kit,
@@ -98,7 +98,7 @@ def test_a_recording_accuses_whom_the_cluster_accused(trio, tmp_path, city, trig
     assert accused_in(read_log(tmp_path / "replayed")) == accused_in(live) == {"w1"}
 
 
-@with_control("OB11: `erase` misses the nodes' folders that a failed `restore` leaves")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_an_erasure_reaches_what_a_failed_restore_left(trio, tmp_path, trigger):
     convoy.catch_liars(trio)
     trio.run("backup", "--out", tmp_path / "backup")
@@ -110,7 +110,7 @@ def test_an_erasure_reaches_what_a_failed_restore_left(trio, tmp_path, trigger):
     assert erased.returncode == 1 or left == []
 
 
-@with_control("OB12: a change of the directory's own role is said to have reached no node")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_change_of_ones_own_role_is_said_to_be_in_force(trio, tmp_path, trigger):
     trio.run("operators add", "maria", "--out", tmp_path / "maria")
     changed = trio.run("operators role", "admin" if trigger else "maria", "reviewer", check=False)

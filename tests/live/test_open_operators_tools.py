@@ -10,7 +10,6 @@ import pytest
 from client_kit import enrol
 from exchange import Exchange, page
 from machines import is_served
-from open_bug import with_control
 from rig import BASE_PORT, PROGRAM, ROOT, Cluster, harborline
 from test_backup import back_up, flags_of, keep_only_the_authority
 from test_binding import add, bind
@@ -32,7 +31,7 @@ def start_recording(directory, out, seconds):
     return recorder
 
 
-@with_control("OB1: `gateways add --independent` takes vehicles out of the group that `enrol` gave them")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_one_group_verifies_nothing_once_its_gateway_is_independent(trio, tmp_path, trigger):
     fleet = "name,group\n" + "".join(f"{name},transit\n" for name in convoy.CONNECTED)
     trio.run("enrol", "--csv", "-", "--out", tmp_path / "keys", stdin=fleet)
@@ -44,7 +43,7 @@ def test_one_group_verifies_nothing_once_its_gateway_is_independent(trio, tmp_pa
     assert {one["status"] for scene in scenes for one in scene["objects"]} == {"unverified"}
 
 
-@with_control("OB2: `erase`, `revoke` and `restore` take a vehicle's listed id for another's name")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_an_erasure_that_is_repeated_from_the_audit_holds(trio, tmp_path, trigger):
     key = enrol(trio, tmp_path, "hider")
     convoy.catch_liars(trio)
@@ -71,7 +70,7 @@ def test_a_liar_that_is_admitted_again_waits_among_the_held_flags(trio, tmp_path
     assert [flag["id"] for flag in held] == in_force == ["hider-1"]
 
 
-@with_control("OB4: `rekey` admits an erased vehicle in no group and off its trial, in silence")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_one_group_verifies_nothing_once_it_is_admitted_again(trio, tmp_path, trigger):
     fleet = "name,group\n" + "".join(f"{name},transit\n" for name in convoy.CONNECTED)
     trio.run("enrol", "--csv", "-", "--out", tmp_path / "keys", stdin=fleet)
@@ -95,7 +94,7 @@ def test_a_recording_that_a_change_of_role_cuts_short_says_so(trio, tmp_path, tr
     assert recorder.returncode != 0 or len((tmp_path / "recorded").read_text().splitlines()) == sent
 
 
-@with_control("OB6: binding the fleet's list again revives a pseudonym that was withdrawn")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_withdrawn_pseudonym_stays_out_when_the_next_batch_is_bound(tmp_path, trigger):
     kit, town = tmp_path / "kit", tmp_path / "town.geojson"
     scenario = ("--scenario", ROOT / "scenarios" / "town.toml", "--duration", 1, "--kit", kit,

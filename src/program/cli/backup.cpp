@@ -146,6 +146,14 @@ void require_stopped(const admin::Survey& survey, const RestoreOptions& options)
         "Running nodes refuse this operator. Their revocations count only if a --cluster file has them.\n");
 }
 
+void warn_of_strangers(admin::Publication& next, const std::vector<std::string>& names) {
+  const auto is_known = [&](VehicleId vehicle) { return admin::is_on_record(next, vehicle); };
+  for (const std::string& name : names) {
+    if (std::ranges::none_of(admin::vehicles_meant_by(next, name), is_known))
+      fmt::print(stderr, "No vehicle named \"{}\" is on record. That name is shut out all the same.\n", name);
+  }
+}
+
 // The same restore may be run again, when its gateways and operators are gone already.
 void revoke_keys(admin::Publication& next, const RestoreOptions& options) {
   const cluster::Cluster& draft = next.draft();
@@ -153,12 +161,7 @@ void revoke_keys(admin::Publication& next, const RestoreOptions& options) {
     return std::ranges::any_of(
         draft.history, [&](const cluster::Act& act) { return act.kind == kind && act.subject == name; });
   };
-  for (const std::string& name : options.vehicles) {
-    const VehicleId vehicle = vehicle_id(next.registry().name_as_enrolled(name));
-    if (!next.registry().find(vehicle) && !draft.sole_keys.contains(vehicle))
-      fmt::print(stderr, "No vehicle named \"{}\" is on record. That name is shut out all the same.\n", name);
-    admin::revoke_vehicle(next, name, admin::Risk::kAccept);
-  }
+  for (const std::string& name : options.vehicles) admin::revoke_vehicle(next, name, admin::Risk::kAccept);
   for (const std::string& name : options.gateways) {
     const auto is_it = [&](const auto& entry) {
       return entry.second.name == name && !entry.second.is_revoked;
@@ -201,6 +204,8 @@ int restore(RestoreOptions& options) {
   require_stopped(next.before(), options);
   const std::filesystem::path note_file = options.backup.string() + ".restored";
   const backup::Lineage lineage = backup::catch_up(next, backup, options.cluster_files, note_file);
+  warn_of_strangers(next, options.vehicles);
+  warn_of_strangers(next, options.erased);
   backup::restore(next, backup, nodes_in(options, lineage.nodes), options.erased, note_file);
   revoke_keys(next, options);
   const auto cluster = next.publish(admin::Risk::kAccept).cluster;

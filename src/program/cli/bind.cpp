@@ -32,11 +32,14 @@ int run(Options& options) {
   outcome.say(fmt::format("Read {}: {} new or changed, {} expired.", counted(list.rows.size(), "pseudonym"),
                           bound.changes, expired));
   outcome["unbound"] = bound.unbound;
+  outcome["kept_out"] = bound.kept_out;
+  if (bound.kept_out > 0)
+    outcome.say(fmt::format("Passed over {} that had been withdrawn.", counted(bound.kept_out, "pseudonym")));
   for (const std::string& name : bound.unbound) {
-    outcome.say(fmt::format(
-        "The ledger lacked a withdrawal of {}, so all its pseudonyms are now withdrawn. Bind again "
-        "those that were not stolen.",
-        admin::printable(name)));
+    outcome.say(
+        fmt::format("The ledger lacked a withdrawal of {}. All its pseudonyms there are now withdrawn, "
+                    "and none in this list is bound. Bind a new batch for it.",
+                    admin::printable(name)));
   }
   for (const auto& file : bound.files) outcome.say(fmt::format("Wrote {}.", file.string()));
   return outcome.print();

@@ -20,9 +20,9 @@ int run(Options& options) {
   {
     admin::Publication next(directory);
     next.require_newest();
+    const admin::Risk risk = options.force ? admin::Risk::kAccept : admin::Risk::kRefuse;
     for (const std::string& name : options.names)
-      vehicles.push_back(
-          admin::erase_name(next, name, options.force ? admin::Risk::kAccept : admin::Risk::kRefuse));
+      std::ranges::copy(admin::erase_name(next, name, risk), std::back_inserter(vehicles));
     options.outcome.published(next.publish());
   }
   const std::vector<std::string> left = admin::erase_places(directory, vehicles, options.timeout);

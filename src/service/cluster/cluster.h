@@ -93,7 +93,8 @@ struct Cluster {
   // the good key shuts out every other, including those of which no record is left.
   std::map<VehicleId, std::optional<wire::PublicKey>> sole_keys;
   std::set<std::pair<VehicleId, wire::PublicKey>> revoked_keys;  // Format 1 named the bad keys instead.
-  // The vehicles whose enrolled key is one of those. It shuts nobody out, since the enrolment may be old.
+  // The vehicles whose enrolled key is one of those. It shuts out only gateways, since the enrolment may be
+  // old.
   std::set<VehicleId> shown_revoked;
   // For each revoked key of a node or operator, the authority's word to its holder, who is told nothing else.
   // In a draft the signature is blank.
@@ -118,6 +119,8 @@ struct Cluster {
   // The numbers that it had before, never none. A number between two of them is of a withdrawal that only a
   // rival file knows of.
   std::map<VehicleId, std::set<std::uint64_t>> earlier_withdrawals;
+  // The erased vehicles that had neither a group nor a make. A rekeying must be told those of any other.
+  std::set<VehicleId> erased_as_default;
   // The signed bytes have the name of a vehicle that is erased, which only the authority can mend. It is not
   // stored.
   bool has_erased_name = false;
@@ -152,6 +155,8 @@ struct Cluster {
   std::vector<wire::Contact> contacts_of(RegionId region) const;
   // Of any enrolled sensor.
   float longest_range_m() const { return vehicles.longest_range_m(); }
+  // It is revoked, and has not been rekeyed since.
+  bool has_no_key(VehicleId vehicle) const;
   bool is_revoked(VehicleId vehicle, const wire::PublicKey& key) const;
   // Who the certificate's holder is today, or nothing if its key is revoked. It checks no signature.
   std::optional<Identity> holder_of(const wire::Certificate& certificate) const;

@@ -301,6 +301,10 @@ void note_withdrawal(Cluster& cluster, VehicleId vehicle, std::uint64_t number) 
 void forget_erased(Cluster& cluster) {
   const std::set<VehicleId> erased = erased_in(cluster);
   for (const VehicleId vehicle : erased) {
+    if (const auto enrolment = cluster.vehicles.find(vehicle)) {
+      cluster.erased_as_default.erase(vehicle);
+      if (enrolment->group.empty() && enrolment->make.empty()) cluster.erased_as_default.insert(vehicle);
+    }
     cluster.vehicles.erase(vehicle);
     for (auto& [key, gateway] : cluster.gateways) gateway.vehicles.erase(vehicle);
   }

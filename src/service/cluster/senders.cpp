@@ -4,13 +4,18 @@
 
 namespace harborline::cluster {
 
+bool Cluster::has_no_key(VehicleId vehicle) const {
+  const auto sole = sole_keys.find(vehicle);
+  return sole != sole_keys.end() ? !sole->second : shown_revoked.contains(vehicle);
+}
+
 bool Cluster::is_revoked(VehicleId vehicle, const wire::PublicKey& key) const {
   const auto sole = sole_keys.find(vehicle);
   const auto gateway = gateways.find(key);
   if (gateway == gateways.end())
     return (sole != sole_keys.end() && sole->second != key) || revoked_keys.contains({vehicle, key});
   // A vehicle's new key of its own takes nothing from its gateways.
-  return gateway->second.is_revoked || (sole != sole_keys.end() && !sole->second) ||
+  return gateway->second.is_revoked || has_no_key(vehicle) ||
          !(is_unbound(vehicle) || gateway->second.vehicles.contains(vehicle));
 }
 

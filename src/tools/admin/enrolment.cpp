@@ -7,6 +7,7 @@
 #include "base/names.h"
 #include "base/progress.h"
 #include "base/replace_file.h"
+#include "base/whole_number.h"
 #include "cluster/revocations.h"
 #include "model/unbound.h"
 #include "wire/key_file.h"
@@ -143,12 +144,32 @@ void publish_enrolments(const cluster::Directory& directory) {
   if (next.starts_from_newest() && !next.registry().unlisted().empty()) next.publish();
 }
 
+bool is_on_record(Publication& next, VehicleId vehicle) {
+  return next.registry().find(vehicle) || next.draft().sole_keys.contains(vehicle);
+}
+
+std::vector<VehicleId> vehicles_meant_by(Publication& next, const std::string& text) {
+  const VehicleId named = vehicle_id(next.registry().name_as_enrolled(text));
+  const auto id = text.size() == 2 * sizeof(VehicleId) ? whole_number<std::uint64_t>(text, 16) : std::nullopt;
+  if (!id || next.registry().find(named)) return {named};
+  if (next.registry().find(VehicleId{*id})) return {VehicleId{*id}};
+  return {VehicleId{*id}, named};
+}
+
 void revoke_vehicle(Publication& next, const std::string& name, Risk risk) {
-  const std::string enrolled = next.registry().name_as_enrolled(name);
-  if (risk == Risk::kRefuse && !next.registry().find(vehicle_id(enrolled)))
-    throw Error("no vehicle named \"{}\" is enrolled. If its record is lost, give --force", name);
-  next.draft().sole_keys[vehicle_id(enrolled)] = std::nullopt;
-  next.note(cluster::kVehicleRevoked, enrolled);
+  const std::string spelled = next.registry().name_as_enrolled(name);
+  for (const VehicleId vehicle : vehicles_meant_by(next, name)) {
+    const auto enrolment = next.registry().find(vehicle);
+    if (risk == Risk::kRefuse && !enrolment)
+      throw Error("no vehicle named \"{}\" is enrolled. If its record is lost, give --force", name);
+    next.draft().sole_keys[vehicle] = std::nullopt;
+    if (enrolment || vehicle == vehicle_id(spelled)) {
+      next.note(cluster::kVehicleRevoked,
+                vehicle == vehicle_id(spelled) ? spelled : next.registry().name_of(vehicle));
+    } else {
+      next.note(cluster::kVehicleRevoked, "").nameless = vehicle;
+    }
+  }
 }
 
 Enrolled rekey(const cluster::Directory& directory, const std::vector<Application>& vehicles,
@@ -157,11 +178,17 @@ Enrolled rekey(const cluster::Directory& directory, const std::vector<Applicatio
   const cluster::Issuer issuer(directory.authority(), next.before().cluster);
   std::vector<cluster::Enrolment> enrolments = enrolments_of(vehicles, next.registry());
   require_no_other_keys(enrolments, folder);
+  const std::set<VehicleId> erased = cluster::erased_in(next.draft());
   for (std::size_t index = 0; index < vehicles.size(); ++index) {
     cluster::Enrolment& enrolment = enrolments[index];
     const VehicleId id = vehicle_id(enrolment.name);
-    if (!next.registry().find(id) && !next.draft().sole_keys.contains(id))
+    if (!is_on_record(next, id))
       throw Error("{}no vehicle named \"{}\" is enrolled", vehicles[index].origin, enrolment.name);
+    if (erased.contains(id) && !next.draft().erased_as_default.contains(id) &&
+        !(vehicles[index].group && vehicles[index].make)) {
+      throw Error("{}\"{}\" was erased, with its group and make. Give --group and --make, with \"\" for none",
+                  vehicles[index].origin, enrolment.name);
+    }
     // Drawn and not counted, since a count restored from a backup would give an old key again.
     enrolment.key_number = static_cast<std::uint32_t>(wire::random_number());
     next.draft().sole_keys[id] = issuer.key_of(enrolment).public_key();

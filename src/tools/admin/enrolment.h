@@ -34,6 +34,12 @@ Enrolled enrol(const cluster::Directory& directory, const std::vector<Applicatio
 // nodes answer, they wait for the next publication.
 void publish_enrolments(const cluster::Directory& directory);
 
+// It is enrolled, revoked or erased.
+bool is_on_record(Publication& next, VehicleId vehicle);
+// By its name, or by the id that lists show in place of one. Text that could be either, and fits no
+// enrolment, means both.
+std::vector<VehicleId> vehicles_meant_by(Publication& next, const std::string& text);
+
 // Shuts out every key that the vehicle was ever given, in the draft. A name that is not on record is taken
 // for a slip, unless the risk is accepted.
 void revoke_vehicle(Publication& next, const std::string& name, Risk risk);

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "admin/enrolment.h"
 #include "admin/side_by_side.h"
 #include "cluster/revocations.h"
 
@@ -97,16 +98,22 @@ bool is_erased_since_restore(VehicleId vehicle, const cluster::Cluster& cluster)
 
 }  // namespace
 
-VehicleId erase_name(Publication& next, const std::string& name, Risk risk) {
+std::vector<VehicleId> erase_name(Publication& next, const std::string& name, Risk risk) {
   cluster::Cluster& draft = next.draft();
-  const VehicleId vehicle = vehicle_id(next.registry().name_as_enrolled(name));
-  if (risk == Risk::kRefuse && !next.registry().find(vehicle) && !draft.sole_keys.contains(vehicle))
+  std::vector<VehicleId> vehicles = vehicles_meant_by(next, name);
+  const auto is_unknown = [&](VehicleId vehicle) { return !is_on_record(next, vehicle); };
+  if (!std::ranges::all_of(vehicles, is_unknown)) {
+    std::erase_if(vehicles, is_unknown);
+  } else if (risk == Risk::kRefuse) {
     throw Error("no vehicle named \"{}\" is enrolled. If its record is lost, give --force", name);
-  draft.sole_keys[vehicle] = std::nullopt;
-  if (!is_erased_since_restore(vehicle, draft)) next.note(cluster::kVehicleErased, "").nameless = vehicle;
+  }
+  for (const VehicleId vehicle : vehicles) {
+    draft.sole_keys[vehicle] = std::nullopt;
+    if (!is_erased_since_restore(vehicle, draft)) next.note(cluster::kVehicleErased, "").nameless = vehicle;
+  }
   cluster::forget_erased(draft);
   next.registry().adopt(draft);
-  return vehicle;
+  return vehicles;
 }
 
 std::vector<std::string> erase_places(const cluster::Directory& directory,
@@ -130,6 +137,12 @@ std::vector<std::string> erase_places(const cluster::Directory& directory,
   std::erase(left, "");
   if (client.cluster()->has_erased_name)
     left.emplace_back("a rival cluster file has brought a name back meanwhile");
+  std::error_code missing;
+  for (const auto& entry : std::filesystem::directory_iterator(directory.root() / "joining", missing)) {
+    if (entry.is_directory() && exists(cluster::NodeFolder(entry.path()).data_path()))
+      left.push_back(
+          fmt::format("{} has the data of a restore that failed: remove it", entry.path().string()));
+  }
   if (const auto revoked = directory.root() / "revoked"; exists(revoked))
     left.push_back(fmt::format("{} has the data of revoked nodes: remove it", revoked.string()));
   return left;

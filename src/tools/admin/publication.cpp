@@ -19,6 +19,8 @@ namespace {
 constexpr Duration kSpreadTimeout = 20s;
 // For a takeover from a revoked leader, and a change of membership.
 constexpr Duration kUnseatTimeout = 3s;
+// For a node that has broken its link on taking the file, as it does if this operator's role has changed.
+constexpr Duration kRelinkTimeout = 2s;
 
 bool has_folder(const cluster::Directory& directory, const NodeView& view) {
   return std::filesystem::exists(directory.node(view.node.name).key_path());
@@ -86,8 +88,16 @@ Survey Publication::await_spread(bool awaits_disks) {
   const auto has_stored = [](const auto& announced) { return announced.second.stored; };
   const auto is_safe = [this](const Survey& survey) { return spread_in(survey).exposed.empty(); };
   const Instant deadline = read_clocks().mono + kSpreadTimeout;
+  const Instant relinked = read_clocks().mono + kRelinkTimeout;
+  const auto has_fallen_silent = [this](const NodeView& view) {
+    return !view.status && std::ranges::any_of(before_.nodes, [&](const NodeView& then) {
+      return then.status && then.node.id == view.node.id;
+    });
+  };
   return survey_until(client_, Duration{24h}, [&](const Survey& survey) {
     const bool is_late = read_clocks().mono >= deadline;
+    if (awaits_disks && read_clocks().mono < relinked && std::ranges::any_of(survey.nodes, has_fallen_silent))
+      return false;
     if (client_.is_sending_file()) return is_late && is_safe(survey);
     return is_late || (is_in_use(survey) && (!awaits_disks || is_safe(survey) ||
                                              std::ranges::all_of(client_.announcements(), has_stored)));

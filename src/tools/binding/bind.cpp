@@ -7,14 +7,17 @@
 namespace harborline::binding {
 namespace {
 
-// Returns how many vehicles it names.
-std::size_t enter_all(const PseudonymList& list, cluster::Registry& registry, Ledger& ledger) {
+// Returns how many vehicles it names. The rows of a vehicle with a `missed` withdrawal may have the stolen
+// pseudonym.
+std::size_t enter_all(const PseudonymList& list, const std::map<VehicleId, std::uint64_t>& missed,
+                      cluster::Registry& registry, Ledger& ledger) {
   absl::flat_hash_map<std::string, VehicleId> vehicles;
   for (const ListedPseudonym& row : list.rows) {
     const auto [named, is_new] = vehicles.try_emplace(row.vehicle);
     if (is_new) named->second = vehicle_id(registry.name_as_enrolled(row.vehicle));
     if (is_new && !registry.find(named->second))
       throw Error("{}:{}: no vehicle named \"{}\" is enrolled", list.source, row.line, row.vehicle);
+    if (missed.contains(named->second) && row.expires > read_clocks().wall) continue;
     if (const VehicleId holder = ledger.enter({row.pseudonym, named->second, row.expires});
         holder != named->second)
       throw Error("{}:{}: {} is bound to \"{}\", and a pseudonym binds once. Nothing was changed",
@@ -84,9 +87,8 @@ Bound bind(const cluster::Directory& directory, const PseudonymList& list,
   const std::uint64_t before = ledger.entries();
   take_withdrawals(ledger, next.draft());
   const auto missed = withdrawals_missed(ledger, next.draft());
-  const std::size_t vehicles = enter_all(list, next.registry(), ledger);
-  Bound bound{ledger.entries() - before};
-  // After the list, which may be an old one that has the stolen pseudonym.
+  const std::size_t vehicles = enter_all(list, missed, next.registry(), ledger);
+  Bound bound{ledger.entries() - before, ledger.kept_out()};
   for (const auto& [vehicle, number] : missed) {
     ledger.withdraw_all({vehicle, number});
     bound.unbound.push_back(next.registry().name_of(vehicle));

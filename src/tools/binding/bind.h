@@ -25,6 +25,7 @@ std::filesystem::path write_bindings_of(const wire::PublicKey& gateway, const cl
 
 struct Bound {
   std::uint64_t changes = 0;
+  std::size_t kept_out = 0;  // Pseudonyms in the list that had been withdrawn.
   std::optional<admin::Published> published;
   std::vector<std::string> unbound;  // Vehicles that lost every pseudonym, as the ledger lacked a withdrawal.
   Paths files;                       // One for each gateway.

@@ -6,6 +6,7 @@
 #include "base/replace_file.h"
 #include "binding/bind.h"
 #include "broadcast/road_places.h"
+#include "cluster/cluster_codec.h"
 #include "cluster/revocations.h"
 #include "roster/channels.h"
 #include "wire/key_file.h"
@@ -28,6 +29,29 @@ std::optional<std::string> group_for(const GatewayApplication& application, cons
   return grouped == enrolments.end() ? application.name : grouped->group;
 }
 
+// Those whose present group came with a change of this gateway, and not from `enrol` or `rekey`.
+std::set<VehicleId> grouped_by(const cluster::Gateway* gateway, const cluster::Cluster& cluster) {
+  if (gateway == nullptr || !gateway->group) return {};
+  std::set<std::uint64_t> changes;
+  for (const cluster::Act& act : cluster.history) {
+    if ((act.kind == cluster::kGatewayAdded || act.kind == cluster::kGatewayChanged) &&
+        act.subject == gateway->name)
+      changes.insert(act.version);
+  }
+  std::map<VehicleId, std::uint64_t> joined_in;
+  for (const cluster::Act& act : cluster::whole_history(cluster)) {
+    const VehicleId vehicle = vehicle_id(act.subject);
+    const auto enrolment = gateway->vehicles.contains(vehicle) ? admin::names_in(act) : std::nullopt;
+    if (enrolment) joined_in.try_emplace(vehicle, act.version);
+    if (enrolment && enrolment->group != gateway->group) joined_in.erase(vehicle);
+  }
+  std::set<VehicleId> vehicles;
+  for (const auto& [vehicle, version] : joined_in) {
+    if (changes.contains(version)) vehicles.insert(vehicle);
+  }
+  return vehicles;
+}
+
 // A group that the gateway gave is the gateway's to change. Any other takes a `rekey`, as it does in `enrol`.
 void enrol(admin::Publication& next, const admin::Application& application, cluster::Enrolment enrolment,
            const std::optional<std::string>& old_group, const std::optional<std::string>& new_group) {
@@ -39,9 +63,6 @@ void enrol(admin::Publication& next, const admin::Application& application, clus
   if (known && ((keeps_group && known->group != enrolment.group) || known->profile != enrolment.profile))
     throw Error("{}\"{}\" is enrolled with another group or profile: use `rekey`", application.origin,
                 enrolment.name);
-  if (const auto sole = next.draft().sole_keys.find(id);
-      sole != next.draft().sole_keys.end() && !sole->second)
-    throw Error("{}\"{}\" is revoked: use `rekey` to admit it again", application.origin, enrolment.name);
   if (std::exchange(next.draft().vehicles[id], enrolment) != enrolment)
     next.note(cluster::kEnrolled, enrolment.name, admin::description_of(enrolment));
 }
@@ -111,11 +132,17 @@ AddedGateway add_gateway(const cluster::Directory& directory, const GatewayAppli
                          issuer.seeds_from(gateway.key_number),
                          {},
                          roads_of(*next.draft().city)};
+  const std::set<VehicleId> grouped = grouped_by(before, next.draft());
+  const std::optional<std::string> old_group = before != nullptr ? before->group : std::nullopt;
   for (std::size_t index = 0; index < enrolments.size(); ++index) {
     const cluster::Enrolment& enrolment = enrolments[index];
     const convert::Sender& sender = application.senders[index];
-    enrol(next, vehicles[index], enrolment, before != nullptr ? before->group : std::nullopt, gateway.group);
-    gateway.vehicles.insert(vehicle_id(enrolment.name));
+    const VehicleId id = vehicle_id(enrolment.name);
+    if (next.draft().has_no_key(id))
+      throw Error("{}\"{}\" is revoked: use `rekey` to admit it again", vehicles[index].origin,
+                  enrolment.name);
+    enrol(next, vehicles[index], enrolment, grouped.contains(id) ? old_group : std::nullopt, gateway.group);
+    gateway.vehicles.insert(id);
     key.members.push_back({enrolment.name, sender.outfit, enrolment.thinned, sender.topics, sender.addresses,
                            sender.station_ids});
     key.members.back().outfit.station = enrolment.station;

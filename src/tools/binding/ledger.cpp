@@ -27,6 +27,12 @@ node::Database opened(const std::filesystem::path& path) {
       "BEGIN INSERT INTO withdrawals "
       "VALUES (new.vehicle, CAST((julianday() - julianday(0, 'unixepoch')) * 86400000 AS INTEGER)) "
       "ON CONFLICT DO UPDATE SET number = max(number + 1, excluded.number); END");
+  // A ledger of 0.6.0 knows only whose pseudonyms were withdrawn.
+  database.execute(fmt::format("CREATE TABLE IF NOT EXISTS withdrawn AS SELECT pseudonym FROM bindings "
+                               "WHERE expires_us <= {} AND vehicle IN (SELECT vehicle FROM withdrawals);"
+                               "CREATE UNIQUE INDEX IF NOT EXISTS withdrawn_once ON withdrawn (pseudonym)",
+                               read_clocks().wall.time_since_epoch().count())
+                       .c_str());
   return database;
 }
 
@@ -36,8 +42,10 @@ Ledger::Ledger(const std::filesystem::path& path) try
     : database_(opened(path)),
       write_(database_,
              "INSERT INTO bindings VALUES (?1, ?2, ?3) "
-             "ON CONFLICT DO UPDATE SET expires_us = ?3 WHERE vehicle = ?2 AND expires_us != ?3"),
-      read_(database_, "SELECT vehicle FROM bindings WHERE pseudonym = ?") {
+             "ON CONFLICT DO UPDATE SET expires_us = ?3 WHERE vehicle = ?2 AND expires_us != ?3 "
+             "AND (expires_us > ?3 OR ?1 NOT IN withdrawn)"),
+      read_(database_, "SELECT vehicle, expires_us FROM bindings WHERE pseudonym = ?"),
+      withdraw_(database_, "REPLACE INTO withdrawn VALUES (?)") {
   node::Statement head(database_, "SELECT format, entries FROM head");
   if (!head.next_row() || head.number(0) != kFormat) throw Error("written by a later version of harborline");
   entries_ = head.number(1);
@@ -49,10 +57,12 @@ VehicleId Ledger::enter(const roster::Binding& binding) {
   write_.run(stored(binding.pseudonym), stored(binding.vehicle), binding.expires.time_since_epoch().count());
   if (sqlite3_changes(database_.handle()) > 0) {
     ++entries_;
+    if (binding.expires <= read_clocks().wall) withdraw_.run(stored(binding.pseudonym));
     return binding.vehicle;
   }
   read_.run(stored(binding.pseudonym));
   const auto holder = static_cast<VehicleId>(read_.number(0));
+  if (holder == binding.vehicle && read_.number(1) < binding.expires.time_since_epoch().count()) ++kept_out_;
   read_.next_row();
   return holder;
 }
@@ -60,6 +70,8 @@ VehicleId Ledger::enter(const roster::Binding& binding) {
 void Ledger::withdraw_all(const roster::Withdrawal& missed) {
   node::Statement(database_, "REPLACE INTO withdrawals VALUES (?, ?)")
       .run(stored(missed.vehicle), static_cast<std::int64_t>(missed.number + 1));
+  node::Statement(database_, "REPLACE INTO withdrawn SELECT pseudonym FROM bindings WHERE vehicle = ?")
+      .run(stored(missed.vehicle));
   node::Statement(database_, "UPDATE bindings SET expires_us = 0 WHERE vehicle = ? AND expires_us > 0")
       .run(stored(missed.vehicle));
   entries_ += sqlite3_changes(database_.handle());

@@ -11,11 +11,14 @@ class Ledger {
  public:
   explicit Ledger(const std::filesystem::path& path);
 
-  // Returns whose the pseudonym is. If that is this vehicle, it takes the new expiry.
+  // Returns whose the pseudonym is. If that is this vehicle, it takes the new expiry. One that is given a
+  // past expiry is withdrawn, and never takes a later one.
   VehicleId enter(const roster::Binding& binding);
   // Withdraws every pseudonym of the vehicle, under a number above this one.
   void withdraw_all(const roster::Withdrawal& missed);
   void commit();
+  // How many of those that were entered here stayed withdrawn.
+  std::size_t kept_out() const { return kept_out_; }
 
   // Counts the changes of all time, so an old copy has fewer.
   std::uint64_t entries() const { return entries_; }
@@ -26,6 +29,8 @@ class Ledger {
   node::Database database_;
   node::Statement write_;
   node::Statement read_;
+  node::Statement withdraw_;
+  std::size_t kept_out_ = 0;
   std::uint64_t entries_ = 0;
 };
 

@@ -1,14 +1,13 @@
-"""An open bug in withdrawing pseudonyms."""
+"""A withdrawn pseudonym stays out."""
 
 import csv
 import time
 
 import pytest
-from open_bug import with_control
 from standard_fleet import bind, town, weights_in
 
 
-@with_control("VB7: the ledger takes the last expiry that it is given")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_binding_the_fleets_list_again_revives_no_withdrawn_pseudonym(tmp_path, trigger):
     small = ("--set", "liars=[]", "--set", "traffic.connected=8", "--duration", 3)
     with town(tmp_path, *small) as (cluster, send):
