@@ -1,6 +1,6 @@
 # VB17: unbound senders' objects are lost well within the stated limits
 
-Found by a tester of the clients, in 0.6.0. It is open.
+Found by a tester of the clients, in 0.6.0.
 
 **Promise.** A region shows up to 256 objects of unbound senders, and a gateway carries 1,000 such senders by default.
 
@@ -10,4 +10,6 @@ Found by a tester of the clients, in 0.6.0. It is open.
 **Cause, from reading.** `kUnboundRate` in wire/responder.cpp gives all of a gateway's unbound senders 2,000 datagrams a second at a node, which is 200 senders' worth. docs/standard-messages.md does
 not give that limit.
 
-**Test.** None yet.
+**Fix.** The allowance is 20,000, which is what the default 1,000 senders need. Strangers are still served only when nobody else waits.
+
+**Test.** `AGatewaysStrangers.AreAllHeardAtTheirUsualLimit`.

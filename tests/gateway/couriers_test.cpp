@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "client/sealer.h"
 #include "roster/gateway_key.h"
 #include "tests/wire/samples.h"
 
@@ -52,6 +53,22 @@ TEST(Trail, LosesNothingToListsThatAreNeverCompleted) {
   trail.copy_after(0, kept);
   ASSERT_EQ(kept.size(), 2);
   EXPECT_EQ(kept.front().date, samples::kNoon);
+}
+
+TEST(AGatewaysStrangers, AreAllHeardAtTheirUsualLimit) {
+  const roster::GatewayKey key{.secret = samples::key(9), .key = samples::key(9).public_key()};
+  Node node;
+  std::vector<client::Sealer> strangers;
+  strangers.reserve(1000);
+  for (int number = 0; number < 1000; ++number)
+    strangers.emplace_back(key.secret, key.credentials_of(unbound_id(number)).certificate,
+                           std::ref(node.draw));
+  for (int sent = 0; sent < 10'000; ++sent) {
+    Bytes datagram;
+    strangers[sent % 1000].seal(samples::contact(0), {}, {}, datagram);
+    ASSERT_FALSE(
+        std::holds_alternative<Refusal>(node.responder.open(datagram, {}, Instant{1h} + sent * 100us)));
+  }
 }
 
 }  // namespace

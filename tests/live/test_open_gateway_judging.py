@@ -98,7 +98,7 @@ def test_a_list_in_two_sdsms_loses_no_object_and_frames_nobody(tmp_path, trigger
     assert (statuses(log, person, 2), log.flagged) == ({"unverified"}, set())
 
 
-@with_control("VB5: a list that comes both natively and through a gateway counts as backdating")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_witnesses_that_also_use_the_library_keep_their_weight(tmp_path, trigger):
     street = Street([HIDER, *WITNESSES], [TRUCK, *PARKED], seconds=10)
     with carried(tmp_path, street) as exchange:

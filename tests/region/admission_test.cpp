@@ -14,7 +14,7 @@ constexpr Verdict kRepeated{Refusal::kRepeated};
 class AdmissionTest : public testing::Test {
  protected:
   // A report with weight arrives 100 ms after the last, dated this long after the first.
-  Verdict next(Duration dated, std::uint32_t content = 0) {
+  Verdict next(Duration dated, std::uint32_t content = 99) {
     return visitor.admit({{start + dated, content}, {}, true, last_judged}, now += 100ms);
   }
 

@@ -317,5 +317,16 @@ TEST(Outlook, ABlindedSensorWithNoShapeCoversNothing) {
       0);
 }
 
+TEST(Outlook, ARoadsideSensorThatStandsElsewhereAnswersForNothingFromHere) {
+  for (const int east : {300, 3000}) {
+    Street street{speaking(Format::kCpm241, Station::kRoadside)};
+    const cpm::Circle ground{cpm::Point{east, 0}, 800};
+    const Report got =
+        street.send([&](cpm::Payload& payload) { sensors_in(payload)[0].shape = ground; }).report;
+    EXPECT_EQ(got.range_m, east == 300 ? 77 : 0);
+    EXPECT_TRUE(got.sector_is_partial);
+  }
+}
+
 }  // namespace
 }  // namespace harborline::v2x

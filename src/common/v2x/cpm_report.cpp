@@ -1,6 +1,7 @@
 #include "v2x/cpm_report.h"
 
 #include "base/its_time.h"
+#include "base/overloaded.h"
 #include "v2x/bits.h"
 #include "v2x/cpm_detection.h"
 #include "v2x/places.h"
@@ -24,6 +25,20 @@ void for_each(const cpm::Payload& payload, const auto& act) {
   for (const cpm::Container& container : payload.containers) {
     if (const auto* content = std::get_if<Content>(&container.content)) act(*content);
   }
+}
+
+// Nodes cast a sender's shadows from its position, which for such a sensor would be the wrong ones.
+bool is_mounted_elsewhere(const cpm::Shape& shape) {
+  constexpr double kFarthestMountCm = 800;
+  using Mount = std::optional<cpm::Point>;
+  const Mount mount = std::visit(Overloaded{[](const cpm::Circle& circle) { return circle.centre; },
+                                            [](const cpm::Radial& radial) { return radial.apex; },
+                                            [](const cpm::Radials& radials) {
+                                              return Mount{cpm::Point{radials.x.value, radials.y.value}};
+                                            },
+                                            [](const auto& /*area*/) { return Mount{}; }},
+                                 shape);
+  return mount && std::hypot(mount->x.value, mount->y.value) > kFarthestMountCm;
 }
 
 Vista search(const Outlook& outlook, const Outfit& outfit, Vec2 centre, const Report& report) {
@@ -69,7 +84,8 @@ Outlook CpmReader::read_sensors(const cpm::Payload& payload, const Outfit& outfi
       has_own_sensor |= sensor.type != cpm::Sensor::kOthersMessagesFused;
       if (sensor.type == cpm::Sensor::kOthersMessagesFused) {
         relaying->set(sensor.id);
-      } else if (sensor.confidence.value_or(kLeastPercentSeen) < kLeastPercentSeen) {
+      } else if (sensor.confidence.value_or(kLeastPercentSeen) < kLeastPercentSeen ||
+                 (is_fixed && sensor.shape && is_mounted_elsewhere(*sensor.shape))) {
         of_sensors.add_unsure();
       } else if (sensor.shape) {
         of_sensors.add(*sensor.shape);

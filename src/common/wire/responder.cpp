@@ -27,8 +27,9 @@ constexpr std::size_t kMaxSenders = 100'000;
 constexpr std::size_t kMaxRunsPerSender = 8;
 
 // Anyone can be any number of unbound senders, so a gateway's share one allowance of datagrams. More shows
-// more of them, and takes more of a lane from the vehicles that have weight.
-constexpr Rate kUnboundRate{.per_second = 2000, .burst = 400};
+// more of them, and takes more of a lane from the vehicles that have weight. This is a gateway's usual 1,000,
+// with two datagrams ten times a second.
+constexpr Rate kUnboundRate{.per_second = 20'000, .burst = 4000};
 // With that rate and the sweeps, this bounds how many are remembered.
 constexpr Duration kForgetUnboundAfter = 2s;
 

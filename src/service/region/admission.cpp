@@ -1,6 +1,7 @@
 #include "region/admission.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "base/contains.h"
 #include "region/rhythm.h"
@@ -25,6 +26,12 @@ constexpr Duration kMemory = 600ms;
 
 // So many can excuse a thinned list among them by sending late. More overlooks a stall where few drive.
 constexpr std::size_t kGroupsInAStall = 3;
+
+// A gateway's report is named by its date alone, which a standard message gives in milliseconds.
+bool came_both_ways(const ReportName& one, const ReportName& other) {
+  return (one.fingerprint == 0) != (other.fingerprint == 0) && other.measured >= one.measured - 1ms &&
+         other.measured <= one.measured + 1ms;
+}
 
 }  // namespace
 
@@ -58,6 +65,8 @@ Verdict Visitor::admit(const Candidate& candidate, Instant now) {
       inherited_ && now < inherited_->until && is_overtaken(measured, inherited_->judged);
   const bool already_judged =
       judged_elsewhere || (candidate.last_judged && is_overtaken(measured, *candidate.last_judged));
+  if (std::ranges::any_of(recent_, std::bind_front(came_both_ways, candidate.name)))
+    return Refusal::kRepeated;
   if (contains(recent_, candidate.name)) {
     if (candidate.name != newest_ || newest_had_weight_ || !candidate.has_weight || already_judged)
       return Refusal::kRepeated;
