@@ -10,4 +10,4 @@ Found by a tester of 0.6.0.
 
 **Left.** A hidden truck now gets a pair, but the other misses slow its run up to 3.6 times, since they may show a blocked view. That case of the test is expected to fail.
 
-**Test.** `test_runs_that_never_convict_shut_out_no_lie` in tests/live/test_plain_lies.py.
+**Test.** `MakesRoomForALieAmongRunsThatNeverConvict` in tests/trust/judge_test.cpp, and `test_runs_that_never_convict_shut_out_no_lie` in tests/live/test_plain_lies.py.

@@ -1,6 +1,6 @@
 # VB6: witnesses that send only when an object is due have no vote for most of each second
 
-Found by a tester of the clients, in 0.6.0. It is open.
+Found by a tester of the clients, in 0.6.0.
 
 **Promise.** A liar among two honest witnesses is down-weighted within 3 s, and a thinned sender's sighting stands until it is due again.
 
@@ -10,5 +10,9 @@ in 14 s in one. Four witnesses at an even 1 Hz, which send half as much, took 2.
 
 **Cause, from reading.** `Source::take` lets a vote last for the lesser of the sender's last two gaps, so that a lost report lengthens none. After gaps of 900 and 100 ms that is 100 ms, though the
 next message is 900 ms away. Senders that are not thinned fare the same.
+
+**Fix.** A thinned sender's vote lasts for its longest gap that recurs, unless its numbers show losses or the node has lately stalled. Without the last condition, repeated pauses of a node accused honest senders.
+
+**Left.** Senders of whole lists at an uneven rate still vote for the shorter gap.
 
 **Test.** `test_witnesses_that_send_only_when_an_object_is_due_verify_a_truck` in tests/live/test_open_gateway_judging.py.

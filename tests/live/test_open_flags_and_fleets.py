@@ -132,7 +132,7 @@ def test_two_that_came_first_do_not_stretch_a_car_for_good(tmp_path, trigger):
     assert accused(play(tmp_path, Street(liars + honest, [CAR], seconds=10))) == {"v0", "v1"}
 
 
-@with_control("RB8: after an outage, a real car where a phantom would have been ends its run")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_pause_loses_no_run_about_a_phantom_that_stops_behind_a_car(tmp_path, trigger):
     """The nodes are paused from 1.8 s into the lie, for 7 s. In the control the car is out of its way."""
     def tells(at, seen):

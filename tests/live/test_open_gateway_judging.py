@@ -117,7 +117,7 @@ def test_witnesses_that_also_use_the_library_keep_their_weight(tmp_path, trigger
     assert ("verified" in statuses(log, TRUCK, 3), log.flagged) == (True, CAUGHT)
 
 
-@with_control("VB6: a vote lasts for the shorter of its sender's last two gaps")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_witnesses_that_send_only_when_an_object_is_due_verify_a_truck(tmp_path, trigger):
     witnesses = [thinned(car, (first, first + 1), not trigger) for car, first in zip(WITNESSES, (0, 3, 5, 8))]
     street = Street(witnesses, [TRUCK, *PARKED], seconds=7)

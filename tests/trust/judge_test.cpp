@@ -369,6 +369,23 @@ TEST(Judge, CountsLiesBetweenTrueReportsOfAFlood) {
       3);
 }
 
+TEST(Judge, MakesRoomForALieAmongRunsThatNeverConvict) {
+  Bench bench;
+  std::vector<Look> looks;
+  for (std::uint32_t turn = 0; turn < kMaxPairs; ++turn) {
+    const Vec2 place = direction_of(27 + 16 * static_cast<float>(turn)) * 11;
+    looks.emplace_back(hidden(agreed(ObjectClass::kPedestrian, place, 200 + turn))).before =
+        Before::kUnlisted;
+  }
+  for (std::uint32_t turn = 0; turn < 30; ++turn)
+    looks.push_back(agreed(ObjectClass::kCar, direction_of(12 * static_cast<float>(turn)) * 53, 300 + turn));
+  bench.play(8, looks);
+  ASSERT_EQ(bench.dossier.pairs.size(), kMaxPairs);
+  ASSERT_FALSE(bench.dossier.stamp().down_weighted());
+  looks.push_back(phantom());
+  EXPECT_LE(bench.seconds_to_catch([&](int /*report*/) { return looks; }), 3);
+}
+
 TEST(Judge, RaisesTrustOnlyWithWitnessedAgreement) {
   Bench bench;
   bench.play(1.8, {hidden()});

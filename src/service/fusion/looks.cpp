@@ -327,8 +327,11 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
 
   fetch(slots_.size());
   // A slow witness can't answer a sighting that flashes, unless its vote is there when that comes back.
+  // Honest sensors' pieces of vehicles flash too, so this is only for people and riders.
   const Instant lone_since = view.interval > kSlowInterval ? now - tracker::kDeniedLifetime : Instant::min();
-  const auto may_flash = [lone_since](const Track& track) { return track.seen_by_two < lone_since; };
+  const auto may_flash = [lone_since](const Track& track) {
+    return (track.seen_by_two < lone_since) & is_small(track.family);
+  };
   tracker::keep_if(slots_, [&](Slot slot) {
     const Track& track = onlooker.forecast.tracks[slot];
     return (track.tally.reporters > 0) | (track.seen > now - tracker::kGoneAfter) | track.denied |

@@ -448,6 +448,8 @@ class Update {
       const float apart = std::min(distance(pair, look.reference.position, moved_s_ - ago_s),
                                    as_listed ? distance(pair, look.claim.position, moved_s_ - ago_s) : 1);
       if (apart >= 1 || (phantom ? look.listing == Listing::kNone : look.others.seen == 0)) return;
+      // After an absence, any real object may be where a phantom would have been.
+      if (phantom && pair.adrift_m > kPairGateM && look.others.seen > 0) return;
       // After an outage the gate is wide, and a phantom's own sighting comes before all else in it.
       const float rank = apart + (phantom && !is_lone(look) ? 1.0F : 0.0F);
       if (rank < least) std::tie(nearest, least) = std::pair(&look, rank);
@@ -551,7 +553,7 @@ class Update {
     if (nearest != nullptr) {
       // A track that only this vehicle lists has coasted since its last report.
       const Figure& figure = is_lone(*nearest) ? nearest->claim : nearest->reference;
-      pair.adrift_m = 0;
+      if (!phantom) pair.adrift_m = 0;
       pair.came_back_elsewhere |=
           phantom && distance(pair, figure.position, moved_s_) >= square(kFlashGateShare);
       pair.position = figure.position;
@@ -592,7 +594,9 @@ class Update {
     // An object that is gone may be one that only the missing witnesses see.
     if (nearest == nullptr && examination_.contestable && examination_.unheard.could_see(pair.position, 0, 1))
       return;
-    const float patience_s = pair.lie == Lie::kPhantom  ? (listed ? 0 : kLongestPauseS)
+    // A phantom that is adrift may by now have begun another run.
+    const float pause_s = pair.adrift_m > kPairGateM ? kPairMemoryS : kLongestPauseS;
+    const float patience_s = pair.lie == Lie::kPhantom  ? (listed ? 0 : pause_s)
                              : !listed                  ? kPairMemoryS
                              : pair.flooded             ? kLongestPauseS
                              : pair.lie == Lie::kHidden ? 0
