@@ -53,6 +53,7 @@ void take_ballot(const tracker::Ballot& ballot, trust::Ballot& to) {
   std::memcpy(&to.seen, &bytes, sizeof bytes);
   std::memcpy(&to.seen_weight, &sums, 3 * sizeof(float));
   to.surest_nats = ballot.surest_nats();
+  to.blind = static_cast<std::uint8_t>(to.missed - ballot.deniers());
 }
 
 // A track's class and box are as of the last round, so they may owe something to this vehicle or its group.

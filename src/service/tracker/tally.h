@@ -92,6 +92,8 @@ struct Ballot {
   // How many of `missed` reach each level of sureness, a byte for each. Taking a vote out undoes any carry.
   std::uint64_t sureness = 0;
 
+  // Those of `missed` that reach the first level. The rest only count heads.
+  int deniers() const { return static_cast<std::uint8_t>(sureness); }
   // The nats of the two surest misses together, or less if either is under the first level.
   float surest_nats() const {
     const auto levels_of = [&](std::uint64_t bits) {

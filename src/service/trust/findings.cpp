@@ -64,7 +64,7 @@ bool is_disowned(const Examination& examination, Vec2 place) {
 // Three that list one object may be colluding. Only a majority, with all its misses together, can say so.
 float refusal_of_several(const Look& look) {
   const Ballot& others = look.others;
-  if (!claims(look) || look.upheld || others.missed <= others.seen + 1 || !is_refuted(others)) return 0;
+  if (!claims(look) || look.upheld || others.deniers() <= others.seen + 1 || !is_refuted(others)) return 0;
   // Honest sensors lose what is far off, so against many it takes as many good views.
   if (others.seen + 1 >= kManyWitnesses && family_of(look.claim) != Family::kLarge &&
       look.covering <= others.seen + 1)
@@ -83,7 +83,7 @@ float refusal_of(const Look& look) {
   // Votes that only count heads are no evidence.
   if (others.surest_nats == 0 && others.miss_nats <= kSharedNats * others.missed) return 0;
   // With the vehicle itself, as many may see it as miss it.
-  if (!is_refuted(others) || others.missed == others.seen + 1) return kLoneRefusal;
+  if (!is_refuted(others) || (others.seen > 0 && others.deniers() == others.seen + 1)) return kLoneRefusal;
   const Figure& figure = claims(look) ? look.claim : look.reference;
   const Family family = family_of(figure).value_or(Family::kCar);
   const bool once_witnessed =
@@ -268,6 +268,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     find_overlap(examination, looks[index], rates);
   }
   survey_.vote_past_denied_boxes(examination, model, rates, dossier.pairs);
+  survey_.doubt_votes_past_disproved_boxes(examination, model, rates);
   return findings_;
 }
 

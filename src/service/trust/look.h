@@ -51,8 +51,11 @@ struct Ballot {
   std::uint8_t missed = 0;  // They cast a miss: the judge gave their look some `miss_nats`.
   float seen_weight = 0;    // Sums of trust.
   float missed_weight = 0;
-  float miss_nats = 0;    // The sum over those that missed it.
-  float surest_nats = 0;  // At most the sum over the two surest of them.
+  float miss_nats = 0;     // The sum over those that missed it.
+  float surest_nats = 0;   // At most the sum over the two surest of them.
+  std::uint8_t blind = 0;  // Those of `missed` whose view is so poor or doubtful that they only count a head.
+
+  int deniers() const { return missed - blind; }
 };
 
 // Whether the vehicle listed the object in its report before this one, or before a break in the judging.

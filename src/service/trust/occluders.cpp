@@ -58,16 +58,17 @@ bool is_disproved(const Look& look) {
   const bool seconded = others.seen > 0 || look.since_witnessed_s < kOnceWitnessedS;
   // What stands above the traffic is seldom hidden from everyone else.
   if (!seconded && size_or_typical(look.claim.size, look.claim.kind).height > kAboveTrafficM) return true;
-  return others.missed > others.seen + 1 &&
+  return (seconded ? others.deniers() : others.missed) > others.seen + 1 &&
          two_surest_nats(others) >= 2 * kCoveredNats + (seconded ? kSeconderNats : 0);
 }
 
-// A disproved box casts no shadow, and one vehicle's word makes none for a vehicle that doesn't see it.
+// One vehicle's word makes no shadow for a vehicle that doesn't see it.
 Matter matter_of(const Look& look, Family family) {
-  if (look.listing == Listing::kOwnBody || is_disproved(look)) return Matter::kNone;
+  if (look.listing == Listing::kOwnBody) return Matter::kNone;
   if (lists(look) || look.others.seen >= 2 || look.since_witnessed_s < kShadowLingersS)
     return is_small(family) ? Matter::kPerson : Matter::kVehicle;
-  return is_small(family) || look.others.missed > 0 ? Matter::kNone : Matter::kUnconfirmed;
+  const int against = look.others.seen > 0 ? look.others.deniers() : look.others.missed;
+  return is_small(family) || against > 0 ? Matter::kNone : Matter::kUnconfirmed;
 }
 
 Family largest_family(const Look& look, const Figure& likeliest, const Figure& own) {
@@ -136,7 +137,7 @@ std::optional<sight::Box> largest_box(const Examination& examination, const Look
   const bool sized = others.sized >= 2 && !is_too_low(reference.size, reference.kind);
   const bool has_height = reference.has_height || (lists(look) && look.claim.has_height);
   if ((sized && reference.axis != Vec2{} && has_height) || others.seen + lists(look) < 2 ||
-      (others.missed > others.seen && !lists(look)) || look.listing == Listing::kOwnBody ||
+      (others.deniers() > others.seen && !lists(look)) || look.listing == Listing::kOwnBody ||
       is_disproved(look))
     return std::nullopt;
   const Figure own = lists(look) ? look.claim : Figure{};
@@ -226,10 +227,23 @@ Occluder likeliest_box(const Examination& examination, const Look& look) {
   const Vec2 centre = figure.position - examination.position;
   const auto [length_m, holds_sensor] = clear_of_sensor(centre, axis, size.length, size.width);
   size.length = length_m;
-  const Matter matter = matter_of(look, family);
+  const Matter if_real = matter_of(look, family);
+  const bool disproved = is_disproved(look);
+  const Matter matter = disproved ? Matter::kNone : if_real;
   return {{centre, axis, size, slack_m / 2 + (oriented ? 0 : (length_m - size.width) / 4),
            holds_sensor ? Matter::kNone : matter},
-          holds_sensor && matter == Matter::kVehicle && look.others.seen > 0};
+          holds_sensor && matter == Matter::kVehicle && look.others.seen > 0,
+          disproved && !holds_sensor ? if_real : Matter::kNone};
+}
+
+std::optional<sight::Box> surest_box(const Look& look, const sight::Box& likeliest) {
+  const Figure& agreed = look.reference;
+  const Size size = size_or_typical(agreed.size, agreed.kind);
+  if (lists(look) || !family_of(agreed) || size.height > kLeastHeightShare * likeliest.size.height)
+    return std::nullopt;
+  sight::Box box = likeliest;
+  box.size = size_of(lesser(lanes_of(size), lanes_of(likeliest.size)));
+  return box;
 }
 
 bool make_prop(const Look& look, Prop& prop) {

@@ -10,6 +10,7 @@ namespace harborline::trust {
 struct Occluder {
   sight::Box box;             // One that holds the sensor casts no shadow.
   bool holds_sensor = false;  // And is a vehicle that a witness sees.
+  sight::Matter if_real{};    // What a disproved box would otherwise be.
 };
 
 // Adds the likeliest box of each look, in order, if two witnesses agree on all of it and it is clear of the
@@ -18,6 +19,10 @@ void add_plain_boxes(const Examination& examination, sight::Shadows& shadows,
                      std::vector<std::uint32_t>& rest);
 
 Occluder likeliest_box(const Examination& examination, const Look& look);
+
+// The box in which others must look for an object, if that is far lower than its likeliest. A class or a
+// height that witnesses don't bear out may cast a shadow, but makes nothing show over the traffic.
+std::optional<sight::Box> surest_box(const Look& look, const sight::Box& likeliest);
 
 // How high a car may be whose height no two witnesses give, for a make with these learnt rates.
 float van_height_m(const Rates& learnt);

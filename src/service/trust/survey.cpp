@@ -137,24 +137,28 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   const bool people_hide = optics_.people_hide && dossier.make_rates[kMissBehindPeople] > 0;
   const float van_m = van_height_m(dossier.make_rates);
   holders_.clear();
+  disproved_.clear();
   twins_.resize(examination.looks.size());
   std::iota(twins_.begin(), twins_.end(), 0);
   add_plain_boxes(examination, shadows_, chosen_);
   for (const std::uint32_t index : decks_.are_near() ? twins_ : chosen_) {
     const Look& look = examination.looks[index];
-    auto [box, holds_sensor] = likeliest_box(examination, look);
+    auto [box, holds_sensor, if_real] = likeliest_box(examination, look);
     if (holds_sensor) holders_.push_back(index);
     std::optional<sight::Box> largest;
     if ((decks_.are_near() && decks_.is_elsewhere(look.likeliest())) || is_impossible(look, body) ||
         is_new_clutter(look)) {
-      box.matter = sight::Matter::kNone;
+      box.matter = if_real = sight::Matter::kNone;
     } else if (people_hide || !is_its_own_word(look)) {
       largest = largest_box(examination, look, van_m);
     } else if (box.matter == sight::Matter::kPerson) {
       box.matter = sight::Matter::kLonePerson;
     }
-    shadows_.set(index, box);
-    if (largest) twins_[index] = shadows_.add(*largest);
+    const std::optional<sight::Box> surest = surest_box(look, box);
+    shadows_.set(index, surest.value_or(box));
+    if (largest || surest) twins_[index] = shadows_.add(largest.value_or(box));
+    if (if_real != sight::Matter::kNone)
+      disproved_.emplace_back(index, surest.value_or(box)).second.matter = if_real;
   }
   add_scenery(examination, shadows_);
   StandingWalls unkept;
@@ -163,32 +167,30 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   shadows_.project();
 }
 
-bool Survey::view_of(const Examination& examination, std::size_t index, Family family, sight::View& view) {
+Survey::Sight Survey::view_of(const Examination& examination, std::size_t index, Family family,
+                              sight::View& view) {
   using namespace sight;
   const Figure& figure = examination.looks[index].reference;
   const Vec2 offset = figure.position - examination.position;
   const float range_m = norm(offset);
   const float least_m = std::max(family == Family::kLarge ? blind_.large_m : blind_.other_m, 1.0F);
-  if (range_m < least_m) return false;
+  if (range_m < least_m) return Sight::kOutOfReach;
   // A box that holds the sensor, and doesn't blind it, is the vehicle itself or is underneath it.
-  if (std::ranges::find(holders_, index) != holders_.end()) return false;
+  if (std::ranges::find(holders_, index) != holders_.end()) return Sight::kOutOfReach;
   float inside_deg = reach_.inside_deg(offset);
   const float blind_deg = 360 - 2 * reach_.half_fov_deg;
   if (inside_deg > kFieldMarginDeg ? !reach_.is_shown(offset, listed_) : blind_deg > kWidestSpannedDeg)
-    return false;
+    return Sight::kOutOfReach;
   Exposure& exposure = exposure_;
-  if (!shadows_.expose(index, optics_, exposure, twins_[index])) {
-    let_stand(examination.looks[index], family, {.hidden = true});
-    return false;
-  }
+  if (!shadows_.expose(index, optics_, exposure, twins_[index])) return Sight::kHidden;
   // An object can't hide in a blind sector that is narrower than it is.
   // Nor in one where the vehicle sees things on both sides of it.
   if (range_m < reach_.claimed_m && blind_deg > 0 && blind_deg <= kWidestSpannedDeg) {
     inside_deg = std::max(
         {inside_deg, (exposure.span_deg - blind_deg) / 2, blind_deg - reach_.gap_deg(offset, listed_)});
   }
-  if (inside_deg <= kFieldMarginDeg) return false;
-  if (!decks_.shares_a_level(examination, examination.looks[index])) return false;
+  if (inside_deg <= kFieldMarginDeg) return Sight::kOutOfReach;
+  if (!decks_.shares_a_level(examination, examination.looks[index])) return Sight::kOutOfReach;
   std::ranges::copy(exposure.shares, view.begin());
   view[kExpected] = exposure.expected;
   view[kExpectedWider] = exposure.expected_wider;
@@ -207,7 +209,16 @@ bool Survey::view_of(const Examination& examination, std::size_t index, Family f
       view[kInsideListM] < kListEdgeM ? std::min(static_cast<float>(listed_.size()), 40.0F) : 0;
   view[kFamily] = raw(family);
   view[kMeasured] = figure.size.length > 0 ? 1 : 0;
-  return true;
+  return Sight::kShown;
+}
+
+float Survey::nats_of(const Examination& examination, std::size_t index, const MakeModel& model,
+                      const Rates& rates) {
+  const Family family = family_of(examination.looks[index].reference).value_or(Family::kPedestrian);
+  sight::View view;
+  if (view_of(examination, index, family, view) != Sight::kShown) return 0;
+  add_rates(rates, kind_of(view, family).first, family, view);
+  return sight::odds_nats(model.forest, view);
 }
 
 sight::CloseView Survey::close_view(const Examination& examination, const Look& truck,
@@ -313,7 +324,9 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
     return;
   }
   sight::View view;
-  if (!view_of(examination, index, family, view)) return;
+  const Sight sight = view_of(examination, index, family, view);
+  if (sight == Sight::kHidden) let_stand(look, family, {.hidden = true});
+  if (sight != Sight::kShown) return;
   const auto [rate, pure] = kind_of(view, family);
   add_rates(rates, rate, family, view);
   const bool counts = missed && (rate < kMissOverLower || !may_be_flicker(look, pairs));
@@ -414,12 +427,22 @@ void Survey::vote_past_denied_boxes(const Examination& examination, const MakeMo
   }
   for (const std::size_t index : chosen_) {
     Look& look = looks[index];
-    const Family family = *family_of(look.reference);
-    sight::View view;
-    if (look.miss_nats > 0 || !view_of(examination, index, family, view)) continue;
-    add_rates(rates, kind_of(view, family).first, family, view);
-    const float nats = sight::odds_nats(model.forest, view);
+    if (look.miss_nats > 0) continue;
+    const float nats = nats_of(examination, index, model, rates);
     if (nats >= kLeastVoteNats) look.miss_nats = std::min(nats, kSharedNats);
+  }
+}
+
+void Survey::doubt_votes_past_disproved_boxes(const Examination& examination, const MakeModel& model,
+                                              const Rates& rates) {
+  const auto is_evidence = [](const Look& look) { return look.miss_nats > kSharedNats; };
+  if (disproved_.empty() || std::ranges::none_of(examination.looks, is_evidence)) return;
+  for (const auto& [index, box] : disproved_) shadows_.set(index, box);
+  shadows_.project();
+  for (std::size_t index = 0; index < examination.looks.size(); ++index) {
+    Look& look = examination.looks[index];
+    if (is_evidence(look))
+      look.miss_nats = std::clamp(nats_of(examination, index, model, rates), kSharedNats, look.miss_nats);
   }
 }
 

@@ -22,8 +22,10 @@ inline bool is_witnessed(const Ballot& others) {
   return others.sure >= 2 && others.seen_weight >= kMajority * (others.seen_weight + others.missed_weight);
 }
 
+// In a queue, a dozen have a poor view of each car that two see. So against a witness, only those that could
+// really see make a majority.
 inline bool is_refuted(const Ballot& others) {
-  return (others.missed >= 2) &
+  return (others.missed >= 2) & ((others.seen == 0) | (others.deniers() > others.seen)) &
          (others.missed_weight >= kMajority * (others.seen_weight + others.missed_weight));
 }
 
@@ -49,6 +51,11 @@ class Survey {
   // the vote counts a head and is no evidence. Call it last, so that it is never held against the vehicle.
   void vote_past_denied_boxes(const Examination& examination, const MakeModel& model, const Rates& rates,
                               std::span<const Pair> pairs);
+  // A disproved box excuses no miss, but it may be real all the same. If a vote through it were evidence, a
+  // row of real cars could disprove each other for good. So such a vote only counts a head. Call it after
+  // that.
+  void doubt_votes_past_disproved_boxes(const Examination& examination, const MakeModel& model,
+                                        const Rates& rates);
   void weigh_votes(const Examination& examination) const { visibility_.weigh_votes(examination.looks); }
   void hear(const Survey& other) { visibility_.hear(other.visibility_); }
   void end_round() { visibility_.end_round(); }
@@ -74,8 +81,12 @@ class Survey {
   void weigh_cover(const Examination& examination);
   void let_stand(const Look& look, Family family, StandingView view);
   void vote(Look& look, std::size_t index, const StandingView& view);
-  // False if the vehicle can't be expected to see the object at all.
-  bool view_of(const Examination& examination, std::size_t index, Family family, sight::View& view);
+  enum class Sight : std::uint8_t { kOutOfReach, kHidden, kShown };
+  // The view is filled in only if some of the object shows.
+  Sight view_of(const Examination& examination, std::size_t index, Family family, sight::View& view);
+  // How surprising a miss of the object would be, by the shadows as they now are.
+  float nats_of(const Examination& examination, std::size_t index, const MakeModel& model,
+                const Rates& rates);
 
   const City& city_;
   Observer* observer_;
@@ -93,6 +104,7 @@ class Survey {
   bool blinded_ = false;                // By a box over its sensor, so that it has no say.
   bool entangled_ = false;              // That may be so, and then nobody can say which box is whose.
   std::vector<std::uint32_t> holders_;  // The looks whose boxes hold the sensor.
+  std::vector<std::pair<std::uint32_t, sight::Box>> disproved_;  // By look, each as it would be if real.
   std::uint32_t in_view_ = 0;
   std::vector<sight::Listed> listed_;
   StandingViews* standing_ = nullptr;
