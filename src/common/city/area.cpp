@@ -81,6 +81,20 @@ bool Area::comes_within(float radius_m, Vec2 place) const {
   return false;
 }
 
+// The box is halved until the disc round each piece is clear, or is hardly larger than the piece.
+bool Area::meets(const Footprint& box) const {
+  constexpr float kMarginM = 1.5F;
+  const float radius_m = norm({box.size.length, box.size.width}) / 2;
+  if (!comes_within(radius_m + kMarginM, box.centre)) return false;
+  if (box.axis == Vec2{} || radius_m <= kMarginM || contains(box.centre)) return true;
+  const bool is_wide = box.size.width > box.size.length;
+  const Vec2 axis = is_wide ? Vec2{-box.axis.y, box.axis.x} : box.axis;
+  const auto [short_m, long_m] = std::minmax(box.size.length, box.size.width);
+  const Vec2 step = axis * (long_m / 4);
+  const Size half{long_m / 2, short_m};
+  return meets({box.centre - step, axis, half}) || meets({box.centre + step, axis, half});
+}
+
 // The middles of the squares of that side which have a cell whose left or lower neighbour differs.
 std::vector<Vec2> Area::outline(float step_m) const {
   const auto side = static_cast<std::uint32_t>(std::max(step_m * cells_per_m_, 1.0F));

@@ -5,6 +5,7 @@
 
 #include "base/prefetch.h"
 #include "city/shapes.h"
+#include "model/footprint.h"
 
 namespace harborline {
 
@@ -27,6 +28,8 @@ class Area {
   }
   // Whether any of it is within that distance of the place.
   bool comes_within(float radius_m, Vec2 place) const;
+  // Whether any of it is under the box, or within a metre or two of that.
+  bool meets(const Footprint& box) const;
   // Each point of its edge is within `step_m` of one of these.
   std::vector<Vec2> outline(float step_m) const;
 

@@ -8,6 +8,9 @@
 
 namespace harborline {
 
+// Areas overlap by more than half of a car, so anything smaller is placed by its centre alone.
+inline bool is_extensive(Size size) { return std::max(size.length, size.width) >= kLongestCarM; }
+
 struct Footprint {
   Vec2 centre;
   Vec2 axis;  // A unit vector along its length. With zero, it may lie any way.

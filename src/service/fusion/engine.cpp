@@ -210,10 +210,10 @@ void Engine::hear_rumours(VehicleId sender, ByteView view, Instant measured, Ins
 }
 
 float Engine::last_reach_m() const {
-  float farthest = last_view_.misses.empty() ? 0 : square(trust::kLookRangeM);
+  float farthest_m = last_view_.misses.empty() ? 0 : trust::kLookRangeM;
   for (const tracker::Claim& claim : last_view_.claims)
-    farthest = std::max(farthest, norm_squared(claim.position - last_view_.standpoint));
-  return std::sqrt(farthest) + std::max(tracker::kMostShiftM, norm(last_view_.alignment.shift));
+    farthest_m = std::max(farthest_m, norm(claim.position - last_view_.standpoint) + claim.extent_m());
+  return farthest_m + std::max(tracker::kMostShiftM, norm(last_view_.alignment.shift));
 }
 
 bool Engine::last_lists_off_map() const {
@@ -323,6 +323,11 @@ void Engine::close(VehicleId vehicle) {
 
 bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<SceneObject>& objects) {
   const bool whole = tracker_.cut(city_.scene_area(segment), now, degraded, objects);
+  // Misses go by an object's centre, so this region has none of a long box that only reaches into it.
+  for (SceneObject& object : objects) {
+    if (is_extensive(object.size) && !area_.contains(object.position))
+      std::tie(object.status, object.borne_out) = std::pair(Status::kUnverified, BorneOut{});
+  }
   coverage_.qualify(objects);
   return rumours_.add_to(objects, city_.scene_area(segment), tracker_.tracks(), now) && whole;
 }

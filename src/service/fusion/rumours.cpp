@@ -23,6 +23,11 @@ constexpr float kRelistedAfterS = 1;
 constexpr float kRelistedAfterM = 4;
 constexpr float kGraceS = std::chrono::duration<float>(Rumours::kLongestLife).count() - kRelistedAfterS;
 
+bool is_in(const Area& area, tracker::Claim claim, Vec2 place) {
+  claim.position = place;
+  return area.contains(place) || (claim.extent_m() > 0 && area.meets(claim.ground()));
+}
+
 }  // namespace
 
 Vec2 Rumours::Rumour::place_at(Instant time) const {
@@ -115,7 +120,7 @@ bool Rumours::hear(tracker::View& view, const Area& area, tracker::Tracks& track
   const auto all_neighbours = neighbours_of(view, tracks, now);
   for (std::size_t index = 0; tracker::Claim claim : view.claims) {
     const std::optional<std::size_t> neighbours = all_neighbours[index++];
-    if (!area.contains(claim.position) || !neighbours) continue;
+    if (!is_in(area, claim, claim.position) || !neighbours) continue;
     if (!claim.has_heading) {
       claim.heading =
           norm_squared(claim.velocity) > 1 ? heading_from_degrees(heading_of(claim.velocity)) : view.ahead;
@@ -142,7 +147,7 @@ bool Rumours::add_to(std::vector<SceneObject>& objects, const Area& area, tracke
   for (Rumour& rumour : rumours_) {
     const tracker::Claim& claim = rumour.claim;
     const Vec2 place = rumour.place_at(now);
-    if (objects.size() == kMaxSceneObjects || rumour.has_lapsed(now) || !area.contains(place)) continue;
+    if (objects.size() == kMaxSceneObjects || rumour.has_lapsed(now) || !is_in(area, claim, place)) continue;
     find_tracks(claim.kind, place, now, tracks, now);
     if (near_.size() > rumour.neighbours) continue;
     if (!rumour.id) rumour.id = tracks.ids().next();

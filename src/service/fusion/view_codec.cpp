@@ -153,6 +153,11 @@ HARBORLINE_VECTORISED ViewWriter::Rows& ViewWriter::place_rows() {
     add(is_far ? as_reported(claim.position) : claim.position);
   }
   bounds_ = {low_of(least), high_of(-least)};
+  for (const Claim& claim : view_.claims) {
+    if (claim.extent_m() == 0) continue;
+    bounds_.add(Bounds::around(claim.position, claim.extent_m()));
+    extensive_.push_back(&claim - view_.claims.data());
+  }
   return rows;
 }
 
@@ -172,7 +177,13 @@ bool ViewWriter::write(const Area& area, Bytes& out) {
   const std::size_t claims = view.claims.size();
   const std::size_t count = claims + view.misses.size();
   std::array<std::int32_t, kMostPlaces> inside;
-  if (!find_inside(area, {rows_->places.data(), count + claims}, inside.data())) return false;
+  bool any = find_inside(area, {rows_->places.data(), count + claims}, inside.data());
+  for (const std::size_t index : extensive_) {
+    if (inside[index] != 0 || !area.meets(view.claims[index].ground())) continue;
+    inside[index] = 1;
+    any = true;
+  }
+  if (!any) return false;
   if (!std::exchange(is_packed_, true)) pack_rows();
 
   std::array<std::uint8_t, sizeof(Rows::claims) + sizeof(Rows::misses)> rows;

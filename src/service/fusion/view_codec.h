@@ -25,6 +25,7 @@ class ViewWriter {
   const tracker::View& view_;
   Rows* rows_ = nullptr;
   Bounds bounds_;
+  std::vector<std::uint16_t> extensive_;  // The claims that concern more than the area of their centres.
   bool is_packed_ = false;
 };
 

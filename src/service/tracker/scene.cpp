@@ -125,7 +125,12 @@ std::vector<Slot>& slots_inside(const Tracks& tracks, const Area& area, Instant 
   find_cells(tracks.forecast(now), area, cells.data());
   thread_local std::vector<Slot> slots;
   slots.assign(tracks.in_id_order().begin(), tracks.in_id_order().end());
-  keep_if(slots, [&](Slot slot) { return area.has_cell(cells[slot]); });
+  keep_if(slots, [&](Slot slot) {
+    const Track& track = tracks[slot];
+    return area.has_cell(cells[slot]) ||
+           (is_extensive(track.shown_size) &&
+            area.meets({tracks.position(slot, now), track.axis(), track.shown_size}));
+  });
   return slots;
 }
 

@@ -8,7 +8,7 @@ namespace harborline::tracker {
 // Whether scenes show the track now.
 bool shows(const Track& track, Instant now);
 
-// The tracks in `area` at `now`, in rising order of id. False if a scene can't hold them all.
+// The tracks whose boxes are in `area` at `now`, in rising order of id. False if a scene can't hold them all.
 bool cut_scene(Tracks& tracks, const Area& area, Instant now, bool degraded,
                std::vector<SceneObject>& objects);
 

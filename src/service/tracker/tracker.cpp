@@ -274,7 +274,7 @@ bool Tracker::stands_for(Slot slot, const Watched& sighting, float within_m) con
   if (norm_squared(offset) < square(within_m - sighting.radius_m)) return true;
   const Track& track = tracks_[slot];
   const ObjectClass kind = sighting.claim.kind;
-  return sighting.radius_m == 0 && track.is_long() &&
+  return sighting.radius_m == 0 && is_extensive(track.shown_size) &&
          (kind == ObjectClass::kUnknown || !is_small(family_of(kind))) && track.tally.reporters > 1 &&
          box_holds(track.shown_size, track.axis(), offset, 1);
 }

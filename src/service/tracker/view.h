@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/lanes.h"
+#include "model/footprint.h"
 #include "model/report.h"
 #include "tracker/parameters.h"
 
@@ -73,6 +74,14 @@ struct Claim {
   bool apart = false;      // The holder knows its track from another on nearly the same spot.
 
   Family family() const { return family_of(apparent_class(kind, size.length)); }
+  Footprint ground() const {
+    return {position, has_heading ? kDirections[heading] : Vec2{}, size_or_typical(size, kind)};
+  }
+  // How far beyond its centre it concerns an area.
+  float extent_m() const {
+    const Size box = size_or_typical(size, kind);
+    return is_extensive(box) ? norm({box.length, box.width}) / 2 : 0;
+  }
 };
 
 // The vehicle had some view of a track, and listed nothing there.
