@@ -35,6 +35,9 @@ constexpr float kBankShare = 0.4F;
 constexpr float kLuckyShare = 0.7F;
 constexpr float kLuckyInHazeShare = 0.6F;
 constexpr float kOutOfABankM = 45;
+// Of the range at which people were last seen. Slower refutes phantoms in emptier streets, and is later to
+// notice the dark.
+constexpr float kPeopleFadeMps = 2;
 
 // What hides a known object may reach this far round, or that far if it hides two vehicles from each other.
 constexpr float kScreenDeg = 30;
@@ -167,12 +170,10 @@ bool Visibility::counts_for(const Identity& sender, const Voice& voice) const {
 
 // Its own make's word comes first, since radar sees through fog, and lidar in the dark.
 void Visibility::poll(const Identity& sender) {
-  bool mixed = false;
   int kin = 0;
   Mask kin_in_haze = 0;
-  float people_m = seen_m_[raw(Family::kPedestrian)];
+  float people_m = 0;
   for (std::size_t seat = 0; const Voice& voice : voices_) {
-    mixed |= voice.seated & (voice.make != sender.make);
     const Mask counts = mask_if(counts_for(sender, voice));
     const Mask near = counts & mask_if(norm_squared(voice.place - sensor_) < square(kNeighbourM));
     const Mask alike = counts & mask_if(voice.make == sender.make);
@@ -183,8 +184,11 @@ void Visibility::poll(const Identity& sender) {
     alike_[seat] = alike;
     near_alike_[seat++] = near & alike;
   }
+  const auto rounds = static_cast<float>(round_ + kPollRounds - own_->polled_until);
   own_->polled_until = round_ + kPollRounds;
-  own_->people_m = mixed ? people_m : INFINITY;
+  // Vehicles with no make may have any sensors, so none speaks for another.
+  own_->people_m = std::max({own_->people_m - kPeopleFadeMps * kReportS * rounds,
+                             seen_m_[raw(Family::kPedestrian)], sender.make == kDefaultMake ? 0 : people_m});
   Horizons& limits_m = own_->horizon_m;
   for (std::size_t kind = 0; kind <= kFog; ++kind) {
     const Poll& poll = polls_[kind];
@@ -384,8 +388,10 @@ void Visibility::weigh_votes(const LookList& looks) const {
     }
     // Cameras at night miss a lidar's person as they would a liar's. So that miss counts against her lister,
     // but no scene refutes her on it.
-    look.covered &= look.miss_nats >= kCoveredNats && (landmark.family != Family::kPedestrian ||
-                                                       kShownShare * landmark.range_m < own_->people_m);
+    look.covered &=
+        look.miss_nats >= kCoveredNats &&
+        (!is_small(landmark.family) ||
+         kShownShare * landmark.range_m < std::max(own_->people_m, seen_m_[raw(landmark.family)]));
   }
 }
 

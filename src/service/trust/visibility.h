@@ -74,7 +74,7 @@ class Visibility {
     std::uint64_t polled_until = 0;
     Horizons horizon_m{};
     float dark_m = 0;    // From which another of its make lacks people, and none lists any.
-    float people_m = 0;  // Up to which its make is seen to detect people, if other makes are about.
+    float people_m = 0;  // Up to which it is seen to detect people, or its enrolled make is.
     std::array<sight::Lapse, kPoints> glare{};
     bool spotless = false;
     bool lost_one_against_a_side = false;  // A person whom two others see.
