@@ -103,6 +103,10 @@ TEST_F(EngineTest, APhantomIsShownButNeverVerified) {
     ASSERT_THAT(object_at(kEmptyPlace),
                 Optional(Field(&SceneObject::status, testing::Ne(Status::kVerified))));
   }
+  // The witnesses have yet to show that they detect people.
+  EXPECT_THAT(object_at(kEmptyPlace), has_status(Status::kUnverified));
+  things.push_back({ObjectClass::kPedestrian, kEmptyPlace + Vec2{0, -10}});
+  run(500ms);
   EXPECT_THAT(object_at(kEmptyPlace), has_status(Status::kRefuted));
   ASSERT_EQ(flags.size(), 1);
   EXPECT_EQ(flags[0].flag.kind, FlagKind::kPhantom);

@@ -188,6 +188,7 @@ TEST_F(RobustnessTest, AHeapOfSightingsOnOneSpotIsShownAsAFewObjects) {
 }
 
 TEST_F(RobustnessTest, APhantomThatClaimsASpeedAndStaysIsOneRefutedObject) {
+  things.push_back({ObjectClass::kPedestrian, kEmptyPlace + Vec2{0, -10}});  // The witnesses detect people.
   liar().tamper = [this](Report& report, int) {
     report.objects.push_back(phantom(kEmptyPlace));
     report.objects.back().velocity = Vec2{60, 0};

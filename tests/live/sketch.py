@@ -190,6 +190,14 @@ class Log:
         found = [self.find(scene, thing) or [None] for scene in self.between(*span, **where)]
         return {entry and (entry["status"], entry["witnesses"]) for entries in found for entry in entries}
 
+    def denies(self, thing, *span):
+        """Whether it is shown as a person is whom witnesses miss, that are not seen to detect people."""
+        entries = [entry for scene in self.between(*span) for entry in self.find(scene, thing) or [None]]
+        return bool(entries) and all(
+            entry and entry["status"] == "unverified" and entry["witnesses"] >= 2 and entry["existence"] < 0.4
+            for entry in entries
+        )
+
     def trusts(self, name):
         """(second, trust) for each scene that gives a vehicle a trust."""
         entries = [(scene["second"], entry) for scene in self.scenes for entry in scene["vehicles"]]

@@ -59,3 +59,10 @@ def test_cameras_of_no_make_do_not_refute_a_person_at_night(tmp_path, lidars_els
     vehicles += [Car("lidar", (-15, -2))] + cars((150, 0), (160, 6)) * lidars_elsewhere
     log = Street(vehicles, [person, Box("pedestrian", (190, -4)), *PARKED]).replay(tmp_path)
     assert statuses(log, person, 1) == {"unverified"}
+
+
+def test_a_phantom_person_is_refuted_by_witnesses_that_see_a_real_one(tmp_path):
+    phantom = Box("pedestrian", (0, -3))
+    liar = Car("liar", (-15, -2), tells=lambda second, seen: seen + [phantom])
+    street = Street([liar, *cars((17, 2), (24, -7), (-22, 6))], [Box("pedestrian", (1, -12)), *PARKED])
+    assert statuses(street.replay(tmp_path), phantom, 1.5) == {"refuted"}

@@ -81,11 +81,11 @@ def test_a_postdated_report_hides_no_gap(tmp_path, silence_s):
     assert [event["hold"] for event in events(sketch.replay(tmp_path, reports), "held")] == ["interrupted"]
 
 
-def test_a_late_inventor_is_held_and_its_phantom_stays_refuted(tmp_path):
+def test_a_late_inventor_is_held_and_its_phantom_stays_denied(tmp_path):
     sketch = gathering(14, hides=False)
     log = sketch.replay(tmp_path, dated(sketch.reports(), lambda second, n: second - 0.4))
     assert [event["hold"] for event in events(log, "held")] == ["duration"]
-    assert {verdict[0] for verdict in log.verdicts(PHANTOM, 4, 13)} == {"refuted"}
+    assert log.denies(PHANTOM, 4, 13)
 
 
 def test_an_inventor_that_reports_once_a_second_is_held(tmp_path):

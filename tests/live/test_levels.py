@@ -62,7 +62,7 @@ def test_a_phantom_pedestrian_is_caught(tmp_path, roads, tags, fields):
     vehicles = [liar((-14, -2), adds=[phantom], fields=fields), *cars((-8, 5), (-22, -5), (-4, -5))]
     log = play(tmp_path, roads, tags, (vehicles, [Box("car", (40, 3))]))
     assert_caught(log)
-    assert statuses(log, phantom, SINCE + 1) == {"refuted"}
+    assert log.denies(phantom, SINCE + 1)
 
 
 @pytest.mark.parametrize("tags", [BRIDGE, TUNNEL], ids=["bridge", "tunnel"])

@@ -116,7 +116,10 @@ def test_a_lone_phantom_in_an_empty_street_is_caught(tmp_path, kind):
     vehicles = [lying(Car("liar", (-4, 0)), adds=[phantom]), *cars((0, 4), (0, -4))]
     log = Street(vehicles, [], 7).replay(tmp_path)
     assert_caught(log, "liar")
-    assert statuses(log, phantom, SINCE + 2) == {"refuted"}
+    if kind == "car":
+        assert statuses(log, phantom, SINCE + 2) == {"refuted"}
+    else:
+        assert log.denies(phantom, SINCE + 2)
 
 
 @pytest.mark.parametrize("lidars, cameras", [(2, 3), (3, 6), (4, 2)])

@@ -378,6 +378,7 @@ TEST_F(DoubtTest, AFaultThatKeepsNoWitnessAwayDelaysNoCatch) {
 TEST_F(DoubtTest, NorDoesOneThatKeepsTooFewAwayToMatter) {
   cars = {{"liar", {-265, -6}}, {"a", {-235, -6}},      {"b", {-265, 8}},           {"c", {-235, 8}},
           {"d", {-250, 22}},    {"parks", {-250, -30}}, {"parks far off", {-20, 0}}};
+  things = {{ObjectClass::kPedestrian, {-252, -18}}};  // The witnesses detect people.
   play(2s);
   cars.resize(5);
   cars[0].tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, {-250, 1}}); };

@@ -52,6 +52,10 @@ TEST_P(ThinnedOutage, RefutesNoCarThatCameMeanwhile) {
 }
 
 TEST_P(ThinnedOutage, StillRefutesAPhantomSoonAfter) {
+  // The deniers must be seen to detect people.
+  for (const float north : {-21.0F, 21.0F})
+    things.push_back({ObjectClass::kPedestrian, kPlace + Vec2{3, north}});
+  play(2s);
   cars.push_back({"liar", kPlace + Vec2{4, -9}});
   cars.back().tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, kPlace}); };
   lose_reports();

@@ -486,7 +486,7 @@ void Coverage::qualify(std::span<SceneObject> objects) const {
     const tracker::Track& track = tracker_.tracks()[tracker_.tracks().find(object.id)];
     const tracker::Ballot& ballot = track.tally.ballot;
     if (object.status == Status::kRefuted
-            ? could_see(object.position, 0, ballot.covered - ballot.seen - track.may_yet_second())
+            ? could_see(object.position, 0, ballot.refuting - ballot.seen - track.may_yet_second())
             : could_deny(object.position, 0, ballot.seen - ballot.missed - track.may_yet_deny()))
       std::tie(object.status, object.borne_out) = std::pair(Status::kUnverified, BorneOut{});
   }

@@ -131,7 +131,7 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
              in_seconds(onlooker.now - (listed_before ? track.seen_by_two_more() : track.seen_by_two)), 0.0F);
   look.since_seconded_s = in_seconds(onlooker.now - track.seen_by_two);
   look.miss_nats = 0;
-  look.covered = look.plain = look.contested = look.may_stand = false;
+  look.covered = look.inconclusive = look.plain = look.contested = look.may_stand = false;
   look.on_its_spot =
       norm_squared(look.reference.position - onlooker.standpoint) < square(trust::kOverSensorM) &&
       track.is_occupied_by_another(onlooker.tracker.voter().sender.vehicle, onlooker.now);
@@ -371,7 +371,8 @@ void Looks::list_misses(std::vector<tracker::Miss>& out) const {
                       look.others.seen >= trust::kManyWitnesses && look.before != trust::Before::kListed &&
                       family_of(look.reference.kind) != Family::kLarge;
     if (look.miss_nats > 0 && !idle)
-      out.push_back({look.reference.position, look.object, look.miss_nats, slots_[index], look.covered});
+      out.push_back({look.reference.position, look.object, look.miss_nats, slots_[index], look.covered,
+                     look.inconclusive});
   }
 }
 

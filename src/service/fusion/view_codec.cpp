@@ -40,7 +40,7 @@ struct PackedMiss {
   ObjectId object;
   PackedVec2 offset;
   std::uint8_t nats;
-  std::uint8_t covered;
+  std::uint8_t covered;  // 2 if it is inconclusive too.
 };
 constexpr std::size_t kMissBytes = offsetof(PackedMiss, covered) + 1;
 
@@ -166,7 +166,8 @@ HARBORLINE_VECTORISED void ViewWriter::pack_rows() {
     pack(claim, view_.standpoint, *row++);
   for (PackedMiss* row = rows_->misses.data(); const tracker::Miss& miss : view_.misses) {
     *row++ = {miss.object, PackedVec2::of(miss.position - view_.standpoint),
-              quantise<std::uint8_t>(miss.nats, tracker::kStepsPerNat), miss.covered};
+              quantise<std::uint8_t>(miss.nats, tracker::kStepsPerNat),
+              static_cast<std::uint8_t>(miss.covered ? 1 + miss.inconclusive : 0)};
   }
 }
 
@@ -252,6 +253,7 @@ HARBORLINE_VECTORISED bool read_view(VehicleId vehicle, GroupId group, Instant m
     miss.object = packed.object;
     miss.nats = static_cast<float>(packed.nats) / tracker::kStepsPerNat;
     miss.covered = packed.covered != 0;
+    miss.inconclusive = packed.covered == 2;
   }
   return true;
 }

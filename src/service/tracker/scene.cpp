@@ -48,9 +48,9 @@ Masks is_borne_out(const Rows<Track>& track, Points velocity, Counts witnesses, 
 
 // A driver may ignore what is refuted, so what three vehicles have lately seen never is.
 Masks is_disproved(const Rows<Track>& track, Counts since_three_us) {
-  const Counts covered = track[kBallot.covered];
-  return (covered >= 2) &
-         (covered > track[kBallot.seen] + track[kTrack.yet_to_speak] + track[kTrack.unheard_seen]) &
+  const Counts refuting = track[kBallot.refuting];
+  return (refuting >= 2) &
+         (refuting > track[kBallot.seen] + track[kTrack.yet_to_speak] + track[kTrack.unheard_seen]) &
          (reals(track[kBallot.nats]) >= kRefutingNats * kStepsPerNat) &
          (track[kTrack.belief.committed] < kRefutedBelow) & (track[kTrack.rounds_unrefutable] == 0) &
          (since_three_us >= microseconds(kCorroboration));

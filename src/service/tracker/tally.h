@@ -41,7 +41,8 @@ struct Subject {
 struct Vote : Subject {
   Standing standing{};
   bool seen = false;  // If so, it is a SeenVote.
-  bool covered = false;
+  bool covered : 1 = false;
+  bool refutes : 1 = false;
   std::uint8_t nats = 0;
 };
 
@@ -83,7 +84,8 @@ struct Ballot {
   std::array<std::int16_t, kHeading + 1> agreeing{};
   std::array<std::int16_t, kFamilyCount> naming{};
   std::int16_t missed = 0;
-  std::int16_t covered = 0;  // Those of `missed` with a good view.
+  std::int16_t covered = 0;   // Those of `missed` with a good view.
+  std::int16_t refuting = 0;  // Those of `covered` that would surely have listed it by then.
   std::int32_t seen_trust = 0;
   std::int32_t missed_trust = 0;
   std::int32_t nats = 0;
@@ -123,6 +125,7 @@ struct Ballot {
     if (vote.nats == 0) return;  // It could not see so far.
     missed += sign;
     covered += sign * vote.covered;
+    refuting += sign * vote.refutes;
     missed_trust += sign * trust;
     covered_trust += sign * trust * vote.covered;
     nats += sign * vote.nats;

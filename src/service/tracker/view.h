@@ -90,7 +90,8 @@ struct Miss {
   ObjectId object{};
   float nats = 0;  // How surprising that would be of a real object.
   Slot slot = kNoSlot;
-  bool covered = false;  // The view was good enough to make it a witness in scenes.
+  bool covered = false;       // The view was good enough to make it a witness in scenes.
+  bool inconclusive = false;  // Its sensors may not detect such a thing, so no scene refutes it on this miss.
 };
 
 struct Sender {

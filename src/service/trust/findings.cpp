@@ -64,7 +64,7 @@ bool is_disowned(const Examination& examination, Vec2 place) {
 // Three that list one object may be colluding. Only a majority, with all its misses together, can say so.
 float refusal_of_several(const Look& look) {
   const Ballot& others = look.others;
-  if (!claims(look) || look.upheld || others.deniers() <= others.seen + 1 || !is_refuted(others)) return 0;
+  if (!claims(look) || look.upheld || others.missed <= others.seen + 1 || !is_outnumbered(others)) return 0;
   // Honest sensors lose what is far off, so against many it takes as many good views.
   if (others.seen + 1 >= kManyWitnesses && family_of(look.claim) != Family::kLarge &&
       look.covering <= others.seen + 1)

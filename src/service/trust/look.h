@@ -110,9 +110,10 @@ struct Look {
   float confidence = 1;  // As the vehicle gave it.
 
   // The judge fills these in, for an object that the vehicle didn't list. They are its vote.
-  float miss_nats = 0;     // How surprising the miss of a real object would be. Zero casts no vote.
-  bool covered = false;    // Its view was good enough to count it among the scene's witnesses.
-  bool plain = false;      // Nothing was in the way, though the object may be far off.
+  float miss_nats = 0;        // How surprising the miss of a real object would be. Zero casts no vote.
+  bool covered = false;       // Its view was good enough to count it among the scene's witnesses.
+  bool inconclusive = false;  // Its sensors may not detect such a thing, so no scene refutes it on this vote.
+  bool plain = false;         // Nothing was in the way, though the object may be far off.
   bool contested = false;  // It is a vehicle that few see, and the report denies such a one in a good view.
 
   // The reference, with the hearsay.

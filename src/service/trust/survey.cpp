@@ -332,7 +332,7 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
   const bool counts = missed && (rate < kMissOverLower || !may_be_flicker(look, pairs));
   // What two liars invent must not teach that honest sensors miss such things.
   const bool undecided = look.yet_to_speak > 0 && look.others.seen <= look.others.missed + look.yet_to_speak;
-  if (sampled && pure && !look.may_stand && !undecided && !is_refuted(look.others))
+  if (sampled && pure && !look.may_stand && !undecided && !is_outnumbered(look.others))
     samples_.push_back({&look, rate, counts});
   if (sampled && observer_ != nullptr) {
     const auto close =
@@ -418,10 +418,12 @@ void Survey::vote_past_denied_boxes(const Examination& examination, const MakeMo
         return misses_[index].nats >= kCoveredNats && is_contested_box(index);
       }))
     return;
+  bool any_outnumbered = false;
   // All go at once, since boxes of unknown size or heading may each hide the other.
   for (const std::size_t index : chosen_) {
     looks[index].contested = is_contested_box(index);
     if (!looks[index].contested) continue;
+    any_outnumbered |= is_outnumbered(looks[index].others);
     shadows_.remove_matter(index);
     shadows_.remove_matter(twins_[index]);
   }
@@ -430,6 +432,8 @@ void Survey::vote_past_denied_boxes(const Examination& examination, const MakeMo
     if (look.miss_nats > 0) continue;
     const float nats = nats_of(examination, index, model, rates);
     if (nats >= kLeastVoteNats) look.miss_nats = std::min(nats, kSharedNats);
+    // Were the box a phantom, it would see what is behind. So it may just be blind on that side.
+    if (nats >= kCoveredNats && any_outnumbered) visibility_.note_lack(examination, look);
   }
 }
 

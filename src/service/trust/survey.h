@@ -22,11 +22,15 @@ inline bool is_witnessed(const Ballot& others) {
   return others.sure >= 2 && others.seen_weight >= kMajority * (others.seen_weight + others.missed_weight);
 }
 
+inline bool is_outnumbered(const Ballot& others) {
+  return (others.missed >= 2) &
+         (others.missed_weight >= kMajority * (others.seen_weight + others.missed_weight));
+}
+
 // In a queue, a dozen have a poor view of each car that two see. So against a witness, only those that could
 // really see make a majority.
 inline bool is_refuted(const Ballot& others) {
-  return (others.missed >= 2) & ((others.seen == 0) | (others.deniers() > others.seen)) &
-         (others.missed_weight >= kMajority * (others.seen_weight + others.missed_weight));
+  return is_outnumbered(others) && (others.seen == 0 || others.deniers() > others.seen);
 }
 
 inline bool is_settled(const Look& look) {

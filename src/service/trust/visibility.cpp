@@ -170,10 +170,12 @@ bool Visibility::counts_for(const Identity& sender, const Voice& voice) const {
 
 // Its own make's word comes first, since radar sees through fog, and lidar in the dark.
 void Visibility::poll(const Identity& sender) {
+  own_->mixed = false;
   int kin = 0;
   Mask kin_in_haze = 0;
   float people_m = 0;
   for (std::size_t seat = 0; const Voice& voice : voices_) {
+    own_->mixed |= voice.seated & (voice.make != sender.make);
     const Mask counts = mask_if(counts_for(sender, voice));
     const Mask near = counts & mask_if(norm_squared(voice.place - sensor_) < square(kNeighbourM));
     const Mask alike = counts & mask_if(voice.make == sender.make);
@@ -388,10 +390,12 @@ void Visibility::weigh_votes(const LookList& looks) const {
     }
     // Cameras at night miss a lidar's person as they would a liar's. So that miss counts against her lister,
     // but no scene refutes her on it.
+    const bool unshown =
+        is_small(landmark.family) &&
+        kShownShare * landmark.range_m >= std::max(own_->people_m, seen_m_[raw(landmark.family)]);
+    look.inconclusive |= unshown;
     look.covered &=
-        look.miss_nats >= kCoveredNats &&
-        (!is_small(landmark.family) ||
-         kShownShare * landmark.range_m < std::max(own_->people_m, seen_m_[raw(landmark.family)]));
+        look.miss_nats >= kCoveredNats && !(unshown && own_->mixed && landmark.family == Family::kPedestrian);
   }
 }
 

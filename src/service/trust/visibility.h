@@ -75,6 +75,7 @@ class Visibility {
     Horizons horizon_m{};
     float dark_m = 0;    // From which another of its make lacks people, and none lists any.
     float people_m = 0;  // Up to which it is seen to detect people, or its enrolled make is.
+    bool mixed = false;  // Other makes are about.
     std::array<sight::Lapse, kPoints> glare{};
     bool spotless = false;
     bool lost_one_against_a_side = false;  // A person whom two others see.
