@@ -59,11 +59,9 @@ def test_nine_in_ten_of_a_mixed_fleets_liars_are_caught_in_time(tmp_path):
     assert caught >= 0.9
 
 
-@open_bug("OM2: in a jam, a car that only two vehicles list can be verified")
 def test_nothing_in_a_jam_is_verified_by_two_vehicles(tmp_path):
     lies = ["--seed", 4600002, "--drives", 0, "--makes", 200, "--lie-runs", 1]
     breaches = evaluated(tmp_path, "fleet/simulator/jam/default", *lies)["lies"]["breaches"]
-    require(breaches in ({}, {"thin_cover_decided": 1}), breaches)
     assert not breaches
 
 

@@ -122,6 +122,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
     bool has_voice = false;
     Instant voted = tracker::kLongAgo;
     Instant voting_since;
+    Instant answered = tracker::kLongAgo;    // By the last that could deny anything.
     Duration credit{};                       // Of silence, which being heard earns and being silent spends.
     Instant knew_until = tracker::kLongAgo;  // Its votes answer the tracks that were here by then.
     Instant say_until = tracker::kLongAgo;   // It is no absentee until then.
@@ -150,6 +151,11 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
     Vec2 place;
   };
   struct Listeners;
+  struct Silent {
+    Duration since;
+    Vec2 place;
+    float reach_m;  // It is still in range of what is so near that place, wherever it has gone.
+  };
   using Seat = std::tuple<GroupId, tracker::Slot, std::uint16_t>;
 
   void open(tracker::Slot slot, const tracker::Voter* lister, Instant now) override;
@@ -167,6 +173,8 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   // In rising order of id.
   std::vector<const Witness*> absentees(Instant now) const;
   void find_missing(Instant now);
+  // How many that are near a track have been silent since before it began.
+  int silent_on(const tracker::Track& track, Vec2 place) const;
   bool are_in_reach(int needed, Vec2 place, float within_m, float most_range_m) const;
 
   tracker::Tracker& tracker_;
@@ -178,6 +186,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   absl::flat_hash_map<tracker::Slot, Hearing> hearings_;
   std::size_t votes_since_count_ = 0;
   Instant count_due_;
+  std::vector<Silent> silent_;
   std::vector<Whereabouts> missing_;
   std::vector<Whereabouts> told_;
   std::vector<Whereabouts> beyond_;

@@ -62,7 +62,7 @@ struct Precedent {
   // The range and the half field that it has claimed.
   float claimed_m = 0;
   float claimed_half_deg = 0;
-  // How far into its blind circle a roadside sensor has seen something stand: a truck or bus, and anything
+  // How far into its blind circle a high sensor has seen something stand: a truck or bus, and anything
   // lower.
   float inward_large_m = 0;
   float inward_m = 0;

@@ -343,6 +343,10 @@ void Shadows::add_wall(Vec2 from, Vec2 to, float height_m) {
          Matter::kWall});
 }
 
+void Shadows::move_sensor(Vec2 by) {
+  for (Box& box : std::span(boxes_).first(count_)) box.centre = box.centre - by;
+}
+
 void Shadows::project() {
   shadows_.resize(boxes_.size());
   in_the_way_.resize(boxes_.size() + 4);

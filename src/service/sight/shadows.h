@@ -97,7 +97,8 @@ class Shadows {
   // The box, which has been projected, casts no shadow any more.
   void remove_matter(std::size_t box) { shadows_[box].matter = raw(boxes_[box].matter = Matter::kNone); }
   void add_wall(Vec2 from, Vec2 to, float height_m);
-  // Works out the bearings. Call it once, after the last box is added.
+  void move_sensor(Vec2 by);
+  // Works out the bearings. Call it after the boxes have been added or moved.
   void project();
 
   // False if next to nothing of the box shows by any rule. `twin` is another box of the same object.

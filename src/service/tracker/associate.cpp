@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/contains.h"
 #include "base/vectorised.h"
 #include "model/footprint.h"
 
@@ -22,9 +23,17 @@ float reach_m(const Claim& claim, int& long_ones) {
   return reach + length_m / 2 * static_cast<float>(is_long & (long_ones <= kMostLongBoxes));
 }
 
+// Whether a sender gives its own size, and is far too small to be the vehicle that is tracked.
+bool is_dwarfed(const Claim& body, const Track& track) {
+  constexpr float kNarrowestCarM = 1.2F;
+  return body.size.length > 0 && !is_small(track.family) &&
+         track.size.length > kOtherObjectLengths * body.size.length &&
+         (track.measured || track.is_long() || body.size.width < kNarrowestCarM);
+}
+
 // A report doesn't name its sender's class, so any that could carry a sensor will do.
 bool alike(const Claim& claim, const Track& track) {
-  if (claim.own_body) return track.kind != ObjectClass::kPedestrian;
+  if (claim.own_body) return track.kind != ObjectClass::kPedestrian && !is_dwarfed(claim, track);
   return confusable(claim.kind, track.kind) || (!track.named && claim.kind != ObjectClass::kPedestrian);
 }
 
@@ -175,6 +184,20 @@ float Associator::preference(const Claim& claim, Slot slot) const {
   return cost + std::min(norm_squared(claim.position - expected), kContinuityCost);
 }
 
+// A thinned list leaves out what it has lately given. So a sighting under another id, some way from that, is
+// of a neighbour.
+bool Associator::is_listed_apart(const Claim& claim, Slot slot, const View& view) const {
+  const SeenVote* last = last_vote(slot);
+  if (last == nullptr || last->borrowed || !claim.senders_id || !last->claim.senders_id ||
+      view.measured <= voter_->trail.ids_distrusted_until ||
+      contains(view.claims, last->claim.senders_id, &Claim::senders_id))
+    return false;
+  const Vec2 offset =
+      claim.position - last->claim.position - last->claim.velocity * in_seconds(instant_ - voter_->instant);
+  // The parts of a long vehicle have ids of their own.
+  return squared_overhang(claim, tracks_[slot], offset).value_or(norm_squared(offset)) > square(kUnlikeGateM);
+}
+
 Associator::Option Associator::price(const View& view, std::int16_t index, Slot slot, Vec2 position) const {
   const Claim& claim = view.claims[index];
   const Track& track = tracks_[slot];
@@ -188,6 +211,7 @@ Associator::Option Associator::price(const View& view, std::int16_t index, Slot 
     if (squared_m < square(kSameSpotM)) option.cost = holds_a_spot_ ? kUnlikeCost + kExtentCost : 0;
     return option;
   }
+  if (view.sender.thinned && is_listed_apart(claim, slot, view)) return option;
   const bool is_alike = alike(claim, track);
   const bool same_box = std::abs(claim.size.length - track.size.length) < kSameBoxShare * track.size.length;
   // A restored track's wide gate takes in other vehicles, so there the family must agree too.
@@ -205,6 +229,9 @@ Associator::Option Associator::price(const View& view, std::int16_t index, Slot 
     option.by_extent = overhang && *overhang < square(kExtentGateM) && *overhang + kExtentCost < cost;
     // A box that holds two tracks keeps to one.
     if (option.by_extent) cost = *overhang + kExtentCost + (was_listed(slot) ? 0 : kContinuityCost);
+    // A long box that is a lane out holds the cars there.
+    if (option.by_extent && claim.size.length > track.size.length && is_unlike(claim, track))
+      cost += kUnlikeCost;
   }
   if (cost < kNoFit) option.cost = cost + preference(claim, slot);
   return option;
@@ -385,6 +412,17 @@ void Associator::rivals(const View& view, std::vector<Rivals>& out) const {
     return Rivals{view.claims[option.claim].slot, option.slot};
   });
   keep_if(out, [](Rivals rivals) { return (rivals.taken != rivals.other) & (rivals.taken != kNoSlot); });
+}
+
+bool is_unlike(const Claim& claim, const Track& track) {
+  const float length_m = length_of(claim);
+  if (claim.own_body || claim.family() == track.family ||
+      (track.kind == ObjectClass::kUnknown && !track.measured))
+    return false;
+  // A wrong class alone is common, and a short box with no class may be any part of an object.
+  if (!claim.by_extent && (claim.size.length == 0 || !track.measured)) return false;
+  return length_m > kOtherObjectLengths * track.size.length ||
+         (claim.kind != ObjectClass::kUnknown && track.size.length > kOtherObjectLengths * length_m);
 }
 
 bool are_duplicates(const Tracks& tracks, Slot one, Slot other, Instant time) {

@@ -67,6 +67,7 @@ class Associator {
   void gather();
   void price_contested(View& view);
   Option price(const View& view, std::int16_t index, Slot slot, Vec2 position) const;
+  bool is_listed_apart(const Claim& claim, Slot slot, const View& view) const;
   float preference(const Claim& claim, Slot slot) const;
   void take(View& view, const Option& option);
   void assign_cheapest_first(View& view);
@@ -95,6 +96,9 @@ class Associator {
   std::vector<Option> options_;
   std::vector<Option> contested_;
 };
+
+// Whether a sighting differs from a track in both kind and size. A match of the two is then a guess.
+bool is_unlike(const Claim& claim, const Track& track);
 
 // Whether two tracks are of one object, by their places, boxes and motion.
 bool are_duplicates(const Tracks& tracks, Slot one, Slot other, Instant time);

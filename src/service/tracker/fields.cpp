@@ -105,7 +105,6 @@ void settle_size(Witnesses witnesses, Track& track) {
   track.shown_size = size_of(shown);
   track.borne_out.size = sizes.carries(track);
   if (track.borne_out.size) track.agreed_size = track.shown_size;
-  track.shown_by_several = track.tally.ballot.seen >= 2;
 }
 
 void settle_the_rest(Witnesses witnesses, Vec2 velocity, Track& track) {
@@ -129,13 +128,28 @@ void settle_the_rest(Witnesses witnesses, Vec2 velocity, Track& track) {
   borne_out.heading = headings.carries(track) | ((headings.giving < 2) & moves_along);
 }
 
+// Whether one vehicle's word makes a road user of what, for all that the others say, may be a bollard.
+bool is_one_vehicles_road_user(Witnesses witnesses, Vec2 velocity, const Track& track) {
+  const auto is_road_user = [](const Account& one) {
+    return !one.on_trial && apparent_class(one.kind, one.size.length) != ObjectClass::kUnknown;
+  };
+  return apparent_class(track.kind, track.shown_size.length) != ObjectClass::kUnknown &&
+         std::ranges::count_if(witnesses, is_road_user) == 1 &&
+         std::ranges::none_of(witnesses, &Account::own_body) &&
+         !(track.tally.ballot.bears_out(kVelocity) && norm(velocity) > 2 * kUnprovedMps);
+}
+
 }  // namespace
 
 HARBORLINE_VECTORISED void settle_fields(const Accounts& accounts, Tracks& tracks) {
   for (const Slot slot : tracks.in_id_order()) {
     if (!accounts.are_new(slot)) continue;
-    settle_size(accounts.of(slot, tracks[slot]), tracks[slot]);
-    settle_the_rest(accounts.of(slot, tracks[slot]), tracks.velocity(slot), tracks[slot]);
+    Track& track = tracks[slot];
+    const Witnesses witnesses = accounts.of(slot, track);
+    settle_size(witnesses, track);
+    settle_the_rest(witnesses, tracks.velocity(slot), track);
+    track.shown_by_several =
+        track.tally.ballot.seen >= 2 && !is_one_vehicles_road_user(witnesses, tracks.velocity(slot), track);
   }
 }
 

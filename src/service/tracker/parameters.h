@@ -55,6 +55,8 @@ inline constexpr float kMostRestoredM2 = 150;
 // The gate between classes that no detector confuses, unless their lengths are within the share.
 inline constexpr float kUnlikeGateM = 1.1F;
 inline constexpr float kSameBoxShare = 0.3F;
+// A box over so many times as long as another may well be of another object, if it is of another family too.
+inline constexpr float kOtherObjectLengths = 1.7F;
 // Under a bridge or on it, vehicles whose axes differ by more than this are two. Less splits one that turns.
 inline constexpr float kCrossingSine = 0.6F;
 // A claim that near a witnessed track is of it, if neither has a rival this near. More prices more claims.
@@ -263,6 +265,9 @@ inline constexpr float kRefutingNats = 4.5F;
 // By this many rounds from its birth, each vehicle in view has had a report in which to deny a track. What
 // some vehicle misses is verified only once three sightings have stood for as many.
 inline constexpr std::uint8_t kRoundsToBeHeard = 2;
+// A sender's own tracker may take so many rounds longer than the first lister's to confirm a new object, and
+// its misses refute nothing meanwhile. More leaves a phantom unverified for longer.
+inline constexpr std::uint8_t kRoundsToConfirm = 8;
 // It waits longer for vehicles this near that are slow or beyond a boundary, if they could level the votes.
 inline constexpr float kDeniedWithinM = 56;
 // A report waits up to this long for a batch to a neighbour.

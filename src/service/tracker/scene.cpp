@@ -33,7 +33,7 @@ Masks is_borne_out(const Rows<Track>& track, Points velocity, Counts witnesses, 
     return (track[kTrack.other_sort] == +sort) & track[kTrack.tally.names.sorts[sort]];
   };
   const Counts otherwise = (say_of(kVehicles) | say_of(kPeople)) / Names::kNamesClass;
-  const Counts seen = track[kBallot.seen] - otherwise;
+  const Counts seen = min(track[kBallot.seen] - otherwise, track[kBallot.agreeing[kPlace]]);
   const Counts missed = track[kBallot.missed];
   const Counts needed = since_three_us < microseconds(kThirdMayLapse) ? each(2) : each(3);
   const Masks outlasts_doubt = (missed == 0) | (track[kTrack.rounds_corroborated] >= +kRoundsToBeHeard);

@@ -80,7 +80,8 @@ struct Ballot {
   std::int16_t in_parts = 0;
   std::int16_t headed = 0;
   // Those of `seen` that agree on each aspect, and that name a class of each family. It takes two to bear
-  // one out, since a field that the rest leave out is one vehicle's word.
+  // one out, since a field that the rest leave out is one vehicle's word. A sighting agrees on the place
+  // unless its match is a guess.
   std::array<std::int16_t, kHeading + 1> agreeing{};
   std::array<std::int16_t, kFamilyCount> naming{};
   std::int16_t missed = 0;

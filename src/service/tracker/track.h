@@ -93,7 +93,7 @@ struct alignas(kCacheLineBytes) Track {
   Belief belief;
   Size shown_size;  // For scenes, as of the last round, as the next three are.
   BorneOut borne_out;
-  bool shown_by_several = false;        // Two witnesses saw it when `shown_size` was settled.
+  bool shown_by_several = false;        // Two witnesses saw such a thing as scenes show.
   bool rests_on_outvoted = false;       // It is missed, and no two see it but those who lost other counts.
   std::uint8_t rounds_unrefutable = 0;  // Counts down from when three saw it, or a miss of it was in doubt.
   std::uint8_t rounds_unwitnessed = 0;

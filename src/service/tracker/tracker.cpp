@@ -235,11 +235,12 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
   }
   voter.misses.resize(view.misses.size());
   std::ranges::transform(view.misses, voter.misses.begin(), [&](const Miss& miss) {
-    return Vote{{miss.slot, tracks[miss.slot].generation},
+    const Track& track = tracks[miss.slot];
+    return Vote{{miss.slot, track.generation},
                 Standing::kNone,
                 false,
                 miss.covered,
-                miss.covered && !miss.inconclusive,
+                miss.covered && !miss.inconclusive && (track.rounds >= kRoundsToConfirm || track.inherited),
                 quantise<std::uint8_t>(miss.nats, kStepsPerNat)};
   });
   voter.stamp = voter.weighed_by = stamp;
@@ -253,7 +254,7 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
   for (const Vote& vote : voter.sightings) {
     if (tracks[vote.slot].rounds == 0) tracks_.update_shape(vote.slot, now);
   }
-  keep_shown(view, now);
+  keep_shown(view, voter.sightings, now);
 }
 
 bool Tracker::show(View& view, Instant now) {
@@ -265,7 +266,7 @@ bool Tracker::show(View& view, Instant now) {
            view.instant() - tracks_[claim.slot].seen > kUnvotedFor;
   });
   spawn_unmatched(view, now);
-  keep_shown(view, now);
+  keep_shown(view, {}, now);
   return has_unvoted;
 }
 
@@ -280,20 +281,38 @@ bool Tracker::stands_for(Slot slot, const Watched& sighting, float within_m) con
          box_holds(track.shown_size, track.axis(), offset, 1);
 }
 
+// A track that passes through a sighting at a false speed has left it by the time of a scene.
+bool Tracker::keeps_up_with(Slot slot, const Watched& sighting, float within_m, Instant now) const {
+  if (!stands_for(slot, sighting, within_m)) return false;
+  if (!sighting.has_course || tracks_[slot].tally.ballot.bears_out(kVelocity)) return true;
+  Watched carried_on = sighting;
+  carried_on.claim.position += sighting.claim.velocity * in_seconds(now - sighting.measured);
+  carried_on.measured = now;
+  return stands_for(slot, carried_on, within_m);
+}
+
 // Alignment and a gate together may put an object far from where it was reported, and other vehicles may
 // draw a thinly held track away. Such a sighting gets a track there too, so nothing reported is ever missing.
-void Tracker::keep_shown(const View& view, Instant now) {
+void Tracker::keep_shown(const View& view, std::span<const SeenVote> votes, Instant now) {
+  auto next_vote = votes.begin();
   const View::Unaligner as_reported = view.unaligner();
   pools_.resize(tracks_.slots(), kNoPool);
   for (const Claim& claim : view.claims) {
-    if (claim.age_s > 0) continue;
+    const SeenVote* vote = claim.slot != kNoSlot && next_vote != votes.end() ? &*next_vote++ : nullptr;
+    // Another vehicle's word may carry its track off.
+    const bool is_at_risk = vote != nullptr && !tracks_[claim.slot].tally.ballot.bears_out(kVelocity);
+    if (claim.age_s > 0 && !is_at_risk) continue;
     const Vec2 place = as_reported(claim.position);
-    if (claim.slot != kNoSlot) {
+    if (claim.slot != kNoSlot && claim.age_s == 0) {
       Track& track = tracks_[claim.slot];
       track.rounds_to_show = kRoundsToShow;
-      if (track.tally.reporters >= kPooledFrom && pool(claim, place, view)) continue;
+      if (!is_at_risk && track.tally.reporters >= kPooledFrom && pool(claim, place, view)) continue;
     }
     Watched& sighting = watched_.emplace_back(claim, place, view);
+    if (is_at_risk && (!vote->borrowed || claim.kind == ObjectClass::kPedestrian)) {
+      sighting.has_course = sighting.claim.has_velocity = true;
+      sighting.claim.velocity = vote->borrowed ? Vec2{} : vote->claim.velocity;
+    }
     if (claim.slot == kNoSlot || !stands_for(claim.slot, sighting, kShownWithinM))
       show_as_reported(sighting, now);
   }
@@ -320,7 +339,7 @@ void Tracker::show_as_reported(Watched& sighting, Instant now) {
   tracks_.near(Bounds::around(claim.position, kShownWithinM), sighting.measured, near_);
   const auto found = std::ranges::find_if(near_, [&](Slot slot) {
     return (shows(tracks_[slot], now) || tracks_[slot].belief.working.evidence() == 0) &&
-           stands_for(slot, sighting, kShownWithinM);
+           keeps_up_with(slot, sighting, kShownWithinM, now);
   });
   claim.object = {};
   claim.slot = found != near_.end()
@@ -332,9 +351,18 @@ void Tracker::show_as_reported(Watched& sighting, Instant now) {
   if (track.tally.reporters == 0) track.seen = std::max(track.seen, sighting.measured);
 }
 
+// A slow sender's sighting is owed a place in the scenes until its next report.
+bool Tracker::is_owed(const Watched& sighting) {
+  if (sighting.rounds > 0) return true;
+  const Voter* sender = sighting.has_course ? voters_.find(sighting.vehicle) : nullptr;
+  return sender != nullptr && sender->counted && sender->measured == sighting.measured &&
+         sender->fades < Instant::max();
+}
+
 void Tracker::show_strays(Instant now) {
   for (Watched& sighting : watched_) {
-    if (sighting.claim.slot != kNoSlot && !stands_for(sighting.claim.slot, sighting, kStaysWithinM))
+    if (sighting.claim.slot != kNoSlot && !keeps_up_with(sighting.claim.slot, sighting, kStaysWithinM, now) &&
+        is_owed(sighting))
       show_as_reported(sighting, now);
   }
 }
@@ -356,7 +384,8 @@ void Tracker::end_round(Instant now) {
   }
   duplicates_.clear();
   show_strays(now);
-  std::erase_if(watched_, [](Watched& sighting) { return --sighting.rounds == 0; });
+  for (Watched& sighting : watched_) sighting.rounds -= sighting.rounds > 0;
+  std::erase_if(watched_, [this](const Watched& sighting) { return !is_owed(sighting); });
   pools_.clear();
   roll_.call(now);
   tracks_.end_round(now, roll_);

@@ -65,6 +65,7 @@ class Tracker {
     Claim claim;         // Its slot is of the track that shows it, or none if there was no room for one.
     VehicleId vehicle{};
     std::uint8_t rounds = kRoundsToShow;
+    bool has_course = false;  // Its claim's velocity says where it has gone since.
   };
   struct Duplicates {
     Rivals slots;
@@ -80,7 +81,10 @@ class Tracker {
   void locate_misses(View& view);
   void take_spot(View& view, const std::optional<Stamp>& stamp, Instant now);
   bool stands_for(Slot slot, const Watched& sighting, float within_m) const;
-  void keep_shown(const View& view, Instant now);
+  bool keeps_up_with(Slot slot, const Watched& sighting, float within_m, Instant now) const;
+  // If it cast votes, there is one for each claim with a track.
+  void keep_shown(const View& view, std::span<const SeenVote> votes, Instant now);
+  bool is_owed(const Watched& sighting);
   bool pool(const Claim& claim, Vec2 place, const View& view);
   void show_strays(Instant now);
   void show_as_reported(Watched& sighting, Instant now);

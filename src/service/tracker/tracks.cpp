@@ -39,7 +39,7 @@ void age(Track& track, Instant now, const auto& may_be_outvoted) {
   if (seen >= 3 && seen > ballot.covered) track.rounds_unrefutable = kCorroboration / kShortestInterval + 1;
   // Corroboration shields those who list it, so it begins only once no absent witnesses could level the
   // votes.
-  if (seen >= 3 && seen > ballot.covered &&
+  if (seen >= 3 && ballot.agreeing[kPlace] >= 3 && seen > ballot.covered &&
       (track.rounds_corroborated > 0 || !may_be_outvoted(seen - ballot.covered))) {
     track.seen_by_three = now;
     count_up(track.rounds_corroborated);

@@ -41,6 +41,7 @@ struct Others {
   bool lends_velocity, has_last, same_id;
   std::int16_t agreeing_on_heading;
   std::array<std::int16_t, 8> counts;  // The first of its ballot's.
+  bool is_like_it;
 };
 
 constexpr const Others& kOthers = kAny<Others>;
@@ -193,7 +194,8 @@ Counts steps_of(Reals weight) { return counts(min(weight, kMostWeight) * kWeight
 constexpr std::size_t index_of(std::size_t ballot_offset) { return ballot_offset / sizeof(std::int16_t); }
 
 // `shares` are those of its weight that it keeps for its velocity, size and heading.
-Counts counts_of(const Rows<SeenVote>& vote, Masks sized, const std::array<Reals, 3>& shares) {
+Counts counts_of(const Rows<SeenVote>& vote, Masks sized, Masks is_like_it,
+                 const std::array<Reals, 3>& shares) {
   const auto bit = [](std::size_t offset, Masks counted) { return counted & (1 << index_of(offset)); };
   const auto agrees = [&](Aspect aspect, Masks given) {
     return bit(offsetof(Ballot, agreeing), given & (shares[aspect - kVelocity] >= kLeastAgreement))
@@ -201,7 +203,8 @@ Counts counts_of(const Rows<SeenVote>& vote, Masks sized, const std::array<Reals
   };
   const Masks has_length = vote[kClaim.size.length] > 0;
   return bit(offsetof(Ballot, seen), each(true)) | bit(offsetof(Ballot, sure), vote[kClaim.sure]) |
-         bit(offsetof(Ballot, sized), sized) | bit(offsetof(Ballot, with_length), has_length) |
+         bit(offsetof(Ballot, agreeing), is_like_it) << +kPlace | bit(offsetof(Ballot, sized), sized) |
+         bit(offsetof(Ballot, with_length), has_length) |
          bit(offsetof(Ballot, with_height), vote[kClaim.has_height]) |
          bit(offsetof(Ballot, in_parts), vote[kClaim.in_parts]) |
          bit(offsetof(Ballot, headed), vote[kClaim.has_heading]) | agrees(kVelocity, ~vote[kVote.borrowed]) |
@@ -258,7 +261,7 @@ void find_weights(Sightings& sightings, float time_s) {
                            steps_of(among) & vote[kClaim.has_heading]});
   vote.set(kVote.correction, bounded_correction(casting.view, vote[kClaim.position], track_velocity));
   vote.set(kVote.precision, counts(256 * precision + 1));
-  vote.set(kVote.counts, counts_of(vote, has_girth, {velocity, size, heading}));
+  vote.set(kVote.counts, counts_of(vote, has_girth, others[kOthers.is_like_it], {velocity, size, heading}));
 }
 
 void take_others(const Claim& claim, const SeenVote* last, const Track& track, Floats motion,
@@ -278,6 +281,7 @@ void take_others(const Claim& claim, const SeenVote* last, const Track& track, F
   others.reporters = tally.reporters;
   others.family = track.family;
   others.agreeing_on_heading = tally.ballot.agreeing[kHeading];
+  others.is_like_it = !is_unlike(claim, track);
   others.has_last = last != &kVote;
   others.lends_velocity =
       !claim.has_velocity && (tally.reporters == 0 || tally.shapers().bears_out(kVelocity));

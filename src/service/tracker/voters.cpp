@@ -76,13 +76,13 @@ void Voters::restamp(Voter& voter, const Stamp& stamp) {
   if (voter.stamp && stamp.version > voter.stamp->version) recount(voter, [&] { voter.stamp = stamp; });
 }
 
-// A member that sees the object speaks before one that misses it.
+// A member that sees the object speaks before one that misses it, and a surer miss before a less sure one.
 void Voters::take_seat(const Voter& voter, Vote& vote) {
   const Seat own{&vote, voter.trust, voter.instant};
   const auto [entry, vacant] = seats_.try_emplace(seat_of(voter, vote), own);
   if (vacant) return;
   Seat& seat = entry->second;
-  if (!vote.seen || seat.vote->seen) {
+  if (seat.vote->seen || (!vote.seen && vote.nats <= seat.vote->nats)) {
     vote.standing = Standing::kSeconds;
     return;
   }

@@ -267,8 +267,8 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
       find_phantom(examination, look, rates);
     find_overlap(examination, looks[index], rates);
   }
-  survey_.vote_past_denied_boxes(examination, model, rates, dossier.pairs);
   survey_.doubt_votes_past_disproved_boxes(examination, model, rates);
+  survey_.vote_past_denied_boxes(examination, model, rates, dossier.pairs);
   return findings_;
 }
 

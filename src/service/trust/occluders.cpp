@@ -205,7 +205,9 @@ HARBORLINE_VECTORISED void add_scenery(const Examination& examination, sight::Sh
 }
 
 Occluder likeliest_box(const Examination& examination, const Look& look) {
-  const Figure figure = lists(look) && look.others.seen == 0 ? look.claim : look.likeliest();
+  Figure figure = lists(look) && look.others.seen == 0 ? look.claim : look.likeliest();
+  // One other's word on the place is no better than its own. The largest box casts its shadow from there.
+  if (lists(look) && look.others.seen == 1) figure.position = look.claim.position;
   const Size given = figure.size;
   // With neither class nor box, it may well be a car.
   const ObjectClass kind =

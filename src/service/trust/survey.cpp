@@ -94,6 +94,23 @@ bool may_count(const Look& look, float nats, std::span<const Pair> pairs) {
           }));
 }
 
+// Many makes list only road users, and what stands and has no class may be none.
+bool may_be_clutter(const Figure& object) {
+  return object.kind == ObjectClass::kUnknown && norm_squared(object.velocity) < square(kCreepMps);
+}
+
+// However long a barrier or a rail is, no vehicle is so narrow or so low.
+bool is_street_furniture(const Figure& object) {
+  constexpr float kLeastGirthM = 1.1F;
+  const auto is_slight = [](float side_m) { return side_m > 0 && side_m < kLeastGirthM; };
+  const Size given = object.size;
+  // A side that nobody gave is that of a typical unknown object.
+  return may_be_clutter(object) &&
+         ((is_slight(given.width) &&
+           std::abs(given.width - typical_size(ObjectClass::kUnknown).width) > 0.01F) ||
+          (object.has_height && is_slight(given.height)));
+}
+
 bool is_its_own_word(const Look& look) {
   return lists(look) && look.others.seen == 0 && look.since_seconded_s > kSecondedS;
 }
@@ -125,6 +142,7 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
   blind_ = examination.sender.station == Station::kRoadside
                ? sight::blind_circle_of(height_m, listed_, step_s, dossier.precedent)
                : sight::BlindCircle{};
+  mounting_ = Mounting(examination, step_s, dossier.precedent);
   decks_ = Decks(city_.levels(), examination);
 
   shadows_.stand(height_m);
@@ -174,12 +192,14 @@ Survey::Sight Survey::view_of(const Examination& examination, std::size_t index,
   const Vec2 offset = figure.position - examination.position;
   const float range_m = norm(offset);
   const float least_m = std::max(family == Family::kLarge ? blind_.large_m : blind_.other_m, 1.0F);
-  if (range_m < least_m) return Sight::kOutOfReach;
+  if (range_m < least_m || mounting_.may_overlook(figure)) return Sight::kOutOfReach;
   // A box that holds the sensor, and doesn't blind it, is the vehicle itself or is underneath it.
   if (std::ranges::find(holders_, index) != holders_.end()) return Sight::kOutOfReach;
   float inside_deg = reach_.inside_deg(offset);
   const float blind_deg = 360 - 2 * reach_.half_fov_deg;
   if (inside_deg > kFieldMarginDeg ? !reach_.is_shown(offset, listed_) : blind_deg > kWidestSpannedDeg)
+    return Sight::kOutOfReach;
+  if (blind_deg > kWidestSpannedDeg && reach_.inside_deg(offset - mounting_.front()) < 0)
     return Sight::kOutOfReach;
   Exposure& exposure = exposure_;
   if (!shadows_.expose(index, optics_, exposure, twins_[index])) return Sight::kHidden;
@@ -241,6 +261,7 @@ void Survey::vote(Look& look, std::size_t index, const StandingView& view) {
   misses_[index] = view.miss;
   look.miss_nats = view.vote_nats;
   look.covered = view.vote_nats >= kCoveredNats;
+  look.inconclusive = may_be_clutter(look.reference);
   look.plain = view.miss.shown(kShownPlainly) >= kPlainShare[1];
   in_view_ += view.vote_nats > 0 ? 1 : 0;
 }
@@ -306,7 +327,7 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
   if (missed && !holders_.empty() && !is_witnessed(look.others)) return;
   // No make is bound to list clutter. But what has no size either may be a car that this vehicle has
   // dropped, and what only one lists may be its excuse for a miss.
-  const auto known = family_of(look.reference);
+  const auto known = is_street_furniture(look.reference) ? std::nullopt : family_of(look.reference);
   const bool lone = look.others.seen < 2;
   const bool sized = look.reference.size.length > 0;
   if (!known && !(missed && (lone || (!sized && is_witnessed(look.others))))) return;
@@ -367,6 +388,25 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
   vote(look, index, seen);
 }
 
+// From the front of a long vehicle, other things are in the way. The shadows' margins allow for a car's.
+void Survey::look_from_the_front(const Examination& examination, const MakeModel& model, const Rates& rates) {
+  const auto counts = [&](std::size_t index) {
+    return misses_[index].nats > 0 || examination.looks[index].miss_nats > 0;
+  };
+  if (norm(mounting_.front()) < kLongestCarM / 2 || std::ranges::none_of(chosen_, counts)) return;
+  shadows_.move_sensor(mounting_.front());
+  shadows_.project();
+  for (const std::size_t index : chosen_) {
+    if (!counts(index)) continue;
+    const float nats = nats_of(examination, index, model, rates);
+    if (nats >= kCoveredNats) continue;
+    for (float* held : {&misses_[index].nats, &examination.looks[index].miss_nats})
+      *held = nats < kLeastVoteNats ? 0 : std::min(*held, nats);
+  }
+  shadows_.move_sensor(mounting_.front() * -1);
+  shadows_.project();
+}
+
 void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
                  Dossier& dossier) {
   // Each rule holds as far as views that test it are missed more often than open ones.
@@ -385,6 +425,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   standing_->age(std::max(examination.elapsed_s, kReportS));
   choose_looks(examination, sampling, dossier);
   for (const std::size_t index : chosen_) look_for(examination, index, model, rates, sampling, dossier.pairs);
+  look_from_the_front(examination, model, rates);
   if (examination.clutter != nullptr) examination.clutter->note(examination.looks.claimed());
   weigh_cover(examination);
   if (blinded_) {
@@ -418,12 +459,30 @@ void Survey::vote_past_denied_boxes(const Examination& examination, const MakeMo
         return misses_[index].nats >= kCoveredNats && is_contested_box(index);
       }))
     return;
-  bool any_outnumbered = false;
+  // It looks through an outnumbered box only once it denies that itself, so each such vote rests on a direct
+  // view.
+  const auto denies = [&](std::size_t index) {
+    return looks[index].miss_nats >= kCoveredNats && is_outnumbered(looks[index].others) &&
+           shadows_.matter_of(index) != sight::Matter::kNone;
+  };
+  for (auto box = std::ranges::find_if(chosen_, denies); box != chosen_.end();
+       box = std::ranges::find_if(chosen_, denies)) {
+    shadows_.remove_matter(*box);
+    shadows_.remove_matter(twins_[*box]);
+    for (const std::size_t index : chosen_) {
+      Look& look = looks[index];
+      const float nats = look.miss_nats < kCoveredNats ? nats_of(examination, index, model, rates) : 0;
+      if (nats < kCoveredNats) continue;
+      look.miss_nats = std::min(nats, kMostNats);
+      look.covered = true;
+      // To lack both may only show that it is blind on that side.
+      visibility_.note_lack(examination, look);
+    }
+  }
   // All go at once, since boxes of unknown size or heading may each hide the other.
   for (const std::size_t index : chosen_) {
     looks[index].contested = is_contested_box(index);
     if (!looks[index].contested) continue;
-    any_outnumbered |= is_outnumbered(looks[index].others);
     shadows_.remove_matter(index);
     shadows_.remove_matter(twins_[index]);
   }
@@ -432,8 +491,6 @@ void Survey::vote_past_denied_boxes(const Examination& examination, const MakeMo
     if (look.miss_nats > 0) continue;
     const float nats = nats_of(examination, index, model, rates);
     if (nats >= kLeastVoteNats) look.miss_nats = std::min(nats, kSharedNats);
-    // Were the box a phantom, it would see what is behind. So it may just be blind on that side.
-    if (nats >= kCoveredNats && any_outnumbered) visibility_.note_lack(examination, look);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "trust/blinding.h"
 #include "trust/clutter.h"
 #include "trust/decks.h"
+#include "trust/mounting.h"
 #include "trust/observer.h"
 #include "trust/sensor_model.h"
 #include "trust/standing_views.h"
@@ -50,16 +51,16 @@ class Survey {
   // all.
   void run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
            Dossier& dossier);
-  // Colluders' phantoms would shield each other from most witnesses, and outvote the few that are left. So a
-  // vehicle also votes on what is hidden only by boxes that it misses in a good view. Those may be real, so
-  // the vote counts a head and is no evidence. Call it last, so that it is never held against the vehicle.
-  void vote_past_denied_boxes(const Examination& examination, const MakeModel& model, const Rates& rates,
-                              std::span<const Pair> pairs);
   // A disproved box excuses no miss, but it may be real all the same. If a vote through it were evidence, a
-  // row of real cars could disprove each other for good. So such a vote only counts a head. Call it after
-  // that.
+  // row of real cars could disprove each other for good. So such a vote only counts a head.
   void doubt_votes_past_disproved_boxes(const Examination& examination, const MakeModel& model,
                                         const Rates& rates);
+  // Colluders' phantoms would shield each other from most witnesses, and outvote the few that are left. So a
+  // vehicle also votes on what is hidden only by boxes that it misses in a good view. Unless most miss those
+  // too, the vote counts a head and is no evidence. Call it last, so that it is never held against the
+  // vehicle.
+  void vote_past_denied_boxes(const Examination& examination, const MakeModel& model, const Rates& rates,
+                              std::span<const Pair> pairs);
   void weigh_votes(const Examination& examination) const { visibility_.weigh_votes(examination.looks); }
   void hear(const Survey& other) { visibility_.hear(other.visibility_); }
   void end_round() { visibility_.end_round(); }
@@ -82,6 +83,7 @@ class Survey {
                 bool sampling, std::span<const Pair> pairs);
   sight::CloseView close_view(const Examination& examination, const Look& truck,
                               const sight::View& view) const;
+  void look_from_the_front(const Examination& examination, const MakeModel& model, const Rates& rates);
   void weigh_cover(const Examination& examination);
   void let_stand(const Look& look, Family family, StandingView view);
   void vote(Look& look, std::size_t index, const StandingView& view);
@@ -96,6 +98,7 @@ class Survey {
   Observer* observer_;
   sight::Reach reach_;
   sight::BlindCircle blind_;
+  Mounting mounting_;
   float sensor_m_ = 0;
   float body_m_ = 0;
   bool uncut_ = false;  // The end of its list explains no miss.
