@@ -98,7 +98,7 @@ TEST(HearingTest, SlowVehiclesThatAreTooFewOrTooFarDelayNothing) {
   for (const bool few : {true, false}) {
     Crossing street(few ? -3 : -120, 10, 0ms, 1);
     if (few) street.cars.resize(5);
-    street.play(2s);
+    street.play(few ? 11s : 2s);  // Until then, the three that have left may be in a gap of their radios.
     street.things = {{ObjectClass::kPedestrian, kPlace}};
     street.play(300ms);
     EXPECT_TRUE(street.was_verified()) << few;
