@@ -1,0 +1,11 @@
+# FA6: neighbours in thinned lists become one object
+
+Found by a review of 0.6.0.
+
+**How it showed.** Two motorcycles 1.5 m apart, listed in different reports, were one verified object that jumped between their places.
+
+**Cause.** A new sighting took the track of the neighbour that its report rightly left out.
+
+**Fix.** In a thinned list, a sighting can't take a track that its sender last listed under another id, over 1.1 m away. Senders that give no ids get nothing from this.
+
+**Test.** `test_neighbours_that_a_thinned_list_gives_in_turn_are_two_objects` in tests/live/test_guessed_matches.py.
