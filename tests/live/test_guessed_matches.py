@@ -1,7 +1,6 @@
 """Scenes stay right where a sighting could be taken for another object, or its track be drawn away."""
 
 import pytest
-from open_bug import with_control
 from sketch import START
 from street import SIZE, Box, Car, Shaped, Street, accused, cars, retelling, statuses
 
@@ -82,7 +81,7 @@ def test_colluders_get_no_phantom_verified_while_most_witnesses_radios_are_out(t
     assert "verified" not in statuses(street.replay(tmp_path, heard), phantom, 6)
 
 
-@with_control("NA5")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_two_people_with_two_listers_each_are_not_one_verified_person(tmp_path, trigger):
     west, east = (Box("pedestrian", (side * (0.5 if trigger else 2), 0)) for side in (-1, 1))
 

@@ -46,7 +46,7 @@ def test_a_lie_is_caught_again_once_its_flag_is_worked_off(tmp_path, trigger):
     assert max(trust for at, trust in street.replay(tmp_path).trusts("liar") if at > again + 4) < 0.5
 
 
-@with_control("RB2: a group's first miss speaks for it, however poor its view")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_far_members_of_the_witnesses_fleets_free_no_liar(tmp_path, trigger):
     """The far cars are there first. In the control they are of no fleet."""
     near = [from_second(1, enrolled(car, group=group)) for car, group in zip(WITNESSES, "ab")]

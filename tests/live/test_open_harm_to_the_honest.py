@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass, replace
 
+import pytest
 from open_bug import with_control
 from street import Box, Car, Shaped, Street, accused, cars
 
@@ -78,7 +79,7 @@ def test_a_tractor_is_not_flagged_for_a_truck_that_its_bent_trailer_hides(tmp_pa
     assert not accused(Street([tractor, *witnesses], [trailer, hidden, *things]).replay(tmp_path))
 
 
-@with_control("NA6: one liar's box over a car's sensor takes that car's weight")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_liar_that_drags_a_van_onto_a_car_takes_no_weight_from_it(tmp_path, trigger):
     vans = [Box("truck", (east, 0), size=(7.2, 2.3, 2.8)) for east in (7.6, 15.6, 23.6)]
 

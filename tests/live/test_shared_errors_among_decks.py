@@ -46,7 +46,7 @@ def test_three_that_share_an_error_in_a_sparse_street_get_no_ghost_verified(tmp_
         assert "verified" not in statuses(log, Box("car", copy), SINCE + 1)
 
 
-@with_control("J15: reports have no altitude, and tracks have no level")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_car_that_keeps_right_above_a_truck_is_shown_too(tmp_path, trigger):
     east = (5, 0)
     car, truck = Box("car", (0 if trigger else 9, 2), east), Box("truck", (0, 2), east)

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "fusion/mending.h"
+#include "fusion/twins.h"
 #include "fusion/view_codec.h"
 #include "fusion/witnesses.h"
 #include "tracker/saved_tracks.h"
@@ -329,6 +330,7 @@ bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<Scen
       std::tie(object.status, object.borne_out) = std::pair(Status::kUnverified, BorneOut{});
   }
   coverage_.qualify(objects);
+  doubt_twins(objects, city_.levels());
   return rumours_.add_to(objects, city_.scene_area(segment), tracker_.tracks(), now) && whole;
 }
 

@@ -37,13 +37,13 @@ bool alike(const Claim& claim, const Track& track) {
   return confusable(claim.kind, track.kind) || (!track.named && claim.kind != ObjectClass::kPedestrian);
 }
 
-// Where one way passes over another, what is of another sort, or lies across a vehicle, is on the other
-// level.
+// Where one way passes over another, what is of another sort or size, or lies across a vehicle, is on the
+// other level.
 bool is_above_or_below(const Claim& claim, const Track& track) {
   if (!claim.stacked) return false;
   const bool crosses = claim.has_heading && track.has_heading && !is_small(track.family) &&
                        std::abs(cross(kDirections[claim.heading], track.axis())) > kCrossingSine;
-  return crosses || !alike(claim, track);
+  return crosses || !alike(claim, track) || is_unlike(claim, track);
 }
 
 // The square of how far an offset goes beyond `slack_m` each way along the axis.

@@ -106,6 +106,8 @@ struct alignas(kCacheLineBytes) Track {
   VehicleId occupant{};  // The connected vehicle that this object is, until the time below.
   Instant occupied_until = kLongAgo;
   Size agreed_size;  // The last box that witnesses bore out, if any.
+  std::uint8_t rounds_split =
+      0;  // Counts up while its sightings seem to be of several people, and then down.
 
   // A look or a scene reads the first three cache lines, and a vote six.
   static constexpr std::size_t kStandingBytes = 3 * kCacheLineBytes;
