@@ -27,6 +27,12 @@ And a copy notes since when its record has been unchanged, so takeovers and chan
 **Tried and dropped.** Three nodes called each drained one every second, to bring it the newer cluster file. It changed nothing, since a node refuses a link from any key that its own file lacks. Admitting strangers would
 open the links to anyone. Making every quorum that lacks a member wait 400 ms, so that such a call could come first, failed four tests of recovery.
 
+**Third fix: a fence.** With the vouched node off and no node added, the old four served a confirmed liar with its old weight for as long as that lasted, even with an operator watching. Nothing that she could bring them told of the vouch.
+`vouch` now publishes the epoch in which each region went on, as the act `region_fenced`. A replica whose copy is of an earlier epoch steps aside and may not stand, and `status` says why. Any command, console or archive brings the file.
+A second vouch leaps over the fence, so its frames are above the first one's. Nodes of 0.6.0 pass the act on, and ignore it. A region that is not served within the command's 10 s gets no fence.
+
+Having `vouch` revoke those nodes was not built. It needs the same file to reach them, and would end every other region's replica on a node that one region gave up.
+
 **What is open.** If the old members' cluster file lists no running node that knows of the vouch, they serve until an operator's command or such a node reaches them. Their disks and input are those of four nodes after a power cut,
 with the fifth dead, and those must serve. If they changed any record meanwhile, the alarm is raised, rightly. Replacing the lost nodes, as the runbook says, or wiping their `data`, prevents it.
 

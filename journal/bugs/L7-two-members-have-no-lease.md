@@ -17,3 +17,4 @@ Left over from [E1](E1-a-cut-off-node-answers-for-ever.md).
   Vehicles that reach both sides could carry the news, but a liar could then mark any region for ever. It does not hold for a partial cut: a node that the operator reaches may hear a member that the vouched one does not,
   and the command never looked. It now refuses such a vouch, and names the three nodes. That needs the member to have been heard in the last 250 ms, so an idle cluster may not show it.
   `AVouchIsAcrossACutIf...` in tests/admin/survey_test.cpp tests the rule. It was not tried on real nodes.
+- **The fence** of [AO5](AO5-returning-nodes-serve-from-before-a-vouch.md) ends the fork once any operator's tool has reached both sides, though the cut lasts. Until then the proof above stands.

@@ -107,8 +107,10 @@ def test_a_sound_vouch_stands_when_the_lost_nodes_return_after_its_operator_has_
         cluster.run("revoke", "--operator", "maria")
         cluster.stop("n0")
         cluster.start(*lost)
-        eventually(lambda: is_all_served(cluster))
-        time.sleep(2)  # They commit under the newest cluster file.
+        # The command brings them the newest cluster file.
+        eventually(lambda: "a vouch has restarted the region" in cluster.run("status", check=False).stdout)
+        time.sleep(2)
+        assert {region["leader"] for region in cluster.status()["regions"]} == {None}
         cluster.start("n0")
         cluster.run("status", "--wait", 15, check=False)
         assert states(cluster) == {"bus-1": "confirmed"}

@@ -495,6 +495,36 @@ TEST(OldCopies, SuchAQuorumThatLedUnderAnOldClusterFileRaisesTheAlarmOnlyIfItCha
   }
 }
 
+// The first of five is vouched for, commits a flag and stops. The rest return, and then get the cluster file.
+void fence_the_nodes_that_a_vouch_gave_up(Rig& rig) {
+  rig.expects_loss = rig.asleep = true;
+  rig.run(7s);
+  for (const int node : {1, 2, 3, 4}) rig.kill(node);
+  rig.run(3s);
+  vouch(rig, 0);
+  rig.run(2s);
+  rig.at(0).propose(kRegion, {{kFlag, Bytes{1}}}, rig.now());
+  rig.run(2s);
+  rig.kill(0);
+  for (const int node : {1, 2, 3, 4}) rig.start(node);
+  rig.run(2s);
+  ASSERT_EQ(leader_of(rig), 1);
+  rig.fence = Epoch{rig.epoch()};
+  rig.prefer({0, 1, 2, 3, 4});
+  const auto leads = [&](int node) { return rig.at(node).leading(kRegion).has_value(); };
+  EXPECT_EQ(rig.run_until([&] { return std::ranges::any_of(std::array{1, 2, 3, 4}, leads); }, 5s), 5s);
+  EXPECT_THAT(rig.status(1).trouble, HasSubstr("a vouch has restarted the region without this copy"));
+}
+
+TEST(OldCopies, ASecondVouchLiftsTheFenceAndOutranksTheFirst) {
+  Rig rig(5);
+  fence_the_nodes_that_a_vouch_gave_up(rig);
+  vouch(rig, 1);
+  rig.run(8s);
+  EXPECT_GT(rig.at(leader_of(rig)).leading(kRegion), rig.fence);
+  expect_alarm_on_return_of_first(rig);
+}
+
 TEST(OldCopies, AVouchStandsWhenTheLostMembersReturn) {
   Rig rig(3);
   rig.expects_loss = true;

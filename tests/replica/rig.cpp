@@ -61,6 +61,7 @@ class Rig::Node final : public Environment {
     return rig_.old_files.contains(index) ? rig_.old_files.at(index) : rig_.preferred_;
   }
   const Layout& layout() override { return rig_.layout; }
+  Epoch fence(RegionId /*region*/) override { return rig_.fence; }
   bool is_revoked(NodeId node) override { return rig_.revoked.contains(raw(node)); }
   void note(RegionId /*region*/, std::string_view event) override {
     if (std::getenv("HARBORLINE_TRACE") == nullptr) return;

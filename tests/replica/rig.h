@@ -80,6 +80,7 @@ class Rig {
   Traffic traffic;
   Layout layout;
   std::set<int> revoked;
+  Epoch fence{};
   std::map<int, std::vector<NodeId>>
       old_files;                   // The preferred nodes, for those that have an old cluster file.
   std::map<int, State> set_aside;  // By node, the copies that it has kept aside.

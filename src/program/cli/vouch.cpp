@@ -32,10 +32,11 @@ int run(Options& options) {
   std::vector<std::string> doubts;
   const std::vector<admin::Vouched> outcomes =
       admin::vouch(client, regions, sign, [&] { doubts = console::put_back_lost_flags(desk); });
+  admin::fence(directory, outcomes);
 
   options.outcome["regions"] = nlohmann::json::array();
   if (outcomes.empty()) options.outcome.say("Every region is served, so there is nothing to vouch for.");
-  for (const auto& [region, served, refusal] : outcomes) {
+  for (const auto& [region, served, refusal, restarted_in] : outcomes) {
     const std::string name = region_name(region);
     options.outcome["regions"].push_back(
         {{"region", name}, {"vouched", refusal.empty()}, {"served", served}, {"refusal", refusal}});

@@ -128,6 +128,7 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
   });
   context_.cluster = std::move(cluster);
   layout_ = context_.cluster->layout();
+  fences_ = cluster::fences_in(*context_.cluster);
   door_.follow_cluster();
   follow_placement(now.mono);
   if (started_from_old_file) registers_.started_from_old_placement(now.mono);

@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "cluster/fences.h"
 #include "host/access_log.h"
 #include "host/balancer.h"
 #include "host/check_ins.h"
@@ -62,6 +63,7 @@ class Host : private replica::Environment {
   std::vector<NodeId> preferred_nodes(RegionId region) override;
   const Layout& layout() override { return layout_; }
   bool is_revoked(NodeId node) override;
+  Epoch fence(RegionId region) override { return fences_[region_name(region)]; }
   bool is_ready_to_lead() override { return context_.driver.is_ready_to_lead(); }
   std::string node_name(NodeId node) override;
   void note(RegionId region, std::string_view event) override;
@@ -115,6 +117,7 @@ class Host : private replica::Environment {
 
   Context context_;
   Layout layout_;  // Of the cluster file.
+  std::map<std::string, Epoch> fences_ = cluster::fences_in(*context_.cluster);
   Balancer balancer_;
   replica::Registers registers_;
   Router router_;

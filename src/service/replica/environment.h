@@ -31,6 +31,8 @@ class Environment {
   }
   // Such a node is gone for good, and so is its disk.
   virtual bool is_revoked(NodeId /*node*/) { return false; }
+  // On an operator's word, the region has gone on in this epoch without some of its members.
+  virtual Epoch fence(RegionId /*region*/) { return {}; }
   // Until it is, a leader here would fall silent and be deposed. So it takes over only when it is asked to.
   virtual bool is_ready_to_lead() { return true; }
   // Something that an operator would want in the node's log.

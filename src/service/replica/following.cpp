@@ -241,7 +241,7 @@ pb::Doubt Replica::own_doubt(const Following& following) const {
   doubt.set_given_up(following.given_up);
   if (following.given_up)
     doubt.set_sudden(following.ran_out_of_probes && context_.now - following.given_up_at < kSudden);
-  doubt.set_may_stand(has_copy_ && self().fitness < Fitness::kRetiring &&
+  doubt.set_may_stand(has_copy_ && !is_fenced() && self().fitness < Fitness::kRetiring &&
                       membership().may_lead(context_.self));
   doubt.set_rank(rank_of(context_.self, preferred_));
   doubt.set_promise(raw(std::max(promise_, outbid_by_)));

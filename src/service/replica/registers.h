@@ -47,7 +47,7 @@ class Registers {
   // A client got no answer from the region's leader.
   // `unanswered` is how many probes the caller's own evidence is worth.
   void suspect_leader(RegionId region, Instant now, int unanswered = 0);
-  // preferred_nodes has changed.
+  // preferred_nodes or a fence has changed.
   void placement_changed(const std::vector<RegionId>& expected, Instant now);
   // What preferred_nodes gave at first was out of date even then.
   void started_from_old_placement(Instant now);

@@ -175,6 +175,11 @@ void Replica::expect() {
 
 void Replica::placement_changed() {
   const std::vector<NodeId> before = std::exchange(preferred_, context_.environment.preferred_nodes(region_));
+  fence_ = context_.environment.fence(region_);
+  if (is_fenced() && (std::holds_alternative<Leading>(role_) || std::holds_alternative<Standing>(role_))) {
+    note("steps aside, as a vouch has restarted the region without this copy");
+    lose_leader();
+  }
   auto* leading = std::get_if<Leading>(&role_);
   // The last file may have been an old one, and these may know a newer roster.
   if (leading || (has_copy_ && recovery_ != Recovery::kRecovered && roster_.has(context_.self))) {

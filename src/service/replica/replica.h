@@ -246,8 +246,10 @@ class Replica {
   void on_rescue(const pb::Patch& patch);
   void decide_vouch(VouchRecord record);
   std::string found_afresh(VouchRecord record);
+  void leap_over(Epoch highest);
   Leading& lead_on_word(Changes opening);
   Changes vouch_for_own_copy(VouchRecord record, Epoch epoch) const;
+  bool is_fenced() const { return copy_.version().epoch < fence_; }
   bool is_served(Instant now) const;
   bool has_lease(NodeId passed_over) const;
   Changes forget_the_silenced(const Leading& leading) const;
@@ -262,6 +264,7 @@ class Replica {
   Context& context_;
   RegionId region_;
   std::vector<NodeId> preferred_;
+  Epoch fence_ = context_.environment.fence(region_);
 
   // What the disk has, or will have once `last_write_` is done.
   bool has_copy_ = false;

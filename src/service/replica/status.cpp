@@ -77,7 +77,11 @@ void Replica::describe(const Following& following, ReplicaStatus& status) const 
       blanks.push_back(member);
     }
   }
-  if (status.waiting_on.empty() && blanks.size() > 1) {
+  if (has_copy_ && is_fenced()) {
+    status.trouble =
+        "a vouch has restarted the region without this copy: start the nodes that it went on with or, if "
+        "they are gone for good, vouch again";
+  } else if (status.waiting_on.empty() && blanks.size() > 1) {
     status.waiting_on = blanks;
     status.trouble = fmt::format(
         "{} have blank disks, so the last commits may be lost: restore one, or vouch for what is left",

@@ -97,8 +97,7 @@ void Replica::decide_vouch(VouchRecord record) {
   }
   const std::optional<Sender> second =
       partner != heard.end() ? std::optional(partner->second.sender) : std::nullopt;
-  promise_ = Epoch{raw(highest) + kVouchLeap};
-  roster_ = {roster_.generation + kVouchLeap, {context_.self}};
+  leap_over(highest);
   if (second) roster_.nodes.push_back(second->node);
   note(fmt::format("restarts from this disk, on {}'s word", record.by));
   std::ranges::move(vouch_for_own_copy(std::move(record), promise_), std::back_inserter(opening));
@@ -131,13 +130,19 @@ std::string Replica::found_afresh(VouchRecord record) {
   }
   note(fmt::format("begins again with no records, on {}'s word: {}", record.by, record.reason));
   record.given_up = other_members();
-  promise_ = Epoch{raw(promise_) + kVouchLeap};
-  roster_ = {roster_.generation + kVouchLeap, {context_.self}};
+  leap_over(promise_);
   has_copy_ = true;
   Changes opening = vouch_for_own_copy(std::move(record), promise_);
   opening.push_back({{Table::kLoss}, Bytes{}});
   progress(lead_on_word(std::move(opening)));
   return "every copy is lost, so the region begins with no records. Vouch again to give its vehicles weight";
+}
+
+// And over the leaps of the vouches that this copy has missed.
+void Replica::leap_over(Epoch highest) {
+  const std::uint32_t leap = kVouchLeap + raw(std::max(highest, fence_)) - raw(highest);
+  promise_ = Epoch{raw(highest) + leap};
+  roster_ = {roster_.generation + leap, {context_.self}};
 }
 
 Leading& Replica::lead_on_word(Changes opening) {

@@ -2,8 +2,10 @@
 
 #include <absl/strings/numbers.h>
 
+#include "admin/publication.h"
 #include "base/contains.h"
 #include "base/error.h"
+#include "cluster/fences.h"
 #include "host/vitals.h"
 
 namespace harborline::admin {
@@ -146,7 +148,7 @@ std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> r
   std::vector<RegionView> asked_in = survey.regions;
   const Survey last = survey_until(client, kRestartTimeout, [&](const Survey& latest) {
     bool is_done = true;
-    for (auto& [region, served, refusal] : outcomes) {
+    for (auto& [region, served, refusal, restarted_in] : outcomes) {
       const RegionView& view = latest.regions[raw(region)];
       served = view.leader && !(accepts_loss(region) && lacks_commits(latest, region));
       // Only a leader can accept a loss, and the one that was asked may have been replaced.
@@ -156,13 +158,30 @@ std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> r
     }
     return is_done;
   });
-  for (auto& [region, served, refusal] : outcomes) {
+  for (auto& [region, served, refusal, restarted_in] : outcomes) {
     if (!served && refusal.empty()) refusal = obstacle_in(last, region);
+    if (served && refusal.empty() && !accepts_loss(region)) restarted_in = last.regions[raw(region)].epoch;
   }
   // With nothing to vouch for, it finishes what an earlier vouch could not.
   const auto was_taken = [](const Vouched& each) { return each.served && each.refusal.empty(); };
   if (outcomes.empty() || std::ranges::any_of(outcomes, was_taken)) put_back_flags();
   return outcomes;
+}
+
+void fence(const cluster::Directory& directory, std::span<const Vouched> outcomes) try {
+  std::optional<Publication> next;
+  for (const Vouched& outcome : outcomes) {
+    if (!outcome.restarted_in) continue;
+    if (!next) next.emplace(directory);
+    next->note(cluster::kRegionFenced, region_name(outcome.region),
+               std::to_string(raw(*outcome.restarted_in)));
+  }
+  // The operator has just given up the nodes that are silent.
+  if (next) next->publish(Risk::kAccept);
+} catch (const Error& error) {
+  fmt::print(stderr,
+             "The nodes that were given up are not fenced, so replace or wipe them before they start: {}\n",
+             error.what());
 }
 
 RegionId region_named(const City& city, std::string_view name) {

@@ -7,7 +7,8 @@ namespace harborline::admin {
 struct Vouched {
   RegionId region{};
   bool served = false;
-  std::string refusal;  // Why no replica took the vouch, if none did.
+  std::string refusal;                  // Why no replica took the vouch, if none did.
+  std::optional<Epoch> restarted_in{};  // If it was stuck, and the vouch has ended that.
 };
 
 // Gives every vehicle its open flags back. A region may have lost any dossier, as its home or as its holder.
@@ -23,6 +24,9 @@ std::optional<std::string> sign_of_a_cut(const Survey& survey, const NodeView& v
 // empty, that is every region that stays unserved.
 std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions, const SignVouch& sign,
                            const PutBackFlags& put_back_flags);
+
+// Publishes the restarts, so that the nodes which were given up lead nothing once they have the cluster file.
+void fence(const cluster::Directory& directory, std::span<const Vouched> outcomes);
 
 // From "r7" or "7". Throws Error if the city has no such region.
 RegionId region_named(const City& city, std::string_view name);
