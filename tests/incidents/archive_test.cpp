@@ -69,6 +69,22 @@ TEST_F(AnArchive, LeavesAnotherKindOfFileAlone) {
   EXPECT_EQ(std::filesystem::file_size(path_), 22);
 }
 
+TEST_F(AnArchive, KeepsEachReportsProfileAndItsGatewaysWord) {
+  std::vector<RecordedReport> reports = reports_in({kStart, kStart + 400ms});
+  reports[1].report.follows_loss = true;
+  reports[2].profile = reports[3].profile = SensorProfile{.min_range_m = 60};
+  reports[3].report.sector_is_partial = true;
+  std::vector<RecordedReport> found;
+  unpack_reports(pack_reports(reports), found);
+  std::ranges::sort(found, {}, &RecordedReport::arrives);
+  ASSERT_EQ(found.size(), reports.size());
+  for (std::size_t index = 0; index < found.size(); ++index) {
+    EXPECT_EQ(identity_of(found[index]).profile, identity_of(reports[index]).profile);
+    EXPECT_EQ(found[index].report.follows_loss, index == 1);
+    EXPECT_EQ(found[index].report.sector_is_partial, index == 3);
+  }
+}
+
 TEST_F(AnArchive, RefusesABlockWithAnyByteChanged) {
   const Bytes block = pack_reports(reports_in({kStart, kStart + 1s}));
   for (std::size_t index = 0; index < block.size(); ++index) {

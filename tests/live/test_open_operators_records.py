@@ -7,7 +7,6 @@ import convoy
 import pytest
 from exchange import Exchange
 from liars import states
-from open_bug import with_control
 from rig import BASE_PORT, ROOT, Cluster, harborline, read_log
 from test_archive import archiving
 from test_open_operators_tools import start_recording
@@ -76,7 +75,7 @@ def test_no_gateway_speaks_for_a_vehicle_that_was_revoked_before_the_upgrade(tmp
     assert {entry["vehicle"] for entry in entries if entry["trust"]} == {"v1", "v2", "v3"}
 
 
-@with_control("OB10: a recording lacks the enrolled profile, so it is judged by other rules")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_recording_accuses_whom_the_cluster_accused(trio, tmp_path, city, trigger):
     def shorten(report):
         sees_nothing = {"range": 5 if trigger else 60, "objects": []}

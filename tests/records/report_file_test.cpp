@@ -38,6 +38,22 @@ std::filesystem::path file_with(std::string_view text) {
   return path;
 }
 
+TEST(Reports, KeepTheEnrolledProfileAndAGatewaysWordOfLoss) {
+  RecordedReport recorded = parsed(with(R"("thinned":true)"));
+  recorded.profile = SensorProfile{60, 120, 0.125F, 0.7F, 1.0F / 3};
+  recorded.report.follows_loss = true;
+  std::string line;
+  append_report(recorded, line);
+  EXPECT_EQ(identity_of(parsed(line)).profile, recorded.profile);
+  EXPECT_TRUE(parsed(line).report.follows_loss);
+}
+
+TEST(Reports, RefuseAProfileThatNoEnrolmentCouldHave) {
+  EXPECT_THAT(refusal_of(with(R"("enrolled_profile":{"min_sigma_m":2})")), HasSubstr("above max_sigma_m"));
+  EXPECT_THAT(refusal_of(with(R"("enrolled_profile":{"min_range_m":-1})")), HasSubstr("from 0 to 600"));
+  EXPECT_THAT(refusal_of(with(R"("enrolled_profile":"lidar")")), HasSubstr("an object"));
+}
+
 TEST(Reports, AbsentAndNullFieldsTakeTheirDefaults) {
   const RecordedReport recorded =
       parsed(with(R"("range":null,"extra":[1],"objects":[{"east":1,"north":2,"v_east":null}])"));

@@ -52,6 +52,7 @@ std::optional<std::string_view> fault_in(const Report& report) {
 Identity identity_of(const RecordedReport& first) {
   return {.vehicle = vehicle_id(first.vehicle),
           .group = group_id(absl::AsciiStrToLower(first.group), first.vehicle),
+          .profile = first.profile.value_or(SensorProfile{}),
           .make = make_id(first.make),
           .station = first.station,
           .thinned = first.thinned};

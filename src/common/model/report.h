@@ -108,6 +108,10 @@ struct RecordedReport {
   std::string make;  // Empty for the default make.
   Station station = Station::kVehicle;
   bool thinned = false;
+  std::optional<SensorProfile> profile;  // As enrolled, if the line gives it.
+  // Whether the line gives these two, which it may leave to an enrolment.
+  bool gives_station = false;
+  bool gives_thinned = false;
 };
 
 // Whom a replay takes the sender for. Letter case doesn't tell groups apart.

@@ -3,6 +3,7 @@
 #include <oneapi/tbb/parallel_for.h>
 
 #include "base/names.h"
+#include "model/profile_fields.h"
 #include "records/given_detection.h"
 #include "records/json_fields.h"
 #include "records/object_scanner.h"
@@ -46,13 +47,47 @@ Station station_in(const Field& station) {
   return Station::kRoadside;
 }
 
+std::optional<SensorProfile> profile_in(const Field& given) {
+  if (!given) return std::nullopt;
+  const auto object = given.if_it_is<simdjson::dom::object>();
+  if (!object) given.refuse("an object");
+  std::array<Field, kProfileFields.size()> bounds;
+  std::ranges::transform(kProfileFields, bounds.begin(),
+                         [](const ProfileField& field) { return Field(field.name, std::nullopt); });
+  for (const auto [key, value] : *object) assign(bounds, key, value);
+  SensorProfile profile;
+  for (std::size_t index = 0; index < bounds.size(); ++index) {
+    if (bounds[index]) profile.*kProfileFields[index].member = bounds[index].real();
+  }
+  if (const auto fault = fault_in_profile(profile)) throw Error("{}", *fault);
+  return profile;
+}
+
 // Returns the field "objects", unread.
 Field read_sender(JsonElement element, RecordedReport& out) {
-  const auto [t, arrives, vehicle, group, make, station, thinned, lat, lon, heading, speed, sigma, length,
-              width, height, range, fov, partial, objects] =
-      pick(element,
-           {"t", "arrives", "vehicle", "group", "make", "station", "thinned", "lat", "lon", "heading",
-            "speed", "sigma", "length", "width", "height", "range", "fov", "partial_sector", "objects"});
+  const auto [t, arrives, vehicle, group, make, station, thinned, profile, follows_loss, lat, lon, heading,
+              speed, sigma, length, width, height, range, fov, partial, objects] =
+      pick(element, {"t",
+                     "arrives",
+                     "vehicle",
+                     "group",
+                     "make",
+                     "station",
+                     "thinned",
+                     "enrolled_profile",
+                     "follows_loss",
+                     "lat",
+                     "lon",
+                     "heading",
+                     "speed",
+                     "sigma",
+                     "length",
+                     "width",
+                     "height",
+                     "range",
+                     "fov",
+                     "partial_sector",
+                     "objects"});
   const Report defaults;
   Report& report = out.report;
   report.measured = t.time();
@@ -64,6 +99,10 @@ Field read_sender(JsonElement element, RecordedReport& out) {
   out.make = make ? unless_blank(make.name()) : "";
   out.station = station_in(station);
   out.thinned = thinned.is_true();
+  out.profile = profile_in(profile);
+  out.gives_station = static_cast<bool>(station);
+  out.gives_thinned = static_cast<bool>(thinned);
+  report.follows_loss = follows_loss.is_true();
   report.position = {lat.number(), lon.number()};
   report.heading_deg = heading.real();
   warn_if_no_heading(report.heading_deg);

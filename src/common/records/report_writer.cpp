@@ -1,5 +1,10 @@
 #include "records/report_writer.h"
 
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "model/profile_fields.h"
 #include "records/json_text.h"
 
 namespace harborline::records {
@@ -9,6 +14,15 @@ void put_given(Size size, JsonText& json) {
   if (size.length > 0) json.fixed<2>(R"(,"length":)", size.length);
   if (size.width > 0) json.fixed<2>(R"(,"width":)", size.width);
   if (size.height > 0) json.fixed<2>(R"(,"height":)", size.height);
+}
+
+// Unrounded, since `drive` compares it with an enrolment.
+void put(const SensorProfile& profile, JsonText& json) {
+  json.raw(R"(,"enrolled_profile":)");
+  char before = '{';
+  for (const ProfileField& field : kProfileFields)
+    json.raw(fmt::format(R"({}"{}":{})", std::exchange(before, ','), field.name, profile.*field.member));
+  json.raw("}");
 }
 
 void put(const Detection& object, JsonText& json) {
@@ -38,6 +52,8 @@ void put(const Detection& object, JsonText& json) {
   if (!recorded.make.empty()) json.text(R"(,"make":)", recorded.make);
   if (recorded.station == Station::kRoadside) json.raw(R"(,"station":"roadside")");
   if (recorded.thinned) json.raw(R"(,"thinned":true)");
+  if (recorded.profile && *recorded.profile != SensorProfile{}) put(*recorded.profile, json);
+  if (report.follows_loss) json.raw(R"(,"follows_loss":true)");
   json.fixed<8>(R"(,"lat":)", report.position.lat).fixed<8>(R"(,"lon":)", report.position.lon);
   json.fixed<2>(R"(,"heading":)", report.heading_deg).fixed<2>(R"(,"speed":)", report.speed_mps);
   json.fixed<2>(R"(,"sigma":)", report.sigma_m);

@@ -11,7 +11,8 @@ class Senders {
   // Unless the make has a spelling already, its reports will have this one.
   void spell_make(const std::string& make) { spellings_.makes.add(make); }
 
-  // Gives the report its vehicle's name, group, make, station and thinning. Call it in order of arrival.
+  // Gives the report its vehicle's name, group, make, station, thinning and profile. Call it in order of
+  // arrival.
   void identify(RecordedReport& report);
 
  private:
@@ -21,6 +22,9 @@ class Senders {
     std::string make;
     Station station{};
     bool thinned = false;
+    std::optional<SensorProfile> profile;
+    bool gives_station = false;
+    bool gives_thinned = false;
   };
 
   FleetSpellings spellings_;

@@ -47,8 +47,8 @@ std::shared_ptr<Options> add_options(CLI::App& app) {
   add_switch(app, "--thinned,!--not-thinned", options->one.thinned,
              "It lists objects only as ETSI's CPM rules demand")
       ->excludes(csv);
-  for (std::size_t index = 0; index < admin::kProfileFields.size(); ++index) {
-    const admin::ProfileField& field = admin::kProfileFields[index];
+  for (std::size_t index = 0; index < kProfileFields.size(); ++index) {
+    const ProfileField& field = kProfileFields[index];
     app.add_option("--" + absl::StrReplaceAll(field.name, {{"_", "-"}}), options->one.profile[index],
                    field.help)
         ->excludes(csv);
@@ -67,7 +67,7 @@ int print_issued(const admin::Enrolled& enrolled, Options& options) {
                                  {"make", enrolment.make},
                                  {"station", admin::name_of(enrolment.station)},
                                  {"thinned", enrolment.thinned}};
-    for (const admin::ProfileField& field : admin::kProfileFields)
+    for (const ProfileField& field : kProfileFields)
       entry[field.name] = std::stod(fmt::format("{}", enrolment.profile.*field.member));
     entry["credentials"] = file;
     options.outcome["vehicles"].push_back(std::move(entry));

@@ -227,6 +227,7 @@ void put(const ArrivedReport& arrival, operators::ArrivedReport* out) {
   out->set_arrived_us(schema::microseconds_of(arrival.arrived));
   out->set_sender(field_of(encode(arrival.sender)));
   out->set_report(field_of(encode(arrival.report)));
+  out->set_sector_is_partial(arrival.report.sector_is_partial);
 }
 
 void put(const FeedProgress& progress, operators::FeedProgress* out) {
@@ -245,6 +246,7 @@ std::optional<ArrivedReport> arrival_in(const operators::ArrivedReport& message)
   const auto sender = decode<Identity>(bytes_in(message.sender()));
   auto report = decode<Report>(bytes_in(message.report()));
   if (!sender || !report) return std::nullopt;
+  report->sector_is_partial = message.sector_is_partial();
   return ArrivedReport{static_cast<RegionId>(message.lane()), message.number(),
                        schema::time_of(message.arrived_us()), *sender, std::move(*report)};
 }

@@ -23,15 +23,10 @@ cluster::Enrolment Application::applied_to(cluster::Enrolment enrolment) const {
   if (const auto fault = fault_in_names(name, enrolment.group, enrolment.make))
     throw Error("{}{}", origin, *fault);
   for (std::size_t index = 0; index < profile.size(); ++index) {
-    const ProfileField& field = kProfileFields[index];
-    float& value = enrolment.profile.*field.member;
+    float& value = enrolment.profile.*kProfileFields[index].member;
     value = profile[index].value_or(value);
-    if (!(value >= field.least && value <= field.most))
-      throw Error("{}{} is {}, and must be from {} to {}", origin, field.name, value, field.least,
-                  field.most);
   }
-  if (enrolment.profile.min_sigma_m > enrolment.profile.max_sigma_m)
-    throw Error("{}min_sigma_m is above max_sigma_m", origin);
+  if (const auto fault = fault_in_profile(enrolment.profile)) throw Error("{}{}", origin, *fault);
   return enrolment;
 }
 

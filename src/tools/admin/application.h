@@ -1,26 +1,9 @@
 #pragma once
 
 #include "cluster/registry.h"
+#include "model/profile_fields.h"
 
 namespace harborline::admin {
-
-// A part of the sensor profile, as a CSV's column and an option name it.
-struct ProfileField {
-  const char* name;
-  const char* help;
-  float SensorProfile::*member;
-  float least;
-  float most;
-};
-
-inline constexpr std::array<ProfileField, 5> kProfileFields{{
-    {"min_range_m", "The vehicle answers for this range, whatever it claims", &SensorProfile::min_range_m, 0,
-     kMaxOffsetM},
-    {"min_fov_deg", "And for this field of view", &SensorProfile::min_fov_deg, 0, 360},
-    {"min_sigma_m", "The least error that it may claim", &SensorProfile::min_sigma_m, 0.01F, 10},
-    {"max_sigma_m", "The most error that it may claim", &SensorProfile::max_sigma_m, 0.01F, 10},
-    {"min_confidence", "The least confidence that it may claim", &SensorProfile::min_confidence, 0, 1},
-}};
 
 // "vehicle" or "roadside", in any letter case. Throws Error, whose message begins with `origin`.
 Station station_in(const std::string& word, std::string_view origin = {});

@@ -124,7 +124,7 @@ incidents::Block block_of(RegionId region, Gathered::OfRegion gathered, cluster:
                .group = names.group(who.group, who.vehicle),
                .make = names.make(who.make, who.vehicle)};
     reports.push_back({named.vehicle, named.group, arrival.arrived, std::move(arrival.report), named.make,
-                       who.station, who.thinned});
+                       who.station, who.thinned, who.profile});
     take_in(arrival.arrived);
   }
   for (const SceneRecord& record : gathered.scenes) take_in(record.scene.time);

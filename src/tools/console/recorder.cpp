@@ -49,7 +49,8 @@ class Intake {
     line.fingerprint = region::name_of(arrival.report).fingerprint;
     records::append_report(
         {registry_.name_of(sender.vehicle), names_.group(sender.group, sender.vehicle), arrival.arrived,
-         std::move(arrival.report), names_.make(sender.make, sender.vehicle), sender.station, sender.thinned},
+         std::move(arrival.report), names_.make(sender.make, sender.vehicle), sender.station, sender.thinned,
+         sender.profile},
         line.text);
     const std::size_t size = line.text.size();
 

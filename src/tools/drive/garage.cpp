@@ -33,8 +33,9 @@ std::optional<std::string> Garage::fault_in(const RecordedReport& report) {
 std::string_view Garage::field_against(const cluster::Enrolment& enrolled, const RecordedReport& report) {
   if (!report.group.empty() && registry_.group_as_enrolled(report.group) != enrolled.group) return "group";
   if (!report.make.empty() && registry_.make_as_enrolled(report.make) != enrolled.make) return "make";
-  if (report.station != Station::kVehicle && report.station != enrolled.station) return "station";
-  return report.thinned && !enrolled.thinned ? "thinned" : "";
+  if (report.gives_station && report.station != enrolled.station) return "station";
+  if (report.gives_thinned && report.thinned != enrolled.thinned) return "thinned";
+  return report.profile && *report.profile != enrolled.profile ? "enrolled_profile" : "";
 }
 
 VehicleId Garage::enrol(const RecordedReport& report) {
@@ -47,9 +48,13 @@ VehicleId Garage::enrol(const RecordedReport& report) {
   }
   const cluster::Enrolment enrolment =
       registry_.enrol({registry_.name_as_enrolled(report.vehicle), report.group, report.make, report.station,
-                       report.thinned});
-  fleet_.enrol(issuer_.credentials_of(enrolment), std::move(steering));
+                       report.thinned, report.profile.value_or(SensorProfile{})});
+  const wire::Credentials credentials = issuer_.credentials_of(enrolment);
+  fleet_.enrol(credentials, std::move(steering));
   const VehicleId vehicle = vehicle_id(enrolment.name);
+  if (cluster_->is_revoked(vehicle, credentials.certificate.key))
+    fmt::print(stderr, "{} is revoked. Its reports are sent and logged, and no node should answer them.\n",
+               enrolment.name);
   any_unlisted_ |= !cluster_->vehicles.contains(vehicle);
   return vehicles_[report.vehicle] = vehicle;
 }

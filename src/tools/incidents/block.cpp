@@ -6,6 +6,7 @@
 #include <map>
 
 #include "base/error.h"
+#include "wire/messages.h"
 #include "wire/report_codec.h"
 #include "wire/request_delta.h"
 #include "wire/scene_codec.h"
@@ -22,6 +23,25 @@ struct SendersReports {
 
   void fields(auto& io) {
     io(sender.vehicle, sender.group, sender.make, sender.station, sender.thinned, delays, reports);
+  }
+};
+
+// What few senders have.
+struct SendersTerms {
+  SensorProfile profile;
+  std::vector<std::uint32_t> partial_sectors;  // Which of its reports have one, in rising order.
+
+  bool operator==(const SendersTerms&) const = default;
+  void fields(auto& io) { io(profile, partial_sectors); }
+};
+
+struct PackedReports {
+  std::vector<SendersReports> senders;
+  std::vector<SendersTerms> terms;  // For each of them, or empty if all have the default.
+
+  void fields(auto& io) {
+    io(senders);
+    if (wire::has_more(io, !terms.empty())) io(terms);
   }
 };
 
@@ -75,15 +95,20 @@ Bytes empty_head() {
 }  // namespace
 
 Bytes pack_reports(std::span<const RecordedReport> reports) {
-  using Sender = std::tuple<std::string_view, std::string_view, std::string_view, Station, bool>;
+  using Sender = std::tuple<std::string_view, std::string_view, std::string_view, Station, bool, Bytes>;
   std::map<Sender, std::vector<const RecordedReport*>> by_sender;
   for (const RecordedReport& one : reports)
-    by_sender[{one.vehicle, one.group, one.make, one.station, one.thinned}].push_back(&one);
-  std::vector<SendersReports> packed;
+    by_sender[{one.vehicle, one.group, one.make, one.station, one.thinned, encode(one.profile)}].push_back(
+        &one);
+  PackedReports packed;
   for (const auto& [sender, own] : by_sender) {
-    SendersReports& entry = packed.emplace_back(SendersReports{*own.front()});
+    SendersReports& entry = packed.senders.emplace_back(SendersReports{*own.front()});
+    SendersTerms& terms =
+        packed.terms.emplace_back(SendersTerms{entry.sender.profile.value_or(SensorProfile{})});
     Bytes last;
     for (const RecordedReport* one : own) {
+      if (one->report.sector_is_partial)
+        terms.partial_sectors.push_back(static_cast<std::uint32_t>(entry.reports.size()));
       Bytes request = empty_head();
       wire::write_report(one->report, request);
       entry.delays.push_back(one->arrives - one->report.measured);
@@ -95,12 +120,17 @@ Bytes pack_reports(std::span<const RecordedReport> reports) {
       last = std::move(request);
     }
   }
+  if (std::ranges::count(packed.terms, SendersTerms{}) == std::ssize(packed.terms)) packed.terms.clear();
   return squeezed(packed);
 }
 
 void unpack_reports(ByteView block, std::vector<RecordedReport>& out) {
   const std::size_t head_bytes = empty_head().size();
-  for (const SendersReports& entry : unsqueezed<std::vector<SendersReports>>(block)) {
+  auto packed = unsqueezed<PackedReports>(block);
+  packed.terms.resize(packed.senders.size());
+  for (std::size_t sender = 0; sender < packed.senders.size(); ++sender) {
+    const SendersReports& entry = packed.senders[sender];
+    const SendersTerms& terms = packed.terms[sender];
     require(entry.delays.size() == entry.reports.size());
     Bytes last;
     for (std::size_t index = 0; index < entry.reports.size(); ++index) {
@@ -109,6 +139,8 @@ void unpack_reports(ByteView block, std::vector<RecordedReport>& out) {
       RecordedReport& one = out.emplace_back(entry.sender);
       require(request.size() > head_bytes &&
               wire::read_report(ByteView(request).subspan(head_bytes), one.report));
+      one.profile = terms.profile;
+      one.report.sector_is_partial = std::ranges::binary_search(terms.partial_sectors, index);
       one.arrives = one.report.measured + entry.delays[index];
       last = std::move(request);
     }

@@ -15,10 +15,11 @@ constexpr Duration kLongestInterval = 1100ms;
 struct Entry {
   RecordedReport recorded;
   Bytes packed;  // Its report as it came over the radio, in a tenth of a recording's bytes.
+  bool sector_is_partial = false;
 
   void fields(auto& io) {
     io(recorded.vehicle, recorded.group, recorded.make, recorded.arrives, recorded.station, recorded.thinned,
-       packed);
+       recorded.profile, sector_is_partial, packed);
   }
 };
 
@@ -45,7 +46,7 @@ void Sample::add(const RecordedReport& recorded) {
   } else if (recorded.arrives - visited_[cell] > 2 * kLongestInterval) {
     return;
   }
-  Entry entry{recorded};
+  Entry entry{recorded, {}, recorded.report.sector_is_partial};
   wire::write_report(recorded.report, entry.packed);
   const Bytes bytes = encode(entry);
   const auto size = static_cast<std::uint32_t>(bytes.size());
@@ -62,6 +63,7 @@ void Sample::read(const std::function<void(RecordedReport)>& take) {
     require(std::fread(bytes.data(), size, 1, file_.get()) == 1);
     Entry entry = decode<Entry>(bytes).value_or(Entry{});
     require(wire::read_report(entry.packed, entry.recorded.report));
+    entry.recorded.report.sector_is_partial = entry.sector_is_partial;
     take(std::move(entry.recorded));
   }
   require(std::feof(file_.get()) != 0);

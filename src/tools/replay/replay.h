@@ -21,8 +21,7 @@ class Replay {
   Replay(const City& city, const trust::SensorModel& model, trust::ObserverMaker make_observer = {},
          WorkerPool* pool = nullptr);
 
-  // In order of arrival, as records::RecordingLines gives it. A vehicle is enrolled with the default profile
-  // and the group of its first report.
+  // In order of arrival, as records::RecordingLines gives it. A vehicle is enrolled as its first report says.
   void feed(RecordedReport report);
   // A line that was no report, for the count of refusals.
   void count_malformed();
