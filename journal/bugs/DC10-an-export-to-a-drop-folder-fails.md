@@ -10,4 +10,6 @@ Found by a tester of TA14's fix. It is a regression.
 
 **Cause.** `OutputFile::finish` opens a new file's folder to sync it. `record`, `convert` and `archive show` end with the same call.
 
-**Test.** `test_an_export_goes_to_a_drop_folder` in `tests/live/test_open_record_fixes.py` is a strict expected failure.
+**Test.** `test_an_export_goes_to_a_drop_folder` in `tests/live/test_odd_records.py`.
+
+**Fix.** Where the folder can't be opened, its file system is synced.

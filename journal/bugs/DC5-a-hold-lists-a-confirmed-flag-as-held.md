@@ -11,4 +11,6 @@ Found by a tester of the fixes of KO2 and OB3. 0.6.0 does not list such a flag a
 **Cause.** `add_subjects` in `console/ledger.cpp` makes the flag from the events that are left, and calls its state sure. `add_unrecorded` then skips it, though the dossier knows better.
 From the code, the hold of `dossier --restore` does the same after a loss of records.
 
-**Test.** `test_a_confirmed_flag_with_no_record_stays_confirmed` in `tests/live/test_open_record_fixes.py` is a strict expected failure.
+**Test.** `test_a_confirmed_flag_with_no_record_stays_confirmed` in `tests/live/test_odd_records.py`.
+
+**Fix.** The state of a flag with no record always comes from its dossier.

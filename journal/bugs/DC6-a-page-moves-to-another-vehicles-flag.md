@@ -12,4 +12,6 @@ with the same title, the typed reason and Clear on offer.
 **Cause.** `FlagQueue.#followNames` knows a renamed flag by its time, serial and place. With no record only the serial is left, so a flag that leaves the list is taken for any that joins it in the same refresh.
 From the code, ticks move too, and so do several such flags whose names are published together.
 
-**Test.** `test_a_typed_reason_stays_with_its_vehicle` in `tests/live/test_open_record_fixes.py` is a strict expected failure.
+**Test.** `test_a_typed_reason_stays_with_its_vehicle` in `tests/live/test_odd_records.py`.
+
+**Fix.** A flag with no record is never taken for a renamed one.

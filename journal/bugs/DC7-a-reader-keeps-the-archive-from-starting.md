@@ -11,4 +11,6 @@ Found by a tester of the fixes of TA9 and TA10. It is a regression.
 **Cause.** A finished archive is no longer in WAL mode, and going back to that needs the file alone. `show` holds its first transaction while it writes `--city` and opens its outputs.
 Any other long reader of the SQLite file would do the same.
 
-**Test.** `test_a_waiting_reader_does_not_stop_the_keeper_from_starting` in `tests/live/test_open_record_fixes.py` is a strict expected failure.
+**Test.** `test_a_waiting_reader_does_not_stop_the_keeper_from_starting` in `tests/live/test_odd_records.py`.
+
+**Fix.** `show` ends its transaction before it opens any output. Another program that reads a finished archive for over 10 s still makes `keep` exit with that error.

@@ -11,4 +11,6 @@ Before that, the row called the flag's place "off the map", though it is only no
 
 **Cause.** `join` and `checked_ledger` add flags with no record only if no region at all is silent.
 
-**Test.** `test_a_confirmed_flag_is_listed_as_unknown_in_an_outage` in `tests/live/test_open_record_fixes.py` is a strict expected failure.
+**Test.** `test_a_confirmed_flag_is_listed_as_unknown_in_an_outage` in `tests/live/test_odd_records.py`.
+
+**Fix.** The console keeps such a flag, as unknown. A command that starts during the outage lacks it, and says that its list is incomplete.

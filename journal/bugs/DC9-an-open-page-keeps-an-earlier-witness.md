@@ -10,4 +10,6 @@ Found by a tester of CA1's fix. It is what is left of CA1, so 0.6.0 has it too.
 
 **Cause.** `evidenceView` fetches again only if `witnessed_by` changes, which lacks the witnesses that had left.
 
-**Test.** `test_an_open_page_forgets_an_erased_witness_that_left_before_the_flag` in `tests/live/test_open_record_fixes.py` is a strict expected failure.
+**Test.** `test_an_open_page_forgets_an_erased_witness_that_left_before_the_flag` in `tests/live/test_odd_records.py`.
+
+**Fix.** The page fetches its evidence again with each new cluster file.

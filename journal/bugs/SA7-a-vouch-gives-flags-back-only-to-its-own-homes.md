@@ -8,4 +8,4 @@ Found in 0.6.0 by a tester of the store.
 
 **Fix.** It compares every open flag with its dossier. That costs one question for each flagged vehicle.
 
-**Test.** `test_a_confirmed_liar_gets_no_weight_until_its_flag_is_cleared[holder]` in `tests/live/test_lost_dossiers.py`.
+**Test.** `test_a_confirmed_liar_gets_no_weight_until_its_flag_is_cleared` in `tests/live/test_lost_dossiers.py`.

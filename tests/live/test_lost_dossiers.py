@@ -38,8 +38,8 @@ def stand(cluster, east, seconds):
     return {(one["trust"], one["flags"]) for scene in scenes for one in scene["vehicles"] if one["trust"]}
 
 
-@pytest.mark.parametrize("lost", ["home", "holder"])
-def test_a_confirmed_liar_gets_no_weight_until_its_flag_is_cleared(tmp_path, city, lost):
+@pytest.mark.parametrize("lost, restores", [("home", True), ("holder", True), ("holder", False)])
+def test_a_confirmed_liar_gets_no_weight_until_its_flag_is_cleared(tmp_path, city, lost, restores):
     with Cluster(tmp_path, city, nodes=10) as cluster:
         cluster.settle()
         convoy.catch_liars(cluster)
@@ -60,8 +60,9 @@ def test_a_confirmed_liar_gets_no_weight_until_its_flag_is_cleared(tmp_path, cit
 
         eventually(lambda: cluster.run("dossier", "hider", check=False).returncode == 0, timeout=15)
         assert dossier(cluster, "hider")["flags"] == 1, "the vouch has not put its flag back"
-        restored = cluster.run("dossier", "hider", "--restore", "checked", check=False)
-        assert restored.returncode == 0 if lost == "holder" else "needs no restoring" in restored.stderr
+        if restores:
+            restored = cluster.run("dossier", "hider", "--restore", "checked", check=False)
+            assert restored.returncode == 0 if lost == "holder" else "needs no restoring" in restored.stderr
         assert (dossier(cluster, "hider")["flags"], states(cluster)["hider-1"]) == (1, "confirmed")
         assert all(trust < 0.5 and flags == 1 for trust, flags in stand(cluster, east, seconds=2))
         cluster.run("flags clear", "hider-1", "--reason", "its sensor was replaced")

@@ -319,6 +319,9 @@ TEST_F(OldCopyTest, AfterAVouchNoClearIsConfirmedWhileTheRealHolderIsCutOff) {
     wait(2s);
   }
   EXPECT_TRUE(std::ranges::none_of(home.events, &FlagEvent::closes));
+  away.cut_off = false;
+  gather(away_m, 5s);
+  EXPECT_EQ(flags_long_after_a_clear(), 0U);
 }
 
 // A home of four regions, whose dossier has skipped the serial of a flag that region 1 raised.

@@ -88,7 +88,10 @@ void OutputFile::flush() {
 void OutputFile::finish() {
   flush();
   if (fsync(fileno(file_.get())) != 0 && errno != EINVAL) fail(name_);  // A pipe has nothing to sync.
-  if (!made_.empty()) sync_path(std::filesystem::canonical(made_).parent_path());
+  if (made_.empty()) return;
+  const std::filesystem::path folder = std::filesystem::canonical(made_).parent_path();
+  if (access(folder.c_str(), R_OK) == 0) return sync_path(folder);
+  if (syncfs(fileno(file_.get())) != 0) fail(name_);  // A folder that only takes files in can't be opened.
 }
 
 }  // namespace harborline

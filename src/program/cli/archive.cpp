@@ -143,6 +143,7 @@ int show(const Options& options) {
       options.reports.empty() ? std::vector<RegionId>() : city.regions_that_see_into(own[0], kAroundM);
   around.push_back(own[0]);
 
+  archive.let_go();  // Even opening a pipe may take any time.
   if (!options.city.empty()) write_whole_output(options.city, to_geojson(city));
   records::VehicleNames names;
   std::optional<records::LogWriter> log;

@@ -5,6 +5,7 @@
 
 #include "admin/time_text.h"
 #include "base/file.h"
+#include "base/replace_file.h"
 #include "base/whole_output.h"
 #include "cli/cluster_options.h"
 #include "console/flag_filter.h"
@@ -30,7 +31,9 @@ inline void add_period(CLI::App& app, console::Period& period) {
 inline std::string place_for_export(const std::string& path, bool is_complete) {
   if (is_complete || !has_content(path) || is_one_file(path, "/dev/stdout")) return path;
   fmt::print(stderr, "harborline: {0} is kept as it was, and this export goes to {0}.incomplete\n", path);
-  return path + ".incomplete";
+  std::string beside = path + ".incomplete";
+  if (!std::filesystem::exists(beside)) replace_file(beside, {}, Readers::kOwner);
+  return beside;
 }
 
 struct OperatorOptions {

@@ -43,7 +43,7 @@ std::uint64_t first_word_of(ByteView page) {
   return word;
 }
 
-std::map<std::uint64_t, std::size_t> believed_among(std::span<const PlacedEntry> found) {
+std::map<std::uint64_t, std::size_t> believed_among(std::span<const PlacedEntry> found, LastUser last_user) {
   const auto chains = chains_in(found);
   if (chains.empty()) return {};
   const PlacedEntry& newest = chains.back().back();
@@ -55,9 +55,10 @@ std::map<std::uint64_t, std::size_t> believed_among(std::span<const PlacedEntry>
       if (entry.seal != 0) seals.insert(entry.seal);
     }
   }
+  const bool may_end_unsealed = newest.seal == 0 || last_user == LastUser::kEarlierRelease;
   for (const PlacedEntry& entry : found) {
     if (entry.serial > newest.serial &&
-        (seals.contains(entry.seal) || (newest.seal == 0 && is_within_reach(newest, entry))))
+        (seals.contains(entry.seal) || (may_end_unsealed && is_within_reach(newest, entry))))
       throw Corruption("entry {} of its log is damaged", newest.serial + 1);
   }
   return believed;

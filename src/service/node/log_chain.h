@@ -27,9 +27,12 @@ struct PlacedEntry {
 // The first eight bytes of a page. In an entry they are its checksum.
 std::uint64_t first_word_of(ByteView page);
 
+// Whether a release that seals nothing was the last to open the log.
+enum class LastUser : std::uint8_t { kSealing, kEarlierRelease };
+
 // The indexes of those that the log wrote, by their serials. `found` is in the order of the files' pages.
 // Throws Corruption if it wrote a later one, and the way to that is damaged.
-std::map<std::uint64_t, std::size_t> believed_among(std::span<const PlacedEntry> found);
+std::map<std::uint64_t, std::size_t> believed_among(std::span<const PlacedEntry> found, LastUser last_user);
 
 template <class Entry>
 struct ParsedEntry : PlacedEntry {
@@ -61,10 +64,11 @@ std::vector<ParsedEntry<Entry>> parse_pages(std::span<const Bytes> files) {
 
 // The log's own entries, by their serials. Throws Corruption.
 template <class Entry>
-std::map<std::uint64_t, ParsedEntry<Entry>> entries_in(std::span<const Bytes> files) {
+std::map<std::uint64_t, ParsedEntry<Entry>> entries_in(std::span<const Bytes> files, LastUser last_user) {
   std::vector<ParsedEntry<Entry>> found = parse_pages<Entry>(files);
   std::map<std::uint64_t, ParsedEntry<Entry>> entries;
-  for (const auto& [serial, index] : believed_among(std::vector<PlacedEntry>(found.begin(), found.end())))
+  for (const auto& [serial, index] :
+       believed_among(std::vector<PlacedEntry>(found.begin(), found.end()), last_user))
     entries.emplace(serial, std::move(found[index]));
   return entries;
 }

@@ -2,7 +2,6 @@
 
 #include "base/replace_file.h"
 #include "node/database.h"
-#include "node/log_chain.h"
 #include "node/store.pb.h"
 #include "schema/message.h"
 #include "wire/keys.h"
@@ -68,9 +67,10 @@ void RecordLog::create(const std::filesystem::path& folder, std::span<const repl
   sync_path(folder);
 }
 
-RecordLog::RecordLog(const std::filesystem::path& folder, Format format) : RecordLog(folder, Empty{}) {
+RecordLog::RecordLog(const std::filesystem::path& folder, Format format, LastUser last_user)
+    : RecordLog(folder, Empty{}) {
   use_format(format);
-  const auto found = entries_in<pb::LogEntry>(read_files());
+  const auto found = entries_in<pb::LogEntry>(read_files(), last_user);
   if (found.empty()) throw Corruption("its log is gone");
   const auto& newest = found.rbegin()->second;
   for (const auto& [serial, entry] : found) {

@@ -7,7 +7,7 @@
 #include "deltas/deltas.h"
 #include "deltas/rounds.h"
 #include "node/data_file.h"
-#include "node/entry_layout.h"
+#include "node/log_chain.h"
 
 namespace harborline::node {
 
@@ -30,7 +30,8 @@ class RecordLog {
   static void create(const std::filesystem::path& folder, std::span<const replica::DiskWrite> writes);
   // Throws Corruption unless both files have their length, and every entry but the very last is whole. It
   // writes nothing.
-  explicit RecordLog(const std::filesystem::path& folder, Format format = spoken_formats().oldest);
+  explicit RecordLog(const std::filesystem::path& folder, Format format = spoken_formats().oldest,
+                     LastUser last_user = LastUser::kSealing);
 
   const std::map<RegionId, replica::StoredReplica>& replicas() const { return replicas_; }
   // All or none.

@@ -16,7 +16,6 @@ constexpr const char* kLabelName = "replicas.db";
 // Locking comes first, or SQLite makes a shared-memory file.
 constexpr const char* kSetUp = R"(
   PRAGMA locking_mode = EXCLUSIVE;
-  PRAGMA journal_mode = WAL;
   PRAGMA synchronous = FULL;
   CREATE TABLE IF NOT EXISTS label(format INTEGER, owner BLOB, checksum INTEGER);
 )";
@@ -48,6 +47,12 @@ void write_label(Database& database, const wire::PublicKey& owner, Format format
   Statement(database, "INSERT INTO label VALUES(?, ?, ?)")
       .run(number, ByteView(owner), checksum_of(owner, number));
   database.execute("COMMIT");
+}
+
+// Each earlier release puts the label in WAL mode as it opens it, and this one takes it out.
+LastUser last_user_of(const Database& label) {
+  Statement mode(label, "SELECT journal_mode = 'wal' FROM pragma_journal_mode");
+  return mode.next_row() && mode.number(0) != 0 ? LastUser::kEarlierRelease : LastUser::kSealing;
 }
 
 // The label changes last, so a crash leaves an older format whole.
@@ -88,8 +93,9 @@ Store::Store(const std::filesystem::path& folder, const wire::PublicKey& owner, 
     : folder_(folder),
       owner_(owner),
       label_(open_label(folder, owner, map)),
-      log_(folder, static_cast<Format>(read_format(label_, owner).value_or(0))),
+      log_(folder, static_cast<Format>(read_format(label_, owner).value_or(0)), last_user_of(label_)),
       shelf_(folder) {
+  label_.execute("PRAGMA journal_mode = DELETE");
   for (const auto& [region, replica] : log_.replicas()) {
     loaded_.push_back(shelf_.with_stubs(replica));
     if (replica.state.contains(region::kErasedKey)) begin_scrub();  // The last may have been cut short.

@@ -32,7 +32,7 @@ void apply(const pb::LogEntry::Write& write, std::map<RegionId, replica::StoredR
 
 std::map<RegionId, replica::StoredReplica> read_log(const std::filesystem::path& folder) {
   const std::array<Bytes, kFiles> files{read_file(folder / "record.0"), read_file(folder / "record.1")};
-  const auto entries = node::entries_in<pb::LogEntry>(files);
+  const auto entries = node::entries_in<pb::LogEntry>(files, node::LastUser::kEarlierRelease);
   if (entries.empty()) throw node::Corruption("its log is gone");
   const pb::LogEntry& newest = entries.rbegin()->second.entry;
   for (int file = 0; file < kFiles; ++file) {

@@ -11,6 +11,7 @@
 #include "base/whole_number.h"
 #include "cluster/revocations.h"
 #include "console/flag_id.h"
+#include "region/archive.h"
 
 namespace harborline::console {
 namespace {
@@ -209,6 +210,7 @@ FlagEvidence Desk::clip_of(const LedgerFlag& flag) {
   auto clip = ask_leader<FlagEvidence>(
       flag.region, host::AskEvidence{flag.region, flag.record.vehicle, flag.record.key()});
   if (!clip) throw Error("region {}, which keeps the evidence, did not answer", region_name(flag.region));
+  region::leave_out(cluster::erased_in(*client_.cluster()), *clip);  // Its leader may have yet to hear.
   return std::move(*clip);
 }
 

@@ -97,8 +97,10 @@ void take_state_from(const trust::Dossier& dossier, LedgerFlag& flag) {
 
 void add_unrecorded(VehicleId vehicle, const trust::Dossier& dossier, Ledger& ledger) {
   for (const trust::OpenFlag& open : dossier.open_flags) {
-    if (ledger.find(vehicle, open.key()) != nullptr) continue;
-    LedgerFlag flag = without_record(vehicle, open.key());
+    const LedgerFlag* listed = ledger.find(vehicle, open.key());
+    if (listed != nullptr && listed->has_record) continue;
+    LedgerFlag flag = listed != nullptr ? *listed : without_record(vehicle, open.key());
+    if (listed != nullptr) ledger.flags.erase(ledger.flags.begin() + (listed - ledger.flags.data()));
     flag.hold = open.hold;
     if (open.held()) flag.state = FlagState::kHeld;
     if (open.confirmed == trust::Confirmed::kYes) flag.state = FlagState::kConfirmed;

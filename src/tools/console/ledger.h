@@ -50,7 +50,7 @@ struct Ledger {
 // Makes a flag's state sure, if its vehicle's dossier shows what that is.
 void take_state_from(const trust::Dossier& dossier, LedgerFlag& flag);
 
-// Lists the dossier's open flags that the ledger lacks.
+// Lists the dossier's open flags that have no record, each in the state that the dossier gives it.
 void add_unrecorded(VehicleId vehicle, const trust::Dossier& dossier, Ledger& ledger);
 
 void leave_out(const std::set<VehicleId>& vehicles, Ledger& ledger);

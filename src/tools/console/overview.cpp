@@ -60,6 +60,7 @@ Json overview_of(const admin::Survey& survey, const std::map<RegionId, LoadRecor
   Json nodes = Json::array();
   for (const admin::NodeView& view : survey.nodes) nodes.push_back(node_of(survey, view));
   return {{"map_generation", survey.cluster->map_generation},
+          {"cluster_version", survey.cluster->version},
           {"null_trust", admin::null_trust_json(survey.nodes)},
           {"makes", admin::makes_json(survey)},
           {"zones", admin::zones_json(survey)},

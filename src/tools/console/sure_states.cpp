@@ -52,10 +52,13 @@ void settle_doubts(Desk& desk, Ledger& ledger) {
   }
 }
 
-// Those whose holder counts more flags than are listed, and those whose records were erased.
+// Those whose holder counts more flags than are listed, and those whose records were lost or erased.
 std::vector<VehicleId> short_of_records(const Ledger& ledger, const cluster::Cluster& cluster) {
   std::map<VehicleId, std::int64_t> unlisted(ledger.in_force.begin(), ledger.in_force.end());
   for (const LedgerFlag& flag : ledger.flags) unlisted[flag.record.vehicle] -= flag.is_closed() ? 0 : 1;
+  for (const LedgerFlag& flag : ledger.flags) {
+    if (!flag.has_record) unlisted[flag.record.vehicle] = 1;
+  }
   for (const cluster::Act& act : cluster.history) {
     if (act.nameless) unlisted[*act.nameless] = 1;
   }

@@ -3,6 +3,7 @@
 #include <condition_variable>
 
 #include "base/error.h"
+#include "cluster/revocations.h"
 #include "console/overview.h"
 #include "console/sure_states.h"
 
@@ -131,7 +132,15 @@ void Watch::refresh_ledger_if_due() {
 
 void Watch::refresh_ledger() {
   const std::scoped_lock turn(ledger_turn_);
-  auto ledger = std::make_shared<const Ledger>(checked_ledger(desk_));
+  auto ledger = std::make_shared<Ledger>(checked_ledger(desk_));
+  // Only an answer from every region shows that a flag has no record.
+  if (const auto before = this->ledger(); !ledger->silent.empty()) {
+    for (const LedgerFlag& flag : before->flags) {
+      if (!flag.has_record && ledger->find(flag.record.vehicle, flag.record.key()) == nullptr)
+        ledger->flags.emplace_back(flag).is_sure = false;
+    }
+    leave_out(cluster::erased_in(*desk_.client().cluster()), *ledger);
+  }
   const std::scoped_lock lock(mutex_);
   ledger_revision_ = revision_of(*ledger, desk_.client().cluster()->version);
   ledger_ = std::move(ledger);

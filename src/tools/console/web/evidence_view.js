@@ -76,13 +76,18 @@ export function evidenceView(id, {queue, map, reload}) {
   let lastState = null;
   let fetched = null;
   let fetchAt = 0;
-  let revision = null;
+  let fetchedUnder = null;
   let isOnMap = false;
   queue.current = id;
 
+  // Any new cluster file may erase its vehicle, or a witness.
+  const circumstances = ({overview}) =>
+    `${overview.cluster_version} ${queue.flags.has(id) || overview.flags_revision}`;
+
   const fetchEvidence = async (state) => {
     fetchAt = Infinity;
-    revision = state.overview.flags_revision;
+    fetchedUnder = circumstances(state);
+    const before = JSON.stringify(fetched?.evidence);
     try {
       fetched = await get("evidence", {flag: id});
     } catch (error) {
@@ -94,7 +99,8 @@ export function evidenceView(id, {queue, map, reload}) {
     }
     if (!clip.isConnected) return;
     refresh(state);
-    showClip(clip, fetched, map.city);
+    if (JSON.stringify(fetched.evidence) !== before || clip.querySelector("[role=alert]"))
+      showClip(clip, fetched, map.city);
   };
 
   const refresh = (state) => {
@@ -103,9 +109,7 @@ export function evidenceView(id, {queue, map, reload}) {
       forms.set(queue.renamed.get(id), form);
       return location.replace(addressOf("flag", {id: queue.renamed.get(id)}));
     }
-    const isOutdated = fetched && String(fetched.witnessed_by) !== String(queue.flags.get(id)?.witnessed_by);
-    if (performance.now() >= fetchAt || (isOutdated && revision !== state.overview.flags_revision))
-      fetchEvidence(state);
+    if (performance.now() >= fetchAt || fetchedUnder !== circumstances(state)) fetchEvidence(state);
     const {ids} = queue;
     place.textContent = ids.includes(id) ? `${count(ids.indexOf(id) + 1)} of ${count(ids.length)}` : "";
     previous.disabled = !queue.beside(id, -1);

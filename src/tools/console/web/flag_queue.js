@@ -10,7 +10,7 @@ export const GROUPINGS = {
   "": () => "",
   make: (flag) => flag.make,
   group: (flag) => flag.group ?? "No group",
-  place: (flag) => flag.segment ?? "Off the map",
+  place: (flag) => flag.segment ?? (flag.t === null ? "Not known" : "Off the map"),
 };
 
 const rankOf = (flag) => (mayBeOpen(flag) ? Object.keys(STATES).indexOf(flag.last_known) : Infinity);
@@ -100,9 +100,11 @@ export class FlagQueue {
     const eventOf = ({t, serial, lat, lon}) => [t, serial, lat, lon].join();
     const known = new Set(flags.map(({id}) => id));
     const ids = new Map(flags.filter(({id}) => !this.flags.has(id)).map((flag) => [eventOf(flag), flag.id]));
-    this.renamed = new Map([...this.flags.values()]
-                             .filter((flag) => !known.has(flag.id) && ids.has(eventOf(flag)))
-                             .map((flag) => [flag.id, ids.get(eventOf(flag))]));
+    this.renamed = new Map([
+      ...this.flags.values()
+    ].filter((flag) => flag.t !== null && !known.has(flag.id) &&
+         ids.has(
+           eventOf(flag))).map((flag) => [flag.id, ids.get(eventOf(flag))]));
     if (this.renamed.size === 0) return;
     const renamed = (id) => this.renamed.get(id) ?? id;
     this.chosen = new Set([...this.chosen].map(renamed));

@@ -28,7 +28,7 @@ export const flagLink = (flag) => html("a", {class: "flag grow", href: addressOf
   html("span", {class: "bar"}, html("b", {class: "grow"}, titleOf(flag)),
     html("span", {class: "muted"}, when(flag.t)), statePill(flag)),
   html("span", {class: "muted"}, [
-    flag.id, flag.make !== "default" && flag.make, flag.segment ?? "off the map", flag.region
+    flag.id, flag.make !== "default" && flag.make, flag.t && (flag.segment ?? "off the map"), flag.region
   ].filter(Boolean).join(" · ")));
 
 export const flagRow = (flag) => html("div", {class: `row ${flag.state}`}, flagLink(flag));

@@ -1,4 +1,4 @@
-"""Open bugs of the log, the archive and the lists of flags. Each has its file in journal/bugs."""
+"""Odd cases of the log, the archive and the lists of flags. Each has its file in journal/bugs."""
 
 import os
 import struct
@@ -9,7 +9,6 @@ from dataclasses import replace
 import pytest
 from browser import console, open_page
 from liars import catch, states
-from open_bug import with_control
 from recordings import write
 from rig import PROGRAM, Cluster
 from sketch import Sketch, Thing, ring
@@ -27,7 +26,7 @@ def last_entry_in(log):
     return last
 
 
-@with_control("DC4: one damaged entry drops all that 0.6.0 wrote after it, unnoticed")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_damage_from_before_the_way_back_is_noticed(tmp_path, city, trigger):
     old = released("0.6.0")
     with Cluster(tmp_path, city, nodes=1) as cluster:
@@ -47,7 +46,7 @@ def test_damage_from_before_the_way_back_is_noticed(tmp_path, city, trigger):
         assert list(data.glob("damaged-*")) or states(cluster) == {"tanker-1": "confirmed"}
 
 
-@with_control("DC5: a hold lists a confirmed flag that has no record as merely held")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_confirmed_flag_with_no_record_stays_confirmed(trio, tmp_path, trigger):
     catch(trio, ["tanker"], seconds=4.5)
     trio.run("flags confirm", "tanker-1", "--reason", "on camera")
@@ -58,7 +57,7 @@ def test_a_confirmed_flag_with_no_record_stays_confirmed(trio, tmp_path, trigger
     assert states(trio) == {"tanker-1": "confirmed"}
 
 
-@with_control("DC6: a page takes one flag with no record for another vehicle's")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_typed_reason_stays_with_its_vehicle(trio, tmp_path, trigger):
     catch(trio, ["tanker", "bus"], seconds=4.5)
     trio.run("erase", "tanker")
@@ -77,7 +76,7 @@ def test_a_typed_reason_stays_with_its_vehicle(trio, tmp_path, trigger):
         assert "bus-1" not in page.browser.current_url
 
 
-@with_control("DC7: a reader that waits for its pipe keeps a finished archive from being kept again")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_waiting_reader_does_not_stop_the_keeper_from_starting(trio, tmp_path, trigger):
     path, out = tmp_path / "archive", tmp_path / "reports"
     with archiving(trio, path):
@@ -95,7 +94,7 @@ def test_a_waiting_reader_does_not_stop_the_keeper_from_starting(trio, tmp_path,
     assert said == "archiving\n"
 
 
-@with_control("DC8: a flag with no record leaves the lists while any region is silent")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_confirmed_flag_is_listed_as_unknown_in_an_outage(trio, tmp_path, trigger):
     catch(trio, ["tanker"], seconds=4.5)
     trio.run(*(["erase"] if trigger else ["revoke", "--vehicle"]), "tanker")
@@ -108,7 +107,7 @@ def test_a_confirmed_flag_is_listed_as_unknown_in_an_outage(trio, tmp_path, trig
         assert "tanker-1" in page.find("#panel").text
 
 
-@with_control("DC9: an open page keeps an erased witness of an earlier moment")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_an_open_page_forgets_an_erased_witness_that_left_before_the_flag(trio, tmp_path, trigger):
     truck = Thing("truck", (100, 0))
     liar, *honest = ring(6, truck.place)
@@ -138,7 +137,7 @@ def test_an_open_page_forgets_an_erased_witness_that_left_before_the_flag(trio, 
         assert "passer-by" not in first_moment()
 
 
-@with_control("DC10: an export to a folder that can't be listed fails half way")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_an_export_goes_to_a_drop_folder(trio, tmp_path, trigger):
     folder = tmp_path / "auditors"
     folder.mkdir(0o300 if trigger else 0o700)
