@@ -33,9 +33,9 @@ def carried(folder, street, unbound=()):
         yield exchange
 
 
-def play(exchange, street, reports=None, events=(), tables=f'[[scenes]]\nbroker = "{BROKER}"'):
+def play(exchange, street, reports=None, events=(), tables=f'[[scenes]]\nbroker = "{BROKER}"', top=""):
     """The published scenes and the flags. An event is a second, and a function of that second's time."""
-    exchange.gateway("city", PORT, tables=tables)
+    exchange.gateway("city", PORT, top, tables)
     heard = exchange.subscribe("harborline/scenes/#")
     start = round(time.time() + 1.5, 3)
     lines = "".join(json.dumps(one | {"t": round(one["t"] - START + start, 3)}) + "\n"

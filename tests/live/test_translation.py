@@ -103,20 +103,24 @@ def test_a_recording_with_no_length_keeps_its_places_through_convert(tmp_path, t
     assert math.hypot(*ground.place(round_trip(tmp_path, [report]))) < 0.1
 
 
+def sensor(start, end):
+    angles = {"stationary_horizontal_opening_angle_start": start,
+              "stationary_horizontal_opening_angle_end": end}
+    return {"sensor_id": start // 100, "sensor_type": 2,
+            "perception_region_shape": {"radial": {"range": 600} | angles}}
+
+
+FRONT_AND_REAR = [sensor(300, 1500), sensor(2100, 3300)]
+
+
 def test_a_sender_with_front_and_rear_sensors_does_not_answer_for_its_side(tmp_path):
     def covered(_, seen):
         return [one for one in seen if abs(one.place[1] + 20) < 1.5 * abs(one.place[0])]
-
-    def sensor(start, end):
-        angles = {"stationary_horizontal_opening_angle_start": start,
-                  "stationary_horizontal_opening_angle_end": end}
-        return {"sensor_id": start // 100, "sensor_type": 2,
-                "perception_region_shape": {"radial": {"range": 600} | angles}}
 
     honest = Car("honest", (0, -20), tells=covered, fields={"format": "orange"})
     bystanders = [Box("car", (east, north)) for east in (-24, 24) for north in (-50, 10)]
     street = Street([honest, *WITNESSES], [TRUCK, *bystanders], seconds=7)
     with carried(tmp_path, street) as exchange:
-        events = orange_events(exchange, street, sensors=[sensor(300, 1500), sensor(2100, 3300)])
+        events = orange_events(exchange, street, sensors=FRONT_AND_REAR)
         log = play(exchange, street, others(street), events)
     assert ("verified" in statuses(log, TRUCK, 3), log.flagged) == (True, set())
