@@ -35,7 +35,7 @@ TEST(Losses, ADossierMustHaveEachOpenFlagThatIsOnRecord) {
 TEST(Losses, ADossierThatIsBehindNeedsAnOperator) {
   Backup backup = backup_of(trust::Dossier{.behind = true}, true);
   EXPECT_EQ(losses_in(backup).unmended, std::vector{kLiar});
-  backup.archives.push_back({{{Table::kVouch}, {}}});
+  backup.archives.front().emplace_back(Key{Table::kVouch}, Bytes{});
   EXPECT_TRUE(losses_in(backup).unmended.empty());
   EXPECT_EQ(losses_in(backup).vehicles, std::vector{kLiar});
 }

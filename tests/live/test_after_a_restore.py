@@ -48,11 +48,11 @@ def test_no_backup_is_taken_while_a_dossier_lacks_its_flag(tmp_path):
             if any("replica knew" in alarm for alarm in region["alarms"]):
                 cluster.run("vouch", "--region", region["region"], "--reason", "old disks", check=False)
         refused = cluster.run("backup", "--out", tmp_path / "backup", "--timeout", 5, check=False)
-        print(refused.stderr)
         assert "lost records" in refused.stderr and not (tmp_path / "backup").exists()
 
         def is_mended():
             cluster.run("vouch", "--all-stuck", "--reason", "old disks", check=False)
+            cluster.run("dossier", "hider", "--restore", "checked", check=False)
             return cluster.run("backup", "--out", tmp_path / "backup", check=False).returncode == 0
 
         eventually(is_mended, timeout=60)

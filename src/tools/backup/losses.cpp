@@ -1,5 +1,6 @@
 #include "backup/losses.h"
 
+#include "custody/custody.h"
 #include "region/cross_check.h"
 #include "schema/message.h"
 
@@ -18,10 +19,10 @@ bool lacks_any(const std::vector<FlagOutcome>& outcomes, trust::Dossier dossier)
 
 Losses losses_in(const Backup& backup) {
   std::map<VehicleId, std::vector<FlagOutcome>> on_record;
-  bool is_vouched_for = false;
+  std::vector<bool> is_vouched_for;  // By region.
   for (const Entries& entries : backup.archives) {
     const State state(entries.begin(), entries.end());
-    is_vouched_for |= std::ranges::distance(entries_of(state, Table::kVouch)) > 0;
+    is_vouched_for.push_back(std::ranges::distance(entries_of(state, Table::kVouch)) > 0);
     for (const auto& [vehicle, outcomes] : region::Archive(state).histories([](VehicleId) { return true; }))
       std::ranges::copy(outcomes, std::back_inserter(on_record[vehicle]));
   }
@@ -31,7 +32,8 @@ Losses losses_in(const Backup& backup) {
     const bool lacks = history && lacks_any(history.mapped(), dossier);
     if (!lacks && !dossier.behind) return;
     losses.vehicles.push_back(vehicle);
-    if (lacks || (!is_vouched_for && dossier.open_flags.empty())) losses.unmended.push_back(vehicle);
+    if (lacks || !is_vouched_for[raw(custody::home_of(vehicle, is_vouched_for.size()))])
+      losses.unmended.push_back(vehicle);
   };
   for (const auto& [vehicle, stored] : backup.dossiers)
     examine(vehicle, trust::read_dossier(stored).value_or(trust::Dossier{}));

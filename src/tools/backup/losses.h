@@ -8,7 +8,8 @@ namespace harborline::backup {
 
 struct Losses {
   std::vector<VehicleId> vehicles;  // Whose dossiers have lost records.
-  // Of those, the ones that lack a flag or a decision which is on record, or that no operator has dealt with.
+  // Of those, the ones that lack a flag or a decision which is on record, or whose home nobody has vouched
+  // for.
   std::vector<VehicleId> unmended;
 };
 Losses losses_in(const Backup& backup);
