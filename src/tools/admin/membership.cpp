@@ -155,10 +155,7 @@ void require_room_to_grow(const cluster::Cluster& cluster) {
 void add_node(Publication& next, const std::string& name, const std::string& address,
               const std::string& zone) {
   cluster::Cluster& draft = next.draft();
-  const auto is_elsewhere = [](const cluster::Node& each) {
-    return !each.is_skipped() && !node::is_local(each);
-  };
-  if (address.empty() && std::ranges::any_of(draft.nodes, is_elsewhere))
+  if (address.empty() && !std::ranges::all_of(draft.nodes, node::is_local))
     throw Error("this cluster is on several machines: give the new node's address");
   cluster::Node node = address.empty() ? next_local_node(name, draft.nodes) : node_at(name, address);
   node.zone = zone_named(zone, draft.nodes);
@@ -225,8 +222,9 @@ std::vector<cluster::NodeFolder> replace_every_node(Publication& next,
   name_heirs(nodes, draft);
   for (cluster::Node& old : draft.nodes) old.standing = cluster::Standing::kRevoked;
   for (std::size_t count = 0; count < kIdsSkipped; ++count)
-    draft.nodes.push_back(
-        {.id = static_cast<NodeId>(draft.nodes.size()), .standing = cluster::Standing::kRevoked});
+    draft.nodes.push_back({.id = static_cast<NodeId>(draft.nodes.size()),
+                           .host = "localhost",
+                           .standing = cluster::Standing::kRevoked});
   next.once_stored([&directory = next.directory()] {
     const std::vector<cluster::NodeFolder> old = directory.node_folders();
     stop_nodes(old, Stop::kAtOnce);
