@@ -17,3 +17,6 @@ Left over from [H3](H3-E2-last-copy-erased-unseen.md).
   `AMemberNoticesTheLossOfALastStepOfTrust...` there is expected to fail. It was not shown on real nodes.
 - **A second reader** found no way round that. The cross-check of [CR3](CR3-a-lost-home-still-frees-a-confirmed-liar.md) does not help, since the last commit's flag is on record only in the region that lost it.
   Merging a returning member's unfinished write into the dossiers would lose nothing and need no alarm. It was not built: the register would have to hand a state that it has rejected to the region, for one step of trust after four bad disks.
+- **Third fix:** a decision now gets its second commit however slow the disks are, unless it shares the first with a change to a flag. `TheLossOfADecisionIsNoticedOnSlowDisksToo` shows it.
+- **Tried again and dropped:** the same for every flag. With syncs of 40 to 80 ms, one seed of eight in `SlowDisksMarkNoSceneAndOnlyDelayACatch` had 15 degraded scenes, where 10 are allowed. Those come just as a liar is caught.
+  `OpenBugs.TheLossOfAFlagIsNoticedOnSlowDisksToo` is expected to fail.

@@ -54,3 +54,13 @@ twice as many regions when nodes die at random. What they spare is one `vouch` a
 
 A vouch is now in the register's model, which needs both its choice of the newest copy and its leap of epochs. It holds only if the nodes that were given up stay away until the vouch has committed. Leases are in
 `spec/leases.pml`, where each of seven rules has a counterexample without it. Neither found a fault. Undoing a vouch, and its leap of generations, are not modelled.
+
+## Weighed again, with writes a ninth of what they were
+
+Wear no longer decides it, but five stay for three other reasons. This is by argument, and six were not run again.
+
+- With three zones, each would hold two of six. The loss of any zone then leaves every region just its four, so one slow member marks its scenes. Of five, a third of the regions keep one to spare.
+- Three deaths stop a region in 20 ways of six members, and in 10 of five. That trades a wait after a blackout for more stops in service.
+- A node of 0.6.0 reads only the first five of a roster, so six need a new format, with no way back.
+
+Any rule must have a restart's quorum share two disks with each commit's. With five members and commits on three, that is four. So no rule mends this for five.

@@ -375,8 +375,9 @@ TEST(OldCopies, LosingOnlyTheLastCommitOfARegionAtRestRaisesTheAlarm) {
 }
 
 // Every node dies the moment that the leader counts the change as committed.
-bool loss_raises_the_alarm(Key key, int witness) {
-  return loss_raises_the_alarm(witness, [key](Rig& rig) {
+bool loss_raises_the_alarm(Key key, int witness, Duration sync_time = 2ms) {
+  return loss_raises_the_alarm(witness, [=](Rig& rig) {
+    for (int node = 0; node < 5; ++node) rig.set_sync_time(node, sync_time);
     rig.put(key, Bytes{1});
     rig.idle = false;
     EXPECT_LT(rig.run_until([&] { return served(rig).contains(key) && !rig.at(0).has_pending(kRegion); }, 1s),
@@ -389,6 +390,17 @@ TEST(OldCopies, EachMemberThatCommittedAChangeNoticesItsLossHoweverSoonThatComes
   for (const Table table : {Table::kFlag, Table::kClearance}) {
     for (const int witness : {0, 1, 2}) EXPECT_TRUE(loss_raises_the_alarm({table, 1}, witness)) << witness;
   }
+}
+
+TEST(OldCopies, TheLossOfADecisionIsNoticedOnSlowDisksToo) {
+  for (const int witness : {0, 1, 2})
+    EXPECT_TRUE(loss_raises_the_alarm({Table::kClearance, 1}, witness, 50ms)) << witness;
+}
+
+// L5, of docs/known-issues.md. It passes only for as long as its inner check fails.
+TEST(OpenBugs, TheLossOfAFlagIsNoticedOnSlowDisksToo) {
+  const bool noticed = loss_raises_the_alarm(kFlag, 1, 50ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "noticed");
 }
 
 // L5, of docs/known-issues.md. It passes only for as long as its inner check fails.

@@ -15,9 +15,11 @@ bool may_admit(const Peer& peer, const Leading& leading) {
 }
 
 // Only a member that has written down a commit can show later that it was lost. These are rare enough to wait
-// for that, which takes a second commit.
-bool needs_confirming(const Change& change) {
-  return change.key.table == Table::kFlag || change.key.table == Table::kClearance;
+// for that, which takes a second commit. Scenes wait for a flag, but only an operator for a decision.
+Duration confirm_within(const Changes& changes) {
+  const auto table_of = [](const Change& change) { return change.key.table; };
+  if (contains(changes, Table::kFlag, table_of)) return kConfirmWithin;
+  return contains(changes, Table::kClearance, table_of) ? Duration::max() : 0s;
 }
 
 bool is_behind(const Peer& peer, const Leading& leading) {
@@ -121,7 +123,7 @@ std::span<const Peer> Replica::all_peers() const { return std::get<Leading>(role
 void Replica::propose(Changes changes, Bytes coded) {
   invariant(can_propose(), "a leader proposes only when it can");
   auto& leading = std::get<Leading>(role_);
-  const bool to_confirm = !leading.peers.empty() && std::ranges::any_of(changes, needs_confirming);
+  const Duration within = leading.peers.empty() ? 0s : confirm_within(changes);
   if (!changes.empty()) {
     const Version from = copy_.version();
     const Version to = touches_record(changes) ? Version{promise_, from.sequence + 1, 1}
@@ -133,7 +135,7 @@ void Replica::propose(Changes changes, Bytes coded) {
   const bool ends_rest = is_idle(leading, context_.now);
   leading.last_proposed = context_.now;
   start_commit(leading, true);
-  leading.pending->to_confirm = to_confirm;
+  leading.pending->confirm_within = within;
   leading.pending->ends_rest = ends_rest;
   progress(leading);
 }
@@ -177,7 +179,7 @@ void Replica::count_acks(Leading& leading) {
   // The host could propose nothing while its commit was pending, and must not pass for idle.
   if (leading.pending->proposed)
     leading.last_proposed = std::max(leading.last_proposed, context_.now - kStall);
-  const bool to_confirm = std::exchange(leading.pending, std::nullopt)->to_confirm;
+  const Duration within = std::exchange(leading.pending, std::nullopt)->confirm_within;
   leading.committed_beat = leading.beat;
   write(copy_.version().record(), *committed_.mutable_version());
   committed_.set_nonce(lineage_.takeovers().rbegin()->nonce());
@@ -189,7 +191,7 @@ void Replica::count_acks(Leading& leading) {
         std::min(context_.quickest_quorum, context_.now - *leading.last_commit_started);
   unrest_.slowed(slowed_by(leading), context_.now);
   ++commits_;
-  if (!to_confirm || context_.now - *leading.last_commit_started >= kConfirmWithin) return;
+  if (context_.now - *leading.last_commit_started >= within) return;
   start_commit(leading, true);
   leading.pending->confirms = true;
 }

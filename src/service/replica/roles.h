@@ -57,10 +57,10 @@ struct Standing {
 struct Leading {
   struct Commit {
     Instant started;
-    bool proposed = false;    // The host's, not the register's own.
-    bool to_confirm = false;  // The host hears of it only after one more,
-    bool confirms = false;    // in which a quorum writes down that it was committed.
-    bool ends_rest = false;   // The followers were last asked up to a pulse ago, so one may be gone.
+    bool proposed = false;      // The host's, not the register's own.
+    Duration confirm_within{};  // If it is as quick, the host hears of it only after one more,
+    bool confirms = false;      // in which a quorum writes down that it was committed.
+    bool ends_rest = false;     // The followers were last asked up to a pulse ago, so one may be gone.
   };
   struct Coded {
     Version from;
