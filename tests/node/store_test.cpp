@@ -8,6 +8,7 @@
 
 #include "base/codec.h"
 #include "node/disk_thread.h"
+#include "region/format.h"
 #include "released/log.h"
 #include "released/store.h"
 #include "released/stored.pb.h"
@@ -378,6 +379,32 @@ TEST_F(StoreTest, MigratesTheFirstFormatWhole) {
   stored[RegionId{0}].first = {1};
   stored[RegionId{0}].second[kFirst] = {2};
   EXPECT_EQ(contents_of(folder, owner), stored);
+}
+
+TEST_F(StoreTest, AValueThatCannotBeMigratedStopsItsRegionAndNoOther) {
+  const wire::PublicKey owner = copy_released("format-1");
+  const Contents sound = contents_of(folder, owner);
+  std::filesystem::remove_all(folder);
+  copy_released("format-1");
+  const Bytes key = encode(kFirst);
+  const Bytes unreadable{1, 0};
+  std::uint64_t checksum = 0;
+  for (const replica::DiskWrite& write : released::read_database(Database(folder / "replicas.db"), 1)) {
+    std::uint64_t sum = hash_of(unreadable, hash_of(key));
+    for (const Change& change : *write.changes) sum += hash_of(*change.value, hash_of(encode(change.key)));
+    if (write.region == RegionId{0}) checksum = hash_of(write.header, sum);
+  }
+  tamper(fmt::format("INSERT INTO entry (region, key, value) VALUES (0, x'{:02x}', x'{:02x}');"
+                     "UPDATE replica SET checksum = {} WHERE region = 0",
+                     fmt::join(key, ""), fmt::join(unreadable, ""), static_cast<std::int64_t>(checksum))
+             .c_str());
+
+  Contents migrated = contents_of(folder, owner);
+  const State& state = migrated.at(RegionId{0}).second;
+  EXPECT_TRUE(state.contains(kFirst));
+  EXPECT_THROW(region::label_format(state, RegionId{0}), Error);
+  migrated[RegionId{0}] = sound.at(RegionId{0});
+  EXPECT_EQ(migrated, sound);
 }
 
 TEST_F(StoreTest, TellsEachLaneOfItsOwnWritesOnceTheyAreStored) {
