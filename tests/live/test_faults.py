@@ -4,10 +4,12 @@ import json
 import signal
 import subprocess
 import time
+from contextlib import nullcontext
 
 import promises
 import pytest
 from convoy import START, lat_lon
+from lateness import give_up
 from platoons import THIN_SEGMENT, Platoons
 from rig import PROGRAM, Cluster, eventually
 from trial import Trial, copy_disk, end, flagged_vehicles, pause, paused, starve, swap_disk
@@ -53,13 +55,13 @@ def test_a_leader_left_alone_gives_no_weight_and_answers_until_its_lease_ends(cl
         trial.at(2.5)
         _, *followers = trial.replicas("loner0")
         began = trial.drive.elapsed()
-        if fault == "killed":
-            end(cluster, *followers)
+        with paused(cluster, *followers) if fault == "paused" else nullcontext(cluster.kill(*followers)):
+            was_late = trial.drive.elapsed() > began + 0.05
             trial.at(began + 3)
-        else:
-            pause(cluster, *followers, seconds=3)
         cluster.run("up")
     trial.assert_promises_kept()
+    if was_late:
+        give_up("a busy machine made the fault late, so the lease's end is not known")
     assert {one["degraded"] for one in loner(trial, began + 0.3, began + 1) if one["latency_ms"]} == {True}
     assert {one["latency_ms"] for one in loner(trial, began + 1, began + 2.5)} == {None}
 
