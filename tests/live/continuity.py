@@ -11,12 +11,12 @@ from itertools import pairwise
 from pathlib import Path
 
 from platoons import Platoons
-from promises import DOWN_WEIGHTED, SHOWN_WITHIN_M, Lie, Record, due, grouped, has_answered
+from promises import (
+    DOWN_WEIGHTED, FEED_HOLE_S, OWED_AFTER_S, SHOWN_WITHIN_M, Lie, Record, due, grouped, has_answered
+)
 
-# An answered report is owed to the scenes from this long after its answer, until this long after it was sent.
-OWED_AFTER_S, OWED_UNTIL_S = 0.1, 0.25
-# The feed has a scene every 100 ms. With a longer hole, the one that showed a tracer may be missing.
-FEED_HOLE_S = 0.15
+# An answered report is owed to the scenes until this long after it was sent.
+OWED_UNTIL_S = 0.25
 TRACER_SHARE = 0.1
 # A frame's number is its leader's epoch, and then this many bits.
 COUNTER_BITS = 28

@@ -4,12 +4,14 @@ It knows only the file formats, and shares nothing with `harborline check`, so t
 the other's. Each check yields a line for each breach.
 """
 
+import cmath
 import json
 import math
 from bisect import bisect
 from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
-from itertools import accumulate
+from functools import cache
+from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 from rig import read_log
@@ -28,6 +30,15 @@ SHOWN_WITHIN_S, SHOWN_WITHIN_M = 0.3, 4
 # Any sooner, a scene may list the vehicle only for an earlier report.
 STILL_LISTED_S = 0.2
 REPORTS_SAMPLED = 500
+OWED_AFTER_S, OWED_WITHIN_M = 0.1, 3.6
+# The feed has a scene every 100 ms. With a longer hole, the one that showed an object may be missing.
+FEED_HOLE_S = 0.15
+# A scene has all within 50 m of its line. An object may be shown off its place, and moves on.
+SURELY_COVERED_M = 42
+# Only a crowd has more sightings than this, and then some of its reports are passed over.
+SIGHTINGS_CHECKED = 150_000
+# A sighting counts for at most this long, which takes the longest outage that beliefs survive.
+VOTE_LASTS_S = 2.9
 # One process cuts all the frames whose numbers agree above this many bits.
 BLOCK_BITS = 22
 
@@ -86,13 +97,24 @@ class Record:
         east = (record["lon"] - self._lon) * 111_560 * math.cos(math.radians(self._lat))
         return complex(east, (record["lat"] - self._lat) * 111_296)
 
-    def segment_of(self, place):
-        def distance(piece):
-            _, first, last = piece
+    def distances(self, place):
+        """To each piece of road, with its segment."""
+        for segment, first, last in self.pieces:
             along = min(1, max(0, ((place - first) / (last - first)).real))
-            return abs(place - first - along * (last - first))
+            yield abs(place - first - along * (last - first)), segment
 
-        return min(self.pieces, key=distance)[0]
+    def segment_of(self, place):
+        return min(self.distances(place), key=lambda pair: pair[0])[1]
+
+    def settled(self):
+        """Each report that has a delivery, with it."""
+        deliveries = {(one["vehicle"], round(one["t"] * 1e4)): one for one in self.deliveries}
+        pairs = ((one, deliveries.get((one["vehicle"], round(one["t"] * 1e4)))) for one in self.reports)
+        return [(report, delivery) for report, delivery in pairs if delivery]
+
+    def sightings(self, report):
+        sender = self.place(report)
+        return [sender + complex(item["east"], item["north"]) for item in report["objects"]]
 
     def stamps(self):
         """For each vehicle, in time order, its entries in the scenes that gave it a trust."""
@@ -294,6 +316,48 @@ def thin_cover_is_unverified(record):
             yield f"{scene['segment']} at {scene['t']} is degraded, and gives weight"
 
 
+def beyond_box(item, offset):
+    """How far outside a scene's object a place is, that is so far from its centre."""
+    local = offset * cmath.rect(1, math.radians(item["heading"] - 90))
+    along, across = abs(local.real) - item["length"] / 2, abs(local.imag) - item["width"] / 2
+    return math.hypot(max(along, 0), max(across, 0))
+
+
+def what_two_report_is_not_verified(record):
+    """By the reports, and not the scene's own count. Each object is looked at as it becomes verified."""
+    sent = sorted(((due(delivery), report) for report, delivery in record.settled()), key=lambda one: one[0])
+    times = [time for time, _ in sent]
+    senders = [record.place(report) for _, report in sent]
+
+    @cache
+    def places(index):
+        listed = [senders[index], *record.sightings(sent[index][1])]
+        return listed, max(abs(place - senders[index]) for place in listed)
+
+    def lacks_listers(scene, item):
+        listers, shown, velocity = set(), record.place(item), complex(item["v_east"], item["v_north"])
+        first, last = (bisect(times, scene["t"] + wait) for wait in (-VOTE_LASTS_S, DATED_WITHIN_S))
+        for index in reversed(range(first, last)):
+            ago = scene["t"] - times[index]
+            then, slack = shown - velocity * ago, OWED_WITHIN_M + abs(ago)
+            near, (listed, reach) = slack + item["length"] / 2 + item["width"] / 2, places(index)
+            if abs(senders[index] - then) < reach + near and any(
+                abs(place - then) < near and beyond_box(item, place - then) < slack for place in listed
+            ):
+                listers.add(sent[index][1]["vehicle"])
+                if len(listers) >= 3 and len({record.group[name] for name in listers}) >= 2:
+                    return False
+        return True
+
+    verified = defaultdict(set)
+    for scene in (scene for scene in record.scenes if not scene["stale"]):
+        items = {item["id"]: item for item in scene["objects"] if item["status"] == "verified"}
+        for name in items.keys() - verified[scene["segment"]]:
+            if lacks_listers(scene, items[name]):
+                yield f"{scene['segment']} at {scene['t']} shows {items[name]}, which too few report"
+        verified[scene["segment"]] = set(items)
+
+
 def has_answered(scene: dict, delivery: dict) -> bool:
     """Whether the scene comes from the very leader that answered the report."""
     same_block = scene["frame"] >> BLOCK_BITS == delivery["frame"] >> BLOCK_BITS
@@ -311,15 +375,9 @@ def have_heard(scenes, report, delivery):
 
 def no_object_is_dropped(record):
     """Each object of an answered report is in its segment's next scenes."""
-    answered = {
-        (one["vehicle"], round(one["t"] * 1e4)): one
-        for one in record.deliveries
-        if one["latency_ms"] and one["latency_ms"] <= DEADLINE_MS
-    }
     times = [scene["t"] for scene in record.scenes]
-    for report in record.reports[:: len(record.reports) // REPORTS_SAMPLED | 1]:
-        delivery = answered.get((report["vehicle"], round(report["t"] * 1e4)))
-        if delivery is None:
+    for report, delivery in record.settled()[:: len(record.reports) // REPORTS_SAMPLED | 1]:
+        if not delivery["latency_ms"] or delivery["latency_ms"] > DEADLINE_MS:
             continue
         sent = due(delivery)
         following = record.scenes[bisect(times, sent):bisect(times, sent + SHOWN_WITHIN_S)]
@@ -337,6 +395,51 @@ def no_object_is_dropped(record):
             others = places.get(record.segment_of(place))
             if others is not None and not any(abs(other - place) < SHOWN_WITHIN_M for other in others):
                 yield f"{report['vehicle']} reported {item} at {report['t']}, and no scene has it"
+
+
+def every_covering_scene_shows_an_object(record):
+    """Within 100 ms of the report's answer, though the scene may never have heard of the vehicle."""
+    by_segment = grouped(record.scenes, lambda scene: scene["segment"])
+    times = {segment: [scene["t"] for scene in scenes] for segment, scenes in by_segment.items()}
+
+    def cell_of(place):
+        return complex(place.real // 2 * 2 + 1, place.imag // 2 * 2 + 1)
+
+    @cache
+    def covering(cell):
+        near = {segment for distance, segment in record.distances(cell) if distance < SURELY_COVERED_M}
+        return near | {record.segment_of(cell)}
+
+    @cache
+    def objects(segment, index):
+        return [(record.place(item), complex(item["v_east"], item["v_north"]), item)
+                for item in by_segment[segment][index]["objects"]]
+
+    def owing(segment, delivery):
+        """The objects of the scenes that owe a report's, as they were when it left. None if none does."""
+        sent, scenes, own = due(delivery), by_segment[segment], times.get(segment, [])
+        first, last = bisect(own, sent), bisect(own, sent + delivery["latency_ms"] / 1000 + OWED_AFTER_S)
+        if last == len(own) or (scenes[last].get("truncated") and not has_answered(scenes[last], delivery)):
+            return None
+        steps = pairwise([sent, *own[first:last + 1]])
+        if scenes[last]["stale"] or any(later - earlier > FEED_HOLE_S for earlier, later in steps):
+            return None
+        return [(place - velocity * (own[index] - sent), item)
+                for index in range(first, last + 1) for place, velocity, item in objects(segment, index)]
+
+    stride = sum(len(report["objects"]) for report in record.reports) // SIGHTINGS_CHECKED | 1
+    for report, delivery in record.settled()[::stride]:
+        if delivery["latency_ms"] is None:
+            continue
+        cells = grouped(record.sightings(report), cell_of)
+        for segment in set().union(*map(covering, cells)):
+            if (shown := owing(segment, delivery)) is None:
+                continue
+            unmatched = cells.keys() - {cell_of(at) for at, _ in shown}
+            for place in (place for cell in unmatched if segment in covering(cell) for place in cells[cell]):
+                is_near = any(abs(place - at) < OWED_WITHIN_M for at, _ in shown)
+                if not is_near and all(beyond_box(item, place - at) > 0 for at, item in shown):
+                    yield f"{segment} lacks what {report['vehicle']} saw at {place:.1f}, at {report['t']}"
 
 
 def no_late_scene_is_fresh(record):
@@ -391,7 +494,9 @@ OF_ANY_TRAFFIC = [
     no_old_weight_after_a_flag,
     beliefs_survive,
     thin_cover_is_unverified,
+    what_two_report_is_not_verified,
     no_object_is_dropped,
+    every_covering_scene_shows_an_object,
     no_late_scene_is_fresh,
     scenes_are_dated_rightly,
     nobody_is_judged_by_its_own_group,

@@ -54,6 +54,24 @@ def drop_cyclists(record):
         scene["objects"] = [item for item in scene["objects"] if item["class"] != "cyclist"]
 
 
+def drop_cyclists_briefly(record):
+    for scene in scenes(record, THIN_SEGMENT):
+        if 4 < scene["t"] - START < 4.35:
+            scene["objects"] = [item for item in scene["objects"] if item["class"] != "cyclist"]
+
+
+def keep_only_what_belongs(record):
+    for scene in record.scenes:
+        own = [item for item in scene["objects"] if record.segment_of(record.place(item)) == scene["segment"]]
+        scene["objects"] = own
+
+
+def leave_the_truck_to_two(record):
+    for report in record.reports:
+        if report["vehicle"] not in ("w10", "w20"):
+            report["objects"] = [item for item in report["objects"] if item["class"] != "truck"]
+
+
 def misdate(record):
     for scene in record.scenes:
         scene["t"] += 0.35
@@ -94,6 +112,10 @@ SPOILERS = [
     ),
     ("thin_cover_is_unverified", lambda record: scenes(record)[20].update(vehicles=[])),
     ("no_object_is_dropped", drop_cyclists),
+    ("every_covering_scene_shows_an_object", drop_cyclists_briefly),
+    ("every_covering_scene_shows_an_object", keep_only_what_belongs),
+    ("what_two_report_is_not_verified", leave_the_truck_to_two),
+    ("what_two_report_is_not_verified", lambda record: record.group.update(dict.fromkeys(record.group, "a"))),
     ("no_late_scene_is_fresh", lambda record: answers(record)[-1].update(latency_ms=151, stale=False)),
     ("liars_are_caught", lambda record: restamp(record, "hider0", 0, until=5.8, trust=0.9)),
     ("liars_are_caught", lambda record: restamp(record, "hider0", 0, until=5.8, trust=None)),
