@@ -23,5 +23,26 @@ TEST(OpenLies, AFalseHeightAloneIsCaught) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
 }
 
+bool is_caught_with_an_accomplice(bool joins_in) {
+  Junction junction;
+  junction.run(1s);
+  junction.drivers["d"].place = {4, -32};
+  const auto invent = [&](const std::string& name) {
+    junction.drivers.at(name).tamper = [&junction, name](Report& report, int) {
+      report.objects.push_back(junction.phantom(Junction::kEmptyPlace, name));
+    };
+  };
+  invent("liar");
+  if (joins_in) invent("a");
+  return junction.time_to_catch().value_or(1h) <= 3s;
+}
+
+// Expected to fail: journal/bugs/NA7-outnumbered-colluders-go-free.md.
+TEST(OpenLies, AnAccompliceHasNoVetoThoughNoRealPersonIsAsFarOff) {
+  ASSERT_TRUE(is_caught_with_an_accomplice(false));
+  const bool caught = is_caught_with_an_accomplice(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+}
+
 }  // namespace
 }  // namespace harborline::fusion
