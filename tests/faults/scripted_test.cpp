@@ -8,6 +8,9 @@
 namespace harborline::faults {
 namespace {
 
+// As the manual gives it, so that a change to the product's constant is noticed.
+constexpr Duration kLease = 600ms;
+
 const Town& town() {
   static const Town built;
   return built;
@@ -142,7 +145,7 @@ TEST_P(Scripted, ALoneLeaderServesDegradedScenesUntilItsLeaseEnds) {
   settle();
   const std::vector<Machine*> before = members();
   for (const int other : {1, 2, 3, 4}) before[other]->crash(Machine::Crash::kPowerLoss, std::nullopt);
-  EXPECT_GE(liars_outcomes_of(replica::kAloneFor + 2 * kDeadline).degraded, 3);
+  EXPECT_GE(liars_outcomes_of(kLease + 2 * kDeadline).degraded, 3);
   const Vehicle::Outcomes lapsed = liars_outcomes_of(10s);
   EXPECT_EQ(lapsed.fresh + lapsed.degraded, 0);
 }
@@ -359,13 +362,19 @@ TEST_P(Scripted, ADrainMarksScenesOnlyForItsHandovers) {
 // Its machine refuses connections, but so may a firewall in front of a leader that is answering alone.
 TEST_P(Scripted, AMemberThatDiesWithoutAWordMarksScenesForItsLeaseAndNoLonger) {
   settle();
-  members()[GetParam() % 3]->crash(GetParam() < 4 ? Machine::Crash::kKill : Machine::Crash::kPowerLoss,
-                                   std::nullopt);
+  Machine& gone = *members()[GetParam() % 3];
+  bool had_lease = false;
+  for (std::size_t region = 0; region < testbed_.ledger.region_count(); ++region)
+    had_lease |= testbed_.leader_of(static_cast<RegionId>(region)) == &gone;
+  gone.crash(GetParam() < 4 ? Machine::Crash::kKill : Machine::Crash::kPowerLoss, std::nullopt);
   world_.run_for(50ms);
   // The lease runs from a commit, which may have been a round ago.
-  const Vehicle::Outcomes at_first = liars_outcomes_of(replica::kAloneFor - 50ms);
-  EXPECT_TRUE(GetParam() % 3 != 0 || (at_first.whole == 0 && at_first.truncated > 0));
-  world_.run_for(1s - replica::kAloneFor);
+  const Vehicle::Outcomes at_first = liars_outcomes_of(kLease - 50ms);
+  EXPECT_GT(had_lease ? at_first.truncated : at_first.whole, 0);
+  // If the lease was a neighbour's, its views are not yet 100 ms behind in the first scene.
+  const int most_whole = GetParam() % 3 == 0 ? 0 : 1;
+  EXPECT_TRUE(had_lease ? at_first.whole <= most_whole : at_first.truncated == 0);
+  world_.run_for(1s - kLease);
   EXPECT_EQ(outcomes_of(39s).truncated, 0);
 }
 
@@ -388,7 +397,7 @@ TEST_P(Scripted, AMemberThatOnceStoppedMarksScenesWhenItIsCutOffLater) {
   ASSERT_EQ(members()[0], &leader);
   cut_off_from_machines(leader);
   world_.run_for(2 * region::kRound + 50ms);
-  const Vehicle::Outcomes later = liars_outcomes_of(replica::kAloneFor - 2 * region::kRound);
+  const Vehicle::Outcomes later = liars_outcomes_of(kLease - 2 * region::kRound);
   EXPECT_GT(later.fresh, 0);
   EXPECT_EQ(later.whole, 0);
 }
