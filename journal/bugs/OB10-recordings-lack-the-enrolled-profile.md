@@ -13,6 +13,6 @@ With 30 vehicles of one make, the cluster flagged six such, and the replay none.
 
 **Fix.** A line has `enrolled_profile`, where that is not the default, and `follows_loss`. The recorder, the archive, `convert` and `prove`'s sample keep the profile, and `replay` and `drive` enrol by it. A gateway's word that a sector is partial was lost in the same way, and now travels in the feed, the archive and the sample.
 
-**Cost.** A block of the archive gets a last, optional part if a sender in it has such a profile or sector. Earlier blocks are read as ever, but 0.6.0 can't read the reports of a block that has that part.
+**Cost.** A block of the archive gets a last, optional part if a sender in it has such a profile or sector. At first 0.6.0 could not read such a block, so that part now lies in a frame that zstd skips.
 
 **Tests.** `test_a_recording_accuses_whom_the_cluster_accused`, in `tests/live/test_open_operators_records.py`; `KeepTheEnrolledProfileAndAGatewaysWordOfLoss`, in `tests/records/report_file_test.cpp`; `KeepsEachReportsProfileAndItsGatewaysWord`, in `tests/incidents/archive_test.cpp`.

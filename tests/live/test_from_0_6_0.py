@@ -9,6 +9,7 @@ from liars import states
 from platoons import Platoons
 from rig import PROGRAM, Cluster, harborline
 from supervised import Supervised
+from test_archive import archiving
 from test_upgrade_rolling import give_zones
 from test_upgrade_steps import released
 from trial import Trial, flagged_vehicles
@@ -59,3 +60,12 @@ def test_its_backup_and_its_archive_open_whole(tmp_path, city):
         show = ("archive", "show", archive, "--segment", "road-0", output, "-")
         as_it_was = harborline(*show, program=old, check=False).stdout
         assert as_it_was and harborline(*show, check=False).stdout == as_it_was
+
+
+def test_it_reads_an_archive_that_has_enrolled_profiles(trio, tmp_path):
+    trio.run("enrol", "w1", "--min-range-m", 30, "--out", tmp_path)
+    with archiving(trio, tmp_path / "archive"):
+        convoy.drive_honestly(trio).finish()
+    show = ("archive", "show", tmp_path / "archive", "--segment", "road-0", "--reports", "-")
+    new, old = (harborline(*show, program=each, check=False).stdout for each in (PROGRAM, released("0.6.0")))
+    assert "enrolled_profile" in new and old.count("\n") == new.count("\n")

@@ -6,7 +6,6 @@
 #include <map>
 
 #include "base/error.h"
-#include "wire/messages.h"
 #include "wire/report_codec.h"
 #include "wire/request_delta.h"
 #include "wire/scene_codec.h"
@@ -33,16 +32,6 @@ struct SendersTerms {
 
   bool operator==(const SendersTerms&) const = default;
   void fields(auto& io) { io(profile, partial_sectors); }
-};
-
-struct PackedReports {
-  std::vector<SendersReports> senders;
-  std::vector<SendersTerms> terms;  // For each of them, or empty if all have the default.
-
-  void fields(auto& io) {
-    io(senders);
-    if (wire::has_more(io, !terms.empty())) io(terms);
-  }
 };
 
 struct PackedScene {
@@ -84,6 +73,21 @@ T unsqueezed(ByteView block) {
   return std::move(value).value_or(T{});
 }
 
+// It goes in a frame that zstd skips, so that release 0.6.0 reads the block too.
+void append_annex(ByteView annex, Bytes& block) {
+  const Bytes head =
+      encode(std::pair<std::uint32_t, std::uint32_t>(ZSTD_MAGIC_SKIPPABLE_START, annex.size()));
+  block.insert(block.end(), head.begin(), head.end());
+  block.insert(block.end(), annex.begin(), annex.end());
+}
+
+// Of a block that is sound. Empty if it has none.
+ByteView annex_of(ByteView block) {
+  const std::size_t start =
+      ZSTD_findFrameCompressedSize(block.data(), block.size()) + 2 * sizeof(std::uint32_t);
+  return block.subspan(std::min(start, block.size()));
+}
+
 // A delta is between two requests, so each report is given this empty one.
 Bytes empty_head() {
   Bytes head;
@@ -100,11 +104,12 @@ Bytes pack_reports(std::span<const RecordedReport> reports) {
   for (const RecordedReport& one : reports)
     by_sender[{one.vehicle, one.group, one.make, one.station, one.thinned, encode(one.profile)}].push_back(
         &one);
-  PackedReports packed;
+  std::vector<SendersReports> senders;
+  std::vector<SendersTerms> all_terms;
   for (const auto& [sender, own] : by_sender) {
-    SendersReports& entry = packed.senders.emplace_back(SendersReports{*own.front()});
+    SendersReports& entry = senders.emplace_back(SendersReports{*own.front()});
     SendersTerms& terms =
-        packed.terms.emplace_back(SendersTerms{entry.sender.profile.value_or(SensorProfile{})});
+        all_terms.emplace_back(SendersTerms{entry.sender.profile.value_or(SensorProfile{})});
     Bytes last;
     for (const RecordedReport* one : own) {
       if (one->report.sector_is_partial)
@@ -120,17 +125,21 @@ Bytes pack_reports(std::span<const RecordedReport> reports) {
       last = std::move(request);
     }
   }
-  if (std::ranges::count(packed.terms, SendersTerms{}) == std::ssize(packed.terms)) packed.terms.clear();
-  return squeezed(packed);
+  Bytes block = squeezed(senders);
+  if (std::ranges::count(all_terms, SendersTerms{}) < std::ssize(all_terms))
+    append_annex(squeezed(all_terms), block);
+  return block;
 }
 
 void unpack_reports(ByteView block, std::vector<RecordedReport>& out) {
   const std::size_t head_bytes = empty_head().size();
-  auto packed = unsqueezed<PackedReports>(block);
-  packed.terms.resize(packed.senders.size());
-  for (std::size_t sender = 0; sender < packed.senders.size(); ++sender) {
-    const SendersReports& entry = packed.senders[sender];
-    const SendersTerms& terms = packed.terms[sender];
+  const auto senders = unsqueezed<std::vector<SendersReports>>(block);
+  const ByteView annex = annex_of(block);
+  auto all_terms = annex.empty() ? std::vector<SendersTerms>() : unsqueezed<std::vector<SendersTerms>>(annex);
+  all_terms.resize(senders.size());
+  for (std::size_t sender = 0; sender < senders.size(); ++sender) {
+    const SendersReports& entry = senders[sender];
+    const SendersTerms& terms = all_terms[sender];
     require(entry.delays.size() == entry.reports.size());
     Bytes last;
     for (std::size_t index = 0; index < entry.reports.size(); ++index) {
