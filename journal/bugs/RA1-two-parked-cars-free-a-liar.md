@@ -8,6 +8,6 @@ Found by a tester of 0.6.0.
 
 **Fix.** It gains 3 m/s² on its last speed, which is the greater of what it said and how far it stepped.
 
-**Left.** Cars that park within sight of the lie still delay its flag (YC2), but the liar now loses its weight in time.
+**Left.** Cars that park within sight of the lie still delay its flag (YC2).
 
 **Test.** `ThoseThatStoodStillTakeTimeToComeNear` in tests/region/doubt_test.cpp.

@@ -26,8 +26,7 @@ class Starved : public testing::Test, protected Cast {
     }
     cut(false);
   }
-  // To have no weight is not to be caught.
-  bool is_caught() const { return sites[0].stamp_of("liar").value_or(Stamp{.trust = 1}).down_weighted(); }
+  bool is_caught() const { return sites[0].stamp_of("liar").value().down_weighted(); }
 };
 
 TEST_F(Starved, AHidersTimeInDoubtOutlastsStalls) {

@@ -123,8 +123,11 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     }
     const float witnessed_s = update_broad(examination, findings, scales, dossier);
     if (observer_ != nullptr) return observer_->judged(examination, scales, dossier);
-    verdict.lost |=
-        std::ranges::any_of(dossier.pairs, [&](const Pair& pair) { return is_overdue(pair, scales); });
+    // A hider can plead lost reports at will. Doubt that is not its own doing costs it no weight, or the
+    // liars that are heard in a cut could refute what an honest minority sees.
+    verdict.lost |= examination.broken_s > 0 && std::ranges::any_of(dossier.pairs, [&](const Pair& pair) {
+                      return is_overdue(pair, scales);
+                    });
     const float agreed_s = verdict.lost ? 0 : witnessed_s;
     const bool lying = std::ranges::any_of(dossier.pairs, [](const Pair& pair) {
       return pair.serial != 0 && (pair.length_s > 0 || pair.is_open());

@@ -19,7 +19,8 @@ struct Conviction {
 };
 
 struct Verdict {
-  // This report has no weight: its vehicle has lost its position or its view, or only doubt spares it a flag.
+  // This report has no weight: its vehicle has lost its position or its view, or only lost reports spare it a
+  // flag.
   bool lost = false;
   Mending mending;
   std::vector<Conviction> convictions;

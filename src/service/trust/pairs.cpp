@@ -696,8 +696,8 @@ class Update {
 }  // namespace
 
 bool is_overdue(const Pair& pair, const Scales& scales) {
-  if (pair.provisional_s < kUpheldS || pair.length_s + pair.provisional_s < pair.limit_s ||
-      pair.quiet_s > kLongestPauseS)
+  if (pair.lie != Lie::kHidden || pair.provisional_s < kUpheldS ||
+      pair.length_s + pair.provisional_s < pair.limit_s || pair.quiet_s > kLongestPauseS)
     return false;
   Pair counted = pair;
   lengthen(counted, pair.cues, pair.provisional_s, scales);

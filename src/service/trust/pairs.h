@@ -20,7 +20,7 @@ struct Charge {
 std::vector<Charge> update_pairs(const Examination& examination, const Findings& findings,
                                  const Scales& scales, Dossier& dossier);
 
-// Whether the pair's run would convict, if the time counted that waits for what is not heard.
+// Whether the pair's run of misses would convict, if the time counted that waits for what is not heard.
 bool is_overdue(const Pair& pair, const Scales& scales);
 
 // Whether any witness that is not heard could side with the vehicle, or a lost report bear it out.
