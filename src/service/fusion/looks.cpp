@@ -354,6 +354,7 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
     look.may_be_misplaced = true;
     look.was_own_body = matches.was_listed(slot) && matches.last_vote(slot)->claim.own_body;
   }
+  note_senders(tracks, view, now);
   trust::LookList looks(room_.data(), end - room_.data());
   looks.scenery = scenery_;
   looks.accounts = [&tracker](const Look& look) {
@@ -363,14 +364,33 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
   return looks;
 }
 
+void Looks::note_senders(const tracker::Tracks& tracks, const tracker::View& view, Instant now) {
+  const auto is_sender = [&](Slot slot) {
+    return slot != tracker::kNoSlot && tracks[slot].is_occupied_by_another(view.sender.vehicle, now);
+  };
+  are_senders_.clear();
+  if (std::ranges::none_of(view.claims, is_sender, &Claim::slot))
+    std::ranges::transform(slots_, std::back_inserter(are_senders_), is_sender);
+}
+
+// ETSI lets a list leave out vehicles that announce themselves. One that lacks several in a good view, and
+// has none, says nothing of them.
+bool Looks::leaves_senders_out() const {
+  int lacked = 0;
+  for (std::size_t index = 0; index < are_senders_.size(); ++index)
+    lacked += are_senders_[index] && unlisted_[index].covered ? 1 : 0;
+  return lacked >= 2;
+}
+
 void Looks::list_misses(std::vector<tracker::Miss>& out) const {
+  const bool spares_senders = leaves_senders_out();
   for (std::size_t index = 0; index < unlisted_.size() && out.size() < kMaxMisses; ++index) {
     const Look& look = unlisted_[index];
     // In a crowd, many have a partial view of each person, and would outnumber all who see it.
     const bool idle = !look.covered && !look.plain && !look.contested &&
                       look.others.seen >= trust::kManyWitnesses && look.before != trust::Before::kListed &&
                       family_of(look.reference.kind) != Family::kLarge;
-    if (look.miss_nats > 0 && !idle)
+    if (look.miss_nats > 0 && !idle && !(spares_senders && are_senders_[index]))
       out.push_back({look.reference.position, look.object, look.miss_nats, slots_[index], look.covered,
                      look.inconclusive});
   }

@@ -35,6 +35,8 @@ class Looks {
   void list_misses(std::vector<tracker::Miss>& out) const;
 
  private:
+  void note_senders(const tracker::Tracks& tracks, const tracker::View& view, Instant now);
+  bool leaves_senders_out() const;
   void set_scenery_apart(const tracker::Tracker& tracker, const tracker::View& view, const Focus& focus);
 
   std::vector<trust::Scenery> scenery_;
@@ -43,6 +45,7 @@ class Looks {
   std::vector<trust::Look> room_;  // It never shrinks, which saves clearing each look.
   std::span<trust::Look> unlisted_;
   std::vector<tracker::Slot> slots_;  // Of those.
+  std::vector<bool> are_senders_;     // Likewise, unless the view lists another sender.
 };
 
 }  // namespace harborline::fusion
