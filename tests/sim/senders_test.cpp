@@ -69,9 +69,10 @@ TEST(Roadside, SensorsStandStillSeeAndAreNoObjects) {
   EXPECT_EQ(play(scenario).back().truth.objects->size(), objects);
   std::map<std::string, LatLon> places;
   std::size_t listed = 0;
-  for (const auto& [vehicle, group, arrives, report, make, station, thinned] : reports_of(scenario)) {
-    if (station != Station::kRoadside) continue;
-    EXPECT_EQ(places.try_emplace(vehicle, report.position).first->second, report.position);
+  for (const RecordedReport& sent : reports_of(scenario)) {
+    if (sent.station != Station::kRoadside) continue;
+    const Report& report = sent.report;
+    EXPECT_EQ(places.try_emplace(sent.vehicle, report.position).first->second, report.position);
     EXPECT_EQ(report.size.height, 6);
     listed += report.objects.size();
   }
