@@ -6,6 +6,6 @@ Found by a tester of 0.6.0.
 
 **Cause.** `restore` noted the erasure before the version's leap, so the rekeying seemed later.
 
-**Fix.** It is noted after the leap. A rekeying that is dated before an erasure admits nobody unless its key is in force. A file whose only news is from before such an erasure is not joined, so its bytes reach no disk. A node of 0.6.0 would still join it.
+**Fix.** It is noted after the leap. In a join, a rekeying that knew nothing of an erasure, and is dated before it, admits nobody. A file whose only news is from before such an erasure is not joined, so its bytes reach no disk, unless a program of 0.6.0 has joined it already.
 
 **Test.** `AnEarlierRekeyingBringsNoErasedNameBack` in `tests/backup/restoring_test.cpp`.

@@ -116,9 +116,12 @@ struct Cluster {
   // The number of the latest withdrawal of one of a vehicle's pseudonyms. A gateway whose bindings are from
   // before that may not speak for the vehicle.
   std::map<VehicleId, std::uint64_t> withdrawals;
-  // The numbers that it had before, never none. A number between two of them is of a withdrawal that only a
-  // rival file knows of.
+  // Numbers that it has had in a row, never none. One between two of them is of a withdrawal that only a
+  // rival file knows of. 0.6.0 raises the number and adds nothing here.
   std::map<VehicleId, std::set<std::uint64_t>> earlier_withdrawals;
+  // The withdrawn pseudonyms, which an old ledger may never have had, as hashes that only the authority can
+  // make.
+  absl::btree_set<std::uint64_t> withdrawn;
   // The erased vehicles that had neither a group nor a make. A rekeying must be told those of any other.
   std::set<VehicleId> erased_as_default;
   // The signed bytes have the name of a vehicle that is erased, which only the authority can mend. It is not

@@ -205,6 +205,7 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
       entry.mutable_earlier()->Add(before->second.begin(), before->second.end());
   }
   for (const VehicleId vehicle : cluster.erased_as_default) message.add_erased_as_default(raw(vehicle));
+  for (const std::uint64_t hash : cluster.withdrawn) message.add_withdrawn(hash);
   message.set_incarnation(cluster.incarnation);
   message.set_hold_all_flags(cluster.hold_all_flags);
   for (const auto& [id, name] : cluster.trial_makes) message.add_trial_makes(name);
@@ -260,6 +261,7 @@ std::optional<Content> decode_content(ByteView bytes, std::shared_ptr<const Byte
   }
   for (const std::uint64_t vehicle : message.erased_as_default())
     cluster.erased_as_default.insert(VehicleId{vehicle});
+  cluster.withdrawn.insert(message.withdrawn().begin(), message.withdrawn().end());
   cluster.incarnation = message.incarnation();
   cluster.hold_all_flags = message.hold_all_flags();
   for (const std::string& name : message.trial_makes()) cluster.trial_makes[make_id(name)] = name;

@@ -158,6 +158,11 @@ Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority) {
   return encode(envelope);
 }
 
+bool begins_as_cluster_file(std::istream& file) {
+  std::array<char, kMagic.size()> start{};
+  return file.read(start.data(), start.size()) && start == kMagic;
+}
+
 bool is_dismissal(const wire::Signature& dismissal, const wire::PublicKey& key,
                   const wire::PublicKey& authority) {
   return wire::Dismissal{key, dismissal}.is_signed_by(authority);
@@ -203,7 +208,7 @@ ClusterFile join(const ClusterFile& own, const ClusterFile& other) {
   const auto& [earlier, later] = std::minmax(
       own, other,
       [](const ClusterFile& left, const ClusterFile& right) { return left.edition < right.edition; });
-  if (earlier.edition.version < later.edition.version && has_revocations_of(*later.cluster, *earlier.cluster))
+  if (earlier.edition.version < later.edition.version && can_do_without(*later.cluster, *earlier.cluster))
     return later;
   return open_cluster(joined(own, other), own.cluster->authority, own.cluster.get());
 }

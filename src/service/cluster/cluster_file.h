@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <istream>
 
 #include "cluster/cluster.h"
 
@@ -37,6 +38,8 @@ struct ClusterFile {
 
 // Signs each dismissal and succession too, and adds a dismissal for each revoked node.
 Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority);
+
+bool begins_as_cluster_file(std::istream& file);
 
 // Whether this is the authority's word that the key is revoked.
 bool is_dismissal(const wire::Signature& dismissal, const wire::PublicKey& key,

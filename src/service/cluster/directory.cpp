@@ -3,6 +3,7 @@
 #include <sys/file.h>
 
 #include <cstring>
+#include <fstream>
 
 #include "base/replace_file.h"
 #include "cluster/cluster_codec.h"
@@ -49,8 +50,9 @@ Paths NodeFolder::stray_cluster_files() const {
     std::error_code unreadable;
     for (const auto& entry : std::filesystem::directory_iterator(folder, unreadable)) {
       const std::filesystem::path& path = entry.path();
-      if (path.stem() == "cluster" && path.extension().string().size() == std::strlen(".XXXXXX"))
-        strays.push_back(path);
+      if (path.stem() == "cluster" && path.extension().string().size() == std::strlen(".XXXXXX")) {
+        if (std::ifstream file(path); begins_as_cluster_file(file)) strays.push_back(path);
+      }
     }
   }
   return strays;

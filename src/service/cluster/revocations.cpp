@@ -61,9 +61,12 @@ class Order {
     }
   }
 
-  bool is_before(const Act& earlier, const Act& later) const {
+  bool has_restore_between(const Act& earlier, const Act& later) const {
     const auto restore = restores_.upper_bound(earlier.version);
-    return restore != restores_.end() && *restore <= later.version && earlier.time < later.time;
+    return restore != restores_.end() && *restore <= later.version;
+  }
+  bool is_before(const Act& earlier, const Act& later) const {
+    return has_restore_between(earlier, later) && earlier.time < later.time;
   }
   // Whether `acts` has each of `others`, or one that is later.
   bool outdate(const Acts& acts, const Acts& others) const {
@@ -102,22 +105,26 @@ bool knows_withdrawal(const Cluster& cluster, VehicleId vehicle, std::uint64_t n
   const auto own = cluster.withdrawals.find(vehicle);
   if (own == cluster.withdrawals.end() || own->second < number) return false;
   const auto earlier = cluster.earlier_withdrawals.find(vehicle);
-  return own->second == number || earlier == cluster.earlier_withdrawals.end() ||
-         number < *earlier->second.begin() || earlier->second.contains(number);
+  return earlier == cluster.earlier_withdrawals.end() || number < *earlier->second.begin() ||
+         number > *earlier->second.rbegin() || earlier->second.contains(number);
 }
 
 // If each has one that the other lacks, the bindings of neither are good. A number above both says so.
 void take_withdrawals(Cluster& cluster, const Cluster& other) {
+  cluster.withdrawn.insert(other.withdrawn.begin(), other.withdrawn.end());
   for (const auto& [vehicle, number] : other.withdrawals) {
     if (knows_withdrawal(cluster, vehicle, number)) continue;
-    std::uint64_t& own = cluster.withdrawals[vehicle];
-    const bool other_knew_all = own == 0 || knows_withdrawal(other, vehicle, own);
-    if (other_knew_all) cluster.earlier_withdrawals.erase(vehicle);
+    const std::uint64_t own = cluster.withdrawals[vehicle];
+    if (own == 0 || knows_withdrawal(other, vehicle, own)) {
+      cluster.withdrawals[vehicle] = number;
+      cluster.earlier_withdrawals.erase(vehicle);
+    } else {
+      note_withdrawal(cluster, vehicle, std::max(own, number) + 1);
+      cluster.earlier_withdrawals[vehicle].insert(number);
+    }
     if (const auto earlier = other.earlier_withdrawals.find(vehicle);
         earlier != other.earlier_withdrawals.end())
       cluster.earlier_withdrawals[vehicle].insert(earlier->second.begin(), earlier->second.end());
-    if (!other_knew_all) cluster.earlier_withdrawals[vehicle].insert({own, number});
-    own = other_knew_all ? number : std::max(own, number) + 1;
   }
 }
 
@@ -151,15 +158,23 @@ void take_operators(Cluster& cluster, const Cluster& other, const Order& order) 
   }
 }
 
-// What came before an erasure takes nothing more from its vehicle, and its file would bring the name back.
-bool has_revoking_acts_of(const Cluster& cluster, const Cluster& other) {
-  const Acts known = revoking_acts(cluster);
-  const Order order(cluster, other);
-  return std::ranges::all_of(revoking_acts(other), [&](const Act& act) {
-    return known.contains(act) || std::ranges::any_of(known, [&](const Act& own) {
-             return own.nameless == act.nameless && own.kind == kVehicleErased && order.is_before(act, own);
-           });
-  });
+// A rekeying that knew nothing of an erasure may have the higher version, and yet have come first. It loses
+// its name, and so admits nobody.
+void take_history(Cluster& cluster, const Cluster& other, const Order& order) {
+  const Acts own = revoking_acts(cluster);
+  const Acts others = revoking_acts(other);
+  for (const Act& act : other.history) {
+    if (revokes(act) && !own.contains(without_name(act))) cluster.history.push_back(act);
+  }
+  for (const Act& erasure : cluster.history) {
+    if (erasure.kind != kVehicleErased || own.contains(erasure) == others.contains(erasure)) continue;
+    const Acts& beside_it = own.contains(erasure) ? own : others;
+    for (Act& act : cluster.history) {
+      if (act.kind == kRekey && vehicle_of(act) == erasure.nameless && act.time < erasure.time &&
+          !beside_it.contains(without_name(act)) && !order.has_restore_between(erasure, act))
+        act = without_name(act);
+    }
+  }
 }
 
 bool knows(const Cluster& cluster, const Node& node) {
@@ -208,9 +223,7 @@ void shut_out_dismissed(Cluster& cluster) {
   }
 }
 
-}  // namespace
-
-bool has_revocations_of(const Cluster& cluster, const Cluster& other) {
+bool has_all_but_acts_of(const Cluster& cluster, const Cluster& other) {
   const auto is_let_in = [&](const Node& node) {
     return node.is_revoked() && cluster.node_with(node.key) != nullptr;
   };
@@ -218,10 +231,30 @@ bool has_revocations_of(const Cluster& cluster, const Cluster& other) {
     return knows_withdrawal(cluster, withdrawal.first, withdrawal.second);
   };
   return cluster.format >= other.format && std::ranges::all_of(other.withdrawals, is_known) &&
-         has_revoking_acts_of(cluster, other) &&
+
          std::ranges::includes(cluster.revoked_keys, other.revoked_keys) &&
          std::ranges::none_of(other.nodes, is_let_in) &&
          std::ranges::all_of(other.nodes, [&](const Node& node) { return knows(cluster, node); });
+}
+
+}  // namespace
+
+bool has_revocations_of(const Cluster& cluster, const Cluster& other) {
+  return has_all_but_acts_of(cluster, other) &&
+         std::ranges::includes(revoking_acts(cluster), revoking_acts(other));
+}
+
+bool can_do_without(const Cluster& cluster, const Cluster& other) {
+  const Acts known = revoking_acts(cluster);
+  const Acts others = revoking_acts(other);
+  const Order order(cluster, other);
+  const auto is_needless = [&](const Act& act) {
+    return known.contains(act) || std::ranges::any_of(known, [&](const Act& own) {
+             return own.nameless == act.nameless && own.kind == kVehicleErased && order.is_before(act, own) &&
+                    !others.contains(own);
+           });
+  };
+  return has_all_but_acts_of(cluster, other) && std::ranges::all_of(others, is_needless);
 }
 
 void take_revocations(Cluster& cluster, const Cluster& other) {
@@ -241,10 +274,7 @@ void take_revocations(Cluster& cluster, const Cluster& other) {
     if (node.is_revoked() && !node.is_skipped()) cluster.dismissals.try_emplace(node.key);
   }
   take_operators(cluster, other, order);
-  const Acts known = revoking_acts(cluster);
-  for (const Act& act : other.history) {
-    if (revokes(act) && !known.contains(without_name(act))) cluster.history.push_back(act);
-  }
+  take_history(cluster, other, order);
   const std::vector<NodeId> before = cluster.active_nodes();
   take_nodes(cluster, other);
   cluster.incarnation = std::max(cluster.incarnation, other.incarnation);
@@ -255,18 +285,10 @@ void take_revocations(Cluster& cluster, const Cluster& other) {
 }
 
 std::set<VehicleId> erased_in(const Cluster& cluster) {
-  std::map<VehicleId, WallTime> erasures;
-  for (const Act& act : cluster.history) {
-    if (act.kind == kVehicleErased && act.nameless) erasures[*act.nameless] = act.time;
-    if (act.kind != kRekey) continue;
-    // A rival's rekeying may have the higher version, and yet have come first.
-    const auto erasure = erasures.find(vehicle_id(act.subject));
-    if (erasure != erasures.end() && act.time >= erasure->second) erasures.erase(erasure);
-  }
   std::set<VehicleId> erased;
-  for (const auto& [vehicle, time] : erasures) {
-    const auto sole = cluster.sole_keys.find(vehicle);
-    if (sole == cluster.sole_keys.end() || !sole->second) erased.insert(vehicle);
+  for (const Act& act : cluster.history) {
+    if (act.kind == kVehicleErased && act.nameless) erased.insert(*act.nameless);
+    if (act.kind == kRekey && !act.nameless) erased.erase(vehicle_id(act.subject));
   }
   return erased;
 }
@@ -294,8 +316,11 @@ bool names_any(const Cluster& cluster, const std::set<VehicleId>& vehicles) {
 }
 
 void note_withdrawal(Cluster& cluster, VehicleId vehicle, std::uint64_t number) {
-  if (std::uint64_t& own = cluster.withdrawals[vehicle]; own < number)
-    cluster.earlier_withdrawals[vehicle].insert(std::exchange(own, number));
+  std::uint64_t& own = cluster.withdrawals[vehicle];
+  if (own >= number) return;
+  std::set<std::uint64_t>& earlier = cluster.earlier_withdrawals[vehicle];
+  if (!earlier.contains(own)) earlier = {own};
+  earlier.insert(own = number);
 }
 
 void forget_erased(Cluster& cluster) {

@@ -1,5 +1,7 @@
 #include "binding/bind.h"
 
+#include <sodium.h>
+
 #include "base/counted.h"
 #include "base/replace_file.h"
 #include "cluster/revocations.h"
@@ -33,6 +35,22 @@ std::map<VehicleId, std::uint64_t> withdrawals_missed(const Ledger& ledger, cons
       missed.erase(listed);
   }
   return missed;
+}
+
+std::uint64_t hash_of(geonet::CertificateId pseudonym, const wire::Seed& secret) {
+  const Bytes text = encode(std::tuple{std::string("withdrawn pseudonym"), pseudonym});
+  std::array<std::uint64_t, 2> hash{};
+  crypto_generichash(reinterpret_cast<std::uint8_t*>(hash.data()), sizeof hash, text.data(), text.size(),
+                     secret.data(), secret.size());
+  return hash.front();
+}
+
+// Takes out the rows that would revive a pseudonym which the cluster file has as withdrawn, and counts them.
+std::size_t drop_withdrawn(PseudonymList& list, const cluster::Cluster& cluster, const wire::Seed& secret) {
+  if (cluster.withdrawn.empty()) return 0;
+  return std::erase_if(list.rows, [&, now = read_clocks().wall](const ListedPseudonym& row) {
+    return row.expires > now && cluster.withdrawn.contains(hash_of(row.pseudonym, secret));
+  });
 }
 
 }  // namespace
@@ -78,8 +96,8 @@ std::filesystem::path write_bindings_of(const wire::PublicKey& gateway, const cl
   return file;
 }
 
-Bound bind(const cluster::Directory& directory, const PseudonymList& list,
-           const std::filesystem::path& folder, admin::Risk risk) {
+Bound bind(const cluster::Directory& directory, PseudonymList list, const std::filesystem::path& folder,
+           admin::Risk risk) {
   admin::Publication next(directory);
   next.require_newest();
   Ledger ledger(directory.ledger_path());
@@ -87,8 +105,10 @@ Bound bind(const cluster::Directory& directory, const PseudonymList& list,
   const std::uint64_t before = ledger.entries();
   take_withdrawals(ledger, next.draft());
   const auto missed = withdrawals_missed(ledger, next.draft());
+  const wire::Seed secret = directory.authority().seed();
+  const std::size_t dropped = drop_withdrawn(list, next.draft(), secret);
   const std::size_t vehicles = enter_all(list, missed, next.registry(), ledger);
-  Bound bound{ledger.entries() - before, ledger.kept_out()};
+  Bound bound{ledger.entries() - before, dropped + ledger.kept_out()};
   for (const auto& [vehicle, number] : missed) {
     ledger.withdraw_all({vehicle, number});
     bound.unbound.push_back(next.registry().name_of(vehicle));
@@ -99,6 +119,8 @@ Bound bind(const cluster::Directory& directory, const PseudonymList& list,
   const std::uint64_t audited = std::exchange(next.draft().ledger_entries, ledger.entries());
   for (const auto& [vehicle, number] : ledger.withdrawals())
     cluster::note_withdrawal(next.draft(), vehicle, number);
+  for (const geonet::CertificateId pseudonym : ledger.withdrawn())
+    next.draft().withdrawn.insert(hash_of(pseudonym, secret));
   if (before < audited)
     next.note("ledger_restored", "", fmt::format("{} entries are lost", audited - before));
   if (ledger.entries() > std::min(before, audited))

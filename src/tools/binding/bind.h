@@ -31,7 +31,7 @@ struct Bound {
   Paths files;                       // One for each gateway.
 };
 
-Bound bind(const cluster::Directory& directory, const PseudonymList& list,
-           const std::filesystem::path& folder, admin::Risk risk);
+Bound bind(const cluster::Directory& directory, PseudonymList list, const std::filesystem::path& folder,
+           admin::Risk risk);
 
 }  // namespace harborline::binding

@@ -102,4 +102,13 @@ std::vector<roster::Withdrawal> Ledger::withdrawals() const {
   return all;
 }
 
+std::vector<geonet::CertificateId> Ledger::withdrawn() const {
+  node::Statement rows(
+      database_,
+      "SELECT pseudonym FROM withdrawn JOIN bindings USING (pseudonym) JOIN withdrawals USING (vehicle)");
+  std::vector<geonet::CertificateId> all;
+  while (rows.next_row()) all.push_back(static_cast<geonet::CertificateId>(rows.number(0)));
+  return all;
+}
+
 }  // namespace harborline::binding

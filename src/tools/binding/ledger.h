@@ -24,6 +24,8 @@ class Ledger {
   std::uint64_t entries() const { return entries_; }
   std::vector<roster::Binding> in_force(WallTime now) const;
   std::vector<roster::Withdrawal> withdrawals() const;
+  // Of the vehicles that have had one of those.
+  std::vector<geonet::CertificateId> withdrawn() const;
 
  private:
   node::Database database_;
