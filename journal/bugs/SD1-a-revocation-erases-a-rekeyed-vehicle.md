@@ -14,4 +14,6 @@ In single further runs, its name had also left the cluster file, the `audit` and
 **Cause.** `erased_in` in `cluster/revocations.cpp` lets a rekeying end an erasure only if its time is later, also where one file has both in order.
 The vehicle then counts as admitted only while it has a key, so a revocation brings the erasure back.
 
-**Test.** `test_revoking_a_rekeyed_vehicle_keeps_the_evidence_against_it` in `tests/live/test_open_restore_fixes.py` is a strict expected failure.
+**Fix.** Within one history, the order of versions decides again. Times are compared only in a join, between an erasure and a rekeying that knew nothing of each other.
+
+**Test.** `test_revoking_a_rekeyed_vehicle_keeps_the_evidence_against_it` in `tests/live/test_later_acts.py` is a strict expected failure.

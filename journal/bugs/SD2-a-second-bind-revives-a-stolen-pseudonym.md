@@ -11,4 +11,6 @@ The next `bind` of that list said "4 new or changed" with no warning, and the st
 
 **Cause.** `enter_all` in `binding/bind.cpp` passes over that vehicle's rows and keeps no mark of them. `Ledger::withdraw_all` marks only those that the ledger has, and ends the doubt about the vehicle.
 
-**Test.** `test_a_pseudonym_that_was_bound_and_withdrawn_after_the_backup_stays_out` in `tests/live/test_open_restore_fixes.py` is a strict expected failure.
+**Fix.** The cluster file has a hash of each withdrawn pseudonym, under the authority's secret, and `bind` passes over those. It costs 8 bytes each, in a field that 0.6.0 keeps and ignores. What 0.6.0 withdrew is added by the next `bind` that changes something.
+
+**Test.** `test_a_pseudonym_that_was_bound_and_withdrawn_after_the_backup_stays_out` in `tests/live/test_later_acts.py` is a strict expected failure.

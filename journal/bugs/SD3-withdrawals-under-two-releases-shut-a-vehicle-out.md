@@ -13,4 +13,6 @@ In one run of 0.6.0's `bind` against upgraded nodes, that command failed with "i
 
 **Cause.** 0.6.0 keeps a withdrawal's `earlier` numbers, and doesn't add the one that it replaces. `knows_withdrawal` in `cluster/revocations.cpp` takes that gap for a lost withdrawal, so the join takes a number above the gateway's.
 
-**Test.** `test_withdrawals_by_both_releases_leave_a_vehicles_other_pseudonyms` in `tests/live/test_open_restore_fixes.py` is a strict expected failure.
+**Fix.** The list now ends with the number that it is good up to, and begins again if 0.6.0 has gone past that.
+
+**Test.** `test_withdrawals_by_both_releases_leave_a_vehicles_other_pseudonyms` in `tests/live/test_later_acts.py` is a strict expected failure.

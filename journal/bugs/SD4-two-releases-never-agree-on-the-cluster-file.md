@@ -13,4 +13,6 @@ In a longer run, `flags confirm` took 6 s, and `enrol` and `publish` took 46 s e
 
 **Cause.** `has_revoking_acts_of` in `cluster/revocations.cpp` drops a file that 0.6.0 joins. No publication by this release takes that file's act in, so 0.6.0 joins it to each new one.
 
-**Test.** `test_nodes_of_both_releases_agree_on_the_cluster_file_after_a_publication` in `tests/live/test_open_restore_fixes.py` is a strict expected failure.
+**Fix.** Such a file is passed over only while it stands alone. Once any program has joined it, all keep it until the next publication.
+
+**Test.** `test_nodes_of_both_releases_agree_on_the_cluster_file_after_a_publication` in `tests/live/test_later_acts.py` is a strict expected failure.

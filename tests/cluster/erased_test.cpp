@@ -42,6 +42,13 @@ TEST(Erased, ARivalThatRulesKeepsItOutAndDropsTheNameWhenItIsNextSigned) {
   EXPECT_FALSE(names_it(*file_of(*file.cluster).bytes));
 }
 
+TEST(Erased, ARivalsEarlierRekeyingAdmitsNobodyThoughItsVersionIsHigher) {
+  Cluster later = erased();
+  later.history.back().time += 1s;
+  const Cluster rival = after(after(rekeyed(), kEnrolled, "bus"), kRekey, kName);
+  EXPECT_FALSE(names_it(*file_of(*join(file_of(rival), file_of(later)).cluster).bytes));
+}
+
 TEST(Roles, ARivalThatRulesGivesNoPowerBack) {
   Cluster before = sample_cluster(3);
   before.operators.push_back({"otto", {9}});

@@ -1,4 +1,4 @@
-"""What the fixes to restores, erasures and withdrawals left open, or broke."""
+"""Erasures and withdrawals hold, and undo nothing else, with wrong clocks and beside 0.6.0."""
 
 import csv
 import os
@@ -8,8 +8,9 @@ import time
 from contextlib import suppress
 
 import convoy
+import pytest
 from machines import Machines
-from open_bug import require, with_control
+from open_bug import require
 from rig import PROGRAM, harborline
 from standard_fleet import bind, town, weights_in
 from test_backup import back_up, burn, flags_of, keep_only_the_authority, restore
@@ -37,7 +38,7 @@ def weighed(send):
     return vehicles
 
 
-@with_control("SD1: revoking a vehicle erases it again, if its erasure was dated after its rekeying")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_revoking_a_rekeyed_vehicle_keeps_the_evidence_against_it(trio, tmp_path, trigger):
     trio.run("enrol", "hider", "--out", tmp_path)
     clock = {"LD_PRELOAD": str(preloadable(tmp_path, SHIFTED_CLOCK)), "SHIFT": "2" if trigger else "0"}
@@ -53,7 +54,7 @@ def test_revoking_a_rekeyed_vehicle_keeps_the_evidence_against_it(trio, tmp_path
     assert flags_of(trio).get("hider-1", {}).get("witnessed_by") == witnesses
 
 
-@with_control("SD2: the second `bind` after a restore revives a pseudonym that the backup never had")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_pseudonym_that_was_bound_and_withdrawn_after_the_backup_stays_out(tmp_path, trigger):
     with town(tmp_path, *SMALL) as (cluster, send):
         whole_list = tmp_path / "kit" / "pseudonyms.csv"
@@ -73,7 +74,7 @@ def test_a_pseudonym_that_was_bound_and_withdrawn_after_the_backup_stays_out(tmp
     assert stolen not in vehicles
 
 
-@with_control("SD3: after a withdrawal under each release, a viewer's `status` shuts the whole vehicle out")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_withdrawals_by_both_releases_leave_a_vehicles_other_pseudonyms(tmp_path, trigger):
     old = released("0.6.0")
     with town(tmp_path, *SMALL) as (cluster, send):
@@ -94,7 +95,7 @@ def test_withdrawals_by_both_releases_leave_a_vehicles_other_pseudonyms(tmp_path
     assert honest in vehicles
 
 
-@with_control("SD4: nodes of the two releases never agree on a file once one from before an erasure turns up")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_nodes_of_both_releases_agree_on_the_cluster_file_after_a_publication(tmp_path, city, trigger):
     old = released("0.6.0")
     with Machines(tmp_path, city, nodes=3) as cluster:
@@ -118,7 +119,7 @@ def test_nodes_of_both_releases_agree_on_the_cluster_file_after_a_publication(tm
     assert len(files) == 1
 
 
-@with_control("SD5: `erase` calls a backup an old copy of the cluster file, and says to remove it")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_an_erasure_asks_for_no_backup_to_be_removed(trio, tmp_path, trigger):
     trio.run("backup", "--out", trio.dir / ("cluster.backup" if trigger else "monday.backup"))
     trio.run("enrol", "mayor", "--out", tmp_path)
