@@ -1,0 +1,11 @@
+# GD2: one node's wrong clock stops its roads, where a gateway carries the fleet
+
+Found by a tester of the gateway's fixes. It is open, and a regression: 0.6.0 passes the same test.
+
+**Promise.** A node whose clock is wrong goes by its vehicles or by other leaders, and a gateway publishes each segment ten times a second.
+
+**How it showed,** in 3 runs of 3. Three nodes each lead a road, and each road has vehicles of one gateway, which was added without `--independent`. One node restarts with a clock 2 s slow, and all other clocks are right. It got its road back, and no whole scene of that road was published. In one run each at 2 s slow and 2 s fast, the road had 0 scenes of 80, where 0.6.0 had 80 and 78, and the gateway named no trouble.
+
+**Cause, from reading.** Since KA1's fix, a time that only gateways confirm is not attested, so the two right leaders say nothing. The gateway's own vote takes three groups, and by default its whole fleet is one. KA1 records this cost only for a city in which nobody but listeners is heard.
+
+**Test.** `test_one_wrong_clock_in_three_stops_no_road_of_a_gateways_fleet` in tests/live/test_open_gateway_fixes.py, which is expected to fail.
