@@ -28,6 +28,8 @@ add_test(NAME Faults.PromisesHoldWhereCopiesCrossInSlices
 add_test(NAME Faults.StateAndMemoryStayFlatAsVehiclesComeAndGo COMMAND fault-simulator --soak 16)
 add_test(NAME Faults.OneZoneOfThreeIsLost
          COMMAND fault-simulator --zones 3 --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,8,120>)
+add_test(NAME Faults.OneZoneOfThreeIsLostOverANarrowBackhaul
+         COMMAND fault-simulator --zones 3 --narrow --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,2,20>)
 add_test(NAME Faults.OneZoneOfTenIsLost
          COMMAND fault-simulator --zones 10 --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,4,60>)
 add_test(NAME Faults.ASeedReplaysExactly

@@ -55,6 +55,7 @@ TEST(LargeCopies, ALeaderIsNotDeposedByThoseThatItsCopyIsReaching) {
   const std::uint32_t epoch = rig.epoch();
   rig.run(kCopyTime / 2);
   EXPECT_THAT(rig.status(1).trouble, testing::HasSubstr("until its copy has reached node 3, node 4"));
+  EXPECT_THAT(rig.status(3).trouble, testing::HasSubstr("is fetching"));
   ASSERT_TRUE(is_led_within(rig, kCopyTime));
   EXPECT_EQ(rig.epoch(), epoch + 1);
 }

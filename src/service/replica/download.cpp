@@ -56,12 +56,12 @@ void Download::add_own(const Slices& own) {
   }
 }
 
-void Download::add_slice(std::string slice, Instant now) {
+void Download::add_slice(const std::string& slice, Instant now) {
   if (forget_at_ == Instant::max()) return;
   forget_at_ = now + kSlicesKept;
   const Digest digest = digest_of(slice);
   strike_off(digest);
-  slices_.emplace(digest, std::move(slice));
+  slices_.emplace(digest, slice);
   if (!request_) return;
   request_->until = now + patience_;
   request_->awaited.erase(digest);

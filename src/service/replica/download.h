@@ -24,7 +24,7 @@ class Download {
   // It asks for nothing until it has seen the replica's own slices, since the last offer.
   bool needs_own() const { return has_offers() && needs_own_; }
   void add_own(const Slices& own);
-  void add_slice(std::string slice, Instant now);
+  void add_slice(const std::string& slice, Instant now);
   // An offer that lacks nothing, as the message that it stands for.
   std::optional<std::pair<NodeId, pb::Message>> take_whole();
 

@@ -55,6 +55,11 @@ std::optional<ReplicaStatus> Replica::status(Instant now) const {
 
 void Replica::describe(const Following& following, ReplicaStatus& status) const {
   status.role = recovery_ == Recovery::kRecovered ? Role::kFollower : Role::kRecovering;
+  if (leader_ && download_.offer_of(*leader_) != nullptr) {
+    status.waiting_on = {*leader_};
+    status.trouble = fmt::format("is fetching the region's state from {}: wait", name(*leader_));
+    return;
+  }
   if (!following.given_up && !following.tested_disk) return;
   if (knows_no_member()) {
     status.trouble =
