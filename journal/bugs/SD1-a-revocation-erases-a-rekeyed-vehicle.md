@@ -16,4 +16,4 @@ The vehicle then counts as admitted only while it has a key, so a revocation bri
 
 **Fix.** Within one history, the order of versions decides again. Times are compared only in a join, between an erasure and a rekeying that knew nothing of each other.
 
-**Test.** `test_revoking_a_rekeyed_vehicle_keeps_the_evidence_against_it` in `tests/live/test_later_acts.py` is a strict expected failure.
+**Test.** `test_revoking_a_rekeyed_vehicle_keeps_the_evidence_against_it` in `tests/live/test_later_acts.py`.

@@ -13,4 +13,4 @@ The next `bind` of that list said "4 new or changed" with no warning, and the st
 
 **Fix.** The cluster file has a hash of each withdrawn pseudonym, under the authority's secret, and `bind` passes over those. It costs 8 bytes each, in a field that 0.6.0 keeps and ignores. What 0.6.0 withdrew is added by the next `bind` that changes something.
 
-**Test.** `test_a_pseudonym_that_was_bound_and_withdrawn_after_the_backup_stays_out` in `tests/live/test_later_acts.py` is a strict expected failure.
+**Test.** `test_a_pseudonym_that_was_bound_and_withdrawn_after_the_backup_stays_out` in `tests/live/test_later_acts.py`.

@@ -15,4 +15,4 @@ In one run of 0.6.0's `bind` against upgraded nodes, that command failed with "i
 
 **Fix.** The list now ends with the number that it is good up to, and begins again if 0.6.0 has gone past that.
 
-**Test.** `test_withdrawals_by_both_releases_leave_a_vehicles_other_pseudonyms` in `tests/live/test_later_acts.py` is a strict expected failure.
+**Test.** `test_withdrawals_by_both_releases_leave_a_vehicles_other_pseudonyms` in `tests/live/test_later_acts.py`.

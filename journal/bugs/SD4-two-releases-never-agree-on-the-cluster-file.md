@@ -15,4 +15,4 @@ In a longer run, `flags confirm` took 6 s, and `enrol` and `publish` took 46 s e
 
 **Fix.** Such a file is passed over only while it stands alone. Once any program has joined it, all keep it until the next publication.
 
-**Test.** `test_nodes_of_both_releases_agree_on_the_cluster_file_after_a_publication` in `tests/live/test_later_acts.py` is a strict expected failure.
+**Test.** `test_nodes_of_both_releases_agree_on_the_cluster_file_after_a_publication` in `tests/live/test_later_acts.py`.

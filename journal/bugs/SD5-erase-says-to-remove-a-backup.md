@@ -12,4 +12,4 @@ Found by a tester of SA5's fix. It is a regression: 0.6.0 passes the same test.
 
 **Fix.** A stray copy must also begin as a cluster file does.
 
-**Test.** `test_an_erasure_asks_for_no_backup_to_be_removed` in `tests/live/test_later_acts.py` is a strict expected failure.
+**Test.** `test_an_erasure_asks_for_no_backup_to_be_removed` in `tests/live/test_later_acts.py`.

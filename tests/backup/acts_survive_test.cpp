@@ -203,7 +203,7 @@ class ActsSurvive : public Seeded {
     }
     const bool is_erased = latest(vehicle, {Kind::kErase}) > latest(vehicle, {Kind::kRekey});
     EXPECT_EQ(erased_in(*file.cluster).contains(vehicle_id(vehicle)), is_erased) << vehicle;
-    const bool is_named = !std::ranges::search(*file.bytes, vehicle).empty();
+    const bool is_named = has_text(file, vehicle);
     EXPECT_TRUE(!is_erased || !is_named || file.cluster->has_erased_name) << vehicle;
   }
 

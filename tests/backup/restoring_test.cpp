@@ -38,7 +38,7 @@ class Restoring : public testing::Test, protected Site {
         directory(), {.name = "depot", .senders = {{.application = {.name = vehicle}}}, .independent = true},
         path("keys"));
   }
-  bool is_named() const { return !std::ranges::search(*file().bytes, kName).empty(); }
+  bool is_named() const { return has_text(file(), kName); }
   // Gives the last file of the old cluster.
   cluster::ClusterFile lose_all() const {
     cluster::ClusterFile last = file();

@@ -14,6 +14,10 @@
 
 namespace harborline::backup {
 
+inline bool has_text(const cluster::ClusterFile& file, std::string_view text) {
+  return std::string(file.bytes->begin(), file.bytes->end()).find(text) != std::string::npos;
+}
+
 class Site {
  public:
   explicit Site(const std::vector<cluster::Node>& nodes = admin::local_nodes(1, std::nullopt)) {
