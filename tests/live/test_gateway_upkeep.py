@@ -8,6 +8,7 @@ import convoy
 import pytest
 from exchange import BROKER, BROKER_PORT, Exchange, page
 from rig import Cluster, eventually
+from test_client_clock import preloadable
 from test_gateway import PORT, count, message_now
 
 
@@ -99,13 +100,29 @@ def test_a_topic_that_the_broker_refuses_is_named_and_costs_no_other(trio, tmp_p
         assert not [line for line in log.read_text().splitlines() if "Client harborline" in line]
 
 
+TWO_ADDRESSES = """
+#define _GNU_SOURCE
+#include <dlfcn.h>
+#include <netdb.h>
+#include <string.h>
+int getaddrinfo(const char* name, const char* port, const struct addrinfo* hints, struct addrinfo** found) {
+  __typeof__(getaddrinfo)* real = dlsym(RTLD_NEXT, "getaddrinfo");
+  if (!name || strcmp(name, "broker")) return real(name, port, hints, found);
+  return real("127.0.0.2", port, hints, found) || real("127.0.0.1", port, hints, &(*found)->ai_next);
+}
+"""
+
+
 def test_a_broker_is_reached_at_the_last_address_of_its_name(trio, tmp_path):
-    last = socket.getaddrinfo("localhost", None, type=socket.SOCK_STREAM)[-1][4][0]
+    config = tmp_path / "gateway.toml"
+    config.write_text(f'key = "city.key"\nmetrics = "127.0.0.1:{PORT}"\n'
+                      f'[[mqtt]]\nbroker = "broker:{BROKER_PORT}"\ntopics = ["in"]')
     with Exchange(trio) as exchange:
-        exchange.broker(f"listener {PORT + 1} {last}\nallow_anonymous true")
+        exchange.broker()
         exchange.add_key("city", "--no-senders")
-        exchange.gateway("city", PORT, tables=f'[[mqtt]]\nbroker = "localhost:{PORT + 1}"\ntopics = ["in"]')
-        assert not has_trouble("broker")
+        names = f"LD_PRELOAD={preloadable(tmp_path, TWO_ADDRESSES)}"
+        exchange.start("env", names, trio.program, "gateway", "--config", config)
+        assert eventually(lambda: page(PORT).get("troubles") == [])
 
 
 def test_a_refused_tls_connection_is_known_as_such(trio, tmp_path, capfd):

@@ -8,7 +8,7 @@ import pytest
 from carried_street import PORT, carried, play
 from rig import harborline
 from sketch import START, Ground
-from square import PARKED, PERSON, TRUCK, WITNESSES
+from square import PARKED, PERSON
 from street import Box, Car, Street, cars, statuses
 
 ITS_EPOCH = 1072915200 - 5
@@ -118,9 +118,10 @@ def test_a_sender_with_front_and_rear_sensors_does_not_answer_for_its_side(tmp_p
         return [one for one in seen if abs(one.place[1] + 20) < 1.5 * abs(one.place[0])]
 
     honest = Car("honest", (0, -20), tells=covered, fields={"format": "orange"})
-    bystanders = [Box("car", (east, north)) for east in (-24, 24) for north in (-50, 10)]
-    street = Street([honest, *WITNESSES], [TRUCK, *bystanders], seconds=7)
+    bystanders = [Box("car", (east, north)) for east in (-24, 24) for north in (-32, 10)]
+    truck = Box("truck", (0, 0))
+    street = Street([honest, *cars((-16, -3), (-7, 16), (9, 17), (17, -2))], [truck, *bystanders], seconds=8)
     with carried(tmp_path, street) as exchange:
         events = orange_events(exchange, street, sensors=FRONT_AND_REAR)
         log = play(exchange, street, others(street), events)
-    assert ("verified" in statuses(log, TRUCK, 3), log.flagged) == (True, set())
+    assert ("verified" in statuses(log, truck, 3), log.flagged) == (True, set())
