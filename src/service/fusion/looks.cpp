@@ -213,6 +213,17 @@ bool may_have_moved_on(const Track& track, const Look& look) {
          (track.covariance.velocity > square(2 * kKnownVelocityMps));
 }
 
+bool may_be_there(const Track& track, Instant now) {
+  return (track.tally.reporters > 0) | (track.seen > now - tracker::kGoneAfter) | track.denied |
+         track.restored | (track.seen_by_two > now - kWitnessedGoneAfter);
+}
+
+// A slow witness can't answer a sighting that flashes, unless its vote is there when that comes back.
+// Honest sensors' pieces of vehicles flash too, so this is only for people and riders.
+bool may_flash(const Track& track, Instant lone_since) {
+  return (track.seen_by_two < lone_since) & is_small(track.family);
+}
+
 }  // namespace
 
 Look look_from_afar(const tracker::Tracker& tracker, Slot slot, Instant now) {
@@ -327,34 +338,25 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
   }
 
   fetch(slots_.size());
-  // A slow witness can't answer a sighting that flashes, unless its vote is there when that comes back.
-  // Honest sensors' pieces of vehicles flash too, so this is only for people and riders.
   const Instant lone_since = view.interval > kSlowInterval ? now - tracker::kDeniedLifetime : Instant::min();
-  const auto may_flash = [lone_since](const Track& track) {
-    return (track.seen_by_two < lone_since) & is_small(track.family);
-  };
   tracker::keep_if(slots_, [&](Slot slot) {
     const Track& track = onlooker.forecast.tracks[slot];
-    return (track.tally.reporters > 0) | (track.seen > now - tracker::kGoneAfter) | track.denied |
-           track.restored | (track.seen_by_two > now - kWitnessedGoneAfter) | matches.was_listed(slot) |
-           may_flash(track);
+    return may_be_there(track, now) | matches.was_listed(slot) | may_flash(track, lone_since);
   });
-
-  unlisted_ = {end, slots_.size()};
+  begin_unlisted(end, tracks, view, now);
   for (const Slot slot : slots_) {
     Look& look = *end++;
     look_at(onlooker, slot, matches.was_listed(slot), look);
     look.listing = matches.is_excused(slot) ? Listing::kExcused : Listing::kNone;
     look.claim = {};
     look.confidence = 1;
-    look.awaited |= may_flash(onlooker.forecast.tracks[slot]) & !matches.was_listed(slot);
+    look.awaited |= may_flash(onlooker.forecast.tracks[slot], lone_since) & !matches.was_listed(slot);
     settle(slot, look);
     if (may_have_moved_on(onlooker.forecast.tracks[slot], look)) look.listing = Listing::kExcused;
     look.last_error = last_error(onlooker, slot, look);
     look.may_be_misplaced = true;
     look.was_own_body = matches.was_listed(slot) && matches.last_vote(slot)->claim.own_body;
   }
-  note_senders(tracks, view, now);
   trust::LookList looks(room_.data(), end - room_.data());
   looks.scenery = scenery_;
   looks.accounts = [&tracker](const Look& look) {
@@ -364,7 +366,9 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
   return looks;
 }
 
-void Looks::note_senders(const tracker::Tracks& tracks, const tracker::View& view, Instant now) {
+void Looks::begin_unlisted(Look* first, const tracker::Tracks& tracks, const tracker::View& view,
+                           Instant now) {
+  unlisted_ = {first, slots_.size()};
   const auto is_sender = [&](Slot slot) {
     return slot != tracker::kNoSlot && tracks[slot].is_occupied_by_another(view.sender.vehicle, now);
   };

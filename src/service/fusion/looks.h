@@ -35,7 +35,8 @@ class Looks {
   void list_misses(std::vector<tracker::Miss>& out) const;
 
  private:
-  void note_senders(const tracker::Tracks& tracks, const tracker::View& view, Instant now);
+  void begin_unlisted(trust::Look* first, const tracker::Tracks& tracks, const tracker::View& view,
+                      Instant now);
   bool leaves_senders_out() const;
   void set_scenery_apart(const tracker::Tracker& tracker, const tracker::View& view, const Focus& focus);
 
