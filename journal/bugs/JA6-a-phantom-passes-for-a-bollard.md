@@ -6,6 +6,6 @@ Found by a tester of 0.6.0.
 
 **Cause.** It was taken for the bollard out of place, and nothing is judged by how it differs from clutter.
 
-**Fix.** Measured clutter stands only for what is on its spot, or for a person or rider within 2.6 m.
+**Fix.** Clutter that is measured as under 1.3 m long stands only for what is on its spot, or for a person or rider within 2.6 m. With no limit of length, a camera was flagged for misplacing a car that radars list as a short box (JD1).
 
 **Test.** `test_a_phantom_does_not_pass_for_a_bollard` in tests/live/test_plain_lies.py.

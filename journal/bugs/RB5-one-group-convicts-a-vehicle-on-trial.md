@@ -10,6 +10,6 @@ Found by a tester of the core.
 
 **Cause,** from reading the code. A seat's key in tracker/voters.cpp includes the vote's standing, so a group has one seat among witnesses and another among vehicles on trial. `mend_ballot` (fusion/looks.cpp) adds the two ballots together.
 
-**Fix.** None yet.
+**Fix.** A member on trial has no vote on a track on which its group has a witness's.
 
-**Tests.** `test_one_group_convicts_no_vehicle_on_trial` in `tests/live/test_open_flags_and_fleets.py`, expected to fail.
+**Tests.** `test_one_group_convicts_no_vehicle_on_trial` in `tests/live/test_open_flags_and_fleets.py`.

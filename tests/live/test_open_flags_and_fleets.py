@@ -104,7 +104,7 @@ def test_a_stopped_region_far_away_frees_no_liar(tmp_path, trigger):
     assert accused(Log(records["scene"] + records["flag"], street.ground)) == {"liar"}
 
 
-@with_control("RB5: a group has a second vote against a vehicle on trial")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_one_group_convicts_no_vehicle_on_trial(tmp_path, trigger):
     """Both of a fleet's cars hide a person. One of them is of the make on trial, but not in the control."""
     makes = ["old", "new" if trigger else "old"]

@@ -163,6 +163,12 @@ def test_dropouts_that_never_last_excuse_no_hider(tmp_path):
     assert seconds_to_catch(tmp_path, scene) <= 3
 
 
+def test_the_one_car_that_faces_a_person_beside_a_bus_is_no_inventor(tmp_path):
+    along = cars((-14, 3.5), (-27, 7), (16, 3.5), (27, 7))
+    scene = street(liar(Car("near", (0, 6)), adds=PERSON), Box("bus", (0, -1.8)), witnesses=along)
+    assert not accused(scene.replay(tmp_path))
+
+
 @with_control("JA15: a long phantom is looked for only at its centre")
 def test_a_long_phantom_reaches_into_view(tmp_path, trigger):
     length = 120 if trigger else 12

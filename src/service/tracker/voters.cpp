@@ -78,6 +78,12 @@ void Voters::restamp(Voter& voter, const Stamp& stamp) {
 
 // A member that sees the object speaks before one that misses it, and a surer miss before a less sure one.
 void Voters::take_seat(const Voter& voter, Vote& vote) {
+  // Vehicles on trial are judged by both kinds of seat, and a group has one voice.
+  if (vote.standing == Standing::kOnTrial &&
+      seats_.contains(SeatKey{voter.sender.group, vote.slot, vote.generation, Standing::kWitness})) {
+    vote.standing = Standing::kNone;
+    return;
+  }
   const Seat own{&vote, voter.trust, voter.instant};
   const auto [entry, vacant] = seats_.try_emplace(seat_of(voter, vote), own);
   if (vacant) return;

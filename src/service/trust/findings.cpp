@@ -122,7 +122,8 @@ Kinship kinship_of(const Look& lone, const Look& missed, Vec2 sensor, bool jumpe
   const float nearness = 1 / (1 + apart_m);
   if (norm(claim.position - reference.position) < kCrowdM) return {2 + nearness, 1};
   // Nothing is judged by how it differs from clutter, so that stands only for a person or rider beside it.
-  if (!family_of(reference) && is_measured(missed) && family_of(claim) &&
+  // A longer box may be all that a radar makes of a vehicle.
+  if (!family_of(reference) && is_measured(missed) && reference.size.length < kCrowdM && family_of(claim) &&
       (!is_small(claim) || apart_m > 2 * kCrowdM))
     return {};
   // A range or bearing that is a little wrong puts a far object a long way off.

@@ -64,6 +64,7 @@ constexpr float kSeenPastNats = 0.7F;
 constexpr float kHemmingM = 6;
 constexpr float kBesideM = 3;
 constexpr float kGrazesM = 0.8F;
+constexpr float kGlancingSine = 0.4F;
 
 // The angles from a bearing to the nearest of those that are at least so far off: clockwise, and
 // anticlockwise.
@@ -84,7 +85,8 @@ HARBORLINE_VECTORISED std::array<float, 2> gaps_among(std::span<const int> beari
 
 // Whether it is a person or rider who is hemmed in, and seen at a glancing angle against the side of a nearer
 // vehicle. Many sensors take the two for one.
-bool is_lost_against_a_side(const Look& look, const LookList& looks, Vec2 sensor) {
+bool is_lost_against_a_side(const Look& look, const LookList& looks, Vec2 sensor,
+                            float most_sine = INFINITY) {
   if (!is_small(look.reference)) return false;
   const Vec2 place = look.reference.position;
   const float range_m = norm(place - sensor);
@@ -97,10 +99,24 @@ bool is_lost_against_a_side(const Look& look, const LookList& looks, Vec2 sensor
     if (side.distance_to(place) > kBesideM) continue;
     sides_m += side.size.length;
     if (other.listing == Listing::kOwnBody || side.distance_to(sensor) > range_m + kSlackM) continue;
+    if (std::abs(cross(place - sensor, side.axis)) > most_sine * range_m) continue;
     for (const float beyond_m : {1.0F, 2.5F, 5.0F})
       grazes |= side.distance_to(place + (place - sensor) * (beyond_m / range_m)) < kGrazesM;
   }
   return grazes && sides_m >= kHemmingM;
+}
+
+// Only a lister that claims to see her at a glancing angle too shows that the witness could have.
+void yield_to_better_views(const Examination& examination) {
+  for (Look& look : examination.looks) {
+    const auto is_lost = [&](const Lister& one) {
+      return is_lost_against_a_side(look, examination.looks, one.standpoint.place, kGlancingSine);
+    };
+    if (look.miss_nats > kSharedNats && look.others.seen < 2 &&
+        is_lost_against_a_side(look, examination.looks, examination.position) &&
+        std::ranges::none_of(examination.listers(look), is_lost))
+      look.miss_nats = kSharedNats;
+  }
 }
 
 float horizon_m(const Poll& poll, const Poll::Asked& asked, float most_share = kShownShare,
@@ -252,6 +268,7 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
   Voice& voice = voices_[own_->seat];
   if (voice.spoke_before == 0) weather_.hear(dossier.precedent.sun, examination.elapsed_s);
   own_->spotless = is_spotless(dossier.make_rates, dossier.tallies);
+  if (own_->spotless && examination.listers) yield_to_better_views(examination);
   voice.place = sensor_;
   voice.make = sender.make;
   voice.on_trial = sender.on_trial;
