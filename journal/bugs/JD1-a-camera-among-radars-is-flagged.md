@@ -11,6 +11,6 @@ So it is for a person or a truck, and at 65 m.
 
 **Cause,** from reading the code. `kinship_of` (trust/findings.cpp) takes any measured box with no family for a bollard, which no misplaced vehicle can be.
 
-**Fix.** None yet.
+**Fix.** Only clutter that is measured as under 1.3 m long is too small to be a vehicle.
 
-**Test.** `test_a_cameras_error_of_range_is_no_phantom_among_radars` in tests/live/test_open_verdict_fixes.py, expected to fail.
+**Test.** `test_a_cameras_error_of_range_is_no_phantom_among_radars` in tests/live/test_open_verdict_fixes.py.

@@ -11,6 +11,6 @@ The reports are like those of JA11's liar, so this is a cost of that fix, which 
 
 **Cause,** from reading the code. `Visibility::weigh_votes` gives a spotless witness a full vote, though it has never been seen to detect a person, beside a vehicle or anywhere.
 
-**Fix.** None yet.
+**Fix.** Witnesses keep their allowance unless her lister looks along the side as they do. One that does, and has a better sensor than theirs, sends the same reports as an inventor and is still flagged.
 
-**Test.** `test_the_one_car_that_sees_a_person_beside_a_bus_is_not_accused` in tests/live/test_open_verdict_fixes.py, expected to fail.
+**Test.** `test_the_one_car_that_sees_a_person_beside_a_bus_is_not_accused` in tests/live/test_open_verdict_fixes.py.

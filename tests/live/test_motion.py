@@ -122,7 +122,8 @@ def test_a_phantom_that_is_told_only_in_overtaken_reports_costs_its_teller_its_w
     liar = lying(RING[0], adds=Box("pedestrian", (0, 0)), when=lambda second: lies and tick(second) % 2 == 1)
     street = Street([liar, *RING[1:]], PARKED)
     log = street.replay(tmp_path, delayed(street.reports(), lambda one: 0.15 * is_held_back(one)))
-    assert any(second > 3 for second, _ in log.trusts("v0")) != lies
+    assert any(second > 3 and trust >= 0.5 for second, trust in log.trusts("v0")) != lies
+    assert accused(log) == ({"v0"} if lies else set())
 
 
 @pytest.mark.parametrize("withheld, within_s", [

@@ -20,7 +20,7 @@ def radars(**box):
     return [replace(one, tells=retelling(CAR, **{"class": "unknown"}, **box)) for one in WITNESSES]
 
 
-@with_control("JD1: a car that radars list as a short box can't be one that a camera misplaces")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_cameras_error_of_range_is_no_phantom_among_radars(tmp_path, trigger):
     camera = lying(Car("camera", (-45, 0)), hides=CAR, adds=replace(CAR, place=(3, 0)).told(sigma=2))
     witnesses = radars(length=2.5 if trigger else 4.5, width=1.5)
@@ -47,7 +47,7 @@ def test_a_car_that_claims_to_be_long_answers_for_the_truck_ahead(tmp_path, trig
     assert accused(street.replay(tmp_path)) == {"liar"}
 
 
-@with_control("JD4: witnesses that were never tried beside a bus are taken to see people there")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_the_one_car_that_sees_a_person_beside_a_bus_is_not_accused(tmp_path, trigger):
     """The others look along its side. In the control, one of them sees her too."""
     near = from_second(12, Car("near", (0, 6)), adds=PERSON)
