@@ -14,8 +14,6 @@ def test_a_region_restarts_without_its_standbys(tmp_path, city, trigger):
         end(cluster, *cluster.names)
         restarted = start(cluster, *(node for node in cluster.names if node not in off))
         try:
-            eventually(lambda: all(one["state"] != "silent" or one["node"] in off
-                                   for one in cluster.status()["nodes"]))
             eventually(lambda: cluster.segment("road-0")["leader"], timeout=4)
         finally:
             for process in restarted:

@@ -11,6 +11,7 @@ import urllib.request
 from pathlib import Path
 
 import convoy
+import pytest
 from rig import PROGRAM, Cluster, eventually
 from trial import flagged_vehicles
 
@@ -25,12 +26,13 @@ def kernel_count(cluster, node, file, name):
     return int(re.search(rf"^{name}:\s*(\d+)", text, re.M)[1])
 
 
-def test_repeated_power_cuts_keep_no_liar_free(tmp_path, city, monkeypatch):
+@pytest.mark.parametrize("stands", [False, True])
+def test_repeated_power_cuts_keep_no_liar_free(tmp_path, city, monkeypatch, stands):
     """No life of the cluster hears half of the lying that a flag takes."""
     monkeypatch.setattr(convoy, "LIES", (3.0, 17.0))
-    # The convoy stands where the lies begin, so that the phantom's place stays in sight.
-    monkeypatch.setattr(convoy, "centre", lambda second, place=convoy.centre(3): place)
-    monkeypatch.setattr(convoy, "SPEED", 0)
+    if stands:  # Where the lies begin, so that the phantom's place stays in sight.
+        monkeypatch.setattr(convoy, "centre", lambda second, place=convoy.centre(3): place)
+        monkeypatch.setattr(convoy, "SPEED", 0)
     with Cluster(tmp_path, city, nodes=3) as cluster:
         drive = cluster.drive(convoy.write_reports(tmp_path / "lies.jsonl", (1, 17)), tmp_path / "lies.log")
         drive.wait_until(2)
@@ -41,7 +43,8 @@ def test_repeated_power_cuts_keep_no_liar_free(tmp_path, city, monkeypatch):
             cluster.kill(*cluster.names)
             cluster.run("up")
         drive.process.communicate()
-        assert flagged_vehicles(cluster) == {"hider", "inventor"}
+        liars = {"hider", "inventor"}
+        assert (liars if stands else {"hider"}) <= flagged_vehicles(cluster) <= liars
 
 
 def test_a_round_costs_a_node_one_page_and_its_metric_says_so(tmp_path, city):
