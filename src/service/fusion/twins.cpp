@@ -20,9 +20,9 @@ bool share_ground(const SceneObject& one, const SceneObject& other) {
     return false;
   const Vec2 offset = other.position - one.position;
   const float width_m = std::min(one.size.width, other.size.width);
-  const auto holds_the_other = [&](const SceneObject& box) {
+  const auto holds_the_other = [&, length_m = shorter_m](const SceneObject& box) {
     const Vec2 axis = direction_of(box.heading_deg);
-    return box.borne_out.heading && std::abs(dot(offset, axis)) < kApartShare * shorter_m &&
+    return box.borne_out.heading && std::abs(dot(offset, axis)) < kApartShare * length_m &&
            std::abs(cross(offset, axis)) < kApartShare * width_m;
   };
   return norm(offset) < kApartShare * width_m || holds_the_other(one) || holds_the_other(other);
