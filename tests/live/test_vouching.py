@@ -80,7 +80,8 @@ def test_a_vouch_waits_for_a_node_that_is_starting_to_show_that_records_were_los
                 vouch.wait()
                 cluster.run("status", "--wait", 10, check=False)
                 assert "knew of commits that are lost" not in cluster.run("status", check=False).stdout
-                assert list((cluster.folder(late) / "data").glob("superseded-*"))
+                # Either history may win, and the other is kept aside.
+                assert list(cluster.dir.glob("nodes/*/data/superseded-*"))
 
 
 def test_a_vouch_that_could_not_put_flags_back_says_so_and_fails(trio):
