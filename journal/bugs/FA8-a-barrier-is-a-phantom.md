@@ -6,6 +6,6 @@ Found by a review of 0.6.0.
 
 **Cause.** Anything with no class was a vehicle from 2.7 m.
 
-**Fix.** What stands, has no class, and is under 1.1 m wide or high is clutter at any length. Nothing that stands and has no class is refuted. A container has a truck's shape, so its lone lister can still be flagged.
+**Fix.** What stands, has no class, and is under 0.9 m wide is clutter at any length. Nothing that stands and has no class is refuted. A container has a truck's shape, so its lone lister can still be flagged.
 
 **Test.** `test_a_barrier_that_some_makes_list_is_no_lie` in tests/live/test_able_deniers.py.

@@ -3,6 +3,7 @@
 import math
 
 import pytest
+from open_bug import with_control
 from street import Box, Car, Shaped, Street, accused, cars, retelling, statuses
 
 PARKED = [Box("car", place) for place in [(36, -13), (-9, 31), (13, -32), (-34, 17), (41, 15), (27, 23)]]
@@ -128,3 +129,17 @@ def test_a_liar_that_moves_a_van_does_not_move_its_shadow_for_the_car_behind(tmp
     beside = [Box(kind, (east, north)) for east in range(-10, 50, 8) for kind, north in BESIDE]
     log = Street([*cars((0, 0), (42, 0), (49, 0)), liar], [van, truck, *beside], 10).replay(tmp_path)
     assert accused(log) <= {"liar"}
+
+
+@with_control("Q2: at night, the only one that sees a person sends the same reports as her inventor")
+def test_a_lidar_is_not_accused_for_a_person_whom_cameras_miss_at_night(tmp_path, trigger):
+    person = Box("pedestrian", (0, -3))
+    cameras = cars((17, 2), (24, -7), (-22, 6), tells=lacking(*[person] * trigger))
+    assert not accused(Street([Car("lidar", (-15, -2)), *cameras], [person, *PARKED]).replay(tmp_path))
+
+
+@with_control("FA8: a standing thing with no class that has a vehicle's shape is judged as a vehicle")
+def test_the_only_one_that_lists_a_container_is_not_accused(tmp_path, trigger):
+    thing = Box("unknown", (0, -6), size=(6, 2.4, 2.6) if trigger else (6, 0.6, 0.9))
+    others = cars((15, 0), (2, 8), (-20, 9), (22, 11), tells=lacking(thing))
+    assert not accused(Street([Car("lidar", (-14, 0)), *others], [thing, *PARKED]).replay(tmp_path))

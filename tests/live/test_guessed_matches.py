@@ -1,6 +1,7 @@
 """Scenes stay right where a sighting could be taken for another object, or its track be drawn away."""
 
 import pytest
+from open_bug import open_bug
 from sketch import START
 from street import SIZE, Box, Car, Shaped, Street, accused, cars, retelling, statuses
 
@@ -38,8 +39,11 @@ def test_a_connected_rider_that_starts_beside_a_truck_is_an_object_of_its_own(tm
     assert statuses(log, rider.body(), 2.5) == {"unverified"} and not accused(log)
 
 
-def test_neighbours_that_a_thinned_list_gives_in_turn_are_two_objects(tmp_path):
-    pair = [Box("motorcycle", (0, 1.5 * index), fields={"id": index}, size=MOTORCYCLE) for index in (0, 1)]
+@pytest.mark.parametrize(
+    "ids", [(0, 1), pytest.param((None, None), marks=open_bug("FA6: only ids tell such neighbours apart"))]
+)
+def test_neighbours_that_a_thinned_list_gives_in_turn_are_two_objects(tmp_path, ids):
+    pair = [Box("motorcycle", (0, 1.5 * at), fields={"id": ids[at]}, size=MOTORCYCLE) for at in (0, 1)]
 
     def thinly(second, seen):
         tick = int(second * 10 + 0.01)
@@ -92,3 +96,16 @@ def test_two_people_with_two_listers_each_are_not_one_verified_person(tmp_path, 
     vehicles += cars((24, 1.6), (27, -1.6), prefix="east", tells=without(west))
     log = Street(vehicles, [west, east, *PARKED], 5).replay(tmp_path)
     assert "verified" not in statuses(log, west, 2) | statuses(log, east, 2)
+
+
+def test_a_car_that_two_parties_place_apart_is_not_two_verified_cars(tmp_path):
+    car = Box("car", (0, 0))
+
+    def placing(east):
+        return lambda second, seen: [Box("car", (east, 0)) if one is car else one for one in seen]
+
+    west = cars((-58, 4), (-60, -8), (-54, 20), prefix="west", tells=placing(-1.5))
+    east = cars((58, 4), (60, -6), (50, 32), prefix="east", tells=placing(1.5))
+    log = Street(west + east, [car, *PARKED], 3).replay(tmp_path)
+    for scene in log.between(1):
+        assert [one["status"] for one in log.find(scene, car, 3)].count("verified") == 1

@@ -57,6 +57,16 @@ def test_a_car_that_keeps_right_above_a_truck_is_shown_too(tmp_path, trigger):
         assert all(thing.kind in {one["class"] for one in log.find(scene, thing)} for scene in log.between(1))
 
 
+@with_control("J15: reports have no altitude, and tracks have no level")
+def test_a_car_that_keeps_right_above_another_is_shown_too(tmp_path, trigger):
+    east = (5, 0)
+    upper, lower = Box("car", (0 if trigger else 7, 2), east), Box("car", (0, 2), east)
+    above = cars((-14, -2), (20, -2), (-26, 2), prefix="above", velocity=east)
+    below = cars((-20, -2), (14, -2), (27, 2), prefix="below", velocity=east)
+    log = play(tmp_path, STACKED, {"other": TUNNEL}, (above, [upper]), (below, [lower]))
+    assert all(len(log.find(scene, lower, 8)) == 2 for scene in log.between(1))
+
+
 @pytest.mark.parametrize("seed", range(4))
 def test_other_traffic_on_the_other_level_keeps_its_weight(tmp_path, seed):
     draw = random.Random(seed)

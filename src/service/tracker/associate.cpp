@@ -194,8 +194,12 @@ bool Associator::is_listed_apart(const Claim& claim, Slot slot, const View& view
     return false;
   const Vec2 offset =
       claim.position - last->claim.position - last->claim.velocity * in_seconds(instant_ - voter_->instant);
+  // Neighbours have room for each other, where a new id and an error of place need leave none.
+  const float room_m =
+      std::min(size_or_typical(claim.size, claim.kind).width, tracks_[slot].size.width) + kOverlapWithinM;
   // The parts of a long vehicle have ids of their own.
-  return squared_overhang(claim, tracks_[slot], offset).value_or(norm_squared(offset)) > square(kUnlikeGateM);
+  return squared_overhang(claim, tracks_[slot], offset).value_or(norm_squared(offset)) >
+         square(std::max(kUnlikeGateM, room_m));
 }
 
 Associator::Option Associator::price(const View& view, std::int16_t index, Slot slot, Vec2 position) const {

@@ -11,7 +11,7 @@ namespace {
 constexpr float kSureSlope = 0.23F;
 // A vehicle is believed to be so many times as large as witnesses see it, and no larger than the second.
 constexpr float kMostSizeTimes = 1.2F;
-constexpr Size kLargestBody{40, 3, 4.5F};
+constexpr Size kLargestBody{19, 3, 4.5F};
 // What it has seen shows sight a little farther in, or an error of place would excuse dropping that very
 // object.
 constexpr float kShownShare = 0.85F;
@@ -19,6 +19,24 @@ constexpr float kShownShare = 0.85F;
 constexpr float kLearntMps = 12;
 constexpr float kFadeMps = 0.05F;
 constexpr float kBehindTheFrontM = 0.2F;
+constexpr float kCoastS = 0.5F;
+
+// How far ahead of its centre a sensor with the claimed field could be, and still see all that others
+// confirm.
+float foremost_m(const Examination& examination, Vec2 ahead) {
+  const Vec2 edge = direction_of(std::clamp(examination.report.fov_deg / 2, 1.0F, 179.0F));
+  float most_m = INFINITY;
+  for (const Look& look : examination.looks.claimed()) {
+    if (look.listing != Listing::kListed || look.others.seen == 0) continue;
+    const Figure& object = look.reference;
+    const Vec2 passing = object.velocity - velocity_of(examination).value_or(Vec2{});
+    const Vec2 offset = object.position - examination.position;
+    const float slack_m = size_or_typical(object.size, object.kind).length / 2 + norm(passing) * kCoastS;
+    most_m =
+        std::min(most_m, dot(offset, ahead) + (slack_m - std::abs(cross(offset, ahead)) * edge.y) / edge.x);
+  }
+  return std::max(most_m, 0.0F);
+}
 
 }  // namespace
 
@@ -31,18 +49,23 @@ Mounting::Mounting(const Examination& examination, float step_s, sight::Preceden
     size = lanes_of(examination.report.size) > 0 ? lesser(size, seen * kMostSizeTimes) : seen;
   }
   const Size believed = size_of(lesser(size, lanes_of(kLargestBody)));
-  front_ = heading_of(examination).value_or(Vec2{}) * (believed.length / 2 - kBehindTheFrontM);
+  const Vec2 ahead = heading_of(examination).value_or(Vec2{});
+  front_ = ahead * std::min(believed.length / 2 - kBehindTheFrontM, foremost_m(examination, ahead));
   height_m_ = believed.height + kMastM;
   sensor_ = examination.position;
 
-  // A tracker carries on what passes out of view, so only what keeps its place shows anything.
   const Vec2 velocity = velocity_of(examination).value_or(Vec2{});
   const float widest_m = height_m_ / kSureSlope;
   float seen_m = 0;
   for (const Look& look : examination.looks.claimed()) {
-    if (lists(look) && look.others.seen > 0 &&
-        norm_squared(look.reference.velocity - velocity) < square(kCreepMps))
-      seen_m = std::max(seen_m, widest_m - ground_behind_m(look.reference));
+    if (!lists(look) || look.others.seen == 0) continue;
+    const Vec2 offset = look.reference.position - sensor_;
+    const float closing_mps = dot(velocity - look.reference.velocity, offset) / (norm(offset) + 0.1F);
+    // A tracker carries on what passes under the view, so that shows only where it was a moment ago.
+    Figure shown = look.reference;
+    const bool closes = closing_mps > kCreepMps;
+    if (closes) shown.position += (velocity - shown.velocity) * kCoastS;
+    seen_m = std::max(seen_m, widest_m - ground_behind_m(shown) / (closes ? kShownShare : 1));
   }
   float& inward_m = precedent.inward_m;
   inward_m = std::clamp(seen_m, inward_m - kFadeMps * step_s, inward_m + kLearntMps * step_s);

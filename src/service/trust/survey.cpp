@@ -99,16 +99,10 @@ bool may_be_clutter(const Figure& object) {
   return object.kind == ObjectClass::kUnknown && norm_squared(object.velocity) < square(kCreepMps);
 }
 
-// However long a barrier or a rail is, no vehicle is so narrow or so low.
+// However long a barrier or a rail is, no vehicle is so narrow. A box with no width has a metre.
 bool is_street_furniture(const Figure& object) {
-  constexpr float kLeastGirthM = 1.1F;
-  const auto is_slight = [](float side_m) { return side_m > 0 && side_m < kLeastGirthM; };
-  const Size given = object.size;
-  // A side that nobody gave is that of a typical unknown object.
-  return may_be_clutter(object) &&
-         ((is_slight(given.width) &&
-           std::abs(given.width - typical_size(ObjectClass::kUnknown).width) > 0.01F) ||
-          (object.has_height && is_slight(given.height)));
+  constexpr float kWidestM = 0.9F;
+  return may_be_clutter(object) && object.size.width > 0 && object.size.width < kWidestM;
 }
 
 bool is_its_own_word(const Look& look) {
