@@ -11,6 +11,6 @@ A truck is not either, and both can hide a child who crosses just ahead.
 
 **Cause,** from reading the code. `Mounting` learns only from objects that keep their place beside the vehicle, however long and well it lists the others.
 
-**Fix.** None yet.
+**Fix.** It learns from all that the vehicle lists and another sees. What is closing in shows only where it was half a second ago, since a tracker may be carrying it on.
 
-**Test.** `test_a_bus_answers_for_a_person_that_it_has_listed_nearer` in tests/live/test_open_verdict_fixes.py, expected to fail.
+**Test.** `test_a_bus_answers_for_a_person_that_it_has_listed_nearer` in tests/live/test_open_verdict_fixes.py.

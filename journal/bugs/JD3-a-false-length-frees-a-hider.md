@@ -10,6 +10,6 @@ Found by a tester of the fixes. 0.6.0 does not have it, and the code at fault ca
 
 **Cause,** from reading the code. `Mounting` believes up to 40 m unless two witnesses see the body. `Survey::view_of` then leaves out all that is behind that front, though the vehicle's own sightings there disprove it.
 
-**Fix.** None yet.
+**Fix.** The sensor is no farther forward than its confirmed sightings allow, and no vehicle is believed to be over 19 m long.
 
-**Test.** `test_a_car_that_claims_to_be_long_answers_for_the_truck_ahead` in tests/live/test_open_verdict_fixes.py, expected to fail.
+**Test.** `test_a_car_that_claims_to_be_long_answers_for_the_truck_ahead` in tests/live/test_open_verdict_fixes.py.

@@ -11,6 +11,6 @@ The hider of a standing car goes free too, if the witnesses give it no class and
 
 **Cause,** from reading the code. `is_street_furniture` (trust/survey.cpp) needs only one slight side, and takes the liar's own word for it.
 
-**Fix.** None yet.
+**Fix.** Only a box under 0.9 m wide is street furniture. A phantom barrier is thus never judged, since an honest make sends the same.
 
-**Test.** `test_a_low_box_of_a_vehicles_size_is_judged` in tests/live/test_open_verdict_fixes.py, expected to fail.
+**Test.** `test_a_low_box_of_a_vehicles_size_is_judged` in tests/live/test_open_verdict_fixes.py.

@@ -10,6 +10,6 @@ Found by a tester of the fixes. 0.6.0 does not have it, and the code at fault ca
 
 **Cause,** from reading the code. `Associator::is_listed_apart` splits two sightings that are 1.1 m apart, whatever their sigmas, and even within one car's box.
 
-**Fix.** None yet.
+**Fix.** Still open. The two sightings must now leave room for two such boxes side by side, which is not enough for the test.
 
 **Test.** `test_new_ids_in_thinned_lists_double_no_object` in tests/live/test_open_verdict_fixes.py, expected to fail.

@@ -27,7 +27,7 @@ def test_a_cameras_error_of_range_is_no_phantom_among_radars(tmp_path, trigger):
     assert not accused(Street([camera, *witnesses], [CAR, *PARKED]).replay(tmp_path))
 
 
-@with_control("JD2: what moves past a high vehicle never narrows its blind circle")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_bus_answers_for_a_person_that_it_has_listed_nearer(tmp_path, trigger):
     person = Box("pedestrian", (-3, 4), (0.7, 0)) if trigger else Box("pedestrian", (1, 4))
     bus = from_second(5, Shaped("liar", (0, 0), box=Box("bus", (0, 0))), hides=person)
@@ -36,7 +36,7 @@ def test_a_bus_answers_for_a_person_that_it_has_listed_nearer(tmp_path, trigger)
     assert accused(street.replay(tmp_path)) == {"liar"}
 
 
-@with_control("JD3: a length that nobody can check moves a sender's field of view")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_car_that_claims_to_be_long_answers_for_the_truck_ahead(tmp_path, trigger):
     """The witnesses face the truck, and so don't see the liar."""
     truck = Box("truck", (0, 0))
@@ -57,7 +57,7 @@ def test_the_one_car_that_sees_a_person_beside_a_bus_is_not_accused(tmp_path, tr
     assert not accused(Street([near, *along], [Box("bus", (0, -1.8)), *PARKED], 18).replay(tmp_path))
 
 
-@with_control("JD5: a standing box with no class is clutter if one side is under 1.1 m")
+@pytest.mark.parametrize("trigger", [False, True])
 @pytest.mark.parametrize("lie", ["phantom", "hidden"])
 def test_a_low_box_of_a_vehicles_size_is_judged(tmp_path, lie, trigger):
     height, liar = 1.05 if trigger else 1.5, Car("liar", (-20, 0))
