@@ -8,4 +8,6 @@ Found by a tester of the gateway's fixes. It is open, and a regression: 0.6.0 pa
 
 **Cause, from reading.** Since GA16's fix, `Shard::change_key` ends senders' runs only if the public key changes. So each `Core` keeps the old seeds for as long as its sender is heard. Nor does a running one look in the `NodeBook`.
 
+**Fix.** Senders start anew when the key's file names other nodes.
+
 **Test.** `test_a_new_key_file_leads_a_gateways_senders_to_its_nodes` in tests/live/test_open_gateway_fixes.py, which is expected to fail.

@@ -8,4 +8,6 @@ Found by a tester of the gateway's fixes. It is open, and a regression: 0.6.0 pa
 
 **Cause, from reading.** Since GA4's fix, `Shard::report` gives a newcomer a random unbound id, so no node can tell that it is revoked. It takes none of the room for strangers either. The warm-up comes again after each minute of silence.
 
+**Fix.** With `unbound_senders = 0`, a message in its sender's warm-up is dropped. Otherwise a revoked vehicle gets what any stranger does.
+
 **Test.** `test_a_revoked_vehicle_puts_nothing_in_a_scene` in tests/live/test_open_gateway_fixes.py, which is expected to fail.

@@ -8,4 +8,6 @@ Found by a tester of the gateway's fixes. It is open, and a regression: 0.6.0 pa
 
 **Cause, from reading.** Since GA17's fix, gateways take turns if the form, the road and the text of the unit's address are the same. Loopback and private addresses name different units in different places.
 
+**Fix.** Gateways take turns only if they have one name and, for a loopback address, one host name. A pair with two keys both send, as in 0.6.0.
+
 **Test.** `test_each_of_two_sites_gateways_serves_its_own_roadside_unit` in tests/live/test_open_gateway_fixes.py, which is expected to fail.

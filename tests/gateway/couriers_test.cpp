@@ -56,7 +56,8 @@ TEST(Trail, LosesNothingToListsThatAreNeverCompleted) {
 }
 
 TEST(AGatewaysStrangers, AreAllHeardAtTheirUsualLimit) {
-  const roster::GatewayKey key{.secret = samples::key(9), .key = samples::key(9).public_key()};
+  const roster::GatewayKey key{
+      .secret = samples::key(9), .key = samples::key(9).public_key(), .seeds = {samples::contact(0)}};
   Node node;
   std::vector<client::Sealer> strangers;
   strangers.reserve(1000);

@@ -6,6 +6,7 @@ import time
 from dataclasses import replace
 
 import carried_street
+import pytest
 from carried_street import PORT, carried, play
 from exchange import Exchange, page
 from network import WiredCluster
@@ -21,7 +22,7 @@ from trial import end
 CAUGHT = {("liar", "hidden")}
 
 
-@with_control("GD1: senders that a gateway has heard never learn the nodes of its new key file")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_new_key_file_leads_a_gateways_senders_to_its_nodes(tmp_path, city, trigger):
     with Cluster(tmp_path, city, nodes=1) as cluster, Exchange(cluster) as exchange:
         exchange.add_key("city", "--senders", write_senders(tmp_path, "a"))
@@ -41,7 +42,7 @@ def test_a_new_key_file_leads_a_gateways_senders_to_its_nodes(tmp_path, city, tr
         eventually(lambda: is_answered(tmp_path), timeout=12)
 
 
-@with_control("GD2: leaders that hear only a gateway no longer correct another's clock")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_one_wrong_clock_in_three_stops_no_road_of_a_gateways_fleet(tmp_path, trigger):
     roads = {name: [(east - 250, 0), (east + 250, 0)]
              for name, east in (("main", 0), ("next", 500), ("last", 1000))}
@@ -69,7 +70,7 @@ def test_a_hider_that_lists_a_group_elsewhere_is_flagged(tmp_path, trigger):
         assert play(exchange, street, others(street), orange_events(exchange, street)).flagged == CAUGHT
 
 
-@with_control("GD4: a revoked vehicle is carried as a stranger while it warms up")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_revoked_vehicle_puts_nothing_in_a_scene(tmp_path, trigger):
     revoked = Car("revoked", (-20, 0), fields={"format": "orange"} if trigger else {})
     street = Street([revoked, Car("far", (200, 0))], [PERSON], seconds=4)
@@ -80,7 +81,7 @@ def test_a_revoked_vehicle_puts_nothing_in_a_scene(tmp_path, trigger):
     assert statuses(log, PERSON, 0) == {None}
 
 
-@with_control("GD5: gateways take turns at different roadside units, if each calls its own by one address")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_each_of_two_sites_gateways_serves_its_own_roadside_unit(tmp_path, city, trigger):
     sites = {"n0": PORT + 1, "n1": PORT + 2 - trigger}
     with WiredCluster(tmp_path, city, nodes=3) as cluster, Exchange(cluster) as exchange:

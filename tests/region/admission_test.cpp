@@ -14,7 +14,7 @@ constexpr Verdict kRepeated{Refusal::kRepeated};
 class AdmissionTest : public testing::Test {
  protected:
   // A report with weight arrives 100 ms after the last, dated this long after the first.
-  Verdict next(Duration dated, std::uint32_t content = 99) {
+  Verdict next(Duration dated, std::uint32_t content = 0) {
     return visitor.admit({{start + dated, content}, {}, true, last_judged}, now += 100ms);
   }
 
@@ -58,7 +58,7 @@ TEST_F(AdmissionTest, TimeMayStartAtZeroOrBelow) {
 }
 
 TEST_F(AdmissionTest, AClockThatIsSetBackLosesNoReportEvenIfItsDatesComeAgain) {
-  for (int report = 0; report < 4; ++report) ASSERT_EQ(next(report * 100ms), kNew);
+  for (int report = 0; report < 4; ++report) ASSERT_EQ(next(report * 100ms, 2), kNew);
   for (int report = 1; report < 4; ++report) EXPECT_EQ(next(report * 100ms, 1), kShowOnly);
   EXPECT_EQ(next(400ms), kNew);
 }

@@ -113,7 +113,9 @@ Answerer::Observation Answerer::observe_time(const region::Region& region, const
   const bool votes = testimony.weight == Testimony::Weight::kVote && !request.sender.on_trial &&
                      !is_unbound(request.sender.vehicle) && !region.is_down_weighted(request.sender.vehicle);
   const auto proven_after = testimony.weight == Testimony::Weight::kHint ? std::nullopt : after;
-  const FleetClock::Stamper by{votes ? std::optional(request.sender.group) : std::nullopt,
+  // The gateway has the one vote. Each of its senders has a clock of its own to second that by.
+  const GroupId group = request.sender.carried ? GroupId{raw(request.sender.vehicle)} : request.sender.group;
+  const FleetClock::Stamper by{votes ? std::optional(group) : std::nullopt,
                                request.sender.carried ? std::optional(caller.path.key) : std::nullopt,
                                testimony.is_seconded};
   const Duration younger = services_.clock.observe(by, testimony.sent, proven_after, arrived,

@@ -21,8 +21,9 @@ Listeners::Listeners(const roster::GatewayKey& key, std::span<const roster::Road
   client::Driver& driver = *this;
   for (const roster::Road& road : roads) {
     const std::string duty = world_.duty(listeners_.size());
-    const VehicleId id = duty.empty() ? listener_id(first + listeners_.size())
-                                      : wire::listener_for(text_hash("duty", duty + road.name), first);
+    const VehicleId id = duty.empty()
+                             ? listener_id(first + listeners_.size())
+                             : wire::listener_for(text_hash("duty", key.name + duty + road.name), first);
     auto core = std::make_unique<client::Core>(key.credentials_of(id), driver, options);
     by_run_[core->run()] = listeners_.size();
     listeners_.push_back({road, std::move(core), !duty.empty()});

@@ -6,11 +6,19 @@
 namespace harborline::broadcast {
 namespace {
 
+// A loopback address means another unit on each machine.
+std::string site_of(const Endpoint& unit) {
+  std::array<char, 256> name{};
+  const std::string address = to_string(unit);
+  if (address.starts_with("127.") || address.starts_with("[::1]")) gethostname(name.data(), name.size() - 1);
+  return name.data();
+}
+
 class RoadsideOutlet final : public Outlet {
  public:
   explicit RoadsideOutlet(const Output& output)
       : form_(output.form),
-        duty_(fmt::format("{} {}\n", raw(form_), output.unit.text())),
+        duty_(fmt::format("{} {} {}\n", raw(form_), output.unit.text(), site_of(endpoint_of(unit_.any)))),
         unit_(socket_address_of(resolve(output.unit))),
         descriptor_(socket(unit_.any.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
     if (descriptor_ < 0) throw Error("can't send to {}: {}", output.unit.text(), std::strerror(errno));

@@ -138,12 +138,13 @@ Shard::~Shard() = default;
 bool Shard::is_warming_up(Instant now) const { return now - started_ < kWarmUp; }
 
 void Shard::change_key(const roster::GatewayKey& key) {
-  const bool is_rekeyed = std::exchange(key_, &key)->key != key.key;
+  const bool has_new_credentials = key_->key != key.key || key_->seeds != key.seeds;
+  key_ = &key;
   absl::flat_hash_map<std::string, std::size_t> places;
   for (std::size_t index = 0; index < key.members.size(); ++index) places[key.members[index].name] = index;
-  if (is_rekeyed && listener_) end_run(*listener_);
+  if (has_new_credentials && listener_) end_run(*listener_);
   for (auto& [old_key, sender] : std::exchange(senders_, {})) {
-    if (is_rekeyed) end_run(*sender);
+    if (has_new_credentials) end_run(*sender);
     if (sender->member != nullptr) {
       const auto place = places.find(sender->member->name);
       if (place == places.end() || key.members[place->second].outfit != sender->member->outfit) {
@@ -275,6 +276,7 @@ Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sen
   if (!sender.first_listed) sender.first_listed = now_.mono;
   // Its objects must show meanwhile, so it goes as a stranger, who is a vehicle just if it has a size.
   const bool is_doubted = sender.may_pass_on_hearsay();
+  if (is_doubted && !commons_.takes_unbound) return {Fate::kWarmingUp};
   if (sender.member != nullptr) {
     if (is_doubted != is_unbound(sender.id)) {
       end_run(sender);
