@@ -49,9 +49,14 @@ float slowing_of(const Pair& pair, bool in_reach, const Rates& learnt, const Mak
       is_small(pair.family)
           ? ramp(learnt[kMissOpenSmall], kSmallFlickerRates[0], kSmallFlickerRates[1])
           : ramp(learnt[kMissOpen] / model.usual[kMissOpen], kFlickerTimes[0], kFlickerTimes[1]);
-  // Misses that are seen never to last do not explain the loss of a near truck.
-  const bool brief = free_miss && pair.cues[kDistanceM] < kFaintM[0] && learnt[kLongLapses] > 0 &&
-                     learnt[kLongLapses] < kFlickerTimes[0] * model.least[kLongLapses];
+  // Misses that are seen never to last do not explain the loss of a near truck, if the make is otherwise
+  // sharp.
+  const auto is_least = [&](Rate rate) {
+    return learnt[rate] > 0 && learnt[rate] < kFlickerTimes[0] * model.least[rate];
+  };
+  const bool brief =
+      free_miss && pair.cues[kDistanceM] < kFaintM[0] &&
+      std::ranges::all_of(std::array{kLongLapses, kLongGhosts, kLongErrors, kPlaceVariance}, is_least);
   return by_others * std::lerp(1.0F, kFaintSlowing, faint) *
          std::lerp(1.0F, kFlickerSlowing, brief ? 0 : flicker);
 }
