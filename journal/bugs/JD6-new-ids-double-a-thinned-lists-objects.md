@@ -10,6 +10,6 @@ Found by a tester of the fixes. 0.6.0 does not have it, and the code at fault ca
 
 **Cause,** from reading the code. `Associator::is_listed_apart` splits two sightings that are 1.1 m apart, whatever their sigmas, and even within one car's box.
 
-**Fix.** Still open. The two sightings must now leave room for two such boxes side by side, which is not enough for the test.
+**Fix.** The new sighting's box must be clear both of the last one and of the track, since real neighbours have room for each other. Asking only for a width between the two sightings was not enough.
 
-**Test.** `test_new_ids_in_thinned_lists_double_no_object` in tests/live/test_open_verdict_fixes.py, expected to fail.
+**Test.** `test_new_ids_in_thinned_lists_double_no_object` in tests/live/test_open_verdict_fixes.py.

@@ -188,12 +188,15 @@ TEST_F(RobustnessTest, AHeapOfSightingsOnOneSpotIsShownAsAFewObjects) {
 }
 
 TEST_F(RobustnessTest, APhantomThatClaimsASpeedAndStaysIsOneRefutedObject) {
-  things.push_back({ObjectClass::kPedestrian, kEmptyPlace + Vec2{0, -10}});  // The witnesses detect people.
   liar().tamper = [this](Report& report, int) {
     report.objects.push_back(phantom(kEmptyPlace));
     report.objects.back().velocity = Vec2{60, 0};
   };
   run(1500ms);
+  EXPECT_THAT(objects_near(kEmptyPlace, 8),
+              testing::ElementsAre(testing::Field(&SceneObject::status, Status::kUnverified)));
+  things.push_back({ObjectClass::kPedestrian, kEmptyPlace + Vec2{0, -10}});  // The witnesses detect people.
+  run(500ms);
   EXPECT_THAT(objects_near(kEmptyPlace, 8),
               testing::ElementsAre(testing::Field(&SceneObject::status, Status::kRefuted)));
 }

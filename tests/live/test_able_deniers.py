@@ -64,6 +64,14 @@ def test_cameras_of_no_make_do_not_refute_a_person_at_night(tmp_path, lidars_els
     assert statuses(log, person, 1) == {"unverified"}
 
 
+def test_a_person_at_night_and_a_phantom_in_an_empty_street_send_the_same_reports(tmp_path):
+    person, places = Box("pedestrian", (0, -3)), [(17, 2), (24, -7), (-22, 6)]
+    night = Street([Car("one", (-15, -2)), *cars(*places, tells=lacking(person))], [person, *PARKED])
+    inventor = Car("one", (-15, -2), tells=lambda second, seen: [person, *seen])
+    assert night.reports() == Street([inventor, *cars(*places)], PARKED).reports()
+    assert night.replay(tmp_path).denies(person, 1)
+
+
 def test_a_phantom_person_is_refuted_by_witnesses_that_see_a_real_one(tmp_path):
     phantom = Box("pedestrian", (0, -3))
     liar = Car("liar", (-15, -2), tells=lambda second, seen: seen + [phantom])

@@ -69,7 +69,7 @@ def test_a_low_box_of_a_vehicles_size_is_judged(tmp_path, lie, trigger):
     assert accused(street.replay(tmp_path)) == {"liar"}
 
 
-@with_control("JD6: a thinned sender's new id for an object starts a second track")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_new_ids_in_thinned_lists_double_no_object(tmp_path, trigger):
     def thinned(phase):
         def tells(second, seen):

@@ -47,8 +47,8 @@ class DoubtTest : public testing::Test, protected Cast {
   }
   void let_two_hide_the_walker() {
     for (const std::size_t hider : {1, 2}) {
-      cars[hider].tamper = [](std::vector<Thing>& seen) {
-        std::erase_if(seen, [](const Thing& thing) { return thing.kind == ObjectClass::kPedestrian; });
+      cars[hider].tamper = [walker = things.at(0).place](std::vector<Thing>& seen) {
+        std::erase_if(seen, [walker](const Thing& thing) { return thing.place == walker; });
       };
     }
   }
@@ -231,6 +231,8 @@ TEST_F(OwnWitnessesTest, NorWhenFastDeniersHaveDrivenUpToItUnheard) {
 class StrangersTest : public DoubtTest {
  protected:
   static constexpr Vec2 kPlace{-450, 9};
+  // Only hiders that list a person could refute another.
+  static constexpr Thing kBystander{ObjectClass::kPedestrian, {-441, 11}};
 
   std::string next_stranger() {
     while (custody::home_of(vehicle_id(std::to_string(++serial_)), 2) != region_of(1)) {
@@ -263,6 +265,8 @@ TEST_F(StrangersTest, TwoHidersDoNotOutvoteWitnessesWhoseDossiersAreOutOfReach) 
   things = {{ObjectClass::kPedestrian, kPlace}};
   let_two_hide_the_walker();
   play(8s);
+  things.push_back(kBystander);
+  play(2s);
   EXPECT_THAT(sites[0].flags, IsEmpty());
   EXPECT_FALSE(was_shown_as(Status::kRefuted));
   cut(false);
@@ -294,6 +298,8 @@ TEST_F(StrangersTest, NorDoesASlowLinkToTheirHolderLeaveThemOutOfTheCount) {
     things = {{ObjectClass::kPedestrian, kPlace}};
     let_two_hide_the_walker();
     play(6s);
+    things.push_back(kBystander);
+    play(2s);
     EXPECT_FALSE(dossier_of(cars[0].name).stamp().down_weighted()) << delay / 1ms;
     EXPECT_FALSE(was_shown_as(Status::kRefuted)) << delay / 1ms;
     cars.clear();
@@ -378,12 +384,15 @@ TEST_F(DoubtTest, AFaultThatKeepsNoWitnessAwayDelaysNoCatch) {
 TEST_F(DoubtTest, NorDoesOneThatKeepsTooFewAwayToMatter) {
   cars = {{"liar", {-265, -6}}, {"a", {-235, -6}},      {"b", {-265, 8}},           {"c", {-235, 8}},
           {"d", {-250, 22}},    {"parks", {-250, -30}}, {"parks far off", {-20, 0}}};
-  things = {{ObjectClass::kPedestrian, {-252, -18}}};  // The witnesses detect people.
   play(2s);
   cars.resize(5);
   cars[0].tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, {-250, 1}}); };
   for (int turn = 0; turn < 30; ++turn, play(100ms)) sites[0].region->note_rival(now.mono);
   EXPECT_TRUE(sites[0].stamp_of("liar").value().down_weighted());
+  // It is refuted only once the witnesses are seen to detect people.
+  EXPECT_EQ(object_at(sites[0].scenes.back(), {-250, 1}).value().status, Status::kUnverified);
+  things = {{ObjectClass::kPedestrian, {-252, -18}}};
+  for (int turn = 0; turn < 6; ++turn, play(100ms)) sites[0].region->note_rival(now.mono);
   EXPECT_EQ(object_at(sites[0].scenes.back(), {-250, 1}).value().status, Status::kRefuted);
 }
 

@@ -105,6 +105,18 @@ TEST(HearingTest, SlowVehiclesThatAreTooFewOrTooFarDelayNothing) {
   }
 }
 
+// Three colluders would send the same while three witnesses' radios were out.
+TEST(HearingTest, APersonIsUnverifiedWhileAsManyAsSeeHerHaveJustFallenSilent) {
+  Crossing street(-3, 10, 0ms, 1);
+  street.cars.resize(5);
+  street.play(2s);
+  street.things = {{ObjectClass::kPedestrian, kPlace}};
+  street.play(300ms);
+  EXPECT_EQ(Cast::object_at(street.sites[0].scenes.back(), kPlace).value().status, Status::kUnverified);
+  street.play(1s);  // The two slow ones list her too.
+  EXPECT_TRUE(street.was_verified());
+}
+
 TEST(HearingTest, ATakeoverEndsNoHearing) {
   for (int phase = 0; phase < 10; ++phase) {
     Crossing street(-3, 10, 0ms, phase);

@@ -51,6 +51,17 @@ TEST_P(ThinnedOutage, RefutesNoCarThatCameMeanwhile) {
   EXPECT_EQ(object_at(sites[0].scenes.back(), kPlace).value().status, Status::kVerified);
 }
 
+TEST_P(ThinnedOutage, StillDeniesAPhantomSoonAfterInAStreetWithNoPeople) {
+  cars.push_back({"liar", kPlace + Vec2{4, -9}});
+  cars.back().tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, kPlace}); };
+  lose_reports();
+  play(2s);
+  const SceneObject phantom = object_at(sites[0].scenes.back(), kPlace).value();
+  EXPECT_EQ(phantom.status, Status::kUnverified);
+  EXPECT_GE(phantom.witnesses, 2);
+  EXPECT_LT(phantom.existence, tracker::kRefutedBelow);
+}
+
 TEST_P(ThinnedOutage, StillRefutesAPhantomSoonAfter) {
   // The deniers must be seen to detect people.
   for (const float north : {-21.0F, 21.0F})

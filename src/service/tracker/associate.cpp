@@ -194,12 +194,17 @@ bool Associator::is_listed_apart(const Claim& claim, Slot slot, const View& view
     return false;
   const Vec2 offset =
       claim.position - last->claim.position - last->claim.velocity * in_seconds(instant_ - voter_->instant);
-  // Neighbours have room for each other, where a new id and an error of place need leave none.
-  const float room_m =
-      std::min(size_or_typical(claim.size, claim.kind).width, tracks_[slot].size.width) + kOverlapWithinM;
-  // The parts of a long vehicle have ids of their own.
-  return squared_overhang(claim, tracks_[slot], offset).value_or(norm_squared(offset)) >
-         square(std::max(kUnlikeGateM, room_m));
+  // Neighbours have room for each other, where a new id and an error of place seldom leave any.
+  const Track& track = tracks_[slot];
+  const Size size = size_or_typical(claim.size, claim.kind);
+  const float width_m = std::min(size.width, track.size.width);
+  const float length_m = track.has_heading ? std::min(size.length, track.size.length) : width_m;
+  return std::ranges::none_of(
+      std::array{offset, claim.position - tracks_.position(slot, instant_)}, [&](Vec2 apart) {
+        // The parts of a long vehicle have ids of their own.
+        return squared_overhang(claim, track, apart).value_or(norm_squared(apart)) <= square(kUnlikeGateM) ||
+               box_holds({2 * length_m, 2 * width_m}, track.axis(), apart, kOverlapWithinM);
+      });
 }
 
 Associator::Option Associator::price(const View& view, std::int16_t index, Slot slot, Vec2 position) const {
