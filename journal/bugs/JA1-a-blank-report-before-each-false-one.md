@@ -10,4 +10,6 @@ Found by a tester of 0.6.0.
 
 **What failed.** Lengthening the run at once, with its own mean cues, kept the zeros of its first look for ever.
 
+**Left.** If every round ends just after the unclassed report, scenes show the phantom with no class, and nobody votes against such clutter. That case of the test is expected to fail.
+
 **Test.** `test_a_blank_report_goes_just_before_each_false_one` and `test_a_phantom_has_no_class_just_before_each_report` in tests/live/test_plain_lies.py.

@@ -5,7 +5,7 @@ import random
 from dataclasses import replace
 
 import pytest
-from open_bug import with_control
+from open_bug import open_bug, with_control
 from sketch import START, lying
 from street import Box, Car, Shaped, Street, accused, cars
 
@@ -87,7 +87,9 @@ def test_a_blank_report_goes_just_before_each_false_one(tmp_path):
     assert seconds_to_catch(tmp_path, scene, sent) <= 3
 
 
-@pytest.mark.parametrize("turn", [0, 4])
+@pytest.mark.parametrize(
+    "turn", [0, 4, pytest.param(1, marks=open_bug("JA1: it has no class as rounds end, so it is clutter"))]
+)
 def test_a_phantom_has_no_class_just_before_each_report(tmp_path, turn):
     def unclassed(one):
         *true, phantom = one["objects"]
