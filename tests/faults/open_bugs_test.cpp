@@ -1,4 +1,4 @@
-// Bugs of docs/known-issues.md. Each test passes only for as long as its inner check fails.
+// Bugs of the known issues. Each test passes only for as long as its inner check fails.
 #include <gtest/gtest-spi.h>
 
 #include "bench/faults/nemesis.h"

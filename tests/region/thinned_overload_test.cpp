@@ -105,7 +105,7 @@ TEST_F(ThinnedAmongSlowClocks, NorIsOneThatSendsSomeReportsLateItself) {
   EXPECT_TRUE(is_caught_hiding());
 }
 
-// Expected to fail: KJ4 in docs/known-issues.md.
+// Expected to fail: KJ4 in the known issues.
 TEST_F(ThinnedAmongSlowClocks, NorIsOneWhileThoseAreLateOnlyAtTimes) {
   cars[0].every = 2;
   const bool caught = is_caught_hiding(3);

@@ -129,7 +129,7 @@ TEST(Backoff, WhatStandbysLastHeardOfSlowCommitsSlowsNoLaterFailover) {
   }
 }
 
-// See docs/known-issues.md. It passes only for as long as its inner check fails. Vehicles need the last 100
+// See the known issues. It passes only for as long as its inner check fails. Vehicles need the last 100
 // ms of a gap of 500.
 TEST(OpenBugs, ALeaderThatIsLostWhileCommitsAreSlowIsReplacedInTime) {
   Rig rig(5);

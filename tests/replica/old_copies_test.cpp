@@ -397,13 +397,13 @@ TEST(OldCopies, TheLossOfADecisionIsNoticedOnSlowDisksToo) {
     EXPECT_TRUE(loss_raises_the_alarm({Table::kClearance, 1}, witness, 50ms)) << witness;
 }
 
-// L5, of docs/known-issues.md. It passes only for as long as its inner check fails.
+// L5, of the known issues. It passes only for as long as its inner check fails.
 TEST(OpenBugs, TheLossOfAFlagIsNoticedOnSlowDisksToo) {
   const bool noticed = loss_raises_the_alarm(kFlag, 1, 50ms);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "noticed");
 }
 
-// L5, of docs/known-issues.md. It passes only for as long as its inner check fails.
+// L5, of the known issues. It passes only for as long as its inner check fails.
 TEST(OpenBugs, AMemberNoticesTheLossOfALastStepOfTrustHoweverSoonThatComes) {
   const bool noticed = loss_raises_the_alarm({Table::kDossier, 1}, 1);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "noticed");
@@ -578,7 +578,7 @@ TEST(OldCopies, ThreeMembersSurviveARestartBeforeTheHeirOfARevokedOneRuns) {
   }
 }
 
-// XO9, of docs/known-issues.md. It passes only for as long as its inner check fails.
+// XO9, of the known issues. It passes only for as long as its inner check fails.
 TEST(OpenBugs, ThreeMembersSurviveARestartAtTheMomentThatOneIsRevoked) {
   Rig rig(3);
   for (const int node : {1, 2}) rig.kill(node);
