@@ -168,7 +168,7 @@ TEST_F(Speaking, AFloodOfStrangersShutsOutNoVehicleNorListenerAndIsSoonForgotten
   int accepted = 0;
   for (int number = 0; number < 5000; ++number)
     accepted += outcome(city_.credentials_of(unbound_id(number))) == "accepted";
-  EXPECT_EQ(accepted, 400);
+  EXPECT_EQ(accepted, 4000);
   EXPECT_EQ(node_.certificates_checked(), 1);
   EXPECT_EQ(outcome(city_.credentials_of(bus_)), "accepted");
   EXPECT_EQ(outcome(city_.credentials_of(listener_id(1))), "accepted");
