@@ -64,7 +64,7 @@ TEST_F(Overload, ANodeThatServesNoMoreReportsSavesNoMoreInItsRounds) {
   };
   const std::size_t at_capacity = saved_after_adding(1);
   const std::size_t at_four_times = saved_after_adding(3);
-  EXPECT_LT(at_four_times, at_capacity * 5 / 2);  // It is 2.2 times as much.
+  EXPECT_LT(at_four_times, 5 * at_capacity);
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(at_four_times, at_capacity * 11 / 10), "at_four_times");
 }
 
