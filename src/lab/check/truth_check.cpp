@@ -41,7 +41,9 @@ void TruthCheck::add(TruthFrame frame) {
   for (const Lie& lie : current_lies_) follow(lie, time_);
   auto steady = std::exchange(steady_, {});
   for (const Lie& lie : current_lies_) {
-    if (lie.active && lie.witnessed) steady_[lie.liar] = steady[lie.liar];
+    const Steady& last = steady[lie.liar];
+    if (lie.active && lie.witnessed)
+      steady_[lie.liar] = last.object == lie.object ? last : Steady{lie.object};
   }
   well_covered_.clear();
   objects_.reset();

@@ -57,7 +57,8 @@ class TruthCheck {
 
   // A lie that has been told, before witnesses, in every step of late.
   struct Steady {
-    std::optional<Stamp> latest;  // Of its liar's in that time.
+    std::optional<std::uint32_t> object;  // A lie about another object is another lie.
+    std::optional<Stamp> latest;          // Of its liar's in that time.
     bool has_cost_trust = false;
   };
 
