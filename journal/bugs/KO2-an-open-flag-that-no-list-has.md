@@ -35,3 +35,5 @@ A flag with no record is now listed, with `null` for its time, kind and place, i
 asks for a dossier whose count is higher than its own. The expected failure passes, and `test_a_driving_vehicles_flag_is_listed_though_its_record_is_lost` in `tests/live/test_open_records.py` is new.
 
 **Left.** A parked vehicle's flag that nobody has decided is missing until it drives again. An index of parked flags would mend that, but would lack those that 0.6.0 parked.
+
+**A fault of the first fix.** `join` dropped the holders' counts. The new test passed on some runs all the same, and failed in the first full one. Why it had passed was not traced.

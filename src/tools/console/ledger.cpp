@@ -140,6 +140,8 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
   }
 
   Ledger ledger{.silent = std::move(silent)};
+  for (const auto& [region, stored] : regions)
+    ledger.in_force.insert(stored.in_force.begin(), stored.in_force.end());
   for (const auto& [region, bytes] : vouches) {
     if (auto vouch = replica::read_vouch(bytes)) ledger.vouches.emplace_back(region, std::move(*vouch));
   }
