@@ -10,5 +10,3 @@ Found by a review of 0.6.0.
 so cars that park free no liar.
 
 **Test.** `test_colluders_get_no_phantom_verified_while_most_witnesses_radios_are_out` in tests/live/test_guessed_matches.py.
-
-**A fault of the first fix.** A thinned witness that could deny nothing was counted as silent even on what it listed, so uneven senders verified nothing. VB6's test showed that. It is now silent only on the rest.

@@ -16,3 +16,6 @@ next message is 900 ms away. Senders that are not thinned fare the same.
 **Left.** Senders of whole lists at an uneven rate still vote for the shorter gap.
 
 **Test.** `test_witnesses_that_send_only_when_an_object_is_due_verify_a_truck` in tests/live/test_open_gateway_judging.py.
+
+**A fault of the first fix.** An idle region's slow rounds passed for a stall, so the fix did nothing for 10 s after traffic began, and the test failed. Only a stall since the sender resumed counts now. A first guess blamed NA2's
+count of silent witnesses. That change made no difference, and was taken out.

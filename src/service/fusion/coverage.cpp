@@ -110,12 +110,7 @@ void Coverage::note_votes(const Voter& voter, const Source& source, bool late, I
   witness.knew_until = source.knew_until();
   witness.overdue = voter.overdue;
   witness.last_loss = source.last_loss();
-  if (source.denies_nothing()) {
-    witness.listed.assign(voter.sightings.begin(), voter.sightings.end());
-  } else {
-    witness.listed.clear();
-    witness.answered = now;
-  }
+  if (!source.denies_nothing()) witness.answered = now;
   witness.say_until = source.denies_nothing() ? kLongAgo : voter.overdue;
   if (late) return keep_word(voter, true);
   if (!witness.has_voice) return;
@@ -436,8 +431,7 @@ void Coverage::call(Instant now) {
         witness.has_voice && now > witness.say_until && silence <= kRememberedFor &&
         (now - witness.voted <= witness.credit || now <= witness.overdue))
       silent_.push_back({silence, witness.member.place,
-                         trust::kLookRangeM - witness.member.speed_mps * tracker::in_seconds(silence),
-                         now <= witness.overdue ? witness.listed : std::vector<tracker::Subject>()});
+                         trust::kLookRangeM - witness.member.speed_mps * tracker::in_seconds(silence)});
     if (witness.is_ours && witness.member.range_m > ranges_.back()) {
       ranges_.back() = witness.member.range_m;
       std::ranges::sort(ranges_, std::greater{});
@@ -493,14 +487,10 @@ bool Coverage::lacks_region_at(Vec2 place) const {
 }
 
 // The judge soon takes them to have left, or a liar could go free wherever cars park. A scene can wait.
-int Coverage::silent_on(tracker::Slot slot, Vec2 place) const {
-  const tracker::Track& track = tracker_.tracks()[slot];
-  const auto is_it = [&](const tracker::Subject& subject) {
-    return subject.slot == slot && tracker_.tracks().holds(slot, subject.generation);
-  };
+int Coverage::silent_on(const tracker::Track& track, Vec2 place) const {
   return static_cast<int>(std::ranges::count_if(silent_, [&](const Silent& one) {
     return one.since >= (track.rounds - 1) * tracker::kShortestInterval &&
-           norm(one.place - place) <= one.reach_m && std::ranges::none_of(one.listed, is_it);
+           norm(one.place - place) <= one.reach_m;
   }));
 }
 
@@ -508,13 +498,12 @@ void Coverage::qualify(std::span<SceneObject> objects) const {
   if (missing_.empty() && beyond_.empty() && silent_.empty()) return;
   for (SceneObject& object : objects) {
     if (object.status == Status::kUnverified) continue;
-    const tracker::Slot slot = tracker_.tracks().find(object.id);
-    const tracker::Track& track = tracker_.tracks()[slot];
+    const tracker::Track& track = tracker_.tracks()[tracker_.tracks().find(object.id)];
     const tracker::Ballot& ballot = track.tally.ballot;
     if (object.status == Status::kRefuted
             ? could_see(object.position, 0, ballot.refuting - ballot.seen - track.may_yet_second())
             : could_deny(object.position, 0, ballot.seen - ballot.missed - track.may_yet_deny()) ||
-                  silent_on(slot, object.position) >= ballot.seen - ballot.missed - track.unheard_missed)
+                  silent_on(track, object.position) >= ballot.seen - ballot.missed - track.unheard_missed)
       std::tie(object.status, object.borne_out) = std::pair(Status::kUnverified, BorneOut{});
   }
 }

@@ -128,7 +128,6 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
     Instant say_until = tracker::kLongAgo;   // It is no absentee until then.
     Instant overdue = tracker::kLongAgo;
     Instant last_loss = tracker::kLongAgo;
-    std::vector<tracker::Subject> listed;  // Only while it can deny nothing.
 
     // What it may be saying that is in no tally: its last word, or else both of what is unknown.
     bool has_lapsed = false;
@@ -156,7 +155,6 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
     Duration since;
     Vec2 place;
     float reach_m;  // It is still in range of what is so near that place, wherever it has gone.
-    std::vector<tracker::Subject> listed;  // It is still heard on these, and its votes are in their tallies.
   };
   using Seat = std::tuple<GroupId, tracker::Slot, std::uint16_t>;
 
@@ -176,7 +174,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   std::vector<const Witness*> absentees(Instant now) const;
   void find_missing(Instant now);
   // How many that are near a track have been silent since before it began.
-  int silent_on(tracker::Slot slot, Vec2 place) const;
+  int silent_on(const tracker::Track& track, Vec2 place) const;
   bool are_in_reach(int needed, Vec2 place, float within_m, float most_range_m) const;
 
   tracker::Tracker& tracker_;

@@ -139,9 +139,10 @@ void Source::take(tracker::View& view, tracker::Tracker& tracker, const Upsets& 
     note_gap(gap, now);
     // The lesser of two gaps, so that one lost report lengthens no vote.
     view.interval = as_interval(last_gap_ == 0s ? gap : std::min(gap, last_gap_));
-    // A thinned sender may pause whenever nothing is due.
+    // A thinned sender may pause whenever nothing is due. Only a stall since it resumed can have made its
+    // gaps.
     if (view.sender.thinned && view.measured - list_.last_loss() > kMemory && !skipped_ &&
-        !upsets.stalled_within(kMemory, now))
+        !upsets.stalled_within(std::min(kMemory, view.measured - resumed_ - kStall), now))
       view.interval = as_interval(std::max(view.interval, longest_that_recurs()));
   } else {
     // A slow sender's first votes, after an outage or at a new leader, must stand until its next report.
