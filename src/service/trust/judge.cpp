@@ -2,6 +2,7 @@
 
 #include "trust/flags.h"
 #include "trust/pairs.h"
+#include "trust/waiting.h"
 
 namespace harborline::trust {
 namespace {

@@ -2,6 +2,7 @@
 
 #include "base/ramp.h"
 #include "trust/likeness.h"
+#include "trust/waiting.h"
 
 namespace harborline::trust {
 namespace {
@@ -9,11 +10,8 @@ namespace {
 // The lengths of run that count towards a make's rate of long ones.
 constexpr float kLongRunS[]{0.5F, 1.5F};
 constexpr float kOpenedS = 1e-3F;  // The length of a run that has begun, with nothing yet to count.
-constexpr float kOverdueS = 1.5F * kReportS;  // A report or a listing that is this late has been left out.
 constexpr float kSwerveShare =
     0.15F;  // Of the way that an object goes unseen, by which it may leave its course.
-// A run that all the witnesses have upheld for this long goes on by the word of those that are left.
-constexpr float kUpheldS = 0.5F;
 constexpr float kMostProvisional = 0.75F;  // Of its limit, that a run gains once they are back and uphold it.
 constexpr float kSecondedWithinS = 1.5F;   // The longest interval, a report's grace and a round trip.
 // A pair's sum counts for so little clear disagreement that old lapses can't keep a new one out.
@@ -21,9 +19,6 @@ constexpr float kSumWorthS = 0.2F;
 // An object's place is unknown after a longer absence than kLongestPauseS, or one whose length is unsure by
 // this.
 constexpr float kUnsureAbsenceS = 0.4F;
-// Where no radio is known to fail, a disputed object that nobody speaks of is taken to have gone after this.
-// Longer keeps down the trust of more honest vehicles that stand still.
-constexpr float kLeftOpenS = 60;
 constexpr float kDoubtLimits[]{1.5F,
                                3};  // Of a run's length, over which its findings lose the benefit of doubt.
 constexpr float kJitterS = 0.02F;   // By which a steady sender's gaps differ.
@@ -37,80 +32,6 @@ constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
 
 // So that a takeover changes nothing.
 float as_stored(float evidence) { return std::round(evidence * kStepsPerUnit) / kStepsPerUnit; }
-
-bool is_alteration(Lie lie) { return lie != Lie::kHidden && lie != Lie::kPhantom; }
-
-bool is_lone(const Look& look) { return look.listing == Listing::kListed && look.others.seen == 0; }
-
-// How many more votes it would take to level those on the object, the vehicle's own among them.
-int majority_of(const Look& look) {
-  return std::max(std::abs(look.others.seen - look.others.missed + (look.listing == Listing::kNone ? -1 : 1)),
-                  1);
-}
-
-// Whether two witnesses give what a false account of the object would be compared with.
-bool can_show(const Look& look, Lie lie) {
-  const Figure& reference = look.reference;
-  const bool sized = look.others.sized >= 2 && reference.size.length > 0;
-  return is_witnessed(look.others) && (lie != Lie::kResized || sized) &&
-         (lie != Lie::kTurned || (sized && reference.axis != Vec2{})) &&
-         (lie != Lie::kVelocity || reference.has_velocity) &&
-         (lie != Lie::kReclassified || reference.kind != ObjectClass::kUnknown);
-}
-
-// Whether a look that gave no finding shows that the lie was not told, or that witnesses don't call it one.
-bool speaks_for_vehicle(const Look* look, Lie lie) {
-  if (lie == Lie::kPhantom) return look == nullptr || !is_lone(*look) || look->others.missed >= 2;
-  if (look == nullptr) return false;
-  return lie == Lie::kHidden ? look->listing != Listing::kNone || is_witnessed(look->others)
-                             : can_show(*look, lie);
-}
-
-// Whether a look that gave no finding repeats the disputed claim, and no majority bears that out.
-bool is_unproved(const Look* look, Lie lie) {
-  if (look == nullptr) return false;
-  const Ballot& others = look->others;
-  if (lie == Lie::kHidden) return look->miss_nats > 0 && others.missed + 1 <= others.seen;
-  if (!claims(*look) && !lists(*look)) return false;
-  if (lie != Lie::kPhantom) return !is_witnessed(others) || (look->unheard_seen > 0 && !can_show(*look, lie));
-  return others.seen == 0 || others.seen + 1 <= others.missed + look->yet_to_speak;
-}
-
-// How far two accounts differ in what the lie alters. It is zero if either leaves that out.
-float difference(Lie lie, const Figure& one, const Figure& other) {
-  switch (lie) {
-    case Lie::kResized:
-      return one.size.length > 0 && other.size.length > 0 ? std::abs(size_error(one, other)) : 0;
-    case Lie::kReclassified:
-      return confusable(one, other) ? 0 : 1;
-    case Lie::kVelocity:
-      return one.has_velocity && other.has_velocity ? norm(one.velocity - other.velocity) : 0;
-    case Lie::kTurned:
-      return std::abs(cross(one.axis, other.axis));
-    default:
-      return norm(one.position - other.position);
-  }
-}
-
-// How many witnesses that are not in the ballot sided with the vehicle in their last words.
-int unheard_seconders(const Examination& examination, const Finding& finding) {
-  if (const auto& dispute = finding.dispute) {
-    return static_cast<int>(std::ranges::count_if(examination.unheard.accounts_of(dispute->claim.position),
-                                                  [&](const Figure& own) {
-                                                    return difference(finding.lie, own, dispute->claim) <
-                                                           difference(finding.lie, own, dispute->reference);
-                                                  }));
-  }
-  const auto look = std::ranges::find(examination.looks, finding.track, &Look::object);
-  if (look == examination.looks.end()) return 0;
-  return finding.lie == Lie::kPhantom ? look->unheard_seen : look->unheard_missed;
-}
-
-// Takes a run that is under way to have gone on while nobody could judge it.
-void carry(Pair& pair, float span_s) {
-  if (pair.length_s < kLongRunS[0] || pair.length_s > pair.limit_s) return;
-  pair.length_s += span_s;
-}
 
 // Whether the pair's phantom was this object, which is new, and which slow witnesses have now seconded.
 bool was_first_to_see(const Pair& pair, const Look& look) {
@@ -160,8 +81,7 @@ class Update {
         dossier_(dossier),
         pairs_(dossier.pairs),
         moved_s_(examination.moved_s),
-        returned_(examination.unheard_s > 0 ||
-                  (examination.report.follows_loss && examination.elapsed_s > kOverdueS)),
+        waiting_(examination, scales),
         thinned_(examination.sender.thinned) {}
 
   std::vector<Charge> run(const Findings& findings) {
@@ -206,12 +126,6 @@ class Update {
  private:
   // Reports that only arrive in a bunch describe instants that are as far apart as ever.
   bool is_flood() const { return std::max(scales_.step_s, moved_s_) <= kFloodStepS; }
-
-  // A witness that has yet to report says nothing against a run that witnesses upheld before the outage.
-  bool awaits_witnesses(const Pair& pair) const {
-    return examination_.resuming && pair.length_s > 0 && pair.length_s + pair.provisional_s >= kUpheldS &&
-           pair.strength > kLoneRefusal;
-  }
 
   // A phantom that witnesses have refuted does not wait for them to get another view of its place.
   bool stands_refuted(const Pair& pair) const {
@@ -318,50 +232,6 @@ class Update {
     return static_cast<int>(weakest - pairs_.begin());
   }
 
-  int majority_on(const Finding& finding) const {
-    if (finding.dispute || (finding.lie == Lie::kHidden && finding.pace > 0)) return finding.margin;
-    const auto look = std::ranges::find(looks_, finding.track, &Look::object);
-    if (look == looks_.end()) return 1;
-    // Any other lie is about an object that all of them see.
-    return finding.lie == Lie::kHidden || finding.lie == Lie::kPhantom ? majority_of(*look)
-                                                                       : std::max(look->others.seen - 1, 1);
-  }
-
-  // A run that was upheld goes on without those that have fallen silent, but not against those that are
-  // heard.
-  bool must_wait(const Pair& pair, const Finding& finding) const {
-    const bool hidden = finding.lie == Lie::kHidden;
-    // Every listing of the object since the run began may have been lost.
-    if (hidden && examination_.broken_s > 0 && pair.length_s < kUpheldS) return true;
-    const bool upheld = pair.length_s >= kUpheldS && pair.strength >= 1;
-    const int late = unheard_seconders(examination_, finding);
-    if (upheld && late == 0) return false;
-    // A miss's margin allows for them already.
-    int needed = majority_on(finding) - (hidden && finding.pace > 0 ? 0 : late);
-    // The silent keep a majority that they had, but a tie ends as it would if one of them had driven off.
-    if (needed == 0 && late > 0 && examination_.unheard.has_fallen_silent(finding.track, !hidden)) needed = 1;
-    return examination_.unheard.could_side(hidden, finding.position, 0, needed);
-  }
-
-  // Its finding may have lain a little way off.
-  bool is_contestable(const Pair& pair, const Look* nearest) const {
-    return examination_.contestable &&
-           examination_.unheard.could_side(pair.lie == Lie::kHidden, pair.position, kFarthestMoveM,
-                                           nearest != nullptr ? majority_of(*nearest) : 1);
-  }
-
-  // Whether the report may repeat the claim, and goes uncontradicted only for want of votes that have lapsed.
-  bool lacks_its_accusers(const Pair& pair, const Look* look) const {
-    if (look == nullptr)
-      return pair.lie != Lie::kPhantom && pair.peak > 0 &&
-             examination_.unheard.accounts_of(pair.position).size() >= 2;
-    if (pair.lie == Lie::kPhantom)
-      return claims(*look) && look->unheard_missed > 0 && is_unproved(look, pair.lie) &&
-             look->others.missed + look->unheard_missed >= 2;
-    const bool repeats = pair.lie == Lie::kHidden ? look->listing == Listing::kNone : claims(*look);
-    return repeats && look->unheard_seen > 0 && !can_show(*look, pair.lie);
-  }
-
   // A run's first look counts in full, so a flood can't shorten it. But a slow sender's error may have begun
   // at any time in its interval.
   float first_span_s(const Finding& finding) const {
@@ -383,7 +253,7 @@ class Update {
     witnessed_[index] = finding.pace > 0 && (pair.lie == Lie::kHidden || finding.strength() > kLoneRefusal);
     float span_s = begins ? first_span_s(finding) : scales_.step_s;
     // A thinned list may have given the object in any report that was not heard.
-    if (pair.lie == Lie::kHidden && thinned_ && returned_) span_s = scales_.heard_s;
+    if (pair.lie == Lie::kHidden && thinned_ && waiting_.has_returned()) span_s = scales_.heard_s;
     // The true reports that a flood puts between false ones count too, and the first after a takeover.
     const bool resumes = finding.sudden || (examination_.recalled && pair.lie == Lie::kHidden);
     if (pair.lie != Lie::kPhantom && !begins && resumes) span_s += std::min(pair.quiet_s, kLongestBlipS);
@@ -409,11 +279,11 @@ class Update {
     span_s = std::max(span_s, 0.0F) * finding.pace;
     if (pair.lie == Lie::kHidden && !begins && finding.pace > 0 && !resumes)
       pair.cues[kUncountedS] = std::min(pair.cues[kUncountedS] + pair.quiet_s, kMostUncountedS);
-    if (finding.stands || must_wait(pair, finding)) {
+    if (finding.stands || waiting_.must_wait(pair, finding)) {
       witnessed_[index] = false;
       pair.provisional_s += span_s;
       if (begins) lengthen(pair, finding.cues, kOpenedS, scales_);
-    } else if (pair.lie == Lie::kPhantom && !witnessed_[index] && awaits_witnesses(pair)) {
+    } else if (pair.lie == Lie::kPhantom && !witnessed_[index] && waiting_.awaits_witnesses(pair)) {
       carry(pair, span_s);
     } else {
       if (witnessed_[index])
@@ -464,87 +334,6 @@ class Update {
     return nearest;
   }
 
-  // A thinned list need not have repeated the false sighting by now, so its reports are no pause.
-  bool still_stands(const Pair& pair, const Look* nearest) const {
-    if (pair.length_s == 0) return false;
-    if (pair.lie == Lie::kPhantom)
-      return thinned_ && pair.quiet_s + scales_.heard_s < period_s(pair) + kOverdueS;
-    return is_alteration(pair.lie) && pair.quiet_s == 0 && nearest != nullptr &&
-           nearest->listing == Listing::kExcused;
-  }
-
-  float period_s(const Pair& pair) const { return examination_.relisted_s[raw(pair.family)]; }
-
-  // A phantom's sighting that stands grows older in an outage. If it fell due there, or the outage took the
-  // witnesses' answer to it, no pause has begun. Nobody then knows when it is next due.
-  void bridge_outage(Pair& pair) const {
-    if (std::exchange(pair.relisted, false) || pair.provisional_s > 0 ||
-        pair.quiet_s + examination_.elapsed_s > period_s(pair))
-      pair.provisional_s += std::exchange(pair.quiet_s, 0);
-    else
-      pair.quiet_s += examination_.unheard_s;
-  }
-
-  // Whether something that is not heard may be why the report has nothing against the pair. If so, the pair
-  // is kept as far as that allows.
-  bool waits(Pair& pair, const Look* nearest) const {
-    const bool phantom = pair.lie == Lie::kPhantom;
-    const bool stands = still_stands(pair, nearest);
-    const bool unanswered = !speaks_for_vehicle(nearest, pair.lie);
-    // A false account stands until it is given again, and a phantom that is given again waits for the
-    // witnesses to return. That time counts if they then contradict it.
-    if (stands && (!phantom || (unanswered && examination_.resuming))) {
-      pair.provisional_s += scales_.heard_s + std::exchange(pair.quiet_s, 0);
-      pair.relisted = phantom;
-      return true;
-    }
-    // In doubt, a pair keeps to its object and waits.
-    if (is_contestable(pair, nearest)) {
-      pair.interrupted |= pair.length_s > 0;
-      // Just after a gap, a report may go uncontradicted only because the witnesses have yet to be heard.
-      const bool after_gap = examination_.resuming || examination_.elapsed_s > 2 * kReportS;
-      const bool blip = after_gap && unanswered && pair.lie == Lie::kHidden && examination_.recalled &&
-                        pair.quiet_s < kLongestBlipS;
-      if (stands || blip)
-        pair.quiet_s += scales_.heard_s;
-      else if (!after_gap || !unanswered)
-        pair.provisional_s = std::max(pair.provisional_s - scales_.heard_s, 0.0F);
-      else if (phantom && pair.length_s > 0 && pair.quiet_s == 0)
-        pair.provisional_s += scales_.heard_s;
-      return true;
-    }
-    // So it does while those that contradicted it are not heard. The time counts if they then still do.
-    if (!awaits_witnesses(pair) && lacks_its_accusers(pair, nearest)) {
-      if (nearest == nullptr || pair.length_s == 0) return true;
-      pair.provisional_s += scales_.heard_s + (phantom ? std::exchange(pair.quiet_s, 0) : 0);
-      return true;
-    }
-    if (nearest != nullptr && awaits_witnesses(pair) &&
-        (phantom ? is_lone(*nearest)
-                 : pair.lie != Lie::kHidden && (nearest->may_stand || !can_show(*nearest, pair.lie)))) {
-      carry(pair, scales_.step_s);
-      pair.quiet_s = 0;
-      return true;
-    }
-    // The object may have been listed in a report that the node dropped, so the run neither grows nor ends.
-    if (nearest != nullptr && nearest->may_stand && pair.lie == Lie::kHidden && pair.length_s > 0)
-      return true;
-    return nearest == nullptr && awaits_witnesses(pair) && is_alteration(pair.lie);
-  }
-
-  bool is_still_at_issue(const Pair& pair) const {
-    return pair.peak > 0 && norm(pair.position - examination_.position) <= kJudgedRangeM;
-  }
-
-  // Whether the votes on a disputed object have lapsed, and the vehicle is still there. The object may have
-  // gone, but failing radios look the same.
-  bool is_left_open(const Pair& pair, const Look* nearest) const {
-    if (pair.lie == Lie::kPhantom || !is_still_at_issue(pair)) return false;
-    if (nearest != nullptr && (speaks_for_vehicle(nearest, pair.lie) || nearest->others.sure >= 2))
-      return false;
-    return pair.quiet_s < kLeftOpenS || examination_.unheard.loses_reports_near(pair.position);
-  }
-
   // For a pair against which this report has nothing.
   void follow(Pair& pair) {
     const Look* nearest = nearest_look(pair, moved_s_);
@@ -559,9 +348,7 @@ class Update {
       pair.position = figure.position;
       pair.velocity = figure.has_velocity ? figure.velocity : nearest->reference.velocity;
     }
-    if (phantom && returned_ && (pair.relisted || still_stands(pair, nearest))) bridge_outage(pair);
-    pair.relisted = pair.relisted && still_stands(pair, nearest);
-    if (waits(pair, nearest)) return;
+    if (waiting_.waits(pair, nearest)) return;
     // An earlier sighting that still stands says nothing new of a phantom.
     const bool listed = nearest != nullptr && nearest->listing != Listing::kNone &&
                         (pair.lie != Lie::kPhantom || nearest->listing != Listing::kExcused);
@@ -601,7 +388,7 @@ class Update {
                              : pair.flooded             ? kLongestPauseS
                              : pair.lie == Lie::kHidden ? 0
                                                         : kLongestBlipS;
-    const bool left_open = is_left_open(pair, nearest);
+    const bool left_open = waiting_.is_left_open(pair, nearest);
     if (pair.quiet_s > patience_s) {
       // A miss that was never seen to end may be a matter of sight.
       if (!listed && !phantom) pair.piece = 0;
@@ -617,7 +404,7 @@ class Update {
     const bool over =
         nearest != nullptr && claims(*nearest) ? speaks_for_vehicle(nearest, pair.lie) : phantom && !thinned_;
     // While listings are being lost, time shows nothing, and a false place may draw the reference after it.
-    if ((!over || pair.lie == Lie::kMoved) && is_still_at_issue(pair) &&
+    if ((!over || pair.lie == Lie::kMoved) && waiting_.is_still_at_issue(pair) &&
         examination_.unheard.loses_reports_near(pair.position))
       return;
     if (!examination_.resuming &&
@@ -683,7 +470,7 @@ class Update {
   Dossier& dossier_;
   std::vector<Pair>& pairs_;
   float moved_s_;
-  bool returned_;  // This is its first judged report after an outage or a silence.
+  Waiting waiting_;
   bool thinned_;
   std::array<std::optional<ObjectId>, kMaxPairs>
       tracks_{};  // Of the pairs that this report has a finding for.
@@ -702,12 +489,6 @@ bool is_overdue(const Pair& pair, const Scales& scales) {
   Pair counted = pair;
   lengthen(counted, pair.cues, pair.provisional_s, scales);
   return counted.run_guilt() >= 1;
-}
-
-bool may_be_seconded(const Examination& examination, const Finding& finding) {
-  return (finding.lie == Lie::kHidden && examination.broken_s > 0) ||
-         examination.unheard.could_side(finding.lie == Lie::kHidden, finding.position, 0, 1) ||
-         unheard_seconders(examination, finding) > 0;
 }
 
 void carry_pairs(const Examination& examination, const Scales& scales, Dossier& dossier) {

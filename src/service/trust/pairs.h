@@ -23,9 +23,6 @@ std::vector<Charge> update_pairs(const Examination& examination, const Findings&
 // Whether the pair's run of misses would convict, if the time counted that waits for what is not heard.
 bool is_overdue(const Pair& pair, const Scales& scales);
 
-// Whether any witness that is not heard could side with the vehicle, or a lost report bear it out.
-bool may_be_seconded(const Examination& examination, const Finding& finding);
-
 // For a report whose position is lost. A run that is under way goes on, though only a later report that fits
 // can convict.
 void carry_pairs(const Examination& examination, const Scales& scales, Dossier& dossier);
