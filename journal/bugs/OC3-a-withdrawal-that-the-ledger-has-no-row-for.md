@@ -1,0 +1,15 @@
+# OC3: a withdrawal does nothing at the nodes if the ledger has lost the pseudonym's row
+
+Found by t2ops, a tester of the operator's tools, in 0.7.0.
+
+**Promise.** Binding a pseudonym with a past expiry withdraws it, and nodes then refuse that vehicle from any gateway that has older bindings (docs/standard-messages.md).
+
+**How it showed.** Pseudonyms are bound after the backup, and the cluster is restored. The gateway runs on with its bindings. A stolen vehicle's pseudonyms are withdrawn, and `bind` exits with 0.
+Their messages still have weight through that gateway, in both of two runs.
+
+**Control.** With a backup that has the bindings, they have none.
+
+**Cause, from reading.** The trigger in `binding/ledger.cpp` numbers a withdrawal only on an update, and this row is inserted. `Ledger::withdrawn` joins on those numbers, so the cluster file does not get the pseudonym's hash either.
+A lost ledger and `bind --force` should do the same.
+
+**Test.** `test_nodes_refuse_a_withdrawn_pseudonym_that_was_bound_after_the_backup` in `tests/live/test_open_operators_acts.py`.

@@ -1,0 +1,14 @@
+# OC4: a withdrawal that is repeated after a restore costs its vehicle every pseudonym
+
+Found by t2ops, a tester of the operator's tools, in 0.7.0.
+
+**Promise.** A file of the old cluster undoes no key from after the restore (docs/backup.md). All of a vehicle's pseudonyms go only if the ledger lacks a withdrawal (docs/standard-messages.md).
+
+**How it showed.** One pseudonym is withdrawn after the backup. After the restore that is repeated, as the runbook says, and a new batch is bound. A viewer runs `status`.
+The next `bind` withdraws the honest vehicle's whole new batch, for good, and it has no weight. It showed in both of two runs.
+
+**Control.** Without the viewer's `status`, it keeps its weight.
+
+**Cause, from reading.** The repeat has another number. `take_withdrawals` in `cluster/revocations.cpp` takes the first for one that was missed, and sets a number above both, though both files' `withdrawn` have the same hash.
+
+**Test.** `test_a_withdrawal_that_is_repeated_after_a_restore_leaves_the_other_pseudonyms` in `tests/live/test_open_operators_acts.py`.

@@ -1,0 +1,13 @@
+# OC5: a list revives a pseudonym that was withdrawn after going back to 0.6.0
+
+Found by t2ops, a tester of the operator's tools, in 0.7.0.
+
+**Promise.** No later list revives a withdrawn pseudonym (docs/standard-messages.md), and going back loses nothing (docs/upgrading.md). It is a variant of OB6.
+
+**How it showed.** A fleet's list is bound by 0.7.0. The cluster goes back to 0.6.0, a stolen vehicle's pseudonyms are withdrawn, and it is upgraded again. Binding the fleet's list gives them weight again.
+
+**Control.** With 0.7.0 throughout, they stay out.
+
+**Cause, from reading.** `opened` in `binding/ledger.cpp` fills the table `withdrawn` from 0.6.0's withdrawals only when it creates it.
+
+**Test.** `test_no_list_revives_a_pseudonym_that_was_withdrawn_after_going_back` in `tests/live/test_open_operators_acts.py`.

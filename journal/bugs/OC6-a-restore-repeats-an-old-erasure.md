@@ -1,0 +1,14 @@
+# OC6: a restore destroys evidence and decisions from after an erasure
+
+Found by t2ops, a tester of the operator's tools, in 0.7.0.
+
+**Promise.** A backup has every flag, piece of evidence and decision (docs/backup.md). No promise depends on the time of day (docs/promises.md). It is a variant of SD1.
+
+**How it showed.** A vehicle is erased from a machine whose clock is an hour ahead, and rekeyed. It then hides a truck, and its flag is confirmed. A backup is taken and restored.
+The flag's record is gone, with its witnesses. The dossier keeps the flag.
+
+**Control.** With the right clock, the record and the confirmation stay.
+
+**Cause, from reading.** A backup lacks `kErasedKey`, so the restored regions carry out every erasure in the history again. `erasures_in` bounds a rekeyed vehicle's by the act's time, which is the operator's.
+
+**Test.** `test_a_restore_keeps_the_evidence_from_after_an_erasure` in `tests/live/test_open_operators_acts.py`.

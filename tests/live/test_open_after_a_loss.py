@@ -1,0 +1,80 @@
+"""Open bugs in the runbook's steps for records that were lost."""
+
+import shutil
+import time
+
+import convoy
+import pytest
+from open_bug import require, with_control
+from rig import Cluster, eventually
+from test_after_operators import dossier
+from test_lost_dossiers import members_of, stand
+from trial import copy_disk, end, swap_disk
+
+HIDERS_HOME = "r1"
+PARKED_AFTER_S = 14
+
+
+def names_the_hider(cluster):
+    return "a later record of each was lost: hider" in cluster.run("status", check=False).stdout
+
+
+def put_flags_back(cluster):
+    cluster.run("vouch", "--all-stuck", "--reason", "old disks were put back")
+
+
+@pytest.fixture
+def alarmed(tmp_path, city):
+    """The hider's home has lost its dossier, and another region has its confirmed flag on record."""
+    with Cluster(tmp_path, city, nodes=10) as cluster:
+        cluster.settle()
+        members = members_of(cluster, HIDERS_HOME)
+        end(cluster, *members)
+        copies = {node: copy_disk(cluster, node) for node in members}
+        cluster.run("up")
+        cluster.settle()
+        convoy.catch_liars(cluster)
+        cluster.run("flags confirm", "hider-1", "--reason", "on camera")
+        time.sleep(PARKED_AFTER_S)
+        end(cluster, *members)
+        for node, copy in copies.items():
+            swap_disk(cluster, node, copy)
+            shutil.rmtree(copy)
+        cluster.run("up")
+        eventually(lambda: names_the_hider(cluster))
+        cluster.settle()
+        yield cluster
+
+
+@with_control("OC9: `erase` destroys the only record of a flag that its dossier has lost")
+def test_a_liar_that_is_erased_under_the_alarm_comes_back_flagged(alarmed, tmp_path, trigger):
+    if trigger:
+        alarmed.run("erase", "hider", "--timeout", 5, check=False)
+    put_flags_back(alarmed)
+    alarmed.run("erase", "hider")
+    alarmed.run("rekey", "hider", "--out", tmp_path)
+    assert dossier(alarmed, "hider")["open_flags"] == ["hider-1"]
+
+
+@with_control("OC10: `backup` waits for a `dossier --restore` that an erased vehicle can't have")
+def test_an_erased_vehicle_stops_no_backup(alarmed, tmp_path, trigger):
+    put_flags_back(alarmed)
+    alarmed.run(*(["erase"] if trigger else ["revoke", "--vehicle"]), "hider")
+    alarmed.run("dossier", "hider", "--restore", "checked", check=False)
+    assert alarmed.run("backup", "--out", tmp_path / "backup", check=False).returncode == 0
+
+
+@with_control("OC11: only the dossiers that are in memory are named")
+def test_status_names_a_parked_vehicle_that_has_no_weight(alarmed, trigger):
+    require(dossier(alarmed, "hider")["behind"], "it has weight")
+    time.sleep(PARKED_AFTER_S if trigger else 0)
+    assert names_the_hider(alarmed)
+
+
+@with_control("OC12: a restored dossier keeps a version below the one that was lost")
+def test_a_vehicle_that_is_restored_while_parked_has_a_trust_when_it_drives(alarmed, trigger):
+    put_flags_back(alarmed)
+    if not trigger:
+        stand(alarmed, 200, seconds=2)
+    alarmed.run("dossier", "hider", "--restore", "checked")
+    assert stand(alarmed, 200, seconds=3)
