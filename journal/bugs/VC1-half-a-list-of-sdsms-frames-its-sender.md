@@ -1,0 +1,11 @@
+# VC1: the first of two SDSMs is judged as a whole list, and its honest sender is held
+
+Found by a tester of the clients and connectors, after 0.6.0. It is open.
+
+**Promise.** SDSMs of one date are one list, a list that lacks a message is dropped, and honest vehicles are not flagged.
+
+**How it showed.** An honest list is near the size of a frame, and takes one SDSM or two by turns. Its sender was held at 2.4 s for hiding a truck that every list had, in 4 runs of 4. With two SDSMs always, and 10% of them lost, it was flagged within 10 s in 4 of 4. With two always and no loss it is not.
+
+**Cause, from reading.** `SdsmParts::join` waits for as many parts as the last date had. After a date with one, which it also drops, the next first part goes alone, and the whole follows 1 ms later. Nodes judge both, as JA8 asks. It is what is left of VB4.
+
+**Test.** `test_a_sender_whose_lists_take_one_or_two_sdsms_is_not_flagged` in tests/live/test_open_gateway_lists.py, which is expected to fail.
