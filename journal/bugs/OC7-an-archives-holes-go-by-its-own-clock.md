@@ -6,9 +6,12 @@ Found by t2ops, a tester of the operator's tools, in 0.7.0.
 
 **How it showed.** The keeper's clock is 4 s ahead. It is stopped while a convoy drives on. `archive show` for the next second prints no scene and no hole, and exits with 0.
 
+One start of the keeper with its date 30 days ahead also drops all that the archive had, though the nodes' clocks are right. Each showed in both of two runs.
+
 **Control.** With the right clock, it says that the archive does not run so far.
 
 **Cause, from reading.** `keep_archive` and `HoleFinder` date watches and holes by the keeper's time of day, and blocks by the nodes'. Every hole is shifted so.
-A clock that steps forward should also stretch one watch over an outage, and a step of over `--max-days` should empty the archive. Those two were not tried.
+A clock that steps forward should also stretch one watch over an outage, which was not tried. `Archive::add` drops what is old by that clock too.
 
-**Test.** `test_an_archive_with_a_wrong_clock_marks_the_time_that_it_lacks` in `tests/live/test_open_operators_acts.py`.
+**Test.** `test_an_archive_with_a_wrong_clock_marks_the_time_that_it_lacks` in `tests/live/test_open_operators_acts.py`, and
+`test_one_start_with_a_wrong_date_empties_no_archive` in `tests/live/test_open_exports_and_names.py`.

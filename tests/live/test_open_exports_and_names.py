@@ -1,0 +1,58 @@
+"""Open bugs in which an export lacks a flag, an archive is emptied, or an erased name comes back."""
+
+import json
+import signal
+import subprocess
+import time
+
+import convoy
+from open_bug import require, with_control
+from rig import PROGRAM, eventually, harborline
+from test_archive import archiving
+from test_backup import back_up, flags_of
+from test_erasure import files_that_name
+from test_open_operators_acts import add_viewer, with_clock
+from test_open_operators_tools import restore_afresh
+
+
+@with_control("OC13: a joined file keeps the old part's signed bytes")
+def test_a_viewers_old_file_brings_no_erased_name_back(trio, tmp_path, trigger):
+    viewers_status = add_viewer(trio)
+    for name in ("the-mayors-car", "stolen"):
+        trio.run("enrol", name, "--out", tmp_path)
+    before, _ = back_up(trio, "before")
+    trio.run("revoke", "--vehicle", "stolen")
+    after, _ = back_up(trio, "after")
+    viewers_status()
+    restore_afresh(trio, before if trigger else after, "--revoke-vehicle", "stolen")
+    trio.run("erase", "the-mayors-car")
+    require(not files_that_name("the-mayors-car", trio.dir / "nodes"), "the erasure left the name")
+    viewers_status()
+    time.sleep(2)
+    assert files_that_name("the-mayors-car", trio.dir / "nodes") == []
+
+
+@with_control("OC14: the audit has rows only for flags that have a record")
+def test_the_audit_has_every_flag_that_is_in_force(trio, tmp_path, trigger):
+    convoy.catch_liars(trio)
+    trio.run(*(["erase"] if trigger else ["revoke", "--vehicle"]), "hider")
+    trio.run("rekey", "hider", "--out", tmp_path)
+    require(flags_of(trio)["hider-1"]["open"], "the flag is not listed")
+    assert "hider-1" in trio.run("audit").stdout
+
+
+@with_control("OC7: the age of what is kept goes by the keeper's clock alone")
+def test_one_start_with_a_wrong_date_empties_no_archive(trio, tmp_path, trigger):
+    def kept():
+        said = harborline("archive", "holes", path, "--json", check=False).stdout
+        return said and json.loads(said)["kept"]
+
+    path, clock = tmp_path / "archive", with_clock(tmp_path, 30 * 86400 if trigger else 0)
+    with archiving(trio, path):
+        convoy.drive_honestly(trio).finish()
+    began = eventually(kept)["from"]
+    with subprocess.Popen([PROGRAM, "archive", "keep", path, "--dir", trio.dir], env=clock,
+                          stderr=subprocess.PIPE) as keeper:
+        keeper.stderr.readline()
+        keeper.send_signal(signal.SIGINT)
+    assert kept()["from"] == began
