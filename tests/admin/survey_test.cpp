@@ -49,6 +49,17 @@ TEST_F(SurveyTest, IsSettledOnlyWhileEveryReplicaCounts) {
   EXPECT_FALSE(survey().is_settled());
 }
 
+TEST_F(SurveyTest, TellsAHandoverFromAnOutage) {
+  EXPECT_FALSE(survey().regions[0].is_between_leaders);
+  says(0, Role::kFollower, 2);
+  says(1, Role::kCandidate, 1);
+  EXPECT_TRUE(survey().regions[0].is_between_leaders);
+  for (auto& [node, status] : statuses) status.heard_ago.clear();
+  EXPECT_FALSE(survey().regions[0].is_between_leaders) << "they are cut apart";
+  for (const int node : {0, 1, 2}) says(node, node == 1 ? Role::kCandidate : Role::kRecovering, 1);
+  EXPECT_FALSE(survey().regions[0].is_between_leaders) << "all have restarted";
+}
+
 TEST_F(SurveyTest, AVouchIsAcrossACutIfAnotherNodeHearsAMemberThatItWouldGiveUp) {
   listing = cluster::sample_cluster(4);
   const Route route = statuses.at(NodeId{2}).replicas.front().route;

@@ -72,10 +72,13 @@ RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::
   return view;
 }
 
+bool has_heard(const host::StatusReply& listener, NodeId speaker, Duration lately) {
+  return listener.heard_ago.contains(speaker) && listener.heard_ago.at(speaker) <= lately;
+}
+
 void find_cuts(const cluster::Cluster& cluster, const Statuses& statuses, Duration lately, RegionView& view) {
   const auto hears = [&](NodeId listener, NodeId speaker) {
-    const auto& heard_ago = statuses.at(listener).heard_ago;
-    return heard_ago.contains(speaker) && heard_ago.at(speaker) <= lately;
+    return has_heard(statuses.at(listener), speaker, lately);
   };
   for (const NodeId one : view.working) {
     for (const NodeId other : view.working) {
@@ -85,6 +88,22 @@ void find_cuts(const cluster::Cluster& cluster, const Statuses& statuses, Durati
                                           cluster.name_of(one), cluster.name_of(other)));
     }
   }
+}
+
+bool can_be_led(const std::vector<Testimony>& heard, const Statuses& statuses, Duration lately,
+                const RegionView& view) {
+  const auto has_recovered = [](const Testimony& member) {
+    return member.status->role != replica::Role::kRecovering && member.status->role != replica::Role::kOut;
+  };
+  return std::ranges::any_of(heard, [&](const Testimony& listener) {
+    std::vector<replica::Vote> votes;
+    for (const Testimony& member : heard) {
+      if (has_recovered(member) &&
+          (&member == &listener || has_heard(statuses.at(listener.node), member.node, lately)))
+        votes.push_back({member.node});
+    }
+    return replica::Roster{.nodes = view.replicas}.has_recovered_majority(votes);
+  });
 }
 
 // A leader seats no node that is silent, and takes the next that is preferred instead. Which other node it
@@ -107,8 +126,9 @@ void find_destined(std::vector<NodeId> nodes, const Layout& layout, const Status
   });
 }
 
-bool has_cuts(const Survey& survey) {
-  return std::ranges::any_of(survey.regions, [](const RegionView& view) { return !view.cuts.empty(); });
+bool may_soon_differ(const Survey& survey) {
+  return std::ranges::any_of(
+      survey.regions, [](const RegionView& view) { return !view.cuts.empty() || view.is_between_leaders; });
 }
 
 }  // namespace
@@ -168,7 +188,9 @@ Survey survey_of(std::shared_ptr<const cluster::Cluster> cluster,
   for (std::size_t index = 0; index < survey.cluster->city->region_count(); ++index) {
     const auto region = static_cast<RegionId>(index);
     RegionView& view = survey.regions.emplace_back(view_of(*survey.cluster, region, heard[region]));
-    find_cuts(*survey.cluster, statuses, asking_for + host::kHeardJustNow, view);
+    const Duration lately = asking_for + host::kHeardJustNow;
+    find_cuts(*survey.cluster, statuses, lately, view);
+    view.is_between_leaders = !view.leader && can_be_led(heard[region], statuses, lately, view);
     find_destined(survey.cluster->preferred_nodes(region), layout, statuses, view);
   }
   for (const cluster::Node& node : survey.cluster->nodes) {
@@ -187,8 +209,8 @@ Survey take_survey(link::OperatorClient& client) {
   Survey survey = survey_of(client.cluster(), statuses, read_clocks().mono - began.mono);
   survey.taken = began.wall;
   // A question makes followers greet the members that they have not just heard, so a quiet link is told from
-  // a cut one by asking again.
-  for (Duration wait = kGreetingTakes; has_cuts(survey) && wait < kPatience; wait *= 2) {
+  // a cut one by asking again. So is a handover from an outage.
+  for (Duration wait = kGreetingTakes; may_soon_differ(survey) && wait < kPatience; wait *= 2) {
     std::this_thread::sleep_for(wait);
     const WallTime asked = read_clocks().wall;
     std::vector<NodeId> answered;

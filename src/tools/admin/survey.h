@@ -14,8 +14,9 @@ struct NodeView {
 };
 
 struct RegionView {
-  std::optional<NodeId> leader;  // Only one that serves with trust.
-  bool serves_nobody = false;    // Its vehicles report, and take none of that leader's scenes.
+  std::optional<NodeId> leader;     // Only one that serves with trust.
+  bool serves_nobody = false;       // Its vehicles report, and take none of that leader's scenes.
+  bool is_between_leaders = false;  // None serves, but a majority that has recovered is in touch.
   Epoch epoch{};
   std::vector<NodeId> replicas;  // The leader first.
   std::vector<NodeId> working;   // Those of the replicas that answered, and are in touch with the leader.
@@ -50,7 +51,8 @@ struct Survey {
 Survey survey_of(std::shared_ptr<const cluster::Cluster> cluster,
                  std::map<NodeId, host::StatusReply> statuses, Duration asking_for = {});
 
-// Asks every node, and waits about a second for those that are silent, and as long for links between them.
+// Asks every node, and waits about a second for those that are silent, and as long for links between them
+// and for regions that are between leaders.
 Survey take_survey(link::OperatorClient& client);
 
 // Surveys until `is_done` or the time is up, and returns the last.
