@@ -18,7 +18,7 @@ VEHICLES = [  # Class, length, width and height, and how common it is.
     ("bus", (18, 2.55, 3.2), 0.3),
     ("motorcycle", (2.1, 0.8, 1.5), 1),
 ]
-OPTIONAL = [("heading",), ("v_east", "v_north"), ("length", "width", "height"), ("height",), ("sigma",), ("id",)]
+OPTIONAL = ["heading", "v_east v_north", "length width height", "height", "sigma", "id"]
 
 
 @dataclass
@@ -82,7 +82,7 @@ def _kerb(dice: Random, edge_m: float, way: int) -> list[Thing]:
 def _sensor(dice: Random, name: str, length_m: float, sparing: float) -> Sensor:
     fov_deg = dice.choice([360, 360, 360, 180, 120])
     ahead = dice.choice([0, 0.9, dice.uniform(-0.9 if fov_deg == 360 else 0, 0.9)])
-    omits = frozenset(field for fields in OPTIONAL if dice.random() < sparing for field in fields)
+    omits = frozenset(field for fields in OPTIONAL if dice.random() < sparing for field in fields.split())
     return Sensor(name, ahead * length_m / 2, fov_deg, dice.choice([50, 80]), dice.choice([10, 10, 5]), omits)
 
 

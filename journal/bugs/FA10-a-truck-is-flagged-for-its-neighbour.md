@@ -6,8 +6,8 @@ Found by a tester of honest streets, on 0.6.0.
 
 **Control.** If the cars give headings, nobody is accused.
 
-**Cause,** from reading the code. `Footprint::distance_to` makes a box with no axis a disc. `kinship_of` (trust/findings.cpp) finds that the two trucks touch, and one is judged as the other.
+**Cause.** `Footprint::distance_to` makes a box with no axis a disc. `kinship_of` (trust/findings.cpp) finds that the two trucks touch, and one is judged as the other.
 
-**Fix.** None has been tried.
+**Fix.** Where witnesses give no heading, the object is taken to lie as the sighting does, since two boxes of one vehicle would. With no heading on either side they are not taken to touch, and the views decide whether they are one object.
 
-**Tests.** `test_a_truck_is_not_flagged_for_the_truck_beside_it` in `tests/live/test_open_harm_to_the_honest.py`, expected to fail.
+**Tests.** `test_a_truck_is_not_flagged_for_the_truck_beside_it` in `tests/live/test_open_harm_to_the_honest.py`.

@@ -6,8 +6,10 @@ Found by a tester of honest streets, on 0.6.0.
 
 **Control.** If its queue is 8 m farther from the wall, it keeps its weight.
 
-**Cause,** from reading the code. `fit_of` (trust/misfit.cpp) pairs each lone sighting with any lacked object within 10 m, even one that the vehicle can't see. Four such make its position pass for lost.
+**Cause.** `fit_of` (trust/misfit.cpp) pairs each lone sighting with any lacked object within 10 m, even one that the vehicle can't see. Four such make its position pass for lost.
 
-**Fix.** None has been tried.
+**Fix.** A sighting is astray only if somebody disputes it: a witness denies it, or the object near it is in the vehicle's view, or was in its last list.
 
-**Tests.** `test_a_car_behind_a_mapped_wall_keeps_its_weight` in `tests/live/test_open_harm_to_the_honest.py`, expected to fail.
+**What failed.** At first an excused object passed for one out of view, though no view is worked out for it. A slow sender with no velocities beside a platoon was then flagged, where it had only lost its weight.
+
+**Tests.** `test_a_car_behind_a_mapped_wall_keeps_its_weight` in `tests/live/test_open_harm_to_the_honest.py`.

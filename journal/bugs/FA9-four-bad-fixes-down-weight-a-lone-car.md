@@ -6,8 +6,9 @@ Found by a tester of honest streets, on 0.6.0.
 
 **Control.** With errors of 30 m it keeps its trust.
 
-**Cause,** from reading the code. `note_travel` (trust/bearings.cpp) adds 3 s to `lost_s` for each leap, whatever the `sigma`. That drains only while four witnessed objects fit.
+**Cause.** `note_travel` (trust/bearings.cpp) adds 3 s to `lost_s` for each leap, whatever the `sigma`. That drains only while four witnessed objects fit.
 
-**Fix.** None has been tried.
+**Fix.** A leap that three of its report's sigmas cover, to a place that witnesses don't bear out, is a poor fix. That one report has no weight and costs nothing. The dossier's place goes on by the last speed, so the way back is no leap either.
+A leap that its report does not own to still counts. Draining `lost_s` with no witness was rejected on paper, since a liar could then mend its record by driving.
 
-**Tests.** `test_four_bad_fixes_cost_a_lone_car_nothing` in `tests/live/test_open_harm_to_the_honest.py`, expected to fail.
+**Tests.** `test_four_bad_fixes_cost_a_lone_car_nothing` in `tests/live/test_open_harm_to_the_honest.py`.

@@ -6,8 +6,8 @@ Found by a tester of the judge, on 0.6.0.
 
 **Control.** With the same gap, a liar that keeps to its own place is caught in time.
 
-**Cause,** from reading the code. `Tracker::take_spot` leaves a spot with whoever holds it once `kSpotGrace` has passed. Nothing asks why the liar left a body that witnesses still see.
+**Cause.** `Tracker::take_spot` leaves a spot with whoever holds it once `kSpotGrace` has passed. Nothing asks why the liar left a body that witnesses still see.
 
-**Fix.** None has been tried.
+**Fix.** A track remembers the vehicle that first held it, until that has been silent for a minute. Another may use the spot meanwhile, and is displaced when the owner returns. A new leader does not inherit this.
 
-**Tests.** `test_a_liar_cannot_take_a_witnesss_spot_in_a_gap_of_its_radio` in `tests/live/test_open_liars_tricks.py`, expected to fail.
+**Tests.** `test_a_liar_cannot_take_a_witnesss_spot_in_a_gap_of_its_radio` in `tests/live/test_open_liars_tricks.py`.

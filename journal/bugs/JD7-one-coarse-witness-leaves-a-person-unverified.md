@@ -8,8 +8,8 @@ Found by a tester of the fixes. 0.6.0 does not have it, and the code at fault ca
 
 **Control.** At 0.3 m off, `replay` verifies her in every scene. On the node some scenes did not, which was not traced.
 
-**Cause,** from reading the code. `may_be_several` (tracker/fields.cpp) goes by the region's median error for all objects, and not by each sighting's sigma.
+**Cause.** `may_be_several` (tracker/fields.cpp) goes by the region's median error for all objects, and not by each sighting's sigma.
 
-**Fix.** None. Two people, whom two vehicles and one list, would send the same places ([NA5](NA5-two-people-are-one-verified-person.md)). Going by the stated sigmas has not been tried.
+**Fix.** Two sightings also lie together if their own errors cover the distance, by their sigmas as far as their profiles allow. With sigmas of 0.3 m that adds nothing, so [NA5](NA5-two-people-are-one-verified-person.md)'s two people stay unverified.
 
-**Test.** `test_a_person_whom_three_see_within_their_sigmas_is_verified` in tests/live/test_open_verdict_fixes.py, expected to fail.
+**Test.** `test_a_person_whom_three_see_within_their_sigmas_is_verified` in tests/live/test_open_verdict_fixes.py.

@@ -6,8 +6,8 @@ Found by a tester of the scenes, on 0.6.0.
 
 **Control.** With a straight trailer, and the truck straight behind it, nobody is accused.
 
-**Cause,** from reading the code. `clear_of_sensor` (trust/occluders.cpp) cuts the box back to 2 m from the sensor, which narrows its shadow.
+**Cause.** `clear_of_sensor` (trust/occluders.cpp) cuts the box back to 2 m from the sensor, which narrows its shadow.
 
-**Fix.** None has been tried.
+**Fix.** A box that two witnesses have measured may come within 0.1 m of the sensor. Only a guessed one is still cut back by 2 m.
 
-**Tests.** `test_a_tractor_is_not_flagged_for_a_truck_that_its_bent_trailer_hides` in `tests/live/test_open_harm_to_the_honest.py`, expected to fail.
+**Tests.** `test_a_tractor_is_not_flagged_for_a_truck_that_its_bent_trailer_hides` in `tests/live/test_open_harm_to_the_honest.py`.

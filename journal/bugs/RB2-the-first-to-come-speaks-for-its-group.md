@@ -12,9 +12,10 @@ Found by a tester of the core.
 
 **Control.** If the far cars are of no fleet, the liar is flagged and the phantom refuted. If the liars' honest mates came first, the seventh car is not accused.
 
-**Cause,** from reading the code. `Voters::take_seat` (tracker/voters.cpp) gives a group's one vote on a track to the first member that casts one, and only a sighting takes it from a miss. The holder withdraws and casts again within one report,
+**Cause.** `Voters::take_seat` (tracker/voters.cpp) gives a group's one vote on a track to the first member that casts one, and only a sighting takes it from a miss. The holder withdraws and casts again within one report,
 so it keeps the seat. A clear miss never replaces a doubtful one, and sightings that differ are never compared.
 
-**Fix.** None yet.
+**Fix.** A surer miss takes the seat from a less sure one. At the end of each round the group's sightings of a track are counted, and one that most of them differ from, in sort, length, heading, place or velocity, gives its seat to one of those.
+Each member counts once, whatever its rate. Giving the seat to the latest sighting was rejected on paper, since the fastest sender would have it. In a tie the seat stays, so a liar still speaks for a group of two if it came first.
 
-**Tests.** `test_far_members_of_the_witnesses_fleets_free_no_liar` and `test_two_liars_among_seven_honest_cars_frame_nobody` in `tests/live/test_open_flags_and_fleets.py`, expected to fail.
+**Tests.** `test_far_members_of_the_witnesses_fleets_free_no_liar` and `test_two_liars_among_seven_honest_cars_frame_nobody` in `tests/live/test_open_flags_and_fleets.py`.

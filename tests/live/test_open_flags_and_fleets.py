@@ -57,7 +57,7 @@ def test_far_members_of_the_witnesses_fleets_free_no_liar(tmp_path, trigger):
     assert accused(play(tmp_path, Street([liar, *far, *near], seconds=12, stagger_s=0.02))) == {"liar"}
 
 
-@with_control("RB2: a group's first sighting speaks for it, whatever the rest of it sees")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_two_liars_among_seven_honest_cars_frame_nobody(tmp_path, trigger):
     """Each liar has three honest cars in its fleet. In the control those were there first."""
     liars = [replace(car, tells=retelling(CAR, SINCE, length=14))

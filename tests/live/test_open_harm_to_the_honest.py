@@ -4,7 +4,6 @@ import math
 from dataclasses import dataclass, replace
 
 import pytest
-from open_bug import with_control
 from street import Box, Car, Shaped, Street, accused, cars
 
 
@@ -23,7 +22,7 @@ def weighted_share(log, name, since):
     return sum((trust or 0) >= 0.5 for trust in trusts) / len(trusts)
 
 
-@with_control("FA9: each jump of a position counts against its vehicle, whatever error it states")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_four_bad_fixes_cost_a_lone_car_nothing(tmp_path, trigger):
     def edit(second, report):
         if second not in (12, 24, 36, 48):
@@ -36,7 +35,7 @@ def test_four_bad_fixes_cost_a_lone_car_nothing(tmp_path, trigger):
     assert not accused(street.replay(tmp_path))
 
 
-@with_control("FA10: a box with no heading is a disc, which touches the sender beside it")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_truck_is_not_flagged_for_the_truck_beside_it(tmp_path, trigger):
     truck = Shaped("truck", (0, -3.4), fields={"fov": 120}, box=Box("truck", (0, 0)))
     beyond = cars((-9, 7), (10, 7), (1, 16), omits=("heading",) * trigger)
@@ -53,7 +52,7 @@ class WalledStreet(Street):
         return city
 
 
-@with_control("FA11: a misfit pairs sightings with objects that the vehicle can't see")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_car_behind_a_mapped_wall_keeps_its_weight(tmp_path, trigger):
     wall, south = Box("unknown", (0, 0), size=(200, 0.3, 4)), -3 if trigger else -11
     vehicles = cars((-11.4, 3), (4.6, 3), (-4.2, 6.3), (-1.6, south),
@@ -66,7 +65,7 @@ def test_a_car_behind_a_mapped_wall_keeps_its_weight(tmp_path, trigger):
     assert min(weighted_share(log, one.name, 2) for one in vehicles) == 1
 
 
-@with_control("NA9: a box close to a sensor is cut back, which narrows its shadow")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_tractor_is_not_flagged_for_a_truck_that_its_bent_trailer_hides(tmp_path, trigger):
     bent, bearing = (45, 150) if trigger else (0, 180)
     east, north = polar(-6.1, bent)

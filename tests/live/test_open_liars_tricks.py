@@ -34,7 +34,7 @@ def test_one_liar_cannot_fake_a_fog(tmp_path, trigger):
     assert_caught(street.replay(tmp_path), "liar")
 
 
-@with_control("JA12: of two senders on one spot, the one that was heard there without a gap has the say")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_liar_cannot_take_a_witnesss_spot_in_a_gap_of_its_radio(tmp_path, trigger):
     victim = Car("victim", (3, -13))
     liar = lying(Car("liar", (-14, 0)), adds=[Box("pedestrian", (-4, 1))], since=SINCE)

@@ -104,7 +104,9 @@ struct alignas(kCacheLineBytes) Track {
 
   Tally tally;
   VehicleId occupant{};  // The connected vehicle that this object is, until the time below.
+  VehicleId owner{};     // The one that was first, which has it back if it returns by the second time.
   Instant occupied_until = kLongAgo;
+  Instant owned_until = kLongAgo;
   Size agreed_size;  // The last box that witnesses bore out, if any.
   std::uint8_t rounds_split =
       0;  // Counts up while its sightings seem to be of several people, and then down.
@@ -122,7 +124,7 @@ struct alignas(kCacheLineBytes) Track {
   Instant seen_by_two_more() const { return std::min(seen_by_two, seen_by_three); }
   bool is_long() const { return size.length >= kLongestCarM; }
   bool is_occupied_by_another(VehicleId vehicle, Instant now) const {
-    return now < occupied_until && occupant != vehicle;
+    return now < occupied_until && occupant != vehicle && owner != vehicle;
   }
   float growth_by(Instant time) const {
     return covariance.growth(in_seconds(time - seen), parameters().acceleration_mps2);

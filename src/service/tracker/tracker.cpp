@@ -23,6 +23,8 @@ constexpr float kMissGateM = 1;
 // less time and shows more objects twice.
 constexpr float kPooledWithinM = 2.2F;
 constexpr int kPooledFrom = 3;
+// A vehicle that is silent for longer loses its spot to whoever claims it meanwhile.
+constexpr Duration kSpotOwnedFor = 60s;
 constexpr std::uint32_t kNoPool = UINT32_MAX;
 
 // A track that an outage has carried on for long may have come to anything's place.
@@ -191,7 +193,7 @@ void Tracker::join_parts(View& view) {
   }
 }
 
-// The established vehicle keeps a spot that two claim.
+// The established vehicle keeps a spot that two claim, even if the other took it in a gap of its radio.
 void Tracker::take_spot(View& view, const std::optional<Stamp>& stamp, Instant now) {
   const auto own = std::ranges::find_if(view.claims, &Claim::own_body);
   if (own == view.claims.end() || own->slot == kNoSlot) return;
@@ -200,6 +202,8 @@ void Tracker::take_spot(View& view, const std::optional<Stamp>& stamp, Instant n
   if (view.displaced || !stamp || stamp->down_weighted() || view.sender.on_trial) return;
   spot.occupant = view.sender.vehicle;
   spot.occupied_until = voter_->expires + kSpotGrace;
+  if (now >= spot.owned_until) spot.owner = spot.occupant;
+  if (spot.owner == spot.occupant) spot.owned_until = now + kSpotOwnedFor;
 }
 
 void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now) {

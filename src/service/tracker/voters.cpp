@@ -24,6 +24,22 @@ void fade(Voter& voter) {
   }
 }
 
+// Two members of a group give one account of an object within these. Less moves seats for honest errors.
+constexpr float kSameLengthTimes = 1.3F;
+constexpr float kSamePlaceM = 1.5F;
+constexpr float kSameAxisSine = 0.35F;
+
+// The second is so much later than the first.
+bool are_alike(const Claim& one, const Claim& other, float later_s) {
+  const auto [shorter_m, longer_m] = std::minmax(one.size.length, other.size.length);
+  const bool turned = one.has_heading && other.has_heading &&
+                      std::abs(cross(kDirections[one.heading], kDirections[other.heading])) > kSameAxisSine;
+  const bool resized = shorter_m > 0 && longer_m > kSameLengthTimes * shorter_m;
+  return confusable(one.kind, other.kind) && (longer_m < kShortestCarM || !(turned || resized)) &&
+         norm(other.position - other.velocity * later_s - one.position) < kSamePlaceM &&
+         (!one.has_velocity || !other.has_velocity || move_alike(one.velocity, other.velocity));
+}
+
 }  // namespace
 
 Voter* Voters::find(VehicleId vehicle) {
@@ -97,6 +113,44 @@ void Voters::take_seat(const Voter& voter, Vote& vote) {
   seat = own;
 }
 
+// A sighting stops speaking for its group once most of the group's sightings differ from it.
+void Voters::unseat_the_outvoted() {
+  const auto for_each_seconder = [&](auto visit) {
+    for (Voter& voter : voters_) {
+      const Standing standing = standing_of(voter);
+      if (!voter.grouped || !voter.counted || !has_voice(standing)) continue;
+      for (SeenVote& vote : voter.sightings) {
+        if (vote.standing != Standing::kSeconds || !tracks_.holds(vote.slot, vote.generation)) continue;
+        const auto found = seats_.find(SeatKey{voter.sender.group, vote.slot, vote.generation, standing});
+        if (found == seats_.end() || !found->second.vote->seen) continue;
+        Seat& seat = found->second;
+        const Claim& seated = static_cast<const SeenVote*>(seat.vote)->claim;
+        visit(voter, vote, seat, are_alike(seated, vote.claim, in_seconds(voter.instant - seat.instant)));
+      }
+    }
+  };
+  for (auto& [key, seat] : seats_) seat.lead = 1;
+  bool any = false;
+  for_each_seconder([&](const Voter& /*voter*/, const SeenVote& /*vote*/, Seat& seat, bool alike) {
+    seat.lead += alike ? 1 : -1;
+    any |= seat.lead < 0;
+  });
+  if (!any) return;
+  for_each_seconder([&](const Voter& voter, SeenVote& vote, Seat& seat, bool alike) {
+    if (alike || seat.lead >= 0) return;
+    Track& track = tracks_[vote.slot];
+    const auto give = [&](const Seat& to, Standing standing) {
+      auto& sighting = static_cast<SeenVote&>(*to.vote);
+      track.tally.count(sighting, to.trust, to.instant, -1);
+      sighting.standing = standing;
+      track.tally.count(sighting, to.trust, to.instant, 1);
+    };
+    give(std::exchange(seat, {&vote, voter.trust, voter.instant}), Standing::kSeconds);
+    give(seat, standing_of(voter));
+    tracks_.update_motion(vote.slot, track);
+  });
+}
+
 HARBORLINE_VECTORISED void Voters::cast(Voter& voter) {
   const bool weighs = voter.stamp && !voter.stamp->down_weighted();
   voter.trust = weighs ? static_cast<int>(voter.stamp->trust * kTrustSteps) : 0;
@@ -152,7 +206,7 @@ const Tally& Voters::without_group(const Voter& voter, Slot slot) {
     const auto seat = seats_.find(SeatKey{voter.sender.group, slot, tracks_[slot].generation, standing});
     if (seat == seats_.end()) continue;
     if (others == nullptr) others = &(without_group_ = tracks_[slot].tally);
-    const auto [vote, trust, instant] = seat->second;
+    const auto [vote, trust, instant, lead] = seat->second;
     if (vote->seen) {
       others->count(*static_cast<const SeenVote*>(vote), trust, instant, -1);
     } else {
@@ -264,6 +318,7 @@ void Voters::prepare_for(VehicleId vehicle, const Recall& recall, Instant now) {
 void Voters::end_round(Instant now) {
   constexpr float kKeptEachRound = 1 - kReportS / in_seconds(kTrackLifetime);
   expire(now);
+  unseat_the_outvoted();
   for (std::uint32_t index = 0; index < voters_.size();) {
     Voter& voter = voters_[index];
     voter.lone_tracks *= kKeptEachRound;

@@ -92,6 +92,7 @@ class Voters {
     Vote* vote = nullptr;
     int trust = 0;
     Instant instant;
+    int lead = 0;  // In a count of the group's sightings: those like this one, less the rest.
   };
   using SeatKey = std::tuple<GroupId, Slot, std::uint16_t, Standing>;
 
@@ -100,6 +101,7 @@ class Voters {
   }
   const Tally& without_group(const Voter& voter, Slot slot);
   void take_seat(const Voter& voter, Vote& vote);
+  void unseat_the_outvoted();
   void recount(Voter& voter, auto change);
   void expire(Voter& voter, Instant now);
   void look_again_by(const Voter& voter, Instant latest);

@@ -18,6 +18,15 @@ constexpr float kLenientGuilt = 0.35F;
 // mend.
 constexpr float kDriftedM = 3;
 
+// A leap is only a poor fix if so many of its report's sigmas cover it.
+constexpr float kPoorFixSigmas = 3;
+
+// Whether the report itself says that its place may be so far out, and witnesses don't bear that place out.
+bool is_poor_fix(const Examination& examination, float travelled_m, float elapsed_s) {
+  return is_leap(travelled_m, elapsed_s) && examination.fit.close <= examination.fit.astray &&
+         !is_leap(travelled_m - kPoorFixSigmas * examination.report.sigma_m, elapsed_s);
+}
+
 void count_lost(float lost_s, Dossier& dossier) {
   float& total_s = dossier.bearings.lost_s;
   // Bounded, so that a record can recover in bounded time.
@@ -92,12 +101,19 @@ Mending update_bearings(const Examination& examination, std::span<const Finding>
   Bearings& bearings = dossier.bearings;
   const float travelled_m = norm(examination.position - bearings.position.value_or(examination.position));
   const float elapsed_s = std::max(examination.elapsed_s, std::abs(examination.moved_s));
+  if (is_poor_fix(examination, travelled_m, elapsed_s)) {
+    // This report alone has no weight. The next is set beside where the vehicle should be by now.
+    *bearings.position += examination.ahead * (bearings.speed_mps * elapsed_s);
+    bearings.recovery_s = std::max(bearings.recovery_s, kReportS / 2);
+    return {.misfits = true};
+  }
   note_travel(travelled_m, elapsed_s, dossier);
   bearings.speed_mps = std::ceil(speed_of(examination.report, travelled_m, elapsed_s));
   bearings.position = examination.position;
   const Fit& fit = examination.fit;
+  const int unseen = fit.astray > 0 ? undisputed_strays(examination.looks) : 0;
   // A make with many ghosts has sightings astray in reports that fit.
-  const float astray = static_cast<float>(fit.astray) *
+  const float astray = static_cast<float>(fit.astray - unseen) *
                        std::max(scales.rarity(Lie::kPhantom, Family::kCar), kLeastAstrayShare);
   // In a jam, it may just see other cars than the witnesses do. Then some fit, and one at most is disputed.
   const float strength = strength_of_disputes(examination, findings);

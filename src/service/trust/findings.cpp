@@ -114,6 +114,13 @@ struct Kinship {
   bool jumped = false;
 };
 
+// Two boxes of one vehicle lie the same way. With no heading at all, the sighting may be in the next lane.
+bool is_on_the_ground_of(const Look& missed, const Figure& claim) {
+  Footprint ground = ground_of(missed);
+  if (ground.axis == Vec2{}) ground.axis = claim.axis;
+  return ground.axis != Vec2{} && ground.distance_to(claim.position) < kCrowdM;
+}
+
 Kinship kinship_of(const Look& lone, const Look& missed, Vec2 sensor, bool jumped) {
   const Figure& claim = lone.claim;
   const Figure& reference = missed.reference;
@@ -145,8 +152,8 @@ Kinship kinship_of(const Look& lone, const Look& missed, Vec2 sensor, bool jumpe
         ramp(std::max(missed.miss_nats, lone.others.surest_nats - kSharedNats), kLeastVoteNats, kCoveredNats);
     return {1 + nearness, std::max(shown, ramp(apart_m, kRoomForTwoM[1], kRoomForTwoM[0])), true};
   }
-  const bool touches = family_of(claim) == Family::kLarge && !is_known(lone) &&
-                       ground_of(missed).distance_to(claim.position) < kCrowdM;
+  const bool touches =
+      family_of(claim) == Family::kLarge && !is_known(lone) && is_on_the_ground_of(missed, claim);
   if (alike && (touches || overlap(claim, reference))) return {1 + nearness, 1};
   // Either vehicle's miss alone may be a matter of sight.
   const float refusal_nats = std::max(

@@ -428,11 +428,10 @@ float shared_by(const Layout& places, const Layout& layout) {
   return shared;
 }
 
-}  // namespace
-
-Fit fit_of(std::span<const Look> looks) {
+// `may_pair` is asked of a lone sighting and an object that the report lacks.
+Fit fit_by(std::span<const Look> looks, auto may_pair) {
   Fit fit;
-  absl::InlinedVector<const Figure*, kMostSightings> lone;
+  absl::InlinedVector<const Look*, kMostSightings> lone;
   for (const Look& look : looks) {
     if (!claims(look)) continue;
     const auto is_close = [](Vec2 error) { return norm_squared(error) < square(kCloseM); };
@@ -440,21 +439,36 @@ Fit fit_of(std::span<const Look> looks) {
                                             is_close(error_of(look.claim, look)));
     // What it has kept listing since another witness saw it too has not gone astray.
     if (look.others.seen == 0 && (look.before != Before::kListed || look.since_seconded_s > kStillSeenS))
-      lone.push_back(&look.claim);
+      lone.push_back(&look);
   }
   // So few astray would decide nothing.
   if (2 * std::ssize(lone) < fit.close) return fit;
   for (const Look& look : looks) {
     if (claims(look) || lists(look) || look.others.seen < 2) continue;
-    const auto* partner = std::ranges::find_if(lone, [&](const Figure* claim) {
-      return norm_squared(claim->position - look.reference.position) < square(kAstrayWithinM) &&
-             confusable(claim->kind, look.reference.kind);
+    const auto* partner = std::ranges::find_if(lone, [&](const Look* one) {
+      return norm_squared(one->claim.position - look.reference.position) < square(kAstrayWithinM) &&
+             confusable(one->claim.kind, look.reference.kind) && may_pair(*one, look);
     });
     if (partner == lone.end()) continue;
     ++fit.astray;
     lone.erase(partner);
   }
   return fit;
+}
+
+}  // namespace
+
+Fit fit_of(std::span<const Look> looks) {
+  return fit_by(looks, [](const Look& /*lone*/, const Look& /*lacked*/) { return true; });
+}
+
+int undisputed_strays(std::span<const Look> looks) {
+  // No view is worked out of what is excused, so that may be in sight.
+  const auto is_disputed = [](const Look& lone, const Look& lacked) {
+    return lone.others.missed > 0 || lacked.miss_nats > 0 || lacked.before == Before::kListed ||
+           lacked.listing == Listing::kExcused;
+  };
+  return fit_of(looks).astray - fit_by(looks, is_disputed).astray;
 }
 
 bool owns_to_a_poor_position(const Examination& examination) {

@@ -15,6 +15,9 @@ struct Misfit {
 };
 
 Fit fit_of(std::span<const Look> looks);
+// So many of a fit's sightings astray contradict nobody, as on the two sides of a wall: no witness denies
+// them, and the objects near them are out of the vehicle's sight. The looks must have their votes.
+int undisputed_strays(std::span<const Look> looks);
 
 // By its sigma, whatever its profile allows.
 bool owns_to_a_poor_position(const Examination& examination);

@@ -27,6 +27,7 @@ constexpr ByFamily<float> kUnmeasuredSlackM{0, 0, 0.2F, 2};
 constexpr float kAboveTrafficM = 2;
 constexpr float kLeastHeightShare = 0.65F;
 constexpr float kOwnHalfLengthM = 2;
+constexpr float kLeastGapM = 0.1F;
 constexpr float kOverlapM = 0.3F;
 constexpr float kSurelyMovingMps = 3;
 
@@ -35,17 +36,18 @@ bool is_too_low(Size size, ObjectClass kind) {
   return size.height <= kLeastHeightShare * typical_size(kind).height;
 }
 
-// In the vehicle's own lane, too long a box must not swallow the sensor.
+// In the vehicle's own lane, too long a box must not swallow the sensor. One that witnesses have measured may
+// come right up to it, as a trailer does.
 struct Clearing {
   float length_m;
   bool holds_sensor;
 };
 
-Clearing clear_of_sensor(Vec2 centre, Vec2 axis, float whole_m, float width_m) {
+Clearing clear_of_sensor(const Look& look, Vec2 centre, Vec2 axis, float whole_m, float width_m) {
   const float along_m = std::abs(dot(centre, axis));
   if (std::abs(cross(centre, axis)) >= width_m / 2 + kOverlapM) return {whole_m, false};
   if (along_m <= kOwnHalfLengthM + 1) return {whole_m, along_m < whole_m / 2};
-  return {std::min(whole_m, 2 * (along_m - kOwnHalfLengthM)), false};
+  return {std::min(whole_m, 2 * (along_m - (is_measured(look) ? kLeastGapM : kOwnHalfLengthM))), false};
 }
 
 // In a queue, each sees only its neighbours, and the rest cast doubtful votes against them. So a vehicle's
@@ -155,7 +157,7 @@ std::optional<sight::Box> largest_box(const Examination& examination, const Look
   if (axis == Vec2{} && own.has_velocity && norm(own.velocity) > kSurelyMovingMps)
     axis = own.velocity * (1 / norm(own.velocity));
   if (axis != Vec2{}) {
-    const auto [length_m, holds_sensor] = clear_of_sensor(centre, axis, size.length, size.width);
+    const auto [length_m, holds_sensor] = clear_of_sensor(look, centre, axis, size.length, size.width);
     if (holds_sensor) return std::nullopt;
     return sight::Box{centre, axis, {length_m, size.width, size.height}, 0, matter};
   }
@@ -227,7 +229,7 @@ Occluder likeliest_box(const Examination& examination, const Look& look) {
   const bool oriented = figure.axis != Vec2{};
   const Vec2 axis = oriented ? figure.axis : examination.ahead != Vec2{} ? examination.ahead : Vec2{1, 0};
   const Vec2 centre = figure.position - examination.position;
-  const auto [length_m, holds_sensor] = clear_of_sensor(centre, axis, size.length, size.width);
+  const auto [length_m, holds_sensor] = clear_of_sensor(look, centre, axis, size.length, size.width);
   size.length = length_m;
   const Matter if_real = matter_of(look, family);
   const bool disproved = is_disproved(look);
