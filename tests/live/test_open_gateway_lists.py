@@ -157,3 +157,22 @@ def test_an_sdsm_sender_that_waits_in_a_left_turn_is_not_flagged(tmp_path, trigg
     with carried(tmp_path, street) as exchange:
         log = play(exchange, street)
     assert log.flagged == set()
+
+
+@with_control("VC11: the sector of a CPM with no orientation is sought about north, and not its heading")
+def test_a_hider_whose_heading_comes_from_its_movement_is_flagged(tmp_path, trigger):
+    def arriving(second, report):
+        left = 8 * max(2 - second, 0)
+        at = street.ground.under(-20 - left, 0)
+        objects = [one | {"east": one["east"] + left} for one in report["objects"]]
+        return report | {"lat": at.lat, "lon": at.lon, "objects": objects} if "format" in report else report
+
+    def containers(_):
+        return {"originating_vehicle_container": {"orientation_angle": {"value": 3601 if trigger else 900}},
+                "sensor_information_container": [sensor(300, 1500)]}
+
+    liar = lying(lacks=[TRUCK], liar=replace(LIAR, fields=ORANGE))
+    street = Street([liar, *LATECOMERS], [TRUCK, *PARKED], seconds=10, edit=arriving)
+    with carried(tmp_path, street) as exchange:
+        log = play(exchange, street, others(street), as_orange(exchange, street, containers))
+    assert log.flagged >= CAUGHT

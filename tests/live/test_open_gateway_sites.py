@@ -1,14 +1,18 @@
-"""Open bugs in how gateways share the publishing."""
+"""Open bugs in how gateways share their work."""
 
+import json
 import select
 import socket
 import time
+from functools import partial
 
-from carried_street import PORT
+from carried_street import PORT, carried, play
 from exchange import Exchange, page
 from network import WiredCluster
-from open_bug import with_control
+from open_bug import require, with_control
 from rig import PROGRAM, eventually
+from street import Car, Street
+from test_translation import ITS_EPOCH, orange_object
 
 
 def waiting_at(radio):
@@ -41,3 +45,27 @@ def test_each_of_two_machines_with_one_key_serves_its_own_radio(tmp_path, city, 
         time.sleep(5)
         counts = list(map(waiting_at, radios))
     assert sum(counts) > 65, "each should have about 50"
+
+
+@with_control("VC10: an unbound sender that two gateways hear counts as two, who hold each other back")
+def test_a_braking_car_of_an_unbound_sender_is_shown_once(tmp_path, trigger):
+    street = Street([Car("far", (200, 0))], seconds=5)
+    place = {"latitude": round(1e7 * street.ground.lat), "longitude": round(1e7 * street.ground.lon)}
+
+    def send(second, at):
+        braked = min(max(second - 1, 0), 2)
+        east = 14 * (min(second, 1) + braked) - 3.5 * braked**2
+        car = orange_object({"class": "car", "east": east, "north": 0, "length": 4.5, "width": 1.8})
+        car["velocity"]["cartesian_velocity"]["x_velocity"]["value"] = round(1400 - 700 * braked)
+        head = {"reference_time": round(1000 * (at - ITS_EPOCH)), "reference_position": place}
+        body = {"station_id": 99, "management_container": head, "perceived_object_container": [car]}
+        message = json.dumps({"message_type": "cpm", "version": "2.1.1", "message": body})
+        for port in range(PORT, PORT + 1 + trigger):
+            air.sendto(message.encode(), ("127.0.0.1", port))
+
+    with carried(tmp_path, street) as exchange, socket.socket(type=socket.SOCK_DGRAM) as air:
+        exchange.gateway("city", PORT + 1)
+        log = play(exchange, street, events=[(n / 10, partial(send, n / 10)) for n in range(50)])
+    counts = [sum(street.ground.place(one)[0] < 100 for one in scene["objects"]) for scene in log.between(1)]
+    require(1 in counts, "the car is in no scene")
+    assert sum(count > 1 for count in counts) < 3

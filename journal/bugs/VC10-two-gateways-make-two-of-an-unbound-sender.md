@@ -1,0 +1,11 @@
+# VC10: behind two gateways, an unbound sender's braking car drives on, and is shown twice
+
+Found by a tester of the clients and connectors, after 0.6.0. It is open.
+
+**Promise.** A message that goes to two gateways counts once.
+
+**How it showed.** An unbound sender lists a car that brakes at 7 m/s² from 14 m/s. With one gateway it is shown once, within 0.1 m and 0.6 m/s. With two it is up to 4.8 m/s too fast, and then has a twin up to 6 m ahead that drives on for a second after it has stopped. The twin showed in 4 runs of 4.
+
+**Cause, from reading.** Each gateway draws its own random id for the sender. `Rumours::Rumour::is_shared` takes those for two senders, so `follow` lets the velocity change by only 2 m/s², until a new rumour begins. Two honest unbound senders should do the same, which was not tried.
+
+**Test.** `test_a_braking_car_of_an_unbound_sender_is_shown_once` in tests/live/test_open_gateway_sites.py, which is expected to fail.
