@@ -10,6 +10,6 @@ Their messages still have weight through that gateway, in both of two runs.
 **Control.** With a backup that has the bindings, they have none.
 
 **Cause, from reading.** The trigger in `binding/ledger.cpp` numbers a withdrawal only on an update, and this row is inserted. `Ledger::withdrawn` joins on those numbers, so the cluster file does not get the pseudonym's hash either.
-A lost ledger and `bind --force` should do the same.
+A lost ledger and `bind --force`, with no restore, did the same in one run.
 
 **Test.** `test_nodes_refuse_a_withdrawn_pseudonym_that_was_bound_after_the_backup` in `tests/live/test_open_operators_acts.py`.

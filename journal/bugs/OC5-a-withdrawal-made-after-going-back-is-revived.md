@@ -4,7 +4,7 @@ Found by t2ops, a tester of the operator's tools, in 0.7.0.
 
 **Promise.** No later list revives a withdrawn pseudonym (docs/standard-messages.md), and going back loses nothing (docs/upgrading.md). It is a variant of OB6.
 
-**How it showed.** A fleet's list is bound by 0.7.0. The cluster goes back to 0.6.0, a stolen vehicle's pseudonyms are withdrawn, and it is upgraded again. Binding the fleet's list gives them weight again.
+**How it showed.** A fleet's list is bound by 0.7.0. The cluster goes back to 0.6.0, a stolen vehicle's pseudonyms are withdrawn, and it is upgraded again. Binding the fleet's list gives them weight again, in both of two runs.
 
 **Control.** With 0.7.0 throughout, they stay out.
 

@@ -5,7 +5,7 @@ Found by t2ops, a tester of the operator's tools, in 0.7.0.
 **Promise.** A backup has every flag, piece of evidence and decision (docs/backup.md). No promise depends on the time of day (docs/promises.md). It is a variant of SD1.
 
 **How it showed.** A vehicle is erased from a machine whose clock is an hour ahead, and rekeyed. It then hides a truck, and its flag is confirmed. A backup is taken and restored.
-The flag's record is gone, with its witnesses. The dossier keeps the flag.
+The flag's record is gone, with its witnesses. The dossier keeps the flag. It showed in both of two runs.
 
 **Control.** With the right clock, the record and the confirmation stay.
 

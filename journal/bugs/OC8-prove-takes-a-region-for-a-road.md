@@ -4,7 +4,7 @@ Found by t2ops, a tester of the operator's tools, in 0.7.0.
 
 **Promise.** `prove` samples a make's driving, and says what failed (docs/runbook.md).
 
-**How it showed.** One road of the map has the id `r1`. The fleet drives in the region r1, and `prove` says that none of its vehicles reported.
+**How it showed.** One road of the map has the id `r1`. The fleet drives in the region r1, and `prove` says that none of its vehicles reported, in both of two runs.
 
 **Control.** With another id for that road, it hears them.
 

@@ -1,6 +1,7 @@
 """Open bugs in which an export lacks a flag, an archive is emptied, or an erased name comes back."""
 
 import json
+import shutil
 import signal
 import subprocess
 import time
@@ -13,6 +14,7 @@ from test_backup import back_up, flags_of
 from test_erasure import files_that_name
 from test_open_operators_acts import add_viewer, with_clock
 from test_open_operators_tools import restore_afresh
+from trial import end
 
 
 @with_control("OC13: a joined file keeps the old part's signed bytes")
@@ -56,3 +58,19 @@ def test_one_start_with_a_wrong_date_empties_no_archive(trio, tmp_path, trigger)
         keeper.stderr.readline()
         keeper.send_signal(signal.SIGINT)
     assert kept()["from"] == began
+
+
+@with_control("OC15: only a silent region makes an export incomplete")
+def test_an_audit_under_the_alarm_leaves_the_export_that_it_says_to_compare_with(trio, tmp_path, trigger):
+    export = ("audit", "--out", tmp_path / "audit.csv", "--evidence", tmp_path / "evidence")
+    convoy.catch_liars(trio)
+    trio.run(*export)
+    end(trio, *trio.names)
+    for node in trio.names:
+        shutil.rmtree(trio.folder(node) / "data")
+    trio.run("up", "--timeout", 3, check=False)
+    if trigger:
+        trio.run("vouch", "--all-stuck", "--reason", "the disks are lost")
+        require("Compare with your last audit export" in trio.run("status", check=False).stdout, "no alarm")
+    trio.run(*export, check=False)
+    assert all("hider-1" in (tmp_path / name).read_text() for name in ("audit.csv", "evidence"))

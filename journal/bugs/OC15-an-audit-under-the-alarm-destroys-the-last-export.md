@@ -1,0 +1,14 @@
+# OC15: an audit while records are lost destroys the last export
+
+Found by t2ops, a tester of the operator's tools, in 0.7.0.
+
+**Promise.** An incomplete export goes beside an earlier one (CHANGELOG.md). docs/console.md says that only of a silent region. It is a variant of TA12.
+
+**How it showed.** Every disk of a region is lost, and a `vouch` begins it empty. The alarm says "Compare with your last audit export". The usual `audit --out FILE --evidence FILE` exits with 0, warns of nothing,
+and writes over the only copy of the lost flags. On ten nodes, the export lost 2 or 3 of its 12 flags in each of six runs.
+
+**Control.** Before the `vouch`, the earlier export stays.
+
+**Cause, from reading.** `place_for_export` goes by `Ledger::silent` alone, and `RegionFlags` does not say that its region lacks commits.
+
+**Test.** `test_an_audit_under_the_alarm_leaves_the_export_that_it_says_to_compare_with` in `tests/live/test_open_exports_and_names.py`.
