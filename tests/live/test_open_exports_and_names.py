@@ -1,4 +1,4 @@
-"""Open bugs in which an export lacks a flag, an archive is emptied, or an erased name comes back."""
+"""Open bugs in which an export lacks a flag, a file is written over, or an erased name comes back."""
 
 import json
 import shutil
@@ -11,6 +11,7 @@ from open_bug import require, with_control
 from rig import PROGRAM, eventually, harborline
 from test_archive import archiving
 from test_backup import back_up, flags_of
+from test_binding import add, bind
 from test_erasure import files_that_name
 from test_open_operators_acts import add_viewer, with_clock
 from test_open_operators_tools import restore_afresh
@@ -74,3 +75,16 @@ def test_an_audit_under_the_alarm_leaves_the_export_that_it_says_to_compare_with
         require("Compare with your last audit export" in trio.run("status", check=False).stdout, "no alarm")
     trio.run(*export, check=False)
     assert all("hider-1" in (tmp_path / name).read_text() for name in ("audit.csv", "evidence"))
+
+
+@with_control("OC16: `restore` takes the larger ledger for the later, before it checks anything")
+def test_a_refused_restore_leaves_the_ledger_of_pseudonyms(trio, trigger):
+    add(trio, "depot", "a,sdsm\nb,sdsm\n")
+    bind(trio, "".join(f"a,{number:016x},2200-01-01\n" for number in (1, 2, 3)))
+    backup, _ = back_up(trio)
+    (trio.dir / "pseudonyms.db").unlink()
+    bind(trio, "a,00000000000000ff,2200-01-01\n", "--force")
+    if trigger:
+        said = trio.run("restore", "--from", backup, check=False).stderr
+        require("the cluster is running" in said, said)
+    assert "a pseudonym binds once" in str(bind(trio, "b,00000000000000ff,2200-01-01\n", check=False))

@@ -1,0 +1,14 @@
+# OC16: a refused restore writes an older ledger over the live one
+
+Found by t2ops, a tester of the operator's tools, in 0.7.0.
+
+**Promise.** Bound pseudonyms are kept for good (docs/privacy.md), and none can be bound to a second vehicle (docs/standard-messages.md).
+
+**How it showed.** The ledger is lost after a backup, and a smaller batch is bound with `--force`. A `restore` is then refused, since the cluster is running.
+The ledger is the backup's all the same, and the batch's pseudonym can be bound to another vehicle. It showed in each of three runs.
+
+**Control.** Without the `restore`, that is refused.
+
+**Cause, from reading.** `furnish` in `backup/restoring.cpp` runs before `require_stopped`, and takes the ledger with more entries for the later one. `bind --force` lowers that count.
+
+**Test.** `test_a_refused_restore_leaves_the_ledger_of_pseudonyms` in `tests/live/test_open_exports_and_names.py`.
