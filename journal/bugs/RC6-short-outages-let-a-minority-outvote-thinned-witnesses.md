@@ -4,6 +4,7 @@ Found by a tester of 0.7.0. Open. It breaks promises 2, 3 and 5 (F1, S4, D3, T38
 
 **How it showed.** The witnesses' radio was out for 0.2 s of each second, in one region. The liars' phantom truck was verified in fresh, unmarked scenes for as long as that went on.
 Three to eight of twenty honest witnesses were flagged for hiding it, and most of those were held. 3 of 3 runs. With 0.3 s in every 1.5 s, a liar's trust also rose from 0.5 to 0.9.
+A steady loss of 20 or 30% of datagrams did the same, in one run each. One inventor of a person among three such witnesses was free for 10 to 24 s, where 0.6.0 took 2.9 s.
 With no outages every liar is caught in 2.3 s, and with no lie nobody is flagged. 0.6.0 flagged witnesses too, but caught most of the liars and verified the phantom far less.
 
 **Cause,** from reading. Once `FullList::keeps_losing_reports`, `Engine::judge` lists none of a witness's misses. `Coverage::take_back` reopens a hearing only for the misses in a lapsed last word,

@@ -4,7 +4,7 @@ Found by a tester of 0.7.0. Open. It breaks promises 2 and 3 (B4, T5, T38, T39 a
 
 **How it showed.** The thinned witnesses were in the next region, and their radio was out for half of each second.
 
-- One hider of a truck rose from 0.6 to 0.9 after a minute, in three streets of eight, in one run. In one region none rose.
+- One hider of a truck rose from 0.6 to 0.9 after a minute, in two to four streets of eight, in 3 of 3 runs. In one region none rose.
 - The phantom of three liars among five witnesses was verified in the liars' region, unmarked, from 2.6 s after it began. 3 of 3 runs. In one, their trust rose from 0.5 to 0.9 in ten seconds.
   With the same outages in one region it is never verified.
 
