@@ -1,6 +1,6 @@
 # GD3: a sender that lists a group of people hides a truck elsewhere, and is free
 
-Found by a tester of the gateway's fixes. It is open, and a regression: 0.6.0 passes the same test.
+Found by a tester of the gateway's fixes. It was a regression: 0.6.0 passes the same test.
 
 **Promise.** A single-object liar is down-weighted within 3 s.
 
@@ -8,4 +8,6 @@ Found by a tester of the gateway's fixes. It is open, and a regression: 0.6.0 pa
 
 **Cause, from reading.** VB11's fix takes a group's circle from the sender's ground. A report has one sector about the heading, so a group ahead cuts the range on every bearing to the group's near edge.
 
-**Test.** `test_a_hider_that_lists_a_group_elsewhere_is_flagged` in tests/live/test_open_gateway_fixes.py, which is expected to fail.
+**Fix.** The report carries [the ground](GA23-misses-outside-the-sector.md), and its groups beside that. A group excuses only people and riders within its circle.
+
+**Tests.** `DeclaredGround.NoGroupOfPeopleExcusesATruck`, and `test_a_hider_that_lists_a_group_elsewhere_is_flagged` in tests/live/test_open_gateway_fixes.py.

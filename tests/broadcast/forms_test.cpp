@@ -30,7 +30,8 @@ Bulletin bulletin_with(std::size_t count, float spacing_m = 1) {
          .velocity = {0, 20},
          .size = {0.5F, 0.5F, 1.8F},
          .existence = 0.9F,
-         .sigma_m = 0.2F});
+         .sigma_m = 0.2F,
+         .borne_out = {true, true, true, true}});
   }
   return bulletin;
 }
@@ -167,6 +168,16 @@ TEST(AScenesCpm, GivesARegionsLaterObjectsIdsOfTheirOwn) {
     ids.insert(objects_of(cpms_of(bulletin).at(0)).at(0).id.value_or(0));
   }
   EXPECT_EQ(ids.size(), 2000);
+}
+
+TEST(AScenesCpm, PassesNoGuessOffAsAVerifiedObjectsField) {
+  Bulletin bulletin = bulletin_with(16);
+  for (unsigned bits = 0; bits < 16; ++bits) bulletin.scene.objects[bits].borne_out = BorneOut::of(bits);
+  for (unsigned bits = 0; const cpm::Object& told : objects_of(cpms_of(bulletin).at(0))) {
+    const BorneOut unmarked{told.classes->front().confidence != 1, told.length->confidence != 31,
+                            told.attitude.has_value(), told.velocity.has_value()};
+    EXPECT_EQ(unmarked.bits(), bits++);
+  }
 }
 
 }  // namespace

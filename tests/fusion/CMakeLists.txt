@@ -1,1 +1,1 @@
-harborline_test(fusion hl_fusion)
+harborline_test(fusion hl_fusion hl_v2x)

@@ -23,7 +23,7 @@ C_READER = r"""
 #include <stdlib.h>
 #include <time.h>
 int main(int argc, char** argv) {
-  struct hl_client* client = hl_open_asking(argv[1], NULL, HL_ASK_BORNE_OUT);
+  struct hl_client* client = OPEN;
   struct hl_report report = hl_default_report();
   struct timespec now;
   timespec_get(&now, TIME_UTC);
@@ -42,7 +42,7 @@ CXX_READER = r"""
 #include "client/client.h"
 using namespace harborline;
 int main(int, char** argv) {
-  client::Client client(argv[1], {.borne_out = true});
+  client::Client client(argv[1]);
   const auto now = std::chrono::time_point_cast<Duration>(std::chrono::system_clock::now());
   client.submit({.measured = WallTime{now.time_since_epoch()}, .position = {atof(argv[2]), atof(argv[3])}});
   if (const auto scene = client.read(std::chrono::seconds{1}))
@@ -90,18 +90,20 @@ def verified_truck(client):
 
 
 @pytest.mark.parametrize("uncertainty", [False, True])
-def test_python_reads_them_if_it_asks(cluster, tmp_path, uncertainty):
+def test_python_reads_them_unless_it_declines(cluster, tmp_path, uncertainty):
     key = enrol(cluster, tmp_path, tmp_path.name)
-    with kit.Client(key, uncertainty=uncertainty, borne_out=True) as client:
+    with kit.Client(key, uncertainty=uncertainty) as client:
         truck = eventually(lambda: (one := verified_truck(client)) and one.borne_out >= MEASURED and one)
     assert (truck.borne_out, truck.length, truck.sigma is not None) == (MEASURED, 10, uncertainty)
-    with kit.Client(key, uncertainty=uncertainty) as client:
+    with kit.Client(key, uncertainty=uncertainty, borne_out=False) as client:
         assert not eventually(lambda: verified_truck(client)).borne_out
 
 
 @pytest.mark.parametrize("compiler, name, source", [
-    (["cc", "-std=c11"], "reader.c", C_READER), (["c++", "-std=c++20"], "reader.cpp", CXX_READER),
-], ids=["c", "c++"])
+    (["cc", "-std=c11", "-DOPEN=hl_open(argv[1])"], "reader.c", C_READER),
+    (["cc", "-std=c11", "-DOPEN=hl_open_asking(argv[1], NULL, HL_ASK_BORNE_OUT)"], "reader.c", C_READER),
+    (["c++", "-std=c++20"], "reader.cpp", CXX_READER),
+], ids=["c", "c-asking", "c++"])
 def test_a_compiled_program_reads_them(cluster, tmp_path, compiler, name, source):
     (tmp_path / name).write_text(source)
     headers = [f"-I{ROOT / 'src' / folder}" for folder in ("common", "vehicle", "vehicle/bindings")]
@@ -110,6 +112,12 @@ def test_a_compiled_program_reads_them(cluster, tmp_path, compiler, name, source
     key = enrol(cluster, tmp_path, tmp_path.name)
     command = [tmp_path / "reader", key, *map(str, convoy.lat_lon(*READER))]
     eventually(lambda: subprocess.check_output(command, text=True) == str(MEASURED.value))
+
+
+def test_python_refuses_half_a_velocity(cluster, tmp_path):
+    report = kit.Report(time.time(), *convoy.lat_lon(*READER), objects=[kit.Detection(5, 0, v_east=14)])
+    with kit.Client(enrol(cluster, tmp_path, "half")) as client, pytest.raises(kit.Error, match="v_north"):
+        client.submit(report)
 
 
 def test_the_library_of_0_5_0_is_served_beside_them(cluster, tmp_path):

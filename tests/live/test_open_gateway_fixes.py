@@ -10,7 +10,7 @@ import pytest
 from carried_street import PORT, carried, play
 from exchange import Exchange, page
 from network import WiredCluster
-from open_bug import require, with_control
+from open_bug import require
 from rig import PROGRAM, Cluster, eventually
 from square import LIAR, PARKED, PERSON, TRUCK, WITNESSES, lying
 from street import Box, Car, Street, cars, statuses
@@ -61,7 +61,7 @@ def test_one_wrong_clock_in_three_stops_no_road_of_a_gateways_fleet(tmp_path, tr
     assert log.between(3)
 
 
-@with_control("GD3: a group of people on one side takes a sender's range on the others")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_that_lists_a_group_elsewhere_is_flagged(tmp_path, trigger):
     people = Box("pedestrian", (32, 1), size=(1.5, 1.5, 1.7) if trigger else ())
     liar = lying(lacks=[TRUCK], liar=replace(LIAR, place=(22, 0), fields={"format": "orange"}))

@@ -1,13 +1,13 @@
-"""Open bugs that come of what a gateway has no room to pass on."""
+"""What a gateway has no room to pass on."""
 
+import pytest
 from carried_street import carried, play
-from open_bug import with_control
 from square import PARKED, PERSON, TRUCK, WITNESSES, lying
 from street import Car, Street, statuses
 from test_translation import FRONT_AND_REAR, orange_events, others
 
 
-@with_control("GA23: a sender answers only for the one sector about its heading")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_of_what_its_rear_sensor_covers_is_flagged(tmp_path, trigger):
     liar = lying(lacks=[TRUCK], liar=Car("liar", (22 if trigger else -22, 0), fields={"format": "orange"}))
     street = Street([liar, *WITNESSES], [TRUCK, *PARKED], seconds=9)
@@ -16,7 +16,7 @@ def test_a_hider_of_what_its_rear_sensor_covers_is_flagged(tmp_path, trigger):
     assert log.flagged == {("liar", "hidden")}
 
 
-@with_control("GA24: senders beyond `unbound_senders` are dropped with no mark")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_stranger_for_whom_there_is_no_room_leaves_its_object_or_a_mark(tmp_path, trigger):
     late = Car("late", (-20, 0), sends=lambda second: second > 1)
     street = Street([Car("first", (150, 9)), late, Car("enrolled", (200, 0))], [PERSON], seconds=4)

@@ -152,5 +152,18 @@ TEST_F(Unbound, OneMessageThroughTwoGatewaysCountsOnceAndCostsNoWeight) {
   EXPECT_TRUE(sites[0].stamp_of("bus"));
 }
 
+TEST_F(Unbound, AGatewaysWordThatItDroppedSomeMarksScenesThroughATakeover) {
+  Report word = report_at(kPlace);
+  word.is_cut_short = true;
+  sites[0].region->accept({listener_id(2)}, word, std::nullopt, now);
+  for (int step = 0; step < 25; ++step, wait(100ms)) {
+    if (step == 3) fail_over(0);
+    say({listener_id(1)}, kPlace, {});
+    if (step != 12) continue;
+    for (const auto& [ticket, scene] : sites[0].answers) EXPECT_TRUE(scene.truncated);
+  }
+  EXPECT_FALSE(sites[0].answers.back().second.truncated);
+}
+
 }  // namespace
 }  // namespace harborline::region

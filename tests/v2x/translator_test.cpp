@@ -328,5 +328,22 @@ TEST(Outlook, ARoadsideSensorThatStandsElsewhereAnswersForNothingFromHere) {
   }
 }
 
+TEST(Outlook, ASenderThatGivesNoHeadingHasItsSectorAboutTheWayThatItDrives) {
+  Street street;
+  street.report.heading_deg = kUnknownHeadingDeg;
+  Report got;
+  for (int step = 0; step < 10; ++step) {
+    street.report.position = displaced(street.report.position, {0, -1});
+    got = street
+              .send([](cpm::Payload& payload) {
+                sensors_in(payload)[0].shape = cpm::Radial{{600, 300, 1500}};
+                sensors_in(payload).push_back({.shape = cpm::Radial{{200, 2100, 3300}}});
+              })
+              .report;
+  }
+  EXPECT_NEAR(got.heading_deg, 180, 1);
+  EXPECT_NEAR(got.range_m, 22, 1.5);
+}
+
 }  // namespace
 }  // namespace harborline::v2x

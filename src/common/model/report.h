@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "model/ground.h"
 #include "model/object_class.h"
 
 namespace harborline {
@@ -50,6 +51,9 @@ struct Report {
   // Likewise, that `range_m` and `fov_deg` are only a part of the ground that the sender has declared. What
   // it lists elsewhere then shows no wider sector. It travels in a request's head, and is not stored.
   bool sector_is_partial = false;
+  // Likewise, that it has left objects out, here. Its segment's scenes are then marked truncated.
+  bool is_cut_short = false;
+  Ground ground;  // All of it, if its sector is partial.
 
   std::optional<float> heading() const {
     return is_heading(heading_deg) ? std::optional(heading_deg) : std::nullopt;

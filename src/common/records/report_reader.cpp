@@ -63,10 +63,31 @@ std::optional<SensorProfile> profile_in(const Field& given) {
   return profile;
 }
 
+Ground ground_in(const Field& field) {
+  const auto [swaths, crowds] =
+      pick(field.if_it_is<JsonElement>().value_or(JsonElement{}), {"swaths", "crowds"});
+  const auto at_most = [](int most, const Field& number) {
+    if (number.count() > static_cast<std::uint64_t>(most)) number.refuse(fmt::format("at most {}", most));
+    return static_cast<std::uint8_t>(number.count());
+  };
+  Ground ground;
+  for (const JsonElement swath : swaths.list()) {
+    const auto [ray, rays, from, to] = pick(swath, {"ray", "rays", "from", "to"});
+    ground.swaths.push_back({at_most(Ground::kRays - 1, ray), at_most(Ground::kRays, rays),
+                             at_most(Ground::kFarthestM, from), at_most(Ground::kFarthestM, to)});
+  }
+  if (!crowds) return ground;
+  for (const JsonElement crowd : crowds.list()) {
+    const auto [east, north, radius] = pick(crowd, {"east", "north", "radius"});
+    ground.crowds.push_back({{east.real(), north.real()}, radius.real()});
+  }
+  return ground;
+}
+
 // Returns the field "objects", unread.
 Field read_sender(JsonElement element, RecordedReport& out) {
   const auto [t, arrives, vehicle, group, make, station, thinned, profile, follows_loss, lat, lon, heading,
-              speed, sigma, length, width, height, range, fov, partial, objects] =
+              speed, sigma, length, width, height, range, fov, partial, ground, cut_short, objects] =
       pick(element, {"t",
                      "arrives",
                      "vehicle",
@@ -87,6 +108,8 @@ Field read_sender(JsonElement element, RecordedReport& out) {
                      "range",
                      "fov",
                      "partial_sector",
+                     "ground",
+                     "cut_short",
                      "objects"});
   const Report defaults;
   Report& report = out.report;
@@ -112,6 +135,8 @@ Field read_sender(JsonElement element, RecordedReport& out) {
   report.range_m = range.real_or(defaults.range_m);
   report.fov_deg = fov.real_or(defaults.fov_deg);
   report.sector_is_partial = partial.is_true();
+  report.ground = ground ? ground_in(ground) : Ground{};
+  report.is_cut_short = cut_short.is_true();
   return objects;
 }
 

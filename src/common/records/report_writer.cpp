@@ -25,6 +25,19 @@ void put(const SensorProfile& profile, JsonText& json) {
   json.raw("}");
 }
 
+[[gnu::noinline]] void put(const Ground& ground, JsonText& json) {
+  json.raw(R"(,"ground":{"swaths":[)");
+  for (const auto& [first_ray, rays, from_m, to_m] : ground.swaths)
+    json.item().raw(
+        fmt::format(R"({{"ray":{},"rays":{},"from":{},"to":{}}})", first_ray, rays, from_m, to_m));
+  json.raw(R"(],"crowds":[)");
+  for (const auto& [offset, radius_m] : ground.crowds) {
+    json.item().fixed<2>(R"({"east":)", offset.x).fixed<2>(R"(,"north":)", offset.y);
+    json.fixed<2>(R"(,"radius":)", radius_m).raw("}");
+  }
+  json.raw("]}");
+}
+
 void put(const Detection& object, JsonText& json) {
   const Detection defaults;
   json.item().raw("{");
@@ -60,6 +73,8 @@ void put(const Detection& object, JsonText& json) {
   put_given(report.size, json);
   json.fixed<2>(R"(,"range":)", report.range_m).fixed<2>(R"(,"fov":)", report.fov_deg);
   if (report.sector_is_partial) json.raw(R"(,"partial_sector":true)");
+  if (report.ground.is_given()) put(report.ground, json);
+  if (report.is_cut_short) json.raw(R"(,"cut_short":true)");
   json.raw(R"(,"objects":[)");
   for (const Detection& object : report.objects) put(object, json);
   json.raw("]}\n");

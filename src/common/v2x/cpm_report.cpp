@@ -18,6 +18,7 @@ constexpr float kObjectsWeighed = 32;
 // A thinned list gives a group again within this.
 constexpr Duration kCrowdLasts = 1100ms;
 constexpr float kCrowdMarginM = 2;
+constexpr float kSameCrowdM = 0.5F;
 constexpr std::size_t kMostCrowds = 256;
 
 template <class Content>
@@ -39,6 +40,17 @@ bool is_mounted_elsewhere(const cpm::Shape& shape) {
                                             [](const auto& /*area*/) { return Mount{}; }},
                                  shape);
   return mount && std::hypot(mount->x.value, mount->y.value) > kFarthestMountCm;
+}
+
+// One that is listed again and again stays one. Once there is no room, the nearest grows to hold it.
+void add_to(std::vector<Ground::Crowd>& crowds, Ground::Crowd crowd) {
+  const auto growth_m = [&](const Ground::Crowd& one) {
+    return std::max(norm(one.offset - crowd.offset) + crowd.radius_m - one.radius_m, 0.0F);
+  };
+  const auto nearest = std::ranges::min_element(crowds, {}, growth_m);
+  if (crowds.empty() || (growth_m(*nearest) > kSameCrowdM && crowds.size() < Ground::kMostCrowds))
+    return crowds.push_back(crowd);
+  nearest->radius_m += growth_m(*nearest);
 }
 
 Vista search(const Outlook& outlook, const Outfit& outfit, Vec2 centre, const Report& report) {
@@ -100,6 +112,7 @@ Outlook CpmReader::read_sensors(const cpm::Payload& payload, const Outfit& outfi
   if (only_relays_) refuse("its list is fused from others' messages");
   // Sensors turn with their vehicle, which leaves its sector as it was.
   const std::optional<float> heading_deg = is_fixed ? 0 : report.heading();
+  if (of_sensors.is_empty() && heading_deg && !searched_heading_deg_) of_sensors = searched_;
   if (!of_sensors.is_empty() && !(heading_deg && searched_heading_deg_ &&
                                   of_sensors.is_turned(searched_, *heading_deg - *searched_heading_deg_))) {
     vista_ = search(of_sensors, outfit, centre, report);
@@ -124,10 +137,11 @@ std::optional<Vista> CpmReader::read_regions(const cpm::Payload& payload, Outloo
   });
   if (is_as_its_sensors) return vista_;
   for (const Crowd& crowd : crowds_)
-    now.take_away(centre + step_between(report.position, crowd.place), crowd.radius_m);
+    now.add_crowd(centre + step_between(report.position, crowd.place), crowd.radius_m);
   Vista vista = search(now, outfit, centre, report);
   if (is_from_memory && vista_) {
     vista.has_more |= vista_->has_more;
+    for (int ray = 0; ray < kRays; ++ray) vista.metres[ray] |= vista_->metres[ray];
     std::ranges::transform(vista.farthest_m, vista_->farthest_m, vista.farthest_m.begin(), std::ranges::max);
   }
   return vista;
@@ -143,6 +157,13 @@ void CpmReader::take_sector(const Vista& vista, bool is_fixed, Report& report) {
     unexplained_ += ((is_explained ? 0.0F : 1.0F) - unexplained_) / kObjectsWeighed;
   }
   report.sector_is_partial = unexplained_ < 0.5F;
+  if (!report.sector_is_partial) return;
+  Ground ground{vista.swaths(is_fixed ? rounded(vista.sector.heading_deg / Ground::kRayDeg, 0, kRays) : 0)};
+  for (const Crowd& crowd : crowds_) {
+    const Vec2 offset = step_between(report.position, crowd.place);
+    if (norm(offset) - crowd.radius_m < Ground::kFarthestM) add_to(ground.crowds, {offset, crowd.radius_m});
+  }
+  if (ground.is_given()) report.ground = std::move(ground);
 }
 
 // The object is the report's last.
@@ -166,7 +187,8 @@ bool CpmReader::is_hearsay(const cpm::Object& object) const {
   return std::ranges::all_of(*object.sensors, [&](cpm::Byte id) { return relaying_.test(id); });
 }
 
-Report CpmReader::report_of(const cpm::Payload& payload, const Outfit& outfit) {
+Report CpmReader::report_of(const cpm::Payload& payload, const Outfit& outfit,
+                            absl::FunctionRef<void(Report&)> add_motion) {
   if (payload.scene_label) refuse("its list is fused from others' messages");
   const cpm::ReferencePosition& reference = payload.management.position;
   Report report = outfit.blank_report();
@@ -177,8 +199,12 @@ Report CpmReader::report_of(const cpm::Payload& payload, const Outfit& outfit) {
   for_each<cpm::FromVehicle>(payload, [&](const cpm::FromVehicle& vehicle) {
     if (vehicle.heading.is_available()) report.heading_deg = 0.1F * static_cast<float>(vehicle.heading.value);
   });
+  // Its centre and its sector both go by its heading.
+  const bool gives_heading = report.heading().has_value();
+  if (!gives_heading) add_motion(report);
   const Vec2 centre = centre_from_reference(report, outfit);
   if (centre != Vec2{}) report.position = displaced(report.position, centre);
+  if (gives_heading) add_motion(report);
   Outlook of_sensors = read_sensors(payload, outfit, centre, report);
   std::erase_if(crowds_, [&](const Crowd& crowd) {
     return std::chrono::abs(report.measured - crowd.listed) > kCrowdLasts;

@@ -1,6 +1,8 @@
 // Between CPMs and reports.
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <bitset>
 
 #include "v2x/cpm.h"
@@ -24,8 +26,11 @@ Vec2 centre_from_reference(const Report& report, const Outfit& outfit);
 class CpmReader {
  public:
   // The segments of a list must have been joined. Objects that it heard of from others are left out. Throws
-  // Error, with only its cause, if those can't be told from its own.
-  Report report_of(const cpm::Payload& payload, const Outfit& outfit);
+  // Error, with only its cause, if those can't be told from its own. `add_motion` gives the report what else
+  // is known of its sender's speed and heading.
+  Report report_of(
+      const cpm::Payload& payload, const Outfit& outfit,
+      absl::FunctionRef<void(Report&)> add_motion = [](Report&) {});
   // Whether any object has said which sensors it came from.
   bool has_named_sensors() const { return has_named_sensors_; }
 

@@ -2,6 +2,8 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include <bit>
+
 #include "base/compass.h"
 #include "base/overloaded.h"
 #include "model/report.h"
@@ -10,7 +12,7 @@
 namespace harborline::v2x {
 namespace {
 
-constexpr float kRayDeg = 360.0F / kRays;
+constexpr float kRayDeg = Ground::kRayDeg;
 // Sensors sit at a vehicle's ends, so the ground within this of those is not asked about.
 constexpr float kBesideM = 5.75F;
 constexpr float kShortestBodyM = 4.5F;
@@ -33,6 +35,14 @@ int ray_before(Vec2 offset, float heading_deg) {
   return static_cast<int>((heading_of(offset) - heading_deg + 720) / kRayDeg) % kRays;
 }
 
+std::uint64_t metres_between(float from_m, float to_m) {
+  const auto below = [](float whole_m) {
+    return whole_m >= Ground::kFarthestM ? UINT64_MAX
+                                         : (std::uint64_t{1} << (whole_m > 0 ? std::lround(whole_m) : 0)) - 1;
+  };
+  return below(to_m) & ~below(from_m);
+}
+
 float metres(cpm::Length length) { return 0.1F * static_cast<float>(length); }
 
 Vec2 place_of(const std::optional<cpm::Point>& point) {
@@ -44,6 +54,25 @@ Vec2 place_of(const std::optional<cpm::Point>& point) {
 bool Vista::explains(Vec2 offset, float heading_deg) const {
   const int ray = ray_before(offset, heading_deg);
   return norm(offset) <= std::max(farthest_m[ray], farthest_m[(ray + 1) % kRays]) + kOverhangM;
+}
+
+std::vector<Ground::Swath> Vista::swaths(int first_ray) const {
+  const auto of_ray = [&](int ray) {
+    return metres[(first_ray + ray) % kRays] & ~blind_metres[(first_ray + ray) % kRays];
+  };
+  const auto byte = [](int number) { return static_cast<std::uint8_t>(number); };
+  std::vector<Ground::Swath> all;
+  for (int first = 0, end = 0; first < kRays; first = end) {
+    while (end < kRays && of_ray(end) == of_ray(first)) ++end;
+    std::uint64_t left = of_ray(first);
+    for (std::size_t room = Ground::kMostSwaths / kRays * (end - first); left != 0 && room > 0; --room) {
+      const int from_m = std::countr_zero(left);
+      all.push_back(
+          {byte(first), byte(end - first), byte(from_m), byte(from_m + std::countr_one(left >> from_m))});
+      left &= left + (std::uint64_t{1} << from_m);
+    }
+  }
+  return all;
 }
 
 void Outlook::Patch::cross_with(Vec2 start, Vec2 direction, std::vector<Stretch>& out) const {
@@ -145,7 +174,7 @@ void Outlook::append(const cpm::Shape& shape, std::vector<Patch>& patches) const
 }
 
 std::array<float, kRays> Outlook::reaches_m(Vec2 apex, float length_m, float heading_deg,
-                                            std::array<float, kRays>& farthest_m) const {
+                                            Vista& vista) const {
   std::array<float, kRays> reaches{};
   std::array<Vec2, kRays> directions;
   std::vector<Stretch> stretches;
@@ -154,30 +183,41 @@ std::array<float, kRays> Outlook::reaches_m(Vec2 apex, float length_m, float hea
     stretches.clear();
     for (const Patch& patch : seen_) patch.cross_with(apex, directions[ray], stretches);
     std::ranges::sort(stretches, {}, &Stretch::from_m);
+    Stretch joined;
     for (const auto [from_m, to_m] : stretches) {
-      farthest_m[ray] = std::max(farthest_m[ray], to_m);
+      joined = {from_m <= joined.to_m + kSeamM ? joined.from_m : from_m, std::max(joined.to_m, to_m)};
+      vista.metres[ray] |= metres_between(std::ceil(joined.from_m), std::floor(joined.to_m));
+      vista.farthest_m[ray] = joined.to_m;
       const float reached_m = std::max(reaches[ray], near_m(length_m));
       if (from_m <= reached_m + kSeamM && to_m >= reached_m) reaches[ray] = std::min(to_m, kMaxOffsetM);
     }
   }
-  for (const Patch& patch : unseen_) {
+  const auto take_away = [&](const Patch& patch, bool is_blind) {
+    const auto blind = [&](int ray, float from_m, float to_m) {
+      if (is_blind) vista.blind_metres[ray] |= metres_between(std::floor(from_m), std::ceil(to_m));
+    };
     bool is_met = false;
     for (int ray = 0; ray < kRays; ++ray) {
       stretches.clear();
       patch.cross_with(apex, directions[ray], stretches);
       for (const auto [from_m, to_m] : stretches) {
         is_met |= to_m > 0;
+        blind(ray, from_m, to_m);
         const bool is_beside = stretches.front().from_m < length_m / 2 && to_m < near_m(length_m);
         if (!is_beside) reaches[ray] = std::clamp(from_m, 0.0F, reaches[ray]);
       }
     }
-    if (is_met) continue;
+    if (is_met) return;
     // It lies between two rays.
     const auto [centre, radius_m] = patch.bounds();
     const int before = ray_before(centre - apex, heading_deg);
-    for (const int ray : {before, (before + 1) % kRays})
+    for (const int ray : {before, (before + 1) % kRays}) {
       reaches[ray] = std::clamp(norm(centre - apex) - radius_m, 0.0F, reaches[ray]);
-  }
+      blind(ray, norm(centre - apex) - radius_m, norm(centre - apex) + radius_m);
+    }
+  };
+  for (const Patch& patch : unseen_) take_away(patch, true);
+  for (const Patch& patch : crowds_) take_away(patch, false);
   for (float& reach : reaches) reach = std::round(2 * reach) / 2;
   return reaches;
 }
@@ -220,7 +260,7 @@ Vista Outlook::vista_from(Vec2 apex, float length_m, std::optional<float> headin
     return heading_deg.value_or(0) + kRayDeg * static_cast<float>(ray);
   };
   Vista vista;
-  const std::array<float, kRays> reaches = reaches_m(apex, length_m, heading_of_ray(0), vista.farthest_m);
+  const std::array<float, kRays> reaches = reaches_m(apex, length_m, heading_of_ray(0), vista);
   if (has_unsure_) vista.farthest_m.fill(kMaxOffsetM);
 
   const auto worth = [](Sector sector) {

@@ -1,9 +1,10 @@
-// A CPM gives any number of shapes for what its sensors cover, and a report has room for one sector.
+// A CPM gives any number of shapes for what its sensors cover, and a report has one sector and some rays.
 #pragma once
 
 #include <array>
 
 #include "base/geometry.h"
+#include "model/ground.h"
 #include "v2x/cpm_object.h"
 
 namespace harborline::v2x {
@@ -14,18 +15,21 @@ struct Sector {
   float heading_deg = 0;
 };
 
-// The ground is searched along so many rays, clockwise from its sender's heading.
-inline constexpr int kRays = 72;
+inline constexpr int kRays = Ground::kRays;
 
 // What a sender's ground comes to, from its centre.
 struct Vista {
   // The sender answers for every miss in its sector, so this is the largest that lies wholly within the
   // ground.
   Sector sector;
-  bool has_more = false;                  // Ground, outside that.
-  std::array<float, kRays> farthest_m{};  // That it may list anything.
+  bool has_more = false;                            // Ground, outside that.
+  std::array<float, kRays> farthest_m{};            // That it may list anything.
+  std::array<std::uint64_t, kRays> metres{};        // A bit for each that a shape covers wholly.
+  std::array<std::uint64_t, kRays> blind_metres{};  // And for each that a blind region touches.
 
   bool explains(Vec2 offset, float heading_deg) const;
+  // With their rays counted from this one.
+  std::vector<Ground::Swath> swaths(int first_ray) const;
 };
 
 // The ground that a sender perceives, in metres east and north of its reference position.
@@ -38,7 +42,8 @@ class Outlook {
   void take_away(const cpm::Shape& shape) { append(shape, unseen_); }
   // A sensor that may list objects, and can't be relied on to.
   void add_unsure() { has_unsure_ = true; }
-  void take_away(Vec2 centre, float radius_m) { unseen_.push_back(wedge(centre, {radius_m, 360})); }
+  // It is no part of the sector, and still of the ground.
+  void add_crowd(Vec2 centre, float radius_m) { crowds_.push_back(wedge(centre, {radius_m, 360})); }
   bool is_empty() const { return seen_.empty() && !has_unsure_; }
 
   // `apex` is the centre of a sender that is `length_m` long. The sector is centred on `heading_deg`, or on
@@ -75,13 +80,13 @@ class Outlook {
   void append(const cpm::Shape& shape, std::vector<Patch>& patches) const;
   float heading_at(cpm::AngleValue angle) const;
   Sector sector_of(const cpm::Sweep& sweep) const;
-  // How far the ground goes unbroken along each ray.
-  std::array<float, kRays> reaches_m(Vec2 apex, float length_m, float heading_deg,
-                                     std::array<float, kRays>& farthest_m) const;
+  // How far the ground goes along each ray, unbroken and with no crowd. Fills in the vista's rays.
+  std::array<float, kRays> reaches_m(Vec2 apex, float length_m, float heading_deg, Vista& vista) const;
 
   cpm::Dictionary dictionary_;
   std::vector<Patch> seen_;
   std::vector<Patch> unseen_;
+  std::vector<Patch> crowds_;
   bool has_unsure_ = false;
 };
 

@@ -130,7 +130,7 @@ void SenderTranslator::translate_cpm(const Envelope& envelope, IsTimely is_timel
   if (!whole) return;
   if (!is_enrolled_) outfit_.station = has<cpm::FromVehicle>(*whole) ? Station::kVehicle : Station::kRoadside;
   knows_sensors_ |= has<cpm::Sensors>(*whole);
-  finish(cpms_.report_of(*whole, outfit_), envelope, result);
+  finish(cpms_.report_of(*whole, outfit_, [&](Report& report) { add_motion(envelope, report); }), result);
   note_passed_on(result.report.measured);
 }
 
@@ -146,7 +146,9 @@ void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives
   if (parts_.is_continued_by(report)) std::erase(passed_on_, report.measured);
   if (!admits(report.measured, is_timely, result)) return;
   note_passed_on(report.measured);
-  if (parts_.join(report)) finish(std::move(report), envelope, result);
+  if (!parts_.join(report)) return;
+  add_motion(envelope, report);
+  finish(std::move(report), result);
 }
 
 bool SenderTranslator::admits(WallTime date, IsTimely is_timely, Translation& result) const {
@@ -161,21 +163,21 @@ void SenderTranslator::note_passed_on(WallTime date) {
   passed_on_.push_back(date);
 }
 
-void SenderTranslator::finish(Report report, const Envelope& envelope, Translation& result) {
-  if (outfit_.station == Station::kVehicle) {
-    const bool is_at_its_front = outfit_.format != Format::kSdsm && !report.heading();
-    if (envelope.fix) complete_from(*envelope.fix, report);
-    motion_.complete(report);
-    if (const Vec2 centre = is_at_its_front ? centre_from_reference(report, outfit_) : Vec2{};
-        centre != Vec2{}) {
-      report.position = displaced(report.position, centre);
-      for (Detection& object : report.objects) object.offset += centre * -1;
-    }
-    // An unbound sender is itself an object only if it has a size.
-    if (!is_enrolled_) report.size = size_or_typical({}, ObjectClass::kCar);
-  }
+void SenderTranslator::add_motion(const Envelope& envelope, Report& report) {
+  if (outfit_.station != Station::kVehicle) return;
+  if (envelope.fix) complete_from(*envelope.fix, report);
+  motion_.complete(report);
+}
+
+void SenderTranslator::finish(Report report, Translation& result) const {
+  // An unbound sender is itself an object only if it has a size.
+  if (outfit_.station == Station::kVehicle && !is_enrolled_)
+    report.size = size_or_typical({}, ObjectClass::kCar);
+  for (const Detection& object : report.objects)
+    result.farthest_m = std::max(result.farthest_m, norm(object.offset) + object.size.length / 2);
   result.outcome = Translation::kReport;
   result.left_out = fit_to_limits(report.objects);
+  report.is_cut_short = result.left_out > 0;
   result.report = std::move(report);
 }
 

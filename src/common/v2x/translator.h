@@ -19,6 +19,7 @@ struct Translation {
   std::optional<std::size_t> sender;  // Its place in the order of adding.
   Report report;
   std::size_t left_out = 0;  // Objects beyond a report's limits.
+  float farthest_m = 0;      // That any object reaches, with those.
   Flaw flaw = kMalformed;    // These two are of a refusal.
   std::string cause;
 };
@@ -45,7 +46,8 @@ class SenderTranslator {
   void translate_sdsm(const Envelope& envelope, WallTime arrives, IsTimely is_timely, Translation& result);
   bool admits(WallTime date, IsTimely is_timely, Translation& result) const;
   void note_passed_on(WallTime date);
-  void finish(Report report, const Envelope& envelope, Translation& result);
+  void add_motion(const Envelope& envelope, Report& report);
+  void finish(Report report, Translation& result) const;
 
   Outfit outfit_;
   bool is_enrolled_;

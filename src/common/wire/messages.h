@@ -140,7 +140,7 @@ struct Request {
     bool crops = crop_m > 0;
     bool has_originals = !originals.empty();
     flag_byte(io, echoes, wants_borne_out, declines_objects, reads_rice, crops, has_originals,
-              report.sector_is_partial);
+              report.sector_is_partial, report.is_cut_short);
     echoed = echoes ? std::optional(echoed.value_or(Acknowledged{})) : std::nullopt;
     if (echoed) io(*echoed);
     if (crops) io(Varint{crop_m}, acknowledged_window);
@@ -189,6 +189,8 @@ struct Answer {
   std::optional<CityId> city;         // Only for a client that asked.
   std::uint8_t dismissals_tally = 0;  // Of those that the node has. It takes four bits.
   bool wants_originals = false;       // Only a gateway is told, in a byte after the head.
+  bool reads_ground =
+      false;  // Likewise, and only in answer to a partial sector, which release 0.6.0 never sends.
 
   // What a node sends between the ticket and the scene.
   void head_fields(auto& io) {

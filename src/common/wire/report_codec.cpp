@@ -114,9 +114,15 @@ void read_object(Reader& reader, Detection& object) {
   if (form & kHasSize) object.size = read_size(reader);
 }
 
+[[gnu::noinline]] bool read_ground(ByteView bytes, Ground& ground) {
+  std::optional<Ground> given = decode<Ground>(bytes);
+  if (given && given->is_given()) ground = std::move(*given);
+  return ground.is_given();
+}
+
 }  // namespace
 
-void write_report(const Report& report, Bytes& out) {
+void write_report(const Report& report, Bytes& out, bool with_ground) {
   const auto arc = [](double degrees) {
     return static_cast<std::int32_t>(std::lrint(degrees * kStepsPerDegreeOfArc));
   };
@@ -132,9 +138,11 @@ void write_report(const Report& report, Bytes& out) {
   bool has_long_sides = false;
   for_each_long_side(report, [&](float /*side*/) { has_long_sides = true; });
   bool follows_loss = report.follows_loss;
-  if (heading_unknown || speed_unknown || has_long_sides || follows_loss)
-    flag_byte(writer, heading_unknown, speed_unknown, has_long_sides, follows_loss);
+  with_ground &= report.ground.is_given();
+  if (heading_unknown || speed_unknown || has_long_sides || follows_loss || with_ground)
+    flag_byte(writer, heading_unknown, speed_unknown, has_long_sides, follows_loss, with_ground);
   if (has_long_sides) for_each_long_side(report, [&](float side) { writer(size_steps(side)); });
+  if (with_ground) writer(report.ground);
 }
 
 // Flattened so that the reader stays in registers across some 500 fields.
@@ -152,16 +160,20 @@ void write_report(const Report& report, Bytes& out) {
   report.objects.resize(read<std::uint8_t>(reader));
   for (Detection& object : report.objects) read_object(reader, object);
   report.follows_loss = false;
+  if (report.ground.is_given()) report.ground = {};
   if (!reader.rest().empty()) {
     bool heading_unknown = false;
     bool speed_unknown = false;
     bool has_long_sides = false;
-    flag_byte(reader, heading_unknown, speed_unknown, has_long_sides, report.follows_loss);
+    bool has_ground = false;
+    flag_byte(reader, heading_unknown, speed_unknown, has_long_sides, report.follows_loss, has_ground);
     if (has_long_sides)
       for_each_long_side(report, [&](float& side) { side = read<std::uint16_t>(reader) / kSizeStepsPerM; });
     if (heading_unknown) report.heading_deg = kUnknownHeadingDeg;
     if (speed_unknown) report.speed_mps = kUnknownSpeedMps;
-    if (!heading_unknown && !speed_unknown && !has_long_sides && !report.follows_loss) reader.fail();
+    if (!heading_unknown && !speed_unknown && !has_long_sides && !report.follows_loss && !has_ground)
+      reader.fail();
+    if (has_ground && !read_ground(reader.take(reader.rest().size()), report.ground)) reader.fail();
   }
   return reader.ok() && reader.rest().empty() && !fault_in(report);
 }

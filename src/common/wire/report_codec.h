@@ -7,8 +7,8 @@
 
 namespace harborline::wire {
 
-// The report must be free of faults.
-void write_report(const Report& report, Bytes& out);
+// The report must be free of faults. Release 0.6.0 reads none that has its ground.
+void write_report(const Report& report, Bytes& out, bool with_ground = false);
 
 // False unless the bytes are exactly one report that is free of faults.
 bool read_report(ByteView bytes, Report& report);

@@ -318,6 +318,8 @@ Responder::Opened Responder::read_request(Sender& sender, Run& run, ByteView mes
   request_.sender = sender.identity;
   request_.report.follows_loss &= sender.certificate.is_gateways;  // No vehicle writes its own excuse.
   request_.report.sector_is_partial &= sender.certificate.is_gateways;
+  request_.report.is_cut_short &= sender.certificate.is_gateways;
+  if (request_.report.ground.is_given() && !request_.report.sector_is_partial) return Refusal::kMalformed;
   // Nothing is enrolled of a stranger, so its gateway shows by a length that it is a vehicle.
   if (is_unbound(sender.identity.vehicle) && request_.report.size.length == 0)
     request_.sender.station = Station::kRoadside;
@@ -362,7 +364,7 @@ Volley Responder::seal(VehicleId vehicle, const Answer& answer, Bytes& out, Inst
   if (!run.wants_held) head.held.reset();
   if (run.wants_city) head.city = decode<CityId>(ByteView(authority_).first(sizeof(CityId)));
   head.head_fields(writer);
-  if (asker->certificate.is_gateways) writer(head.wants_originals);
+  if (asker->certificate.is_gateways) flag_byte(writer, head.wants_originals, head.reads_ground);
   writer.append(answer.scene.data(), answer.scene.size());
   return seal_message(AnswerHeader{self_, run.id}, answer_, asker->keys.send, run.counter, random_, out,
                       has_cover ? run.protection : Protection{}, run.version);

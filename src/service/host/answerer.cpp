@@ -66,7 +66,8 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
       observed.disputes_time,
       request.sender.carried && region.archive().wants_originals(request.sender.vehicle, now.wall),
       course_of(request),
-      request.wants_held && is_listener(request.sender.vehicle)};
+      request.wants_held && is_listener(request.sender.vehicle),
+      request.report.sector_is_partial};
   if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
     if (is_bound) crowd_.count(pending.vehicle);
@@ -149,6 +150,7 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
                         .steering = steering_for(pending, now.mono)};
     answer.held = pending.wants_turn ? duties_.must_stand_by(pending.vehicle, scene.segment, now.mono)
                                      : pending.flag_held;
+    answer.reads_ground = pending.has_partial_sector;
     answer.wants_originals = pending.wants_originals && pending.next == id_;
     if (caller.from_front && crowd_.gathered()) {
       Bundle& bundle = bundle_of(caller, scene.segment);

@@ -67,6 +67,7 @@ class Answerer {
     bool wants_originals = false;
     std::optional<Course> course;  // Of one that crops.
     bool wants_turn = false;
+    bool has_partial_sector = false;
   };
 
   // The answers that go through one front, as one frame.

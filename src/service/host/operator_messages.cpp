@@ -228,6 +228,8 @@ void put(const ArrivedReport& arrival, operators::ArrivedReport* out) {
   out->set_sender(field_of(encode(arrival.sender)));
   out->set_report(field_of(encode(arrival.report)));
   out->set_sector_is_partial(arrival.report.sector_is_partial);
+  out->set_is_cut_short(arrival.report.is_cut_short);
+  if (arrival.report.ground.is_given()) out->set_ground(field_of(encode(arrival.report.ground)));
 }
 
 void put(const FeedProgress& progress, operators::FeedProgress* out) {
@@ -247,6 +249,8 @@ std::optional<ArrivedReport> arrival_in(const operators::ArrivedReport& message)
   auto report = decode<Report>(bytes_in(message.report()));
   if (!sender || !report) return std::nullopt;
   report->sector_is_partial = message.sector_is_partial();
+  report->is_cut_short = message.is_cut_short();
+  report->ground = decode<Ground>(bytes_in(message.ground())).value_or(Ground{});
   return ArrivedReport{static_cast<RegionId>(message.lane()), message.number(),
                        schema::time_of(message.arrived_us()), *sender, std::move(*report)};
 }

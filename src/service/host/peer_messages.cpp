@@ -67,7 +67,7 @@ peer::Message report_message(const PendingReport& report, bool from_front,
   coded.clear();
   Writer writer(coded);
   const_cast<wire::Request&>(request).head_fields(writer);  // A Writer only reads.
-  wire::write_report(request.report, coded);
+  wire::write_report(request.report, coded, true);
   out.set_request(coded.data(), coded.size());
   return message;
 }
@@ -101,6 +101,7 @@ peer::Answers::Recipient& add_recipient(peer::Answers& answers, VehicleId vehicl
   if (answer.refusal) recipient.set_refusal(raw(*answer.refusal));
   if (answer.steering) recipient.set_steering(field_of(encode(*answer.steering)));
   if (answer.held) recipient.set_held(*answer.held);
+  recipient.set_reads_ground(answer.reads_ground);
   recipient.set_wants_originals(answer.wants_originals);
   return recipient;
 }
@@ -111,6 +112,7 @@ wire::Answer answer_in(const peer::Answers::Recipient& recipient) {
                       .steering = decode<wire::Steering>(bytes_in(recipient.steering()))};
   if (recipient.has_refusal()) answer.refusal = schema::enum_of(recipient.refusal(), Refusal::kUnserved);
   if (recipient.has_held()) answer.held = recipient.held();
+  answer.reads_ground = recipient.reads_ground();
   answer.wants_originals = recipient.wants_originals();
   return answer;
 }

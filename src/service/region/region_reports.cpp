@@ -84,7 +84,7 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
   return Accepted{next, stamp ? std::optional(stamp->held) : std::nullopt};
 }
 
-// It reaches no dossier, track, roll of witnesses or time line, and marks no scene.
+// It reaches no dossier, track, roll of witnesses or time line.
 Reception Region::accept_unbound(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
                                  Now now) {
   const auto refuse = [this](Refusal cause) {
@@ -96,6 +96,11 @@ Reception Region::accept_unbound(const Identity& sender, const Report& report, s
   if (!serving) return refuse(Refusal::kOffMap);
   if (const RegionId region = setup_.city.segment(*serving).region; region != setup_.id)
     return Elsewhere{region};
+  if (report.is_cut_short) {
+    // What was left out would have shown for this long, which a new leader must know too.
+    framer_.note_lack(*serving, now.mono + fusion::Rumours::kLongestLife);
+    note_rumours(newest_measured_, now.mono);
+  }
   if (is_stranger(sender.vehicle)) {
     const Duration age = std::max(now.wall - report.measured, Duration{});
     if (age > kOldestReport) return refuse(Refusal::kLate);
@@ -269,6 +274,7 @@ void Region::note_member(const fusion::Arrival& arrival, Resident* resident, Seg
     panel_.each([vehicle = sender.vehicle](fusion::Engine& engine) { engine.coverage().dismiss(vehicle); });
   }
   if (engine_.last_lists_off_map()) framer_.note_lack(segment, now + incomplete_for(engine_.last_interval()));
+  if (report.is_cut_short) framer_.note_lack(segment, now + incomplete_for(tracker::kLongestInterval));
 }
 
 std::optional<Stamp> Region::record_judgement(Case& one, VehicleId vehicle) {

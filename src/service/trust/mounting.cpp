@@ -50,7 +50,9 @@ Mounting::Mounting(const Examination& examination, float step_s, sight::Preceden
   }
   const Size believed = size_of(lesser(size, lanes_of(kLargestBody)));
   const Vec2 ahead = heading_of(examination).value_or(Vec2{});
-  front_ = ahead * std::min(believed.length / 2 - kBehindTheFrontM, foremost_m(examination, ahead));
+  // With several sensors, what one of them sees doesn't place another.
+  front_ = ahead * std::min(believed.length / 2 - kBehindTheFrontM,
+                            examination.report.ground.is_given() ? INFINITY : foremost_m(examination, ahead));
   height_m_ = believed.height + kMastM;
   sensor_ = examination.position;
 

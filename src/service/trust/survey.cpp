@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "base/ramp.h"
+#include "sight/ground.h"
 #include "trust/close_view.h"
 #include "trust/likeness.h"
 #include "trust/occluders.h"
@@ -109,6 +110,17 @@ bool is_its_own_word(const Look& look) {
   return lists(look) && look.others.seen == 0 && look.since_seconded_s > kSecondedS;
 }
 
+// Nothing unless the sender has declared its ground, and answers for the object by that.
+std::optional<sight::Depth> depth_on_ground(const Examination& examination, const Figure& object) {
+  const Ground& ground = examination.report.ground;
+  const Vec2 offset = object.position - examination.position;
+  if (!ground.is_given() || (is_small(object) && sight::is_in_a_crowd(ground, offset))) return std::nullopt;
+  const sight::Depth depth = sight::depth_in(
+      ground, examination.report.heading() ? std::optional(examination.ahead) : std::nullopt, offset);
+  return depth.along_m > kRangeMarginM && depth.across_deg > kFieldMarginDeg ? std::optional(depth)
+                                                                             : std::nullopt;
+}
+
 // A vote on what many see changes nothing, so such a view is worked out only where it may be evidence.
 bool matters(const Look& missed, bool near_a_pair) {
   const bool lingers = (missed.age_s < kVotedOnForS) | missed.awaited | (missed.reporters > 0);
@@ -128,7 +140,10 @@ void Survey::cast_shadows(const Examination& examination, Dossier& dossier) {
                        look.others.seen > 0, norm_squared(look.reference.velocity) < square(kCreepMps),
                        family_of(look.reference) == Family::kLarge});
   }
-  const std::optional<Vec2> ahead = heading_of(examination);
+  // A sector that was cut from declared ground lies about the declared heading, even if that is wrong.
+  const bool is_declared = examination.report.ground.is_given() && examination.report.heading() &&
+                           examination.sender.profile.min_fov_deg == 0;
+  const std::optional<Vec2> ahead = is_declared ? examination.ahead : heading_of(examination);
   const float step_s = std::min(examination.elapsed_s, kLongestStepS);
   const float height_m = sensor_height_m(examination);
   reach_ = sight::reach_of(examination.report, examination.sender.profile, ahead, listed_, step_s,
@@ -191,15 +206,22 @@ Survey::Sight Survey::view_of(const Examination& examination, std::size_t index,
   if (std::ranges::find(holders_, index) != holders_.end()) return Sight::kOutOfReach;
   float inside_deg = reach_.inside_deg(offset);
   const float blind_deg = 360 - 2 * reach_.half_fov_deg;
-  if (inside_deg > kFieldMarginDeg ? !reach_.is_shown(offset, listed_) : blind_deg > kWidestSpannedDeg)
+  float inside_m = reach_.range_m - range_m;
+  if (const auto depth = depth_on_ground(examination, figure)) {
+    inside_deg = std::max(inside_m > kRangeMarginM ? inside_deg : 0, depth->across_deg);
+    inside_m = depth->along_m;
+  } else if ((inside_m < kRangeMarginM && examination.report.ground.is_given()) ||
+             (inside_deg > kFieldMarginDeg ? !reach_.is_shown(offset, listed_)
+                                           : blind_deg > kWidestSpannedDeg) ||
+             (blind_deg > kWidestSpannedDeg && reach_.inside_deg(offset - mounting_.front()) < 0)) {
     return Sight::kOutOfReach;
-  if (blind_deg > kWidestSpannedDeg && reach_.inside_deg(offset - mounting_.front()) < 0)
-    return Sight::kOutOfReach;
+  }
   Exposure& exposure = exposure_;
   if (!shadows_.expose(index, optics_, exposure, twins_[index])) return Sight::kHidden;
   // An object can't hide in a blind sector that is narrower than it is.
   // Nor in one where the vehicle sees things on both sides of it.
-  if (range_m < reach_.claimed_m && blind_deg > 0 && blind_deg <= kWidestSpannedDeg) {
+  if (range_m < reach_.claimed_m && blind_deg > 0 && blind_deg <= kWidestSpannedDeg &&
+      !examination.report.ground.is_given()) {
     inside_deg = std::max(
         {inside_deg, (exposure.span_deg - blind_deg) / 2, blind_deg - reach_.gap_deg(offset, listed_)});
   }
@@ -212,7 +234,7 @@ Survey::Sight Survey::view_of(const Examination& examination, std::size_t index,
   view[kPeopleCentre] = exposure.people_centre;
   view[kSpanDeg] = exposure.span_deg;
   view[kRangeM] = range_m;
-  view[kInsideRangeM] = std::min(reach_.range_m - range_m, 10.0F);
+  view[kInsideRangeM] = std::min(inside_m, 10.0F);
   // Where several are disputed, only its own sightings show how far it sees.
   const Ballot& others = examination.looks[index].others;
   const bool uncut = uncut_ && (others.seen < 2 || is_witnessed(others));
@@ -261,7 +283,8 @@ void Survey::vote(Look& look, std::size_t index, const StandingView& view) {
 }
 
 void Survey::choose_looks(const Examination& examination, bool sampling, const Dossier& dossier) {
-  const float most_m = std::min(reach_.range_m - kRangeMarginM, kJudgedRangeM);
+  const float most_m = std::min(
+      std::max(reach_.range_m, sight::farthest_m(examination.report.ground)) - kRangeMarginM, kJudgedRangeM);
   int beyond_the_list = 0;
   const LookList& looks = examination.looks;
   near_a_pair_.assign(looks.size(), 0);
@@ -382,13 +405,13 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
   vote(look, index, seen);
 }
 
-// From the front of a long vehicle, other things are in the way. The shadows' margins allow for a car's.
-void Survey::look_from_the_front(const Examination& examination, const MakeModel& model, const Rates& rates) {
+// From an end of a long vehicle, other things are in the way. The shadows' margins allow for a car's.
+void Survey::look_from(Vec2 end, const Examination& examination, const MakeModel& model, const Rates& rates) {
   const auto counts = [&](std::size_t index) {
     return misses_[index].nats > 0 || examination.looks[index].miss_nats > 0;
   };
-  if (norm(mounting_.front()) < kLongestCarM / 2 || std::ranges::none_of(chosen_, counts)) return;
-  shadows_.move_sensor(mounting_.front());
+  if (norm(end) < kLongestCarM / 2 || std::ranges::none_of(chosen_, counts)) return;
+  shadows_.move_sensor(end);
   shadows_.project();
   for (const std::size_t index : chosen_) {
     if (!counts(index)) continue;
@@ -397,7 +420,7 @@ void Survey::look_from_the_front(const Examination& examination, const MakeModel
     for (float* held : {&misses_[index].nats, &examination.looks[index].miss_nats})
       *held = nats < kLeastVoteNats ? 0 : std::min(*held, nats);
   }
-  shadows_.move_sensor(mounting_.front() * -1);
+  shadows_.move_sensor(end * -1);
   shadows_.project();
 }
 
@@ -419,7 +442,8 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   standing_->age(std::max(examination.elapsed_s, kReportS));
   choose_looks(examination, sampling, dossier);
   for (const std::size_t index : chosen_) look_for(examination, index, model, rates, sampling, dossier.pairs);
-  look_from_the_front(examination, model, rates);
+  look_from(mounting_.front(), examination, model, rates);
+  if (examination.report.ground.is_given()) look_from(mounting_.front() * -1, examination, model, rates);
   if (examination.clutter != nullptr) examination.clutter->note(examination.looks.claimed());
   weigh_cover(examination);
   if (blinded_) {

@@ -83,7 +83,7 @@ class Survey {
                 bool sampling, std::span<const Pair> pairs);
   sight::CloseView close_view(const Examination& examination, const Look& truck,
                               const sight::View& view) const;
-  void look_from_the_front(const Examination& examination, const MakeModel& model, const Rates& rates);
+  void look_from(Vec2 end, const Examination& examination, const MakeModel& model, const Rates& rates);
   void weigh_cover(const Examination& examination);
   void let_stand(const Look& look, Family family, StandingView view);
   void vote(Look& look, std::size_t index, const StandingView& view);

@@ -22,6 +22,8 @@ namespace cpm = v2x::cpm;
 constexpr float kSquareM = 2000;
 // An object's perception quality is this or more just if it is verified.
 constexpr int kLeastVerifiedQuality = 8;
+// The confidence by which ETSI says that a dimension is not to be trusted.
+constexpr int kDimensionOutOfRange = 31;
 
 // An id's low bits name its region, and are the same for most of a scene. A prime lets all the others count.
 constexpr std::uint32_t kIdModulus = 65521;
@@ -42,6 +44,16 @@ Bytes json_of(const Bulletin& bulletin) {
   return {text.begin(), text.end()};
 }
 
+// A receiver would extrapolate a motion whatever its confidence. But it has to leave room for some box.
+void set_guesses_apart(BorneOut borne_out, cpm::Object& told) {
+  if (!borne_out.velocity) told.velocity.reset();
+  if (!borne_out.heading) told.attitude.reset();
+  if (!borne_out.kind && told.classes) told.classes->front().confidence = 1;
+  for (auto* side : {&told.length, &told.width, &told.height}) {
+    if (!borne_out.size && side->has_value()) (*side)->confidence = kDimensionOutOfRange;
+  }
+}
+
 cpm::Object cpm_object_of(const SceneObject& object, Vec2 reference, float north_deg, Ids& taken) {
   auto id = static_cast<std::uint16_t>(raw(object.id) % kIdModulus);
   while (taken.test(id)) ++id;
@@ -59,6 +71,7 @@ cpm::Object cpm_object_of(const SceneObject& object, Vec2 reference, float north
   told.quality = object.status == Status::kVerified
                      ? kLeastVerifiedQuality + v2x::rounded(7 * object.existence, 0, 7)
                      : v2x::rounded(7 * object.existence, 1, 7);
+  if (object.status == Status::kVerified) set_guesses_apart(object.borne_out, told);
   return told;
 }
 

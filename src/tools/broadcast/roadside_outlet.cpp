@@ -18,8 +18,8 @@ class RoadsideOutlet final : public Outlet {
  public:
   explicit RoadsideOutlet(const Output& output)
       : form_(output.form),
-        duty_(fmt::format("{} {} {}\n", raw(form_), output.unit.text(), site_of(endpoint_of(unit_.any)))),
         unit_(socket_address_of(resolve(output.unit))),
+        duty_(fmt::format("{} {} {}\n", raw(form_), output.unit.text(), site_of(endpoint_of(unit_.any)))),
         descriptor_(socket(unit_.any.sa_family, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0)) {
     if (descriptor_ < 0) throw Error("can't send to {}: {}", output.unit.text(), std::strerror(errno));
   }
@@ -35,8 +35,8 @@ class RoadsideOutlet final : public Outlet {
 
  private:
   Form form_;
-  std::string duty_;
   SocketAddress unit_;
+  std::string duty_;
   int descriptor_;
 };
 

@@ -124,7 +124,11 @@ class Gateway {
       const auto on_message = [this, index, pulse = Pulse()](const Endpoint& from, ByteView message) mutable {
         take(message, from, index, pulse);
       };
-      ports_.emplace_back(input, std::bind_front(on_loss, index), on_message, wake);
+      const auto on_drop = [=, this] {
+        on_loss(index);
+        commons_.losses.note_drop(BootClock::now());
+      };
+      ports_.emplace_back(input, on_drop, on_message, wake);
     }
     for (const MqttInput& input : config_.mqtt) {
       const std::size_t index = ports_.size() + sessions_.size();

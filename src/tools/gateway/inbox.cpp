@@ -84,6 +84,7 @@ bool Inbox::is_empty() const {
 
 void Inbox::shed(const Parcel& parcel, Instant now) {
   ++overloaded_;
+  losses_.note_drop(now);
   if (parcel.sender.is_bound()) losses_.note(parcel.sender.number, now);
 }
 

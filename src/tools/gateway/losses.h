@@ -35,6 +35,10 @@ class Losses {
   }
   Instant last(std::size_t member) const { return std::max(last_.load(), of_members_[member].load()); }
 
+  // The gateway itself had no time or room for a message, whoever sent it.
+  void note_drop(Instant now) { last_drop_ = now; }
+  Instant last_drop() const { return last_drop_; }
+
   // For another list of members, while no other thread calls.
   void renumber(std::size_t members) {
     for (const auto& lost : of_members_) last_ = std::max(last_.load(), lost.load());
@@ -53,6 +57,7 @@ class Losses {
   };
 
   std::atomic<Instant> last_;
+  std::atomic<Instant> last_drop_{Instant{-1h}};
   std::vector<std::atomic<Instant>> of_members_;
   std::array<std::atomic<Instant>, kInputs> of_inputs_{};
   mutable std::mutex mutex_;

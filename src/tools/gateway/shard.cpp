@@ -32,6 +32,9 @@ constexpr Duration kUnboundAreKeptFor = 3s;
 constexpr Duration kBoundAreKeptFor = 60s;
 constexpr Duration kSweepEvery = 500ms;
 constexpr Duration kAskTheTimeEvery = 100ms;
+constexpr Duration kFindLacksEvery = 40ms;
+// For a second of its own travel, and of its objects'.
+constexpr float kStrayM = 30;
 
 constexpr std::array kFateOfFlaw{Fate::kMalformed, Fate::kWrongFormat, Fate::kUnusable};
 constexpr std::array<std::string_view, geonet::kVerdictNames.size()> kCauseOfVerdict{
@@ -73,6 +76,8 @@ struct Shard::Sender final : client::Driver {
     return {credentials(), core->steering(), position, shard.revoked_keys_};
   }
 
+  void note_lack() { shard.lacks_.note(position, farthest_m + kStrayM, shard.now_.mono); }
+
   wire::Credentials credentials() const {
     wire::Credentials own = shard.key_->credentials_of(id);
     own.certificate.withdrawal = withdrawal;
@@ -85,6 +90,10 @@ struct Shard::Sender final : client::Driver {
   void asked_for_originals() override { shard.couriers_.send(trail, address()); }
   void settle(const DeliveryRecord& record) override {
     if (is_listener(id)) return;
+    awaited_since = Instant::max();
+    // A node that has no time for a stranger doesn't open its report, and so can't tell what to mark.
+    if (!record.latency && is_stranger(id) && !is_refused) note_lack();
+    is_refused &= !record.latency;
     ++(record.latency && !record.stale && !record.degraded ? shard.tally_.answered : shard.tally_.unanswered);
     const Instant now = shard.now_.mono;
     ignored_since = record.latency ? Instant::max() : std::min(ignored_since, now);
@@ -96,6 +105,7 @@ struct Shard::Sender final : client::Driver {
   void refused(Refusal cause) override {
     if (is_listener(id)) return;
     ignored_since = Instant::max();
+    is_refused = cause == Refusal::kOffMap || cause == Refusal::kTooFrequent;
     ++shard.tally_.refusals.at(raw(cause));
     if (member != nullptr)
       shard.complaints_.note(member->name, true, name_of(cause), "a node refused its report",
@@ -123,8 +133,11 @@ struct Shard::Sender final : client::Driver {
   Instant reported;  // These three are of its last report.
   WallTime date;
   LatLon position;
-  std::optional<Instant> came_late;  // Since then.
-  Losses::Inputs inputs = 0;         // That it has been heard by.
+  float farthest_m = 0;                    // That it has lately listed anything.
+  Instant awaited_since = Instant::max();  // An answer.
+  bool is_refused = false;                 // By a region that has read its reports.
+  std::optional<Instant> came_late;        // Since then.
+  Losses::Inputs inputs = 0;               // That it has been heard by.
   Instant distrusted_until;
   std::optional<WallTime> stray_date;  // If that is for this one alone.
 };
@@ -140,6 +153,8 @@ bool Shard::is_warming_up(Instant now) const { return now - started_ < kWarmUp; 
 void Shard::change_key(const roster::GatewayKey& key) {
   const bool has_new_credentials = key_->key != key.key || key_->seeds != key.seeds;
   key_ = &key;
+  lacks_ = Lacks(key.roads);
+  for (auto& [road, listener] : std::exchange(at_roads_, {})) end_run(*listener);
   absl::flat_hash_map<std::string, std::size_t> places;
   for (std::size_t index = 0; index < key.members.size(); ++index) places[key.members[index].name] = index;
   if (has_new_credentials && listener_) end_run(*listener_);
@@ -187,11 +202,22 @@ Shard::Outcome Shard::receive(const Parcel& parcel) {
   if (const auto& seal = parcel.envelope.seal) {
     if (parcel.sender.is_bound() && parcel.bytes->size() > Trail::kMostBytes)
       return {Fate::kUnusable, "it is signed and over 64 KiB, which could not be kept as evidence"};
-    if (const auto refusal = check_seal(*seal)) return *refusal;
+    if (const auto refusal = check_seal(*seal)) {
+      // A certificate comes only once a second. Until then its messages are worth as much as unsigned ones.
+      if (refusal->fate == Fate::kCertificateNotSeen && commons_.takes_unbound)
+        receive_as({SenderKey::kUnproven, raw(seal->signer)}, parcel, digest);
+      return *refusal;
+    }
   }
-  auto newcomer = known == senders_.end() ? std::make_unique<Sender>(*this, parcel.sender) : nullptr;
+  return receive_as(parcel.sender, parcel, digest);
+}
+
+Shard::Outcome Shard::receive_as(SenderKey key, const Parcel& parcel, std::size_t digest) {
+  const auto known = senders_.find(key);
+  auto newcomer = known == senders_.end() ? std::make_unique<Sender>(*this, key) : nullptr;
   Sender& sender = newcomer ? *newcomer : *known->second;
-  if (std::exchange(sender.withdrawal, parcel.withdrawal) != parcel.withdrawal) end_run(sender);
+  if (key.is_bound() && std::exchange(sender.withdrawal, parcel.withdrawal) != parcel.withdrawal)
+    end_run(sender);
   sender.inputs |= Losses::Inputs{1} << parcel.input % Losses::kInputs;
   Outcome outcome = translate(parcel, sender);
   if (newcomer && (sender.member != nullptr || sender.has_room)) {
@@ -233,7 +259,11 @@ Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
     sender.has_room = commons_.take_unbound_room();
   if (untimely) return *untimely;
   if (translation.outcome == Translation::kRefused) return {kFateOfFlaw[translation.flaw], translation.cause};
-  if (sender.member == nullptr && !sender.has_room)
+  const bool lacks_room = sender.member == nullptr && !sender.has_room;
+  if (translation.outcome == Translation::kReport &&
+      (lacks_room ? commons_.takes_unbound : translation.left_out > 0))
+    lacks_.note(translation.report.position, translation.farthest_m + kStrayM, now_.mono);
+  if (lacks_room)
     return {Fate::kUnbound,
             fmt::format("station {} is bound to no vehicle, and there is no room for more such",
                         parcel.envelope.station_id)};
@@ -293,17 +323,23 @@ Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sen
   tally_.unbound_reports += sender.member == nullptr ? 1 : 0;
   tally_.reports_after_loss += report.follows_loss ? 1 : 0;
   sender.reported = arrived;
+  sender.awaited_since = std::min(sender.awaited_since, arrived);
   sender.position = report.position;
+  sender.farthest_m = std::max(sender.farthest_m - 1, translation.farthest_m);
   sender.date = std::max(sender.date, report.measured);
   sender.came_late.reset();
   sender.has_offered_trail = false;
   return {is_doubted ? Fate::kWarmingUp : Fate::kReported};
 }
 
+Instant Shard::last_loss(const Sender& sender) const {
+  const Losses& losses = commons_.losses;
+  return sender.member == nullptr ? losses.last_drop()
+                                  : std::max(losses.last(sender.key.number), losses.last_on(sender.inputs));
+}
+
 bool Shard::follows_loss(const Sender& sender) const {
-  const Instant lost =
-      std::max(commons_.losses.last(sender.key.number), commons_.losses.last_on(sender.inputs));
-  return sender.reported <= lost + kLossIsToldFor ||
+  return sender.reported <= last_loss(sender) + kLossIsToldFor ||
          (sender.came_late && commons_.losses.was_stalled(sender.core->steering().region, *sender.came_late));
 }
 
@@ -326,8 +362,43 @@ std::optional<std::string_view> Shard::submit(const Report& report, Instant due,
 void Shard::end_run(Sender& sender) {
   if (sender.core) by_run_.erase(sender.core->run());
   sender.core.reset();
-  sender.alarm = Instant::max();
+  sender.alarm = sender.awaited_since = Instant::max();
   sender.came_late.reset();
+}
+
+// A dropped message was never read, so it is taken for that of any sender that is overdue.
+void Shard::find_lacks() {
+  find_lacks_at_ = now_.mono + kFindLacksEvery;
+  const Instant dropped = commons_.losses.last_drop();
+  const bool is_dropping = now_.mono - dropped < Lacks::kTellEvery;
+  if (!is_dropping && tally_.unbound_senders == 0) return;
+  for (const auto& [key, sender] : senders_) {
+    if ((key.is_bound() && !is_dropping) || !sender->core) continue;
+    const Duration silent = now_.mono - sender->reported;
+    const bool is_unheard = is_dropping && silent > kDeadline && silent < kUnboundAreKeptFor &&
+                            std::min(dropped, last_loss(*sender)) > sender->reported;
+    const bool is_unanswered = is_stranger(sender->id) && now_.mono - kDeadline > sender->awaited_since;
+    if ((is_unheard || is_unanswered) && !sender->is_refused) sender->note_lack();
+  }
+}
+
+void Shard::tell_of_lacks() {
+  for (const std::size_t road : lacks_.take_due(now_.mono)) {
+    std::unique_ptr<Sender>& listener = at_roads_[road];
+    if (!listener) listener = new_listener();
+    listener->heard = now_.mono;
+    submit({.measured = time_.time_at(now_),
+            .position = key_->roads[road].post,
+            .range_m = 0,
+            .is_cut_short = true},
+           now_.mono, *listener);
+  }
+}
+
+std::unique_ptr<Shard::Sender> Shard::new_listener() {
+  auto listener = std::make_unique<Sender>(*this, SenderKey{SenderKey::kStation});
+  listener->id = listener_id(outlet_.random());
+  return listener;
 }
 
 // If the clock here is wrong, no message passes, and so none brings the frame that would show it.
@@ -344,10 +415,7 @@ void Shard::keep_in_touch() {
 }
 
 void Shard::listen(WallTime date) {
-  if (!listener_) {
-    listener_ = std::make_unique<Sender>(*this, SenderKey{SenderKey::kStation});
-    listener_->id = listener_id(outlet_.random());
-  }
+  if (!listener_) listener_ = new_listener();
   // The nodes that it last knew may have retired since.
   if (now_.mono - std::exchange(listened_, now_.mono) > 2 * kKeepInTouchEvery) end_run(*listener_);
   const LatLon place = key_->roads[outlet_.random() % key_->roads.size()].post;
@@ -396,16 +464,24 @@ void Shard::tick(Now now) {
     set_alarm(*known->second);
   }
   couriers_.tick(corrected_now());
+  if (now.mono >= find_lacks_at_) find_lacks();
+  tell_of_lacks();
   if (now.mono >= sweep_at_) sweep();
 }
 
 Instant Shard::next_deadline() const {
-  return std::min({sweep_at_, couriers_.next_deadline(), alarms_.empty() ? sweep_at_ : alarms_.top().first});
+  return std::min({sweep_at_, couriers_.next_deadline(), lacks_.next_due(),
+                   alarms_.empty() ? sweep_at_ : alarms_.top().first});
 }
 
 void Shard::sweep() {
   sweep_at_ = now_.mono + kSweepEvery;
   keep_in_touch();
+  absl::erase_if(at_roads_, [&](const auto& entry) {
+    const bool is_idle = now_.mono - entry.second->heard >= kUnboundAreKeptFor;
+    if (is_idle) end_run(*entry.second);
+    return is_idle;
+  });
   absl::erase_if(senders_, [&](const auto& entry) {
     Sender& sender = *entry.second;
     if (now_.mono - sender.heard < (sender.member != nullptr ? kBoundAreKeptFor : kUnboundAreKeptFor))

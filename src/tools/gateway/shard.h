@@ -6,6 +6,7 @@
 #include "client/core.h"
 #include "gateway/commons.h"
 #include "gateway/couriers.h"
+#include "gateway/lacks.h"
 #include "gateway/sorter.h"
 #include "gateway/tally.h"
 #include "gateway/time_base.h"
@@ -50,14 +51,19 @@ class Shard {
   using Alarm = std::pair<Instant, wire::RunId>;
 
   Outcome receive(const Parcel& parcel);
+  Outcome receive_as(SenderKey key, const Parcel& parcel, std::size_t digest);
   void complain(const Parcel& parcel, Fate fate, std::string cause);
   std::optional<Outcome> check_seal(const geonet::Seal& seal);
   Outcome translate(const Parcel& parcel, Sender& sender);
   std::optional<Outcome> check_date(WallTime date, Sender& sender);
   Outcome report(v2x::Translation& translation, Instant arrived, Sender& sender);
+  Instant last_loss(const Sender& sender) const;
   bool follows_loss(const Sender& sender) const;
   std::optional<std::string_view> submit(const Report& report, Instant due, Sender& sender);
   void end_run(Sender& sender);
+  void find_lacks();
+  void tell_of_lacks();
+  std::unique_ptr<Sender> new_listener();
   void ask_the_time(WallTime rumoured);
   void listen(WallTime date);
   void keep_in_touch();
@@ -79,6 +85,9 @@ class Shard {
   Instant sweep_at_;
   std::unique_ptr<Sender> listener_;  // Its frames tell the time when no sender's do.
   absl::flat_hash_map<SenderKey, std::unique_ptr<Sender>> senders_;
+  Lacks lacks_{key_->roads};
+  Instant find_lacks_at_;
+  absl::flat_hash_map<std::size_t, std::unique_ptr<Sender>> at_roads_;  // Listeners that tell of those.
   absl::flat_hash_map<wire::RunId, Sender*> by_run_;
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
   std::vector<wire::PublicKey> revoked_keys_;  // The most that any sender has learnt of.

@@ -14,7 +14,8 @@ namespace harborline::gateway {
 using Origin = std::variant<Endpoint, std::string>;
 
 struct SenderKey {
-  enum Kind : std::uint8_t { kMember, kPseudonym, kStation };
+  // An unproven sender names a pseudonym whose certificate has yet to come.
+  enum Kind : std::uint8_t { kMember, kPseudonym, kStation, kUnproven };
 
   Kind kind = kMember;
   std::uint64_t number = 0;  // A member's index, or the id.

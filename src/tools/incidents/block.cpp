@@ -29,9 +29,11 @@ struct SendersReports {
 struct SendersTerms {
   SensorProfile profile;
   std::vector<std::uint32_t> partial_sectors;  // Which of its reports have one, in rising order.
+  std::vector<Ground> grounds;                 // Of those.
+  std::vector<std::uint32_t> cut_lists;        // Which are cut short.
 
   bool operator==(const SendersTerms&) const = default;
-  void fields(auto& io) { io(profile, partial_sectors); }
+  void fields(auto& io) { io(profile, partial_sectors, grounds, cut_lists); }
 };
 
 struct PackedScene {
@@ -112,8 +114,12 @@ Bytes pack_reports(std::span<const RecordedReport> reports) {
         all_terms.emplace_back(SendersTerms{entry.sender.profile.value_or(SensorProfile{})});
     Bytes last;
     for (const RecordedReport* one : own) {
-      if (one->report.sector_is_partial)
-        terms.partial_sectors.push_back(static_cast<std::uint32_t>(entry.reports.size()));
+      const auto index = static_cast<std::uint32_t>(entry.reports.size());
+      if (one->report.is_cut_short) terms.cut_lists.push_back(index);
+      if (one->report.sector_is_partial) {
+        terms.partial_sectors.push_back(index);
+        terms.grounds.push_back(one->report.ground);
+      }
       Bytes request = empty_head();
       wire::write_report(one->report, request);
       entry.delays.push_back(one->arrives - one->report.measured);
@@ -141,6 +147,7 @@ void unpack_reports(ByteView block, std::vector<RecordedReport>& out) {
     const SendersReports& entry = senders[sender];
     const SendersTerms& terms = all_terms[sender];
     require(entry.delays.size() == entry.reports.size());
+    auto ground = terms.grounds.begin();
     Bytes last;
     for (std::size_t index = 0; index < entry.reports.size(); ++index) {
       Bytes request = index == 0 ? entry.reports[0] : Bytes{};
@@ -150,6 +157,8 @@ void unpack_reports(ByteView block, std::vector<RecordedReport>& out) {
               wire::read_report(ByteView(request).subspan(head_bytes), one.report));
       one.profile = terms.profile;
       one.report.sector_is_partial = std::ranges::binary_search(terms.partial_sectors, index);
+      if (one.report.sector_is_partial && ground != terms.grounds.end()) one.report.ground = *ground++;
+      one.report.is_cut_short = std::ranges::binary_search(terms.cut_lists, index);
       one.arrives = one.report.measured + entry.delays[index];
       last = std::move(request);
     }

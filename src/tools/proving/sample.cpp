@@ -47,7 +47,7 @@ void Sample::add(const RecordedReport& recorded) {
     return;
   }
   Entry entry{recorded, {}, recorded.report.sector_is_partial};
-  wire::write_report(recorded.report, entry.packed);
+  wire::write_report(recorded.report, entry.packed, true);
   const Bytes bytes = encode(entry);
   const auto size = static_cast<std::uint32_t>(bytes.size());
   require(std::fwrite(&size, sizeof size, 1, file_.get()) == 1 &&

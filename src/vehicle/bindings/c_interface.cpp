@@ -105,7 +105,7 @@ hl_client* hl_open(const char* credentials) {
 }
 
 hl_client* hl_open_with(const char* credentials, const hl_options* options) {
-  return hl_open_asking(credentials, options, 0);
+  return hl_open_asking(credentials, options, HL_ASK_BORNE_OUT);
 }
 
 hl_client* hl_open_asking(const char* credentials, const hl_options* options, std::uint32_t asks) {

@@ -25,7 +25,7 @@ struct PlacedObject {
   float existence = 0;
   float age_s = 0;     // From when a vehicle last saw it to the scene's time.
   float sigma_m = 0;   // Of the position, on each axis. Zero unless Options::uncertainty asks for it.
-  BorneOut borne_out;  // None unless Options::borne_out asks for it.
+  BorneOut borne_out;  // None if Options::borne_out is turned off.
 };
 
 // Its name changes with the layout of any type here. Functions are bound at their first call, but this is
@@ -54,7 +54,7 @@ struct Options {
   // Where the last frame of each segment is kept, so that frames go on rising after a restart. By default it
   // is beside the credentials or, if that can't be written, under ~/.local/state/harborline.
   std::filesystem::path frame_file;
-  bool borne_out = false;  // Ask which of each object's fields witnesses bear out.
+  bool borne_out = true;  // Ask which of each object's fields witnesses bear out.
 };
 
 // A thread of its own resends, and receives while nobody waits in `read`. Safe across threads. It belongs to

@@ -85,7 +85,9 @@ std::optional<std::string_view> Core::submit(const Report& report, Instant due, 
   pending.record = {sealer_.vehicle(), report.measured};
   pending.record.delay = clocks.wall + (due - now) - report.measured;
   pending.sector_is_partial = sealer_.certificate().is_gateways && report.sector_is_partial;
+  pending.is_cut_short = sealer_.certificate().is_gateways && report.is_cut_short;
   wire::write_report(report, pending.report);
+  if (pending.sector_is_partial && nodes_read_ground_) wire::write_report(report, pending.with_ground, true);
 
   if (options_.revoked_keys && now >= ask_seeds_for_dismissals_at_) ask_seeds_for_dismissals(now);
   budget_.note_report();
@@ -218,6 +220,7 @@ wire::Request Core::head_of(const Pending& pending, Instant now) const {
                      .crop_m = options_.crop_m,
                      .originals = options_.originals};
   head.report.sector_is_partial = pending.sector_is_partial;
+  head.report.is_cut_short = pending.is_cut_short;
   // A whole scene can't build on a cropped one, but a head builds on nothing.
   if (const auto& base = pending.base.held;
       base && (head.declines_objects || head.crop_m > 0 || !base->window)) {
@@ -235,6 +238,7 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
   if (head.resent) {
     sealer_.drop_ticket(to.node);
     driver_.resent();
+    nodes_read_ground_ = false;
   }
   // A node remembers it for as long as the ticket.
   if (!sealer_.has_ticket(to.node, steering.region)) head.newest_node = contacts_.newest_node();
@@ -242,7 +246,8 @@ void Core::send(Pending& pending, const wire::Contact& to, Instant now) {
   message.clear();
   Writer writer(message);
   head.head_fields(writer);
-  writer.append(pending.report.data(), pending.report.size());
+  const Bytes& report = head.resent || pending.with_ground.empty() ? pending.report : pending.with_ground;
+  writer.append(report.data(), report.size());
   auto& datagrams = wire::per_thread<Bytes, struct DatagramsRoom>();
   datagrams.clear();
   const wire::Volley volley =
@@ -397,6 +402,7 @@ void Core::on_scene(Pending& pending, Sealer::Opened& opened, Instant now) {
 
   const Freshness freshness{pending.due, opened.answer.stale};
   if (opened.answer.held) driver_.told_held(*opened.answer.held);
+  if (pending.sector_is_partial) nodes_read_ground_ = opened.answer.reads_ground;
   if (opened.answer.wants_originals) driver_.asked_for_originals();
   if (head.number > order.last) {
     latest_ = {std::move(decoded), pending.due, now};

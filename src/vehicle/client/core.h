@@ -126,7 +126,9 @@ class Core {
     std::uint32_t sequence = 0;
     Instant due;
     Bytes report;
+    Bytes with_ground;  // The same, for its first try, if it has any and the nodes read it.
     bool sector_is_partial = false;
+    bool is_cut_short = false;
     Wish wish = Wish::kScene;
     Echo base;
     absl::InlinedVector<Attempt, 1> attempts;
@@ -180,6 +182,7 @@ class Core {
   wire::Postponed spares_;
   CopyBudget budget_;
   std::optional<NodeId> answered_by_;  // Since the last report.
+  bool nodes_read_ground_ = false;     // The last scene said so, and nothing has been resent since.
   std::uint32_t next_sequence_;
   std::vector<Pending> pending_;  // Oldest first.
   Echo base_;                     // The last scene.

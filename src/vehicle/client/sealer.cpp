@@ -85,7 +85,8 @@ std::optional<Sealer::Opened> Sealer::open(ByteView datagram) {
   reader(opened.cover);
   opened.ticket = opened.cover.ticket.value_or(link->last_ticket);
   opened.answer.head_fields(reader);
-  if (certificate_.is_gateways) reader(opened.answer.wants_originals);
+  if (certificate_.is_gateways)
+    wire::flag_byte(reader, opened.answer.wants_originals, opened.answer.reads_ground);
   opened.answer.scene = reader.rest();
   if (!reader.ok()) return std::nullopt;
   return opened;

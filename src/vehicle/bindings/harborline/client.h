@@ -84,7 +84,7 @@ struct hl_report hl_default_report(void);
 /* Takes the path of the credentials that enrolment wrote. NULL on failure. */
 struct hl_client* hl_open(const char* credentials);
 struct hl_client* hl_open_with(const char* credentials, const struct hl_options* options);
-/* `asks` is a sum of hl_ask, and `options` may be NULL. */
+/* `asks` is a sum of hl_ask, and `options` may be NULL. The two above ask for HL_ASK_BORNE_OUT. */
 struct hl_client* hl_open_asking(const char* credentials, const struct hl_options* options, uint32_t asks);
 /* No other call on the client may be running. Its scenes stay valid. */
 void hl_close(struct hl_client* client);
@@ -106,7 +106,7 @@ bool hl_held(const struct hl_client* client);
 /* The standard deviation of an object's position, on each axis. Zero unless the options asked for it. */
 float hl_sigma(const struct hl_scene* scene, size_t index);
 /* The hl_field bits of those of an object's fields that witnesses bear out. The rest may be guesses. Zero
- * unless the client asked for it. */
+ * if hl_open_asking did not ask for it. */
 uint32_t hl_borne_out(const struct hl_scene* scene, size_t index);
 
 /* Both are judged at the call, so ask just before acting on the scene. */

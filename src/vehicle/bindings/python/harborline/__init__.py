@@ -108,7 +108,7 @@ class SceneObject:
     existence: float
     age: float
     sigma: float | None = None  # Of the position, on each axis, if the client asked for uncertainty.
-    borne_out: Field = Field(0)  # What witnesses bear out, if the client asked. The rest may be guesses.
+    borne_out: Field = Field(0)  # What witnesses bear out. The rest may be guesses.
 
 
 class _Handle:
@@ -167,7 +167,7 @@ class Client:
     """
 
     def __init__(self, credentials: str | os.PathLike[str], *, uncertainty: bool = False,
-                 borne_out: bool = False, frame_file: str | os.PathLike[str] | None = None) -> None:
+                 borne_out: bool = True, frame_file: str | os.PathLike[str] | None = None) -> None:
         options = _c.Options(uncertainty, os.fsencode(frame_file or ""))
         asks = _c.ASK_BORNE_OUT if borne_out else 0
         pointer = _checked(library.hl_open_asking(os.fsencode(credentials), options, asks))
@@ -258,7 +258,9 @@ def _struct_of(detection: Detection) -> Any:
     if detection.id is not None and detection.id >= 0:
         struct.has_id = True
         struct.id = _track_number(int(detection.id))
-    struct.has_velocity = detection.v_east is not None and detection.v_north is not None
+    if (detection.v_east is None) != (detection.v_north is None):
+        raise Error("an object has only one of v_east and v_north: give both, or neither")
+    struct.has_velocity = detection.v_east is not None
     struct.has_heading = detection.heading is not None
     return struct
 

@@ -1,0 +1,21 @@
+// Where a place lies on the ground that a sender has declared.
+#pragma once
+
+#include <optional>
+
+#include "model/ground.h"
+
+namespace harborline::sight {
+
+// From a place to the ground's nearest edge, along the line of sight and across it. Both are zero outside.
+struct Depth {
+  float along_m = 0;
+  float across_deg = 0;
+};
+
+// If the sender's heading is unknown, only what it covers all round counts.
+Depth depth_in(const Ground& ground, std::optional<Vec2> ahead, Vec2 offset);
+bool is_in_a_crowd(const Ground& ground, Vec2 offset);
+float farthest_m(const Ground& ground);
+
+}  // namespace harborline::sight
