@@ -99,19 +99,43 @@ def test_python_reads_them_unless_it_declines(cluster, tmp_path, uncertainty):
         assert not eventually(lambda: verified_truck(client)).borne_out
 
 
+def compiled(tmp_path, compiler, name, source):
+    (tmp_path / name).write_text(source)
+    headers = [f"-I{ROOT / 'src' / folder}" for folder in ("common", "vehicle", "vehicle/bindings")]
+    library = [f"-L{ROOT / 'build'}", f"-Wl,-rpath,{ROOT / 'build'}", "-lharborline-client"]
+    subprocess.run([*compiler, *headers, tmp_path / name, *library, "-o", tmp_path / "reader"], check=True)
+    return tmp_path / "reader"
+
+
 @pytest.mark.parametrize("compiler, name, source", [
     (["cc", "-std=c11", "-DOPEN=hl_open(argv[1])"], "reader.c", C_READER),
     (["cc", "-std=c11", "-DOPEN=hl_open_asking(argv[1], NULL, HL_ASK_BORNE_OUT)"], "reader.c", C_READER),
     (["c++", "-std=c++20"], "reader.cpp", CXX_READER),
 ], ids=["c", "c-asking", "c++"])
 def test_a_compiled_program_reads_them(cluster, tmp_path, compiler, name, source):
-    (tmp_path / name).write_text(source)
-    headers = [f"-I{ROOT / 'src' / folder}" for folder in ("common", "vehicle", "vehicle/bindings")]
-    library = [f"-L{ROOT / 'build'}", f"-Wl,-rpath,{ROOT / 'build'}", "-lharborline-client"]
-    subprocess.run([*compiler, *headers, tmp_path / name, *library, "-o", tmp_path / "reader"], check=True)
+    compiled(tmp_path, compiler, name, source)
     key = enrol(cluster, tmp_path, tmp_path.name)
     command = [tmp_path / "reader", key, *map(str, convoy.lat_lon(*READER))]
     eventually(lambda: subprocess.check_output(command, text=True) == str(MEASURED.value))
+
+
+SHORT_REPORTER = r"""
+#include <sys/mman.h>
+#include <cstring>
+#include "client/client.h"
+int main(int, char** argv) {
+  const harborline::Report report;
+  const auto bytes = (const char*)&report.ground - (const char*)&report;
+  char* end = (char*)mmap(0, 1 << 17, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0) + (1 << 16);
+  mprotect(end, 1 << 16, PROT_NONE);
+  harborline::client::Client(argv[1]).submit(*(harborline::Report*)memcpy(end - bytes, &report, bytes));
+}
+"""
+
+
+def test_the_library_reads_no_more_of_a_report_than_0_6_0_had(cluster, tmp_path):
+    program = compiled(tmp_path, ["c++", "-std=c++20"], "short.cpp", SHORT_REPORTER)
+    assert subprocess.run([program, enrol(cluster, tmp_path, "short")]).returncode == 0
 
 
 def test_python_refuses_half_a_velocity(cluster, tmp_path):

@@ -43,8 +43,6 @@ std::optional<std::string_view> fault_in(const Report& report) {
   if (!is_box(report.size)) return "the vehicle's size is outside 0 to 1,500 m";
   if (!std::isfinite(report.range_m) || report.range_m < 0) return "range is negative or not a number";
   if (!between(report.fov_deg, 0, 360)) return "fov is outside 0 to 360";
-  if (report.ground.swaths.size() > Ground::kMostSwaths || report.ground.crowds.size() > Ground::kMostCrowds)
-    return "its ground has too many parts";
   for (const Detection& object : report.objects) {
     if (const auto fault = fault_in(object)) return fault;
   }

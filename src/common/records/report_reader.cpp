@@ -70,6 +70,8 @@ Ground ground_in(const Field& field) {
     if (number.count() > static_cast<std::uint64_t>(most)) number.refuse(fmt::format("at most {}", most));
     return static_cast<std::uint8_t>(number.count());
   };
+  if (swaths.list().size() > Ground::kMostSwaths || (crowds && crowds.list().size() > Ground::kMostCrowds))
+    throw Error("its ground has over {} swaths or {} crowds", Ground::kMostSwaths, Ground::kMostCrowds);
   Ground ground;
   for (const JsonElement swath : swaths.list()) {
     const auto [ray, rays, from, to] = pick(swath, {"ray", "rays", "from", "to"});

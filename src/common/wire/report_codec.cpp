@@ -116,7 +116,9 @@ void read_object(Reader& reader, Detection& object) {
 
 [[gnu::noinline]] bool read_ground(ByteView bytes, Ground& ground) {
   std::optional<Ground> given = decode<Ground>(bytes);
-  if (given && given->is_given()) ground = std::move(*given);
+  if (given && given->is_given() && given->swaths.size() <= Ground::kMostSwaths &&
+      given->crowds.size() <= Ground::kMostCrowds)
+    ground = std::move(*given);
   return ground.is_given();
 }
 
@@ -138,7 +140,8 @@ void write_report(const Report& report, Bytes& out, bool with_ground) {
   bool has_long_sides = false;
   for_each_long_side(report, [&](float /*side*/) { has_long_sides = true; });
   bool follows_loss = report.follows_loss;
-  with_ground &= report.ground.is_given();
+  // A program that was built against 0.6.0 passes the library a report that ends before its ground.
+  with_ground = with_ground && report.ground.is_given();
   if (heading_unknown || speed_unknown || has_long_sides || follows_loss || with_ground)
     flag_byte(writer, heading_unknown, speed_unknown, has_long_sides, follows_loss, with_ground);
   if (has_long_sides) for_each_long_side(report, [&](float side) { writer(size_steps(side)); });
