@@ -55,6 +55,7 @@ Town::Town(int zones) {
 
   for (int vehicle = 0; vehicle < kEnrolled; ++vehicle) {
     std::vector<wire::Contact> seeds;
+    seeds.reserve(cluster::kActivePerRegion);
     for (std::size_t seed = 0; seed < cluster::kActivePerRegion; ++seed)
       seeds.push_back(cluster.nodes[(vehicle + seed) % machines].contact());
     // Small ids read well in a trace, and spread the homes evenly.

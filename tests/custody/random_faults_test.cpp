@@ -40,6 +40,7 @@ void random_step(Regions& city, std::mt19937_64& random) {
   const auto draw = random() % 100;
   if (draw < 30 && !city.post.empty()) {
     const auto chosen = city.post.begin() + static_cast<int>(random() % city.post.size());
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): the original may be erased.
     const Regions::Posted posted = *chosen;
     if (random() % 4 != 0) city.post.erase(chosen);
     if (random() % 4 != 0) city.deliver(posted);

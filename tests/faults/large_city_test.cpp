@@ -11,6 +11,7 @@ constexpr int kRegion = 20;
 
 std::size_t median_links(const LongRoad& road) {
   std::vector<std::size_t> links;
+  links.reserve(road.nodes.size());
   for (const LongRoad::Node& node : road.nodes) links.push_back(node.links.size());
   std::ranges::sort(links);
   return links[links.size() / 2];

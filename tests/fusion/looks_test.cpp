@@ -22,7 +22,7 @@ ObjectClass looked_for_as(Size size) {
   tracker::View other{.sender = {VehicleId{2}, GroupId{2}}, .measured = now};
   tracker.locate_aligned(other, now);
   Looks looks;
-  const std::span<trust::Look> all = looks.fill(tracker, other, city.tracked_area(RegionId{0}), {}, now);
+  const trust::LookList all = looks.fill(tracker, other, city.tracked_area(RegionId{0}), {}, now);
   return all.size() == 1 ? all[0].likeliest().kind : ObjectClass::kUnknown;
 }
 
@@ -83,7 +83,7 @@ TEST(Looks, APartialViewOfAPersonWhomManySeeIsNoMissThoughTheLastListIsUnknown) 
   tracker::View first{.sender = {VehicleId{1}, GroupId{1}}, .measured = now};
   tracker.locate_aligned(first, now);
   Looks looks;
-  const std::span<trust::Look> all = looks.fill(tracker, first, city.tracked_area(RegionId{0}), {}, now);
+  const trust::LookList all = looks.fill(tracker, first, city.tracked_area(RegionId{0}), {}, now);
   ASSERT_EQ(all.size(), 1);
   all[0].miss_nats = 0.5F;
   looks.list_misses(first.misses);

@@ -98,6 +98,7 @@ TEST(Census, CalibrationSamplesAsOftenAsTheServiceDoes) {
     live.judge_one({}, kReportS);
     sampled += live.dossier.unsampled_s == 0 ? 1 : 0;
     std::vector<Look> looks;
+    looks.reserve(live.cars);
     for (std::uint32_t car = 0; car < live.cars; ++car) looks.push_back(Bench::parked(car));
     observing.judge({live.sender, {}, {}, {1, 0}, kReportS, live.fit, looks}, dossier);
   }

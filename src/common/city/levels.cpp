@@ -67,7 +67,7 @@ struct End {
 };
 
 std::array<End, 2> ends_of(const Way& way) {
-  const auto end_of = [](auto point, auto last) {
+  const auto end_of = [](const auto& point, const auto& last) {
     const Vec2 place = *point;
     const auto other = std::find_if(point, last, [&](Vec2 next) { return norm(next - place) > kJointM / 4; });
     return End{place, other == last ? Vec2{} : (place - *other) * (1 / norm(place - *other))};

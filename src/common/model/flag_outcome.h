@@ -26,6 +26,7 @@ struct FlagOutcome {
 
 inline std::vector<FlagOutcome> outcomes_of(const FlagEvent& event) {
   std::vector<FlagOutcome> outcomes;
+  outcomes.reserve(event.flags.size());
   for (const FlagKey flag : event.flags) outcomes.push_back({flag.serial, event.kind, event.hold, flag.tag});
   if (outcomes.empty()) outcomes.push_back({event.serial, event.kind, event.hold});
   return outcomes;

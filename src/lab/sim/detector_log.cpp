@@ -136,6 +136,7 @@ class GhostChains {
 
 std::vector<std::filesystem::path> sequence_files(const DetectorLogSpec& spec) {
   std::vector<std::filesystem::path> names;
+  names.reserve(spec.sequences.size());
   for (const int sequence : spec.sequences) names.emplace_back(fmt::format("{:04}.txt", sequence));
   if (!names.empty()) return names;
   if (!std::filesystem::is_directory(spec.labels)) throw Error("{}: no such folder", spec.labels.string());

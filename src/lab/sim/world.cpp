@@ -50,6 +50,7 @@ bool World::advance(Step& step) {
 
   // Sorting the times and not the reports moves each report once.
   std::vector<std::pair<WallTime, std::size_t>> order;
+  order.reserve(state.in_flight.size());
   for (std::size_t index = 0; index < state.in_flight.size(); ++index) {
     order.emplace_back(state.in_flight[index].arrives, index);
   }

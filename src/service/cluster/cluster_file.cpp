@@ -178,7 +178,7 @@ ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cl
   cluster->sensor_model = trust::parse_sensor_model(content.sensor_model_json, "its sensor model");
   cluster->sensor_model.hold_all_flags = cluster->hold_all_flags;
   const bool same_map = previous != nullptr && previous->city->plan() == content.plan;
-  cluster->city = same_map ? previous->city : std::make_shared<const City>(std::move(content.plan));
+  cluster->city = same_map ? previous->city : std::make_shared<const City>(content.plan);
   for (const Envelope& rival : std::span(parts).subspan(1))
     take_revocations(*cluster, content_of(rival, file, authority, previous).cluster);
   const std::set<VehicleId> erased = erased_in(*cluster);

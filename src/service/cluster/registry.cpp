@@ -249,6 +249,7 @@ std::vector<wire::Contact> Issuer::seeds_from(std::uint64_t number) const {
   const std::size_t count = std::min(kSeeds, contacts_.size());
   const std::size_t first = number % contacts_.size();
   std::vector<wire::Contact> seeds;
+  seeds.reserve(count);
   for (std::size_t seed = 0; seed < count; ++seed)
     seeds.push_back(contacts_[(first + seed * contacts_.size() / count) % contacts_.size()]);
   spread(seeds.front().node, std::span(seeds).subspan(1), layout_, &wire::Contact::node);

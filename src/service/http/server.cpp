@@ -97,7 +97,7 @@ class Server::Listener {
         return pause_.async_wait([this](error_code) { accept(); });
       }
       if (make_room()) {
-        socket.set_option(tcp::no_delay(true), fault);
+        std::ignore = socket.set_option(tcp::no_delay(true), fault);
         read(connections_.emplace_back(std::make_shared<Connection>(std::move(socket))));
       }
       accept();

@@ -61,6 +61,7 @@ std::string subtree_text(const Tree& tree, Features features, std::size_t node) 
 
 std::string text_of(const auto& names, const auto& values) {
   std::vector<std::string> fields;
+  fields.reserve(names.size());
   for (std::size_t index = 0; index < names.size(); ++index)
     fields.push_back(fmt::format(R"("{}": {})", names[index], values[index]));
   return fmt::format("{{{}}}", fmt::join(fields, ", "));
@@ -68,6 +69,7 @@ std::string text_of(const auto& names, const auto& values) {
 
 std::string text_of(const MakeModel& model) {
   std::vector<std::string> limits;
+  limits.reserve(kLieCount);
   for (std::size_t lie = 0; lie < kLieCount; ++lie)
     limits.push_back(fmt::format(R"("{}": {})", kLieNames[lie], text_of(kFamilyNames, model.limits_s[lie])));
   std::string optional = model.has_passed ? "\n\"passed\": true," : "";

@@ -90,6 +90,7 @@ cluster::Node node_at(const std::string& name, std::string_view address,
 std::vector<cluster::Node> local_nodes(std::size_t count, std::optional<std::uint16_t> base_port) {
   const std::size_t first = base_port ? *base_port : pick_free_ports(2 * count);
   std::vector<cluster::Node> nodes;
+  nodes.reserve(count);
   for (std::size_t index = 0; index < count; ++index)
     nodes.push_back(local_node(fmt::format("n{}", index), first + index, first + count + index));
   // Now, since the ports can't be changed once the cluster is made.

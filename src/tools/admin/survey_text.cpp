@@ -98,6 +98,7 @@ std::string makes_table(const cluster::Cluster& cluster) {
     rows.push_back(
         {make.make, make.model, make.version, std::to_string(make.vehicles), make.on_trial ? "yes" : "no"});
   std::vector<std::string> groups;
+  groups.reserve(cluster.trial_groups.size());
   for (const auto& [group, name] : cluster.trial_groups) groups.push_back(printable(name));
   return columns(std::move(rows)) +
          (groups.empty() ? "" : fmt::format("Groups on trial: {}\n", some_of(groups)));

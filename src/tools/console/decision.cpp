@@ -197,6 +197,7 @@ trust::Firmness firmness_named(std::string_view state) {
 std::vector<Outcome> decide(Desk& desk, const Decision& decision) {
   if (const auto fault = host::fault_in_reason(decision.reason)) throw Error("{}", *fault);
   std::vector<Outcome> outcomes;
+  outcomes.reserve(decision.flags.size());
   for (const Choice& choice : decision.flags) outcomes.push_back({choice.flag});
   std::vector<Order> orders = orders_for(desk, decision, outcomes);
   read_dossiers(desk, orders);
