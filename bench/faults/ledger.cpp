@@ -82,7 +82,10 @@ void Ledger::watch(int machine, const replica::Registers& registers, std::vector
       if (const Instant led = registers.last_confirmed(id); std::exchange(term.led_by_its_clock, led) != led)
         term.led = world_.now() - (its_now - led);
     }
-    if (epoch == seats[index].epoch && pending == seats[index].pending) continue;
+    if (epoch == seats[index].epoch && pending == seats[index].pending) {
+      if (pending) follow_draft(id, registers, seats[index]);
+      continue;
+    }
     const Seat before = std::exchange(seats[index], {epoch, pending, {}, world_.now()});
     if (!epoch) continue;
 
@@ -109,6 +112,13 @@ void Ledger::watch(int machine, const replica::Registers& registers, std::vector
         commit(id, registers.state(id));
     }
   }
+}
+
+void Ledger::follow_draft(RegionId id, const replica::Registers& registers, Seat& seat) {
+  if (registers.drafted(id) == seat.draft) return;
+  State state = seat.draft = registers.drafted(id);
+  state.insert(registers.state(id).begin(), registers.state(id).end());
+  regions_[raw(id)].lineage.drafted(seat.state.record, Lineage::hash_of(state).record);
 }
 
 void Ledger::commit(RegionId id, const State& state) {

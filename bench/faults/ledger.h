@@ -17,6 +17,7 @@ class Ledger {
     bool pending = false;
     Lineage::Hashes state;
     Duration since{};
+    State draft;
   };
 
   struct Record {
@@ -80,6 +81,7 @@ class Ledger {
     std::size_t bytes = 0;
   };
 
+  void follow_draft(RegionId id, const replica::Registers& registers, Seat& seat);
   void commit(RegionId id, const State& state);
   void read(RegionId id, const State& state);
   void check_dossiers(RegionId changed, const State& state);

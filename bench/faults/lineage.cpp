@@ -52,6 +52,10 @@ void Lineage::proposed(Hash parent, Hashes state) {
   working_.push_back(state.working);
 }
 
+void Lineage::drafted(Hash proposal, Hash record) {
+  if (record != proposal) version(record).drafted_on = proposal;
+}
+
 void Lineage::took_over(Epoch epoch) {
   require(epochs_.insert(epoch).second, "one leader: r{} is served twice under epoch {}", raw(region_),
           raw(epoch));
@@ -71,8 +75,12 @@ bool Lineage::committed(Epoch epoch, Hashes state, std::optional<Duration> propo
   newest_epoch_ = epoch;
   const bool working_changed = follow_working_state(epoch, state.working, proposed_at);
   if (state.record == newest_) return working_changed;
-  require(claimed.parent == newest_, "no lost commit: r{} epoch {} does not build on the last commit",
-          raw(region_), raw(epoch));
+  // A takeover commits a draft together with the proposal that it follows.
+  const Hash proposal =
+      proposed_at || claimed.parent == newest_ ? state.record : claimed.drafted_on.value_or(state.record);
+  version(proposal).committed = true;
+  require(proposal == newest_ || version(proposal).parent == newest_,
+          "no lost commit: r{} epoch {} does not build on the last commit", raw(region_), raw(epoch));
   claimed.committed = true;
   newest_ = state.record;
   return true;

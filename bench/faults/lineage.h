@@ -28,6 +28,7 @@ class Lineage {
   void synced(int machine, Hash record);
   void lost_disk(int machine) { losses_[machine] = world_.now(); }
   void proposed(Hash parent, Hashes state);
+  void drafted(Hash proposal, Hash record);
   void took_over(Epoch epoch);
   // A leader takes the state for committed. True if that makes it the region's newest. An epoch's first
   // commit was never `proposed_at`.
@@ -40,6 +41,7 @@ class Lineage {
   struct Version {
     Duration first_seen{};
     Hash parent = 0;
+    std::optional<Hash> drafted_on;
     unsigned disks = 0;  // A bit for each machine.
     bool committed = false;
   };

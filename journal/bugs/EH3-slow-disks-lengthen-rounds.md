@@ -19,3 +19,17 @@ Since [G6](G6-power-cut-loses-beliefs.md) every round is synced. Nothing that is
 
 **Open.** Not syncing would bring back G6, which loses what scenes have shown. The fix is to send each round to the followers while the last is still being synced. That changes the replication protocol and its model, and has not been tried.
 `SlowCommits.ACrashLosesAboutOneRoundOfEvidence` in tests/region/slow_commits_test.cpp is expected to fail.
+
+## Drafts, in 0.7.0
+
+While a commit waits for disks, its leader now sends the dossiers that have changed since, every 110 ms. Members keep that draft in memory, and a successor that takes over from just that version commits it with its epoch.
+A draft is never counted as stored or shown in a scene, so the commit rule and its model are as they were. It is sent only while polls are answered at once, so it adds nothing to a full network. 0.6.0 ignores it.
+
+Several pending commits were not built. Holdings, custody, the archive and the tracker each keep one proposal, and a follower's answer waits for all its writes, so on a slow disk each further round would put that answer off.
+
+**Left.** A power cut of the leader and its followers loses what no disk has synced, and no design can keep less than one sync's worth. A draft leaves out a dossier whose flag or decision has yet to be proposed, since the record must go with it.
+Such a liar goes back to the draft before its flag. There are no drafts where a poll takes over 30 ms.
+
+**Cost.** While commits take over 110 ms, each follower that answers is sent the region's dossiers once more in each round.
+
+**Tests.** `Scripted.ALeadersCrashOnSlowDisksLosesAboutOneRoundOfEvidence`, `tests/replica/drafts_test.cpp`, and the former expected failure. The fault simulator's lineage now accepts, at a takeover alone, a state that the last leader drafted.

@@ -40,3 +40,11 @@ A region that lacks commits refuses clears until it is vouched for. The expected
 
 **Left.** After a restart with no vouch, the home waits only 2 s for a silent region, or one stuck region would stop all clears after each power cut. So if all of a home's disks are put back from copies, which is Z7, and the holder is
 down too, a clear still lands on the old copy.
+
+## A clear that lands on the old copy now stands
+
+When the two copies meet, the holder's takes on the clear if the other has closed every one of its open flags and has had more decisions. That is what the holder would have done with the order.
+`OldCopyTest.AClearThatTheHomeTookWhileTheHolderWasDownReachesTheHolder` shows it.
+
+**Left.** If the holder has a flag or a decision that the operator could not see, it would have refused the clear, so its flags stay, though the audit has the clear. Carrying it out would let a failure clear a confirmed flag.
+Only refusing every clear after a power cut, until each region of the city has answered, avoids both.

@@ -37,3 +37,8 @@ asks for a dossier whose count is higher than its own. The expected failure pass
 **Left.** A parked vehicle's flag that nobody has decided is missing until it drives again. An index of parked flags would mend that, but would lack those that 0.6.0 parked.
 
 **A fault of the first fix.** `join` dropped the holders' counts. The new test passed on some runs all the same, and failed in the first full one. Why it had passed was not traced.
+
+## The parked ones
+
+A parked dossier's stub now has the count of its open flags, and a home gives those counts as a holder does. A node makes its stubs as it starts, so dossiers that 0.6.0 parked are counted too, no format changes, and a list reads no disk.
+`test_a_parked_vehicles_flag_is_listed_though_its_record_is_lost` and `ParkedFlags.AreCountedWithoutTheDisk` show it.

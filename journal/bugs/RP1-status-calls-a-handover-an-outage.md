@@ -22,3 +22,5 @@ A region that has yet to recover from a restart, or has no such majority, is rep
 **Cost.** `status` takes up to 1.3 s longer while such a majority can't serve, as when all of its disks hang.
 
 **Tests.** `tests/live/test_status_in_handovers.py`, which failed in 8 runs of 8 without the fix, and `SurveyTest.TellsAHandoverFromAnOutage`.
+
+With the fix, no later `status` named a region with no leader in any run at 10, 30 or 80 ms.

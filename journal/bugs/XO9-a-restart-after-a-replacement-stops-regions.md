@@ -31,3 +31,12 @@ of a stolen key, and saves only a `vouch`.
 
 **Tests.** `test_a_restart_just_after_a_replacement_stops_no_region_for_good` and `test_a_restart_before_the_heir_runs_stops_no_region` in `tests/live/test_after_operators.py`. In `tests/replica/old_copies_test.cpp`,
 `ARevokedMemberGivesUpItsSeatAtOnce...`, `ThreeMembersSurviveARestartBeforeTheHeir...`, and `ThreeMembersSurviveARestartAtTheMoment...`, which is expected to fail.
+
+## Unseat first, and revoke after
+
+`nodes replace` now drains a member that works as one of three, waits until it has no seat, and only then revokes it. Until then it still votes, so another member may restart at any moment. It needed no new standing, and nodes of 0.6.0 do their part.
+`test_a_running_member_of_three_has_no_seat_by_the_time_that_it_is_revoked` shows it.
+
+**Cost.** One more version of the cluster file, and the key works until the seats are given up, which waits for the others to have been steady for 2 s. `--force` and `revoke --node` revoke at once, as before.
+
+**Left.** The argument above stands for those two, and for a member that is down already. The expected failure shows that case.

@@ -233,6 +233,25 @@ TEST_P(Scripted, SlowDisksMarkNoSceneAndOnlyDelayACatch) {
   EXPECT_LE(during.degraded, 2 * Convoy::kCars);
 }
 
+TEST_P(Scripted, ALeadersCrashOnSlowDisksLosesAboutOneRoundOfEvidence) {
+  settle();
+  constexpr int kCar = (Convoy::kLiar + 1) % Convoy::kCars;  // The liar's drafts end at its flag.
+  const VehicleId car = testbed_.vehicles[kCar].id();
+  const RegionId region = testbed_.ledger.find(car)->place;
+  Machine& leader = *members(kCar).front();
+  for (Machine& machine : testbed_.machines) machine.set_disk_delay(500ms);
+  world_.run_for(350ms + GetParam() * 17ms);
+  const WallTime committed = testbed_.ledger.find(car)->working.judged;
+  const Duration proposed_at =
+      testbed_.ledger.confirmed_at(region, leader.status(region).value().route.epoch);
+  const Duration unproposed = world_.now() - proposed_at;
+  leader.crash(Machine::Crash::kPowerLoss, std::nullopt);
+  for (Machine& machine : testbed_.machines) machine.set_disk_delay(1ms);
+  while (world_.now() < 10s && testbed_.ledger.find(car)->working.judged == committed) world_.run_for(100us);
+  // Reports are a round apart.
+  EXPECT_LT((unproposed - (testbed_.ledger.find(car)->working.judged - committed)) / 1ms, 150 + 50);
+}
+
 // The leader has long forgotten the car, and can't know that it is back. The cut outlasts the member's seat.
 TEST_P(Scripted, TheLeadersScenesAreMarkedWhileAMemberAnswersANewcomerBeyondACut) {
   // Each two stand close, and one boundary can part only one of them.

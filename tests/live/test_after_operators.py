@@ -94,6 +94,17 @@ def test_a_restart_before_the_heir_runs_stops_no_region(tmp_path, city, replaced
         eventually(lambda: is_all_served(cluster), timeout=10)
 
 
+def test_a_running_member_of_three_has_no_seat_by_the_time_that_it_is_revoked(tmp_path, city):
+    """So there is no moment at which the restart of another stops a region."""
+    with Machines(tmp_path, city, nodes=3) as cluster:
+        assert cluster.run("nodes replace", "n2", "nowhere:port", check=False).returncode != 0
+        assert cluster.node("n2")["state"] == "up"
+        cluster.run("nodes replace", "n2")
+        lines = "".join((cluster.machine(node) / "log").read_text() for node in ("n0", "n1")).splitlines()
+        moves = [line for line in lines if "moves from" in line]
+        assert moves and [line for line in moves if "the revoked" in line] == []
+
+
 def test_a_sound_vouch_stands_when_the_lost_nodes_return_after_its_operator_has_left(tmp_path, city):
     with Machines(tmp_path, city, nodes=5) as cluster:
         cluster.run("operators add", "maria", "--out", tmp_path / "maria")

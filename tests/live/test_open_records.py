@@ -1,6 +1,7 @@
 """What operators can see of records, and do with them."""
 
 import json
+import time
 
 import convoy
 import pytest
@@ -56,3 +57,14 @@ def test_a_driving_vehicles_flag_is_listed_though_its_record_is_lost(tmp_path, c
         stand(cluster, east, seconds=2)
         listed = json.loads(cluster.run("flags list", "--vehicle", "hider", "--json").stdout)["flags"]
         assert [(flag["id"], flag["open"], flag["t"]) for flag in listed] == [("hider-1", True, None)]
+
+
+def test_a_parked_vehicles_flag_is_listed_though_its_record_is_lost(tmp_path, city):
+    with Cluster(tmp_path, city, nodes=10) as cluster:
+        cluster.settle()
+        convoy.catch_liars(cluster)
+        raised_in = cluster.segment("road-0")["region"]
+        time.sleep(14)  # It is parked, and a question about it would keep it awake.
+        lose_every_disk_of(cluster, raised_in)
+        listed = json.loads(cluster.run("flags list", "--json").stdout)["flags"]
+        assert ("hider-1", True, None) in [(flag["id"], flag["open"], flag["t"]) for flag in listed]

@@ -296,6 +296,18 @@ class OldCopyTest : public CrossCheckTest {
     gather(away_m, 2 * kParkAfter);
     return away.stamp_of("liar").value().flags;
   }
+  std::uint32_t flags_after_a_clear_without_the_holder() {
+    away.cut_off = true;
+    wait(3s);
+    const trust::Seen seen = trust::seen_in(home.region->holdings().all().at(liar).dossier);
+    home.region->receive(RegionId{},
+                         inquiry(liar, {}, FlagEvent{liar, 1, now.wall, "ada", "a false flag"}, seen), now);
+    wait(1s);
+    EXPECT_TRUE(std::ranges::any_of(home.events, &FlagEvent::closes));
+    away.cut_off = false;
+    gather(away_m, 2 * kParkAfter);
+    return away.stamp_of("liar").value().flags;
+  }
 };
 
 TEST_F(OldCopyTest, TheHomeLeavesDecisionsToTheRealHolder) {
@@ -306,6 +318,17 @@ TEST_F(OldCopyTest, TheHomeLeavesDecisionsToTheRealHolder) {
 
 TEST_F(OldCopyTest, AClearThatComesBeforeTheHoldersReminderReachesItToo) {
   EXPECT_EQ(flags_long_after_a_clear(), 0U);
+}
+
+TEST_F(OldCopyTest, AClearThatTheHomeTookWhileTheHolderWasDownReachesTheHolder) {
+  EXPECT_EQ(flags_after_a_clear_without_the_holder(), 0U);
+}
+
+TEST_F(OldCopyTest, SuchAClearDoesNotUndoAConfirmationThatItsOperatorNeverSaw) {
+  const State backup = home.committed;
+  order(FlagEventKind::kConfirmed);
+  restore_home(backup);
+  EXPECT_EQ(flags_after_a_clear_without_the_holder(), 1U);
 }
 
 TEST_F(OldCopyTest, AfterAVouchNoClearIsConfirmedWhileTheRealHolderIsCutOff) {

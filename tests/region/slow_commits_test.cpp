@@ -1,5 +1,4 @@
 // What a quorum's confirmation renews while a commit waits for the disks.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/street.h"
@@ -16,6 +15,19 @@ class SlowCommits : public testing::Test, protected Street {
   bool has_flag() const {
     return sites[0].region->holdings().all().at(vehicle_id("liar")).dossier.flags_raised > 0;
   }
+  void lie_until_flagged() {
+    for (int round = 0; round < 50 && !has_flag(); ++round) {
+      sites[0].stalled = false;
+      wait(10ms);
+      sites[0].stalled = true;
+      play_confirmed(100ms, true);
+    }
+    ASSERT_TRUE(has_flag());
+  }
+  Changes draft() const {
+    const Region& region = *sites[0].region;
+    return region.holdings().draft(region.archive().with_unproposed_records());
+  }
 };
 
 TEST_F(SlowCommits, WeightsLastForAWhileAndScenesStayWhole) {
@@ -30,18 +42,11 @@ TEST_F(SlowCommits, WeightsLastForAWhileAndScenesStayWhole) {
 
 TEST_F(SlowCommits, AFlagEndsTheOldWeightInTimeThoughItIsNotCommitted) {
   gather(-250, 2s);
-  for (int round = 0; round < 50 && !has_flag(); ++round) {
-    sites[0].stalled = false;
-    wait(10ms);
-    sites[0].stalled = true;
-    play_confirmed(100ms, true);
-  }
-  ASSERT_TRUE(has_flag());
+  lie_until_flagged();
   play_confirmed(200ms, true);
   EXPECT_FALSE(sites[0].region->trusted(now.mono));
 }
 
-// Expected to fail: journal/bugs/EH3-slow-disks-lengthen-rounds.md.
 TEST_F(SlowCommits, ACrashLosesAboutOneRoundOfEvidence) {
   const auto lied_s = [this] {
     return sites[0].region->holdings().all().at(vehicle_id("liar")).dossier.pairs.at(0).length_s;
@@ -52,9 +57,20 @@ TEST_F(SlowCommits, ACrashLosesAboutOneRoundOfEvidence) {
   play_confirmed(500ms, true);
   const float before_s = lied_s();
   apply_changes(sites[0].pending.value(), sites[0].committed);  // The followers had all that was sent.
+  apply_changes(draft(), sites[0].committed);
   fail_over(0);
-  const float lost_s = before_s - lied_s();
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lost_s, 0.15F), "lost_s");
+  EXPECT_LT(before_s - lied_s(), 0.15F);
+}
+
+TEST_F(SlowCommits, ADraftHasNoFlagWithoutItsRecordAndNoDossierWithoutItsCustody) {
+  gather(-250, 2s);
+  lie_until_flagged();
+  send(0, "newcomer", report_at({-250, 0}));
+  EXPECT_FALSE(draft().empty());
+  apply_changes(sites[0].pending.value(), sites[0].committed);
+  apply_changes(draft(), sites[0].committed);
+  fail_over(0);
+  EXPECT_EQ(has_flag(), !sites[0].region->archive().flags().empty());
 }
 
 }  // namespace

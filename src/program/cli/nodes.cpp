@@ -52,7 +52,17 @@ std::vector<cluster::Node> zoned_nodes(const Options& options) {
   return nodes;
 }
 
+// A replacement that would be refused must not drain the node, so it is drafted first.
+bool must_unseat_first(const Options& options) {
+  admin::Publication trial{cluster::Directory(options.directory)};
+  if (!admin::needs_unseating(trial.before(), options.name)) return false;
+  admin::replace_node(trial, options.name, options.address, options.zone, admin::Risk::kRefuse);
+  return true;
+}
+
 int change(Options& options, const std::string& verb) {
+  if (verb == "replace" && !options.force && must_unseat_first(options))
+    admin::unseat(cluster::Directory(options.directory), options.name);
   admin::Publication next{cluster::Directory(options.directory)};
   const admin::Risk risk = options.force ? admin::Risk::kAccept : admin::Risk::kRefuse;
   if (verb == "add" && !options.backups_destroyed) admin::require_room_to_grow(next.draft());

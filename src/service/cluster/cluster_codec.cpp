@@ -3,9 +3,9 @@
 #include <zstd.h>
 
 #include "base/error.h"
+#include "base/raw_fields.h"
 #include "city/plan_codec.h"
 #include "cluster/cluster.pb.h"
-#include "cluster/raw_fields.h"
 #include "cluster/revocations.h"
 #include "cluster/unknown_fields.h"
 #include "schema/message.h"

@@ -1,8 +1,8 @@
 #include "cluster/enrolments.h"
 
 #include "base/error.h"
+#include "base/raw_fields.h"
 #include "cluster/cluster.pb.h"
-#include "cluster/raw_fields.h"
 #include "schema/message.h"
 
 namespace harborline::cluster {

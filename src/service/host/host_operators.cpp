@@ -171,9 +171,11 @@ void Host::report_flags(const Asker& asker, const AskFlags& question, Instant no
       flags.outcomes = archive.outcomes();
       leave_out(archive.erased(), flags);
     }
+    flags.in_force = registers_.parked_flags(region);
     for (const auto& [vehicle, held] : leadership->region().holdings().in_order()) {
       if (held->synced && held->synced->flags > 0) flags.in_force[vehicle] = held->synced->flags;
     }
+    for (const VehicleId vehicle : archive.erased()) flags.in_force.erase(vehicle);
     flags.lacks_quorum = !leadership->region().has_majority(now);
     const State& state = registers_.state(region);
     for (auto item = state.lower_bound({Table::kVouch});

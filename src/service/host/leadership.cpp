@@ -165,7 +165,11 @@ Instant Leadership::work(Now now) {
   region_.led_until(registers.led_until(id_));
   region_.still_leads(registers.last_confirmed(id_), now.mono);
   const Instant next = region_.work(now);
-  if (commit_pending_) return next;
+  if (commit_pending_) {
+    if (registers.wants_draft(id_, now.mono))
+      registers.draft(id_, region_.holdings().draft(region_.archive().with_unproposed_records()), now.mono);
+    return next;
+  }
   if (now.mono < region_.commit_due()) return std::min(next, region_.commit_due());
   if (!registers.can_propose(id_)) return next;
   if (region_.needs_new_epoch()) {

@@ -196,6 +196,13 @@ void Archive::prepare_sync(const IsClosed& shows_closed, Changes& out) {
   }
 }
 
+std::set<VehicleId> Archive::with_unproposed_records() const {
+  std::set<VehicleId> vehicles;
+  for (const FlagEvidence& evidence : new_flags_) vehicles.insert(evidence.flag.vehicle);
+  for (const FlagEvent& event : new_events_) vehicles.insert(event.vehicle);
+  return vehicles;
+}
+
 std::vector<Record> Archive::synced() {
   originals_.synced();
   std::vector<Record> records;

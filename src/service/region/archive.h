@@ -56,6 +56,8 @@ class Archive {
   using IsClosed = std::function<bool(const FlagRecord&)>;
   // Appends all that is new to `out`.
   void prepare_sync(const IsClosed& shows_closed, Changes& out);
+  // The vehicles whose flags or events wait for that.
+  std::set<VehicleId> with_unproposed_records() const;
   // Returns the flags and events that may now be published.
   std::vector<Record> synced();
 

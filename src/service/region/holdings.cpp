@@ -16,8 +16,17 @@ bool is_silent(const Resident& resident, Instant now) {
   return now - resident.last_report >= kParkAfter && !resident.quarantined;
 }
 
+// A home that could not reach the holder has taken a clear for its own old copy. It stands as it would have
+// at the holder: unless a flag or a decision there came first.
+bool was_cleared_in(const trust::Dossier& earlier, const trust::Dossier& later) {
+  const auto is_closed = [&](const trust::OpenFlag& flag) { return earlier.has_closed(flag.key()); };
+  return earlier.decisions.count > later.decisions.count && !later.open_flags.empty() && !later.behind &&
+         std::ranges::all_of(later.open_flags, is_closed);
+}
+
 trust::Dossier merged(trust::Dossier later, const trust::Dossier& earlier) {
   const std::uint64_t version = later.version;
+  if (was_cleared_in(earlier, later)) later.clear_flags();
   later.merge_flags(earlier);
   // Both may have been shown, and a version names one stamp.
   if (earlier.version >= version && earlier.stamp() != later.stamp())
@@ -143,6 +152,15 @@ void Holdings::prepare_sync(custody::Custody& custody, Changes& out) {
     resident->recorded = true;
     resident->unsynced = false;
   }
+}
+
+Changes Holdings::draft(const std::set<VehicleId>& apart_from) const {
+  Changes changes;
+  for (const auto& [vehicle, resident] : order_) {
+    if (resident->recorded && resident->unsynced && !apart_from.contains(vehicle))
+      changes.push_back({synced_dossier_key(vehicle), trust::stored(resident->dossier)});
+  }
+  return changes;
 }
 
 void Holdings::synced() {

@@ -2,6 +2,7 @@
 
 #include <absl/container/node_hash_map.h>
 
+#include <set>
 #include <span>
 
 #include "custody/custody.h"
@@ -64,6 +65,8 @@ class Holdings {
   std::size_t send_off(Panel& panel, custody::Custody& custody, Instant now);
   void prepare_sync(custody::Custody& custody, Changes& out);
   void synced();
+  // The dossiers that have changed since then, and could be stored by themselves.
+  Changes draft(const std::set<VehicleId>& apart_from) const;
 
   const absl::node_hash_map<VehicleId, Resident>& all() const { return residents_; }
   std::span<const std::pair<VehicleId, Resident*>> in_order() const { return order_; }

@@ -19,6 +19,7 @@ void sort_once_each(std::vector<Key>& keys) {
 
 Copy::Copy(Version version, State state) : version_(version), state_(std::move(state)) {
   for (const auto& [key, value] : entries_of(state_, Table::kParked)) {
+    count_flags(key, value);
     if (is_stub(key, value)) {
       ++stubs_;
     } else {
@@ -97,6 +98,12 @@ std::vector<Key> Copy::all_keys() const {
 void Copy::note_parked(const Change& change, Version version) {
   if (at_hand_.erase(change.key) == 0 && state_.contains(change.key)) --stubs_;
   if (change.value) at_hand_[change.key] = version;
+  count_flags(change.key, change.value ? *change.value : ByteView{});
+}
+
+void Copy::count_flags(const Key& key, ByteView parked) {
+  parked_flags_.erase(VehicleId{key.id});
+  if (const std::uint8_t count = open_flags_in(parked)) parked_flags_[VehicleId{key.id}] = count;
 }
 
 void Copy::shelve() {

@@ -40,6 +40,8 @@ class Copy {
 
   bool has_stubs() const { return stubs_ > 0; }
   bool has_parked_at_hand() const { return !at_hand_.empty(); }
+  // The open flags of each parked dossier that has any.
+  const std::map<VehicleId, std::uint32_t>& parked_flags() const { return parked_flags_; }
   // Makes stubs of all that may be.
   void shelve();
   // Puts back those that match their stubs.
@@ -55,6 +57,7 @@ class Copy {
   void shorten_trail();
   std::deque<Step>::const_iterator step_after(Version base) const;
   void note_parked(const Change& change, Version version);
+  void count_flags(const Key& key, ByteView parked);
 
   Version version_;
   State state_;
@@ -62,6 +65,7 @@ class Copy {
   std::vector<Version> kept_;
   std::map<Key, Version> at_hand_;  // The parked dossiers that are no stubs, and the step that changed each.
   std::size_t stubs_ = 0;
+  std::map<VehicleId, std::uint32_t> parked_flags_;
 };
 
 }  // namespace harborline::replica

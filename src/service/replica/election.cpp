@@ -184,6 +184,7 @@ void Replica::win(Standing standing, const Promises& promises) {
   if ((newest != nullptr && !adopt(*newest)) || !membership().may_lead(context_.self)) return withdraw();
 
   Changes opening = std::move(standing.opening);
+  std::ranges::move(take_draft(), std::back_inserter(opening));
   if (has_lost || membership_.roster.generation + 1 < roster_.generation)
     opening.push_back({{Table::kLoss}, Bytes{}});
   const bool is_sure = roster_.has_recovered_majority(votes_of(self(), promises));

@@ -62,6 +62,7 @@ Leading& Replica::lead(Changes opening) {
   standby_ = false;
   committed_.Clear();
   download_ = {};
+  draft_ = {};
   membership_ = membership();
   seat_peers(leading);
   write_record(std::move(opening));
@@ -133,7 +134,7 @@ void Replica::propose(Changes changes, Bytes coded) {
     leading.coded = {from, to, std::move(coded)};
   }
   const bool ends_rest = is_idle(leading, context_.now);
-  leading.last_proposed = context_.now;
+  leading.last_proposed = leading.drafted_at = context_.now;
   start_commit(leading, true);
   leading.pending->confirm_within = within;
   leading.pending->ends_rest = ends_rest;

@@ -179,6 +179,10 @@ std::optional<ByteView> Registers::fetch(RegionId region, const Key& key) {
   return slots_.at(region)->replica.fetch(key);
 }
 
+const std::map<VehicleId, std::uint32_t>& Registers::parked_flags(RegionId region) const {
+  return slots_.at(region)->replica.parked_flags();
+}
+
 Restart Registers::latest_restart(RegionId region) const {
   return replica::latest_restart(slots_.at(region)->replica.lineage());
 }
@@ -196,6 +200,16 @@ bool Registers::has_pending(RegionId region) const {
   const Replica* replica = find(region);
   return replica && replica->has_pending();
 }
+
+bool Registers::wants_draft(RegionId region, Instant now) const {
+  return slots_.at(region)->replica.wants_draft(now);
+}
+
+void Registers::draft(RegionId region, const Changes& changes, Instant now) {
+  act(region, now, [&](Replica& replica) { replica.draft(changes); });
+}
+
+const State& Registers::drafted(RegionId region) const { return slots_.at(region)->replica.drafted(); }
 
 Instant Registers::last_commit_started(RegionId region) const {
   return slots_.at(region)->replica.last_commit_started();

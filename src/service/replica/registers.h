@@ -70,6 +70,8 @@ class Registers {
   const State& state(RegionId region) const;
   // While leading: a parked dossier's value, which is empty if there is none. Nothing while it is being read.
   std::optional<ByteView> fetch(RegionId region, const Key& key);
+  // While leading: the open flags of each parked dossier that has any.
+  const std::map<VehicleId, std::uint32_t>& parked_flags(RegionId region) const;
   // While leading.
   Restart latest_restart(RegionId region) const;
   // While leading: whether propose may be called now.
@@ -81,6 +83,11 @@ class Registers {
   // While leading: the last proposal is not yet committed. If the epoch ends first, its fate is
   // unknown, so look at leading() before this.
   bool has_pending(RegionId region) const;
+  // While leading: whether the pending commit has waited so long for disks that draft should be called.
+  bool wants_draft(RegionId region, Instant now) const;
+  // New values that a successor may commit after the pending commit, each with or without the others.
+  void draft(RegionId region, const Changes& changes, Instant now);
+  const State& drafted(RegionId region) const;  // Since the last proposal.
   // While leading: when the latest committed write was sent.
   Instant last_commit_started(RegionId region) const;
   // While leading: no later epoch had a quorum then. It runs ahead of commits that wait for slow disks.

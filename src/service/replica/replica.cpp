@@ -111,6 +111,7 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
 
   if (message.has_append()) return on_append(from, message.append());
   if (message.has_poll()) return on_poll(from, message.poll());
+  if (message.has_draft()) return on_draft(message.draft());
   if (message.has_prepare()) return on_prepare(sender, message.prepare());
   if (message.has_invite()) return on_invite(from);
   if (message.has_vouch()) return on_vouch(from, read(message.vouch()));
@@ -330,6 +331,7 @@ pb::Header Replica::header() const {
 }
 
 void Replica::store(Changes changes, bool wipe, ByteView coded) {
+  if (draft_.base < copy_.version()) draft_.entries.clear();
   if (touches_record(changes)) unchanged_since_ = copy_.version().record();
   DiskWrite write{.region = region_,
                   .wipe = wipe,

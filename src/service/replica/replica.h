@@ -56,10 +56,14 @@ class Replica {
   std::optional<Epoch> serving_epoch() const;
   const State& state() const { return copy_.state(); }
   std::optional<ByteView> fetch(const Key& key);
+  const std::map<VehicleId, std::uint32_t>& parked_flags() const { return copy_.parked_flags(); }
   const pb::Lineage& lineage() const { return lineage_; }
   bool can_propose() const;
   void propose(Changes changes, Bytes coded);
   bool has_pending() const;
+  bool wants_draft(Instant now) const;
+  void draft(const Changes& changes);
+  const State& drafted() const { return draft_.entries; }
   Instant last_commit_started() const;
   Instant last_confirmed() const;
   Instant led_until() const;
@@ -105,6 +109,10 @@ class Replica {
   struct Vouching {
     VouchRecord record;
     Instant decide_at;
+  };
+  struct Draft {
+    Version base;
+    State entries;
   };
   using Promises = std::vector<const Standing::Promise*>;
 
@@ -232,6 +240,10 @@ class Replica {
   void count_echoes(Leading& leading, Instant sent, bool far);
   void confirm(Leading& leading, Instant sent, bool far) const;
 
+  // drafting.cpp
+  void on_draft(const pb::Patch& patch);
+  Changes take_draft();
+
   // governing.cpp
   void govern(Leading& leading);
   void plan(Leading& leading);
@@ -310,6 +322,7 @@ class Replica {
   std::map<NodeId, Instant> appended_at_;  // The last Append of each, here or at one that has promised.
   std::optional<Granted> granted_;
   Patched patched_;
+  Draft draft_;
   std::optional<Vouching> vouching_;
   Duration stand_backoff_{};
   Epoch outbid_by_{};  // It may be a newcomer's promise, which no endorsement tells of.

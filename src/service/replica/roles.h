@@ -90,7 +90,8 @@ struct Leading {
   std::optional<Commit> pending;
   std::optional<Instant> last_commit_started;  // Empty until the epoch's first commit.
   Instant last_proposed;
-  Coded coded;  // Of the last proposal.
+  Instant drafted_at;  // Or proposed.
+  Coded coded;         // Of the last proposal.
   Instant polled_at{-1h};
   Instant confirmed_at{-1h};      // When the latest poll or commit that a quorum has answered was sent.
   Instant far_confirmed_at{-1h};  // The same for one that said `far`.

@@ -32,6 +32,8 @@ inline constexpr Duration kLateMemory = 1s;
 // A leader polls its followers once a commit has been pending for this long. Shorter sends more messages, and
 // longer leaves less time for the answer before scenes are marked.
 inline constexpr Duration kPollAfter = 20ms;
+// A leader sends a draft this often while a commit waits. Shorter loses less in a crash, and sends more.
+inline constexpr Duration kDraftInterval = 110ms;
 // A leader whose last commit took this long to be confirmed, even by a poll, is far from its followers. It
 // counts on each confirmation for the allowance longer, and so its successor waits that much longer to
 // answer. An election over such links takes as long.

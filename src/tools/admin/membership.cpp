@@ -15,6 +15,8 @@ namespace {
 
 // A region that is between leaders or members is given this long before a change is refused.
 constexpr Duration kHiccup = 3s;
+// For the other members to show that they are steady, even if one restarts meanwhile.
+constexpr Duration kUnseatWithin = 20s;
 // A vehicle that knows only nodes from after the backup finds the new ones if one of its seeds has such an
 // id. More allow for more of those nodes, and make its search longer.
 constexpr std::size_t kIdsSkipped = 32;
@@ -214,6 +216,33 @@ void replace_node(Publication& next, const std::string& name, const std::string&
   for (std::vector<NodeId>& preferred : draft.placement)
     std::ranges::replace(preferred, old.id, draft.nodes.back().id);
   draft.place_regions();
+}
+
+bool needs_unseating(const Survey& survey, const std::string& name) {
+  const NodeId node = survey.cluster->named(name).id;
+  return std::ranges::any_of(survey.regions, [node](const RegionView& view) {
+    return view.replicas.size() == cluster::kActivePerRegion && contains(view.working, node);
+  });
+}
+
+void unseat(const cluster::Directory& directory, const std::string& name) {
+  Publication next(directory);
+  cluster::Node& node = node_named(next, name);
+  node.standing = cluster::Standing::kDrained;
+  next.note("node_drained", name);
+  next.draft().place_regions();
+  next.publish(Risk::kRefuse);
+  const auto has_left = [&](const Survey& survey) {
+    return std::ranges::all_of(survey.regions, [&](const RegionView& view) {
+      return view.leader && !contains(view.replicas, node.id);
+    });
+  };
+  link::OperatorClient client(directory);
+  if (has_left(survey_until(client, kUnseatWithin, has_left))) return;
+  throw Error(
+      "{} is drained, but still has seats, so it is not yet replaced. Run this again once `harborline "
+      "status` shows the others up, or give --force",
+      name);
 }
 
 std::vector<cluster::NodeFolder> replace_every_node(Publication& next,

@@ -20,6 +20,11 @@ void revoke_node(Publication& next, const std::string& name, Risk risk);
 // zone keeps the old one.
 void replace_node(Publication& next, const std::string& name, const std::string& address,
                   const std::string& zone, Risk risk);
+// Whether the node works as one of just three members. If it were revoked in its seat, the restart of another
+// would leave no quorum.
+bool needs_unseating(const Survey& survey, const std::string& name);
+// Drains it, in a publication of its own, and waits until it has no seat.
+void unseat(const cluster::Directory& directory, const std::string& name);
 // Revokes them all, and lists these with new keys. An old node's heir is the one at its address, or else the
 // one of its name, or else each in turn. Returns their folders, which wait aside until the draft is stored.
 std::vector<cluster::NodeFolder> replace_every_node(Publication& next,

@@ -3,7 +3,7 @@
 
 #include "base/codec.h"
 
-namespace harborline::cluster {
+namespace harborline {
 
 enum class WireType : std::uint8_t { kVarint = 0, kFixed64 = 1, kBytes = 2, kFixed32 = 5 };
 
@@ -52,4 +52,4 @@ inline void append_field(std::uint64_t number, ByteView value, Bytes& out) {
   writer.append(value.data(), value.size());
 }
 
-}  // namespace harborline::cluster
+}  // namespace harborline
