@@ -309,6 +309,29 @@ TEST_F(StrangersTest, NorDoesASlowLinkToTheirHolderLeaveThemOutOfTheCount) {
   }
 }
 
+TEST_F(StrangersTest, ThoseWhoseReportsDoNotBearOutAPhantomDelayNoCatch) {
+  set_out_during_a_cut();
+  cars[1].tamper = invent;
+  play(3s);
+  EXPECT_TRUE(dossier_of("one").stamp().down_weighted());
+}
+
+TEST_F(StrangersTest, NorDoThoseThatListAHiddenTruck) {
+  things = {{ObjectClass::kTruck, kPlace}};
+  set_out_during_a_cut();
+  cars[1].tamper = [](std::vector<Thing>& seen) { seen.erase(seen.begin()); };
+  play(3s);
+  EXPECT_TRUE(dossier_of("one").stamp().down_weighted());
+}
+
+TEST_F(StrangersTest, ThoseThatLackAnInventedTruckKeepItsInventorsFromFramingAnother) {
+  set_out_during_a_cut();
+  for (const std::size_t liar : {1, 2})
+    cars[liar].tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kTruck, kPlace}); };
+  play(20s);
+  EXPECT_FALSE(dossier_of("honest").stamp().down_weighted());
+}
+
 TEST_F(StrangersTest, ThoseOnTrialDelayNoCatch) {
   cars = {{"liar", kPlace + Vec2{-15, -7}},
           {"a", kPlace + Vec2{15, -7}},
@@ -449,13 +472,101 @@ TEST_F(ParkingTest, ThoseThatStoodStillTakeTimeToComeNear) {
   EXPECT_TRUE(dossier_of("liar").stamp().down_weighted());
 }
 
-// Expected to fail: journal/bugs/RA6-a-stalling-follower-frees-liars.md.
 TEST_F(ParkingTest, ALiarThatOnlyDoubtSparesHasNoWeight) {
   park_two_at(-450);
   lie();
   for (int turn = 0; turn < 30; ++turn, play(100ms)) sites[0].region->note_cut(now.mono);
-  const bool has_weight = !sites[0].stamp_of("liar").value_or(Stamp{}).down_weighted();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_weight), "has_weight");
+  EXPECT_FALSE(sites[0].stamp_of("liar"));
+}
+
+TEST_F(ParkingTest, ItIsFlaggedOnceTheCutHasEndedAndTheyHaveNotTurnedUp) {
+  park_two_at(-450);
+  lie();
+  for (int turn = 0; turn < 80; ++turn, play(100ms)) {
+    if (turn == 40) cars[0].tamper = {};
+    sites[0].region->note_cut(now.mono);
+  }
+  for (int turn = 0; turn < 200; ++turn, play(100ms)) sites[0].region->note_lasting_cut(now.mono);
+  EXPECT_FALSE(sites[0].stamp_of("liar"));
+  EXPECT_THAT(sites[0].flags, IsEmpty());
+  play(3s);
+  ASSERT_THAT(sites[0].flags, SizeIs(1));
+  EXPECT_THAT(sites[0].flags[0].witnessed_by, SizeIs(3));
+}
+
+TEST_F(ParkingTest, IfTheyTurnUpItHasItsWeightBack) {
+  park_two_at(-450);
+  lie();
+  for (int turn = 0; turn < 80; ++turn, play(100ms)) {
+    if (turn == 40) cars[0].tamper = {};
+    sites[0].region->note_cut(now.mono);
+  }
+  for (int turn = 0; turn < 200; ++turn, play(100ms)) sites[0].region->note_lasting_cut(now.mono);
+  cars.insert(cars.end(), {{"parks", {-150, -22}}, {"parks too", {-150, 24}}});
+  play(5s);
+  EXPECT_THAT(sites[0].flags, IsEmpty());
+  EXPECT_FALSE(sites[0].stamp_of("liar").value().down_weighted());
+}
+
+TEST_F(ParkingTest, ThoseThatStaySilentBetweenAMembersStallsAreNotWaitedFor) {
+  park_two_at(-450);
+  for (int turn = 0; turn < 65; ++turn, play(100ms)) {
+    if (turn == 35) lie();
+    if (turn % 20 < 3) sites[0].region->note_cut(now.mono);
+  }
+  EXPECT_THAT(sites[0].flags, SizeIs(1));
+}
+
+TEST_F(DoubtTest, ALieInACutIsFlaggedAfterItOnlyIfTheNeighbourHadNobodyThere) {
+  for (const bool somebody : {true, false}) {
+    cars = {{"liar", {-28, 0}}, {"a", {-55, 0}}, {"b", {-52, 22}}, {"idler", {300, 0}}};
+    play(4s);
+    cut();
+    play(1s);
+    if (somebody) cars.push_back({"passes", {3, 9}});
+    cars[0].tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, {-40, 9}}); };
+    play(4s);
+    cars[0].tamper = {};
+    cars.resize(4);
+    play(15s);
+    cut(false);
+    play(3s);
+    EXPECT_THAT(sites[0].flags, SizeIs(somebody ? 0 : 1));
+  }
+}
+
+// The eastern region has stopped, and its members say so.
+class StoppedNeighbour : public DoubtTest {
+ protected:
+  bool is_flagged(const std::vector<Vec2>& eastern, std::size_t heard_by_members) {
+    cars = {{"liar", {-28, 0}}, {"a", {-45, 0}}, {"b", {-42, 22}}, {"c", {-12, 20}}};
+    for (const Vec2 place : eastern) cars.push_back({"east" + std::to_string(cars.size()), place});
+    play(4s);
+    cut();
+    std::vector<fusion::Whereabouts> heard;
+    for (const Vec2 place : std::span(eastern).first(heard_by_members))
+      heard.push_back(fusion::Whereabouts::after(500ms, place, 0, 45));
+    sites[0].unserved = {45, heard};
+    play(1s);
+    fail_over(0);
+    play(3s);
+    cars[0].tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, {-26, 11}}); };
+    play(3s);
+    EXPECT_TRUE(sites[0].stamp_of("liar").value_or(Stamp{}).down_weighted());
+    return !sites[0].flags.empty();
+  }
+};
+
+TEST_F(StoppedNeighbour, FreesNoLiarIfItIsEmpty) { EXPECT_TRUE(is_flagged({}, 0)); }
+
+TEST_F(StoppedNeighbour, NorIfItsVehiclesAreFarOff) {
+  EXPECT_TRUE(is_flagged({{150, 0}, {170, 0}, {190, 0}}, 3));
+}
+
+TEST_F(StoppedNeighbour, ThoseWithinSightAreWaitedFor) { EXPECT_FALSE(is_flagged({{12, 0}, {12, 20}}, 2)); }
+
+TEST_F(StoppedNeighbour, SoAreThoseThatItsMembersDoNotHear) {
+  EXPECT_FALSE(is_flagged({{150, 0}, {170, 0}, {190, 0}}, 1));
 }
 
 TEST_F(DoubtTest, ALiarGainsNothingFromACutAndItsRunGoesOnAfterIt) {

@@ -52,16 +52,14 @@ bool is_caught_beside_silent_ones_on_trial(int count) {
                            .on_trial = true});
   }
   street.play(3s);
-  street.cars.resize(4);
+  for (Cast::Car& car : std::span(street.cars).subspan(4)) car.is_heard = [] { return false; };
   street.fail_over(0);
   return street.is_caught_in_time(kFarWest, 2700ms);
 }
 
-// Expected to fail: journal/bugs/KO5-vehicles-on-trial-shield-a-liar.md.
 TEST(LateCatches, VehiclesOnTrialThatFallSilentInATakeoverDelayNone) {
   ASSERT_TRUE(is_caught_beside_silent_ones_on_trial(0));
-  const bool caught = is_caught_beside_silent_ones_on_trial(6);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
+  EXPECT_TRUE(is_caught_beside_silent_ones_on_trial(6));
 }
 
 // Four more regions have no leader. They are out of the usual sensors' reach, and within that of the longest.

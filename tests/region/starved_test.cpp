@@ -26,7 +26,7 @@ class Starved : public testing::Test, protected Cast {
     }
     cut(false);
   }
-  bool is_caught() const { return sites[0].stamp_of("liar").value().down_weighted(); }
+  bool is_caught() const { return sites[0].stamp_of("liar").value_or(Stamp{.trust = 1}).down_weighted(); }
 };
 
 TEST_F(Starved, AHidersTimeInDoubtOutlastsStalls) {
@@ -49,6 +49,7 @@ TEST_F(Starved, SoDoesAnInventors) {
 }
 
 TEST_F(Starved, ListingTheObjectInDoubtStillTakesThatTimeBack) {
+  cars.push_back({"cut off", {10, 9}});  // With nobody there, the first lie would be flagged.
   things = {{ObjectClass::kTruck, kPlace}};
   play(4s);
   cars[0].tamper = hide;

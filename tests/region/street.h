@@ -26,6 +26,9 @@ class Street {
       if (const auto* flag = std::get_if<FlagRecord>(&record)) flags.push_back(*flag);
       if (const auto* event = std::get_if<FlagEvent>(&record)) events.push_back(*event);
     }
+    std::optional<fusion::Unserved> unserved_in(RegionId /*region*/, Instant /*now*/) const override {
+      return unserved;
+    }
     void settle(Finding finding) override { findings.push_back(std::move(finding)); }
     custody::Shelf shelf() override {
       return [this](const Key& key) -> std::optional<ByteView> {
@@ -46,6 +49,7 @@ class Street {
     bool stalled = false;     // Its commits wait.
     bool cut_off = false;     // Its mail is lost.
     bool reads_stalled = false;
+    std::optional<fusion::Unserved> unserved;  // In the other region, if that has stopped.
     Duration mail_delay{};
     std::deque<std::tuple<Instant, RegionId, Bytes>> in_flight;
     State committed;

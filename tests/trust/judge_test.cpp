@@ -455,5 +455,37 @@ TEST(Judge, KeepsADossierBoundedAndAStrongPairAmongJunk) {
   EXPECT_LT(stored(bench.dossier).size(), 1200);
 }
 
+// Too weak to convict, and strong enough for the second tier.
+Pair doubtful_run(Vec2 place) {
+  Pair pair{.lie = Lie::kHidden, .object = ObjectClass::kTruck, .family = Family::kLarge, .position = place};
+  pair.cues = open_view(3);
+  std::tie(pair.strength, pair.length_s, pair.limit_s, pair.peak) = std::tuple(0.75F, 1.8F, 2.3F, 0.46F);
+  return pair;
+}
+
+TEST(Trust, DoesNotRiseBecauseGhostsCrowdOutADispute) {
+  Bench bench;
+  bench.play(3);
+  bench.dossier.pairs = {doubtful_run({0, 20})};
+  bench.play(0.1);
+  const float lowered = bench.dossier.trust;
+  for (int ghost = 0; ghost < 30; ++ghost) {
+    const auto turn = static_cast<float>(ghost);
+    bench.play(0.1, {phantom(direction_of(47 * turn) * 12), phantom(direction_of(47 * turn) * 28)});
+  }
+  bench.play(0.5);
+  EXPECT_LE(bench.dossier.trust, lowered);
+}
+
+TEST(Trust, NorWhileWitnessesKeepContradictingARun) {
+  Bench bench;
+  bench.play(3);
+  bench.dossier.trust = 0.5F;
+  bench.play(0.4, {phantom()});
+  const float lowered = bench.dossier.trust;
+  bench.play(1, {phantom()});
+  EXPECT_LE(bench.dossier.trust, lowered);
+}
+
 }  // namespace
 }  // namespace harborline::trust

@@ -127,7 +127,7 @@ std::vector<FlagEvidence> Clips::record(const Moment& moment) {
   std::vector<Clip> open;
   for (const trust::Pair& pair : moment.dossier.pairs) {
     const bool convicted = std::ranges::count(convictions, pair.serial, &trust::Conviction::serial) > 0;
-    if (!pair.second_tier() || (pair.serial != 0 && !convicted)) continue;
+    if (!(pair.second_tier() || pair.pending) || (pair.serial != 0 && !convicted)) continue;
     Clip& clip = open.emplace_back(Clip{pair.position, pair.kind()});
     const auto last = find(pair.position - pair.velocity * moment.examination.moved_s, pair.kind());
     if (last != clips_.end()) {

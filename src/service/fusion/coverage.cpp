@@ -19,7 +19,7 @@ using tracker::Voter;
 // have parked.
 constexpr Duration kRememberedFor = 10s;
 // Its last word stands for so many times as long as it has been heard, so that an accomplice can't keep a
-// question open by turning up now and then. It stands for a slow sender's interval in any case.
+// question open by turning up once. It stands for a slow sender's interval in any case.
 constexpr int kCreditPerHeard = 2;
 // Once a vehicle near it has been heard for this long, it is taken to have left, and no new track waits for
 // it.
@@ -51,15 +51,25 @@ void Coverage::hear(const Member& member, Instant now) {
   if (last.lacks_dossier && !trust::is_leap(step_m, step_s))
     witness.member.speed_mps = std::max(member.speed_mps, step_m / step_s);
   witness.heard = now;
+  witness.silent_in_calm = {};
   witness.is_ours = true;
   witness.dossier_due =
       member.lacks_dossier ? std::min(witness.dossier_due, now + kDossierDueWithin) : Instant::max();
 }
 
 void Coverage::expect(const Member& member, Instant now) {
-  if (roll_[member.vehicle].is_ours && !member.lacks_dossier) return;
+  const Witness& known = roll_[member.vehicle];
+  if (known.is_ours && !member.lacks_dossier) return;
+  const LostWord lost_word = std::max(known.member.lost_word, member.lost_word);
   hear(member, now);
+  roll_[member.vehicle].member.lost_word = lost_word;
   if (member.lacks_dossier) roll_[member.vehicle].dossier_due = now;
+}
+
+void Coverage::inherit_silent(const Member& member, Instant now) {
+  Witness& witness = roll_[member.vehicle];
+  if (!witness.is_ours) std::tie(witness.member, witness.heard) = std::pair(member, now);
+  witness.member.lost_word = member.lost_word;
 }
 
 void Coverage::settle(VehicleId vehicle) {
@@ -82,12 +92,15 @@ void Coverage::dismiss(VehicleId vehicle) {
 void Coverage::take_back(VehicleId vehicle, const Source& source, Instant now) {
   const auto found = roll_.find(vehicle);
   if (found == roll_.end()) return;
-  for (const tracker::Vote& vote : found->second.word) {
-    if (vote.seen || !source.denies_nothing() || !tracker_.tracks().holds(vote.slot, vote.generation))
-      continue;
+  const auto reopen = [&](const tracker::Vote& vote) {
+    if (vote.seen || !tracker_.tracks().holds(vote.slot, vote.generation)) return;
     std::uint8_t& yet_to_speak = tracker_.tracks()[vote.slot].yet_to_speak;
     yet_to_speak += yet_to_speak < UINT8_MAX;
     hearings_.try_emplace(vote.slot, Hearing{vote.generation, now, now});
+  };
+  if (source.denies_nothing() && found->second.has_voice) {
+    std::ranges::for_each(found->second.word, reopen);
+    if (!found->second.has_lapsed) std::ranges::for_each(tracker_.voter().misses, reopen);
   }
   drop_word(found->second);
 }
@@ -103,13 +116,15 @@ void Coverage::note_votes(const Voter& voter, const Source& source, bool late, I
   witness.member.place = voter.standpoint;
   witness.has_voice = !voter.displaced && (late || voter.stamp);
   const Duration gap = now - std::exchange(witness.voted, now);
-  witness.credit = std::clamp(witness.credit + (now <= witness.overdue ? kCreditPerHeard * gap : -gap), {},
-                              kRememberedFor);
+  if (now <= witness.overdue)
+    witness.credit = std::min(witness.credit + kCreditPerHeard * gap, kRememberedFor);
+  witness.member.lost_word = LostWord::kNone;
   ++votes_since_count_;
   if (now > witness.overdue) witness.voting_since = now;
   witness.knew_until = source.knew_until();
   witness.overdue = voter.overdue;
   witness.last_loss = source.last_loss();
+  witness.heard_within = source.next_within() + (kReportedWithin - kLongestInterval);
   if (!source.denies_nothing()) witness.answered = now;
   witness.say_until = source.denies_nothing() ? kLongAgo : voter.overdue;
   if (late) return keep_word(voter, true);
@@ -238,7 +253,7 @@ void Coverage::open(tracker::Slot slot, const Voter* lister, Instant now) {
 
 void Coverage::note_lost_views(Instant now) {
   const Instant known_from = now + listing_;
-  count_due_ = now;
+  count_due_ = lost_reports_ = now;
   for (auto& [slot, hearing] : hearings_) hearing.opened = known_from;
   for (const Voter& voter : tracker_.voters().all()) {
     if (voter.judged_here) continue;
@@ -329,8 +344,18 @@ void Coverage::count_hearings(Instant now) {
 
 // ---- Faults
 
+// Lulls in which a member would have been heard add up, and end the wait for it as the fault's end would.
+void Coverage::note_lull(Instant began, Instant now) {
+  if (now - began < kReportedWithin - kLongestInterval) return;
+  for (auto& [vehicle, witness] : roll_) {
+    const Duration silent = now - std::max(began, witness.heard);
+    if (silent >= witness.heard_within) witness.silent_in_calm += silent;
+  }
+}
+
 void Coverage::await_members(Instant now) {
-  if (now < std::exchange(awaited_until_, now + kAwaitFor)) return;
+  if (const Instant until = std::exchange(awaited_until_, now + kAwaitFor); now < until)
+    return note_lull(until - kAwaitFor, now);
   Instant newest = kLongAgo;
   for (const auto& [vehicle, witness] : roll_) {
     if (witness.is_ours) newest = std::max(newest, witness.heard);
@@ -340,7 +365,7 @@ void Coverage::await_members(Instant now) {
 }
 
 void Coverage::note_takeover(Instant now) {
-  took_over_ = now;
+  took_over_ = lost_reports_ = now;
   relisted_by_ = std::max(relisted_by_, now + incomplete_for(recalled_listing_));
   await_members(now);
 }
@@ -349,6 +374,8 @@ void Coverage::note_cut(Instant now) {
   cut_until_ = now + kAwaitFor;
   await_members(now);
 }
+
+void Coverage::note_node_away(Instant now) { away_until_ = now + kAwaitFor; }
 
 void Coverage::note_rival(Instant now) {
   // The vehicles that it answers are not heard here, so how slow they were must last as long as the gap.
@@ -359,11 +386,13 @@ void Coverage::note_rival(Instant now) {
 }
 
 void Coverage::note_loss(Instant now) {
+  lost_reports_ = now;
   gap_until_ = std::max(gap_until_, now + incomplete_for(slowest_listing(now)));
   await_members(now);
 }
 
 Instant Coverage::note_missed_turn(Instant now) {
+  lost_reports_ = now;
   await_members(now);
   return turns_until_ = std::max(turns_until_, now + incomplete_for(slowest_listing(now)));
 }
@@ -373,9 +402,11 @@ Duration Coverage::slowest_listing(Instant now) const {
 }
 
 bool Coverage::is_missing(const Witness& witness, Instant now) const {
+  if (witness.lost_word(now) == LostWord::kDissenting) return true;
   if (!witness.is_ours) return false;
   if (!witness.member.lacks_dossier)
-    return now < awaited_until_ && witness.heard >= awaited_since_ && now > witness.say_until;
+    return now < awaited_until_ && witness.heard >= awaited_since_ && now > witness.say_until &&
+           witness.silent_in_calm < kAwaitFor;
   const Duration kept_for = now < cut_until_       ? kRememberedFor
                             : now < awaited_until_ ? kReportedWithin + kAwaitFor
                                                    : kReportedWithin;
@@ -391,16 +422,20 @@ std::vector<const Coverage::Witness*> Coverage::absentees(Instant now) const {
   return absent;
 }
 
+Whereabouts Coverage::whereabouts_of(const Witness& witness, Instant now) const {
+  const Member& member = witness.member;
+  // As of the next round.
+  const Duration silent = member.silent + now - witness.heard + tracker::kShortestInterval;
+  Whereabouts disc =
+      Whereabouts::after(std::min(silent, kRememberedFor), member.place, member.speed_mps, member.range_m);
+  disc.ground = &ground_;
+  if (member.lacks_dossier) disc.reporting = member.vehicle;
+  return disc;
+}
+
 void Coverage::find_missing(Instant now) {
   missing_.clear();
-  for (const Witness* witness : absentees(now)) {
-    const Member& member = witness->member;
-    // As of the next round.
-    const Duration silent = member.silent + now - witness->heard + tracker::kShortestInterval;
-    missing_.push_back(
-        Whereabouts::after(std::min(silent, kRememberedFor), member.place, member.speed_mps, member.range_m));
-    missing_.back().ground = &ground_;
-  }
+  for (const Witness* witness : absentees(now)) missing_.push_back(whereabouts_of(*witness, now));
   missing_ = gathered(std::move(missing_), kMostApart);
   told_ = gathered(missing_, kMostTold);
 }
@@ -417,9 +452,44 @@ std::vector<Member> Coverage::to_hand_on(Instant now) const {
   return members;
 }
 
+LostWord Coverage::Witness::lost_word(Instant now) const {
+  return member.silent + now - heard <= kRememberedFor ? member.lost_word : LostWord::kNone;
+}
+
+// Whether those that are heard would prevail against its last word, and don't while last words count.
+bool Coverage::dissents(const Witness& witness) const {
+  return std::ranges::any_of(witness.word, [&](const tracker::Vote& vote) {
+    if (!tracker_.tracks().holds(vote.slot, vote.generation)) return false;
+    const tracker::Track& track = tracker_.tracks()[vote.slot];
+    const tracker::Ballot& ballot = track.tally.ballot;
+    return vote.seen ? ballot.seen > 0 && ballot.missed > ballot.seen &&
+                           ballot.seen + track.unheard_seen >= ballot.missed
+                     : ballot.seen >= 2 && ballot.missed + track.unheard_missed >= ballot.seen;
+  });
+}
+
+std::vector<Member> Coverage::silent_to_hand_on(Instant now) const {
+  std::vector<Member> members;
+  for (const Silent& one : silent_) {
+    const auto found = roll_.find(one.vehicle);
+    if (found == roll_.end() || now <= found->second.overdue) continue;
+    const Witness& witness = found->second;
+    Member& member = members.emplace_back(witness.member);
+    if (member.lost_word != LostWord::kNone) {
+      member.silent += now - witness.heard;
+    } else {
+      member.silent = now - witness.voted;
+      member.lost_word = dissents(witness) ? LostWord::kDissenting : LostWord::kAny;
+    }
+  }
+  std::ranges::sort(members, {}, &Member::vehicle);
+  return members;
+}
+
 void Coverage::call(Instant now) {
   now_ = now;
   ranges_ = {};
+  members_ = 0;
   with_words_.clear();
   silent_.clear();
   absl::erase_if(roll_, [&](auto& entry) {
@@ -427,11 +497,18 @@ void Coverage::call(Instant now) {
     if (now - witness.voted > witness.credit && now > witness.overdue + kLongestInterval) drop_word(witness);
     witness.has_voice &= now - witness.voted <= kRememberedFor;
     if (!witness.word.empty()) with_words_.emplace_back(witness.member.place, entry.first);
-    if (const Duration silence = now - witness.answered;
-        witness.has_voice && now > witness.say_until && silence <= kRememberedFor &&
-        (now - witness.voted <= witness.credit || now <= witness.overdue))
-      silent_.push_back({silence, witness.member.place,
+    const auto add_silent = [&](Duration silence, Duration since) {
+      silent_.push_back({entry.first, since, witness.member.place,
                          trust::kLookRangeM - witness.member.speed_mps * tracker::in_seconds(silence)});
+    };
+    if (witness.lost_word(now) != LostWord::kNone) {
+      add_silent(witness.member.silent + now - witness.heard, Duration::max());
+    } else if (const Duration silence = now - witness.answered;
+               witness.has_voice && now > witness.say_until && silence <= kRememberedFor &&
+               (now - witness.voted <= witness.credit || now <= witness.overdue)) {
+      add_silent(silence, silence);
+    }
+    members_ += (witness.is_ours && now - witness.heard <= kReportedWithin) || is_missing(witness, now);
     if (witness.is_ours && witness.member.range_m > ranges_.back()) {
       ranges_.back() = witness.member.range_m;
       std::ranges::sort(ranges_, std::greater{});
@@ -450,6 +527,16 @@ void Coverage::call(Instant now) {
 
 // ---- Answers
 
+bool Coverage::is_kept_from_dossier(VehicleId vehicle) const {
+  return contains(missing_, std::optional(vehicle), &Whereabouts::reporting) ||
+         contains(beyond_, std::optional(vehicle), &Whereabouts::reporting);
+}
+
+bool Coverage::has_spoken(VehicleId vehicle) const {
+  const auto found = roll_.find(vehicle);
+  return found != roll_.end() && found->second.has_lapsed && now_ <= found->second.say_until;
+}
+
 bool Coverage::are_in_reach(int needed, Vec2 place, float within_m, float most_range_m) const {
   // Most share their ground, which is slow to search. It is known to lie between these distances.
   const Area* ground = nullptr;
@@ -461,6 +548,7 @@ bool Coverage::are_in_reach(int needed, Vec2 place, float within_m, float most_r
       if (needed <= 0) return true;
       const float reach_m = std::min(those.range_m, most_range_m) + within_m;
       if (norm_squared(place - those.centre) > square(those.radius_m + reach_m)) continue;
+      if (those.reporting && has_spoken(*those.reporting)) continue;
       if (those.ground != ground)
         std::tie(ground, beyond_m, nearer_m) = std::tuple(those.ground, -1, INFINITY);
       if (reach_m > beyond_m && reach_m < nearer_m)
@@ -482,7 +570,42 @@ bool Coverage::could_deny(Vec2 place, float within_m, int needed) const {
 
 bool Coverage::lacks_region_at(Vec2 place) const {
   return std::ranges::any_of(beyond_, [&](const Whereabouts& those) {
-    return those.vehicles == Whereabouts::kAnyNumber && those.ground->contains(place);
+    return those.radius_m == Whereabouts::kAnywhere && those.ground->contains(place);
+  });
+}
+
+Inquest Coverage::open_inquest(Vec2 place, Instant since, Instant now) const {
+  Inquest inquest{place, since, now};
+  for (const Witness* witness : absentees(now)) {
+    if (whereabouts_of(*witness, now).reaches(place)) inquest.absent.push_back(witness->member.vehicle);
+  }
+  return inquest;
+}
+
+// A silent neighbour had nobody there if it returns with no view lost.
+trust::Absence Coverage::review(const Inquest& inquest, Instant now) const {
+  const auto has_turned_up = [&](VehicleId vehicle) {
+    const auto found = roll_.find(vehicle);
+    return found != roll_.end() && std::max(found->second.heard, found->second.voted) > inquest.opened;
+  };
+  const auto has_no_weight = [&](const Voter& voter) {
+    return &voter != &tracker_.voter() && now <= voter.overdue && !voter.stamp && !voter.sender.on_trial &&
+           norm(voter.standpoint - inquest.place) <= kTrackingMarginM;
+  };
+  const auto is_a_neighbours = [&](const Whereabouts& those) {
+    return those.radius_m < Whereabouts::kAnywhere && those.reaches(inquest.place);
+  };
+  if (lost_reports_ >= inquest.since || std::ranges::any_of(inquest.absent, has_turned_up) ||
+      std::ranges::any_of(tracker_.voters().all(), has_no_weight) ||
+      std::ranges::any_of(beyond_, is_a_neighbours))
+    return trust::Absence::kUnexplained;
+  const bool awaited = !inquest.absent.empty() && now < std::max(awaited_until_, away_until_);
+  return awaited || could_see(inquest.place, 0, 1) ? trust::Absence::kLasts : trust::Absence::kOfNobody;
+}
+
+bool Coverage::has_lost_words_near(Vec2 place, float within_m) const {
+  return std::ranges::any_of(silent_, [&](const Silent& one) {
+    return one.since == Duration::max() && norm(one.place - place) <= one.reach_m + within_m;
   });
 }
 

@@ -21,6 +21,13 @@ inline constexpr Duration kReportedWithin = tracker::kLongestInterval + 400ms;
 // rest. More bounds the doubt round a silent region more closely, and lengthens each batch.
 using Ranges = std::array<float, 4>;
 
+// What an earlier leader had last heard from a witness that has been silent since.
+enum class LostWord : std::uint8_t {
+  kNone,
+  kAny,         // Scenes take it to deny anything near it.
+  kDissenting,  // It kept a question open, so it is missing for the judge too.
+};
+
 // A vehicle of a region's own, as last heard.
 struct Member {
   VehicleId vehicle{};
@@ -29,6 +36,15 @@ struct Member {
   float range_m = 0;
   Duration silent{};
   bool lacks_dossier = false;  // So its reports have no weight, through no doing of its own.
+  LostWord lost_word{};
+};
+
+// The question of whether anybody was at a place unheard.
+struct Inquest {
+  Vec2 place;
+  Instant since;
+  Instant opened;
+  std::vector<VehicleId> absent;  // The region's own, that were missing then and could have been there.
 };
 
 // The witnesses that are counted may be a minority. So a region keeps a roll of all that it has lately heard
@@ -50,6 +66,8 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   void hear(const Member& member, Instant now);
   // It was heard by the last leader, or by its last holder.
   void expect(const Member& member, Instant now);
+  // It had fallen silent under the last leader, here or in a neighbour.
+  void inherit_silent(const Member& member, Instant now);
   // Its dossier is here, or its holder has answered. If it still has no weight, that is its own doing.
   void settle(VehicleId vehicle);
   // Its dossier is leaving.
@@ -70,6 +88,8 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   void note_takeover(Instant now);
   // Some of them may be cut off from this node. Only such a fault is handed on to the next leader.
   void note_cut(Instant now);
+  // A node is out of touch, for however long.
+  void note_node_away(Instant now);
   // And another node may be answering those.
   void note_rival(Instant now);
   // Reports have been dropped in overload.
@@ -83,6 +103,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   void lack_beyond(std::span<const Whereabouts> missing) { beyond_.assign(missing.begin(), missing.end()); }
   // For the next leader, which can't tell them from the dossiers.
   std::vector<Member> to_hand_on(Instant now) const;
+  std::vector<Member> silent_to_hand_on(Instant now) const;
   // How long the last leader's slowest vehicle took to list all that it saw.
   void inherit_listing(Duration slowest) { recalled_listing_ = slowest; }
   // The tracks have been replaced.
@@ -99,10 +120,17 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   // The region's own witnesses that a fault keeps away, in few enough discs to tell a neighbour.
   std::span<const Whereabouts> missing() const { return told_; }
   const Ranges& ranges() const { return ranges_; }
+  // How many of its own witnesses are reporting, or missing.
+  int members() const { return members_; }
+  bool is_kept_from_dossier(VehicleId vehicle) const;
   // Whether a region that serves this place is missing as a whole.
   bool lacks_region_at(Vec2 place) const;
+  bool has_lost_words_near(Vec2 place, float within_m) const;
   // Leaves unverified what those that a fault keeps away could overturn.
   void qualify(std::span<SceneObject> objects) const;
+
+  Inquest open_inquest(Vec2 place, Instant since, Instant now) const;
+  trust::Absence review(const Inquest& inquest, Instant now) const;
 
   void hint_witness(VehicleId vehicle) const { hint_entry(roll_, vehicle); }
   bool could_see(Vec2 place, float within_m, int needed) const override;
@@ -116,6 +144,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
     Member member;  // Its `silent` is as of `heard`.
     Instant heard = tracker::kLongAgo;
     bool is_ours = false;
+    Duration silent_in_calm{};             // Since then, in the lulls of a fault that comes and goes.
     Instant dossier_due = Instant::max();  // If it lacks that.
 
     // Of its last judged report.
@@ -123,11 +152,12 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
     Instant voted = tracker::kLongAgo;
     Instant voting_since;
     Instant answered = tracker::kLongAgo;    // By the last that could deny anything.
-    Duration credit{};                       // Of silence, which being heard earns and being silent spends.
+    Duration credit{};                       // Of silence, which being heard earns.
     Instant knew_until = tracker::kLongAgo;  // Its votes answer the tracks that were here by then.
     Instant say_until = tracker::kLongAgo;   // It is no absentee until then.
     Instant overdue = tracker::kLongAgo;
     Instant last_loss = tracker::kLongAgo;
+    Duration heard_within = kReportedWithin;  // Of any lull, if it is still sending.
 
     // What it may be saying that is in no tally: its last word, or else both of what is unknown.
     bool has_lapsed = false;
@@ -135,6 +165,8 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
     std::vector<trust::Figure> sightings;
     Instant described;
     std::optional<GroupId> group;  // If it has mates here.
+
+    LostWord lost_word(Instant now) const;
   };
   struct Hearing {
     std::uint16_t generation = 0;
@@ -152,7 +184,8 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   };
   struct Listeners;
   struct Silent {
-    Duration since;
+    VehicleId vehicle;
+    Duration since;  // It has said nothing that is known of a track that is younger.
     Vec2 place;
     float reach_m;  // It is still in range of what is so near that place, wherever it has gone.
   };
@@ -165,16 +198,20 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
 
   void keep_word(const tracker::Voter& voter, bool late);
   void drop_word(Witness& witness);
+  bool dissents(const Witness& witness) const;
   void tally(const tracker::Vote& vote, int sign);
   static bool awaits(const Hearing& hearing, const Listener& listener, Instant now);
   void count_hearings(Instant now);
+  void note_lull(Instant began, Instant now);
   void await_members(Instant now);
   bool is_missing(const Witness& witness, Instant now) const;
   // In rising order of id.
   std::vector<const Witness*> absentees(Instant now) const;
+  Whereabouts whereabouts_of(const Witness& witness, Instant now) const;
   void find_missing(Instant now);
   // How many that are near a track have been silent since before it began.
   int silent_on(const tracker::Track& track, Vec2 place) const;
+  bool has_spoken(VehicleId vehicle) const;
   bool are_in_reach(int needed, Vec2 place, float within_m, float most_range_m) const;
 
   tracker::Tracker& tracker_;
@@ -191,11 +228,14 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   std::vector<Whereabouts> told_;
   std::vector<Whereabouts> beyond_;
   Ranges ranges_{};
+  int members_ = 0;
   Instant now_;  // Of the latest report or round.
 
   Instant awaited_since_;  // Members last heard before this had stopped by themselves.
   Instant awaited_until_ = Instant::min();
   Instant cut_until_ = Instant::min();
+  Instant away_until_ = Instant::min();
+  Instant lost_reports_ = tracker::kLongAgo;  // Whose is not known.
   Instant took_over_ = tracker::kLongAgo;
   Instant gap_until_ = tracker::kLongAgo;
   Instant turns_until_ = tracker::kLongAgo;

@@ -75,6 +75,7 @@ void Engine::place(const Arrival& arrival, const tracker::Alignment& alignment) 
                city_.plane().north_heading_deg(arrival.position), arrival.measured, last_view_);
   if (alignment.is_possible()) last_view_.realign(alignment);
   mark_stacked(city_.levels(), last_view_);
+  last_view_.keeps_voice = last_view_.lacks_listings = false;
 }
 
 void Engine::date(Arrival& arrival, const trust::Dossier& dossier, Now now) {
@@ -132,6 +133,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   trust::follow_body(examination, resident.body);
   examination.fit = trust::fit_of(examination.looks);
   examination.contestable = lacks_witnesses || examination.broken_s > 0 ||
+                            coverage_.has_lost_words_near(view.standpoint, trust::kLookRangeM) ||
                             std::ranges::any_of(examination.looks, is_denied_unheard);
   examination.listers = [&](const trust::Look& look) { return listers_of(tracker_, look, view.instant()); };
   examination.among_decks = trust::is_among_decks(city_.levels(), examination);
@@ -140,21 +142,29 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   examination.clutter = &resident.clutter;
   examination.unanswered = &resident.unanswered;
   resident.clips.lapse_unnamed_refutations(dossier.pairs);
+  if (resident.inquest) examination.absence = coverage_.review(*resident.inquest, now);
   trust::Verdict verdict = judge_.judge(examination, dossier);
+  if (std::ranges::none_of(dossier.pairs, &trust::Pair::pending)) resident.inquest.reset();
+  if (const auto& run = verdict.pending)
+    resident.inquest = coverage_.open_inquest(run->first, now - from_seconds(run->second), now);
   if (!source.take_mending(verdict.mending.shift.has_value())) verdict.mending.shift.reset();
   dossier.bearings.alignment = next_alignment(view, examination, verdict.mending, dossier.unsampled_s == 0);
+  dossier.bearings.on_trial = arrival.sender.on_trial;
   resident.load = load_of(verdict, dossier);
 
   const bool weightless =
       verdict.lost || view.alignment.is_mended() || arrival.weightless || source.is_excused_too_often();
-  Judgement judgement{weightless && !committed.down_weighted() ? std::nullopt : std::optional(committed),
+  const bool has_voice = !weightless && !committed.down_weighted();
+  Judgement judgement{(weightless || verdict.in_doubt) && !committed.down_weighted()
+                          ? std::nullopt
+                          : std::optional(committed),
                       resident.clips.record({tracker_, examination, verdict, dossier, resident.denials, now}),
                       std::move(verdict.events)};
-  if (!weightless && !committed.down_weighted() && !source.keeps_losing_reports())
-    looks.list_misses(view.misses);
+  view.keeps_voice = has_voice && verdict.in_doubt;
+  if (has_voice && !source.keeps_losing_reports()) looks.list_misses(view.misses);
   tracker_.update(view, judgement.stamp, now);
   source.close(view, tracker_.tracks(), examination, dossier);
-  coverage_.note_votes(tracker_.voter(), source, false, now);
+  coverage_.note_votes(tracker_.voter(), source, view.keeps_voice, now);
   return judgement;
 }
 
@@ -162,6 +172,18 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
 void Engine::keep_last_word(VehicleId vehicle) {
   const tracker::Voter* voter = tracker_.voters().find(vehicle);
   if (voter != nullptr && voter->counted && voter->trust > 0) coverage_.lapse(*voter);
+}
+
+// Nobody has worked out what the last view could see. False if it has no room for all that it may deny.
+bool Engine::deny_all_that_it_lacks(float range_m) {
+  const tracker::Tracks& tracks = tracker_.tracks();
+  tracker::View& view = last_view_;
+  std::vector<tracker::Slot> lacked;
+  tracks.within(view.standpoint, std::min(range_m, trust::kLookRangeM), view.instant(), lacked, view.claims);
+  if (lacked.size() > kMaxMisses) return false;
+  for (const tracker::Slot slot : lacked)
+    view.misses.push_back({tracks.position(slot, view.instant()), tracks[slot].id, 0, slot});
+  return true;
 }
 
 void Engine::fuse_unjudged(const Arrival& arrival, Instant now) {
@@ -176,8 +198,13 @@ void Engine::fuse_unjudged(const Arrival& arrival, Instant now) {
   Source& source = sources_[arrival.sender.vehicle];
   source.note_sequence(arrival.sequence);
   source.take(last_view_, tracker_, upsets_, now);
+  last_view_.keeps_voice = coverage_.is_kept_from_dossier(arrival.sender.vehicle) &&
+                           !source.denies_nothing() &&
+                           deny_all_that_it_lacks(std::max(arrival.report.range_m, last_reach_m()));
+  if (last_view_.keeps_voice) coverage_.take_back(arrival.sender.vehicle, source, now);
   tracker_.update(last_view_, std::nullopt, now);
   source.close(last_view_, tracker_.tracks());
+  if (last_view_.keeps_voice) coverage_.note_votes(tracker_.voter(), source, true, now);
 }
 
 bool Engine::show(const Arrival& arrival, Instant now) {
@@ -233,6 +260,7 @@ bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant 
   last_denials_.clear();
   if (!read_view(vehicle, group, measured, view, foreign_view)) return false;
   mark_stacked(city_.levels(), foreign_view);
+  late |= foreign_view.keeps_voice;
   const bool judged = committed || late;
   if (!judged) keep_last_word(vehicle);
   tracker_.locate_aligned(foreign_view, now);

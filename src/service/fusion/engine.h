@@ -141,9 +141,11 @@ class Engine {
     trust::StandingWalls walls;
     trust::ClutterMemory clutter;
     std::vector<ObjectId> unanswered;
+    std::optional<Inquest> inquest;  // Into its pending run.
   };
 
   void keep_last_word(VehicleId vehicle);
+  bool deny_all_that_it_lacks(float range_m);
   void place(const Arrival& arrival, const tracker::Alignment& alignment);
   void write_denials(const tracker::View& view, RegionId holder, Instant now);
 

@@ -43,6 +43,13 @@ constexpr Duration kComingIntoView = 1s;
 constexpr float kRecallS = 0.25F;
 constexpr float kLongestRecallS = 4;
 
+// Its view is taken to be the same, after a break of up to a minute.
+bool has_stood_still(const trust::Examination& examination, const trust::Dossier& dossier) {
+  constexpr float kSameViewForS = 60;
+  return dossier.bearings.position && examination.moved_s <= kSameViewForS &&
+         norm(*dossier.bearings.position - examination.position) < trust::kCrowdM;
+}
+
 float relisted_s(const Claim& claim) {
   return claim.kind == ObjectClass::kPedestrian ? kRelistedPersonS : kRelistedS;
 }
@@ -163,7 +170,8 @@ void FullList::note_loss() {
 }
 
 bool FullList::keeps_losing_reports() const {
-  return in_seconds(broken_for()) > (kMostLostListings + 1) * kRelistedPersonS;
+  return (thinned_ && told_of_loss_ == date_) ||
+         in_seconds(broken_for()) > (kMostLostListings + 1) * kRelistedPersonS;
 }
 
 void FullList::note_lost(const View& view, const tracker::Tracker& tracker) {
@@ -195,6 +203,7 @@ void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) 
   std::erase_if(dropped_, [&](tracker::Subject one) { return !is_omitted(one, tracker); });
   if (!thinned_) return;
   if (after_drop || voided_) after_drop_ = date_;
+  view.lacks_listings = is_recent(after_drop_) || keeps_losing_reports();
   note_lost(view, tracker);
   if (!is_recent(after_gap_) && !is_recent(first_date_)) heard_whole_ = date_;
   if (!std::exchange(voided_, false)) add_standing_sightings(view, tracker);
@@ -226,6 +235,7 @@ bool FullList::take_mending(bool needed) {
 
 void FullList::complete_foreign(View& view, tracker::Tracker& tracker) {
   inherited_ = false;
+  if (view.lacks_listings) told_of_loss_ = date_;
   if (thinned_) add_standing_sightings(view, tracker);
 }
 
@@ -243,6 +253,10 @@ void FullList::explain(trust::Examination& examination, const View& view, const 
   if (after_break && examination.elapsed_s < kLongestRecallS) {
     recall_s_ = kRecallS;
     inherited_ = last.is_whole && examination.elapsed_s < in_seconds(kSightingStands);
+  } else if (after_break && has_stood_still(examination, dossier)) {
+    // Only what is still in its place is found again.
+    recall_s_ = kRecallS;
+    last.age_s = 0;
   } else if (after_break) {
     for (Look& look : examination.looks) look.before = Before::kUnknown;
   }
@@ -320,8 +334,8 @@ void FullList::keep_shown(const View& view, tracker::Tracks& tracks) {
 }
 
 void FullList::retime(Duration later) {
-  for (Instant* date :
-       {&date_, &first_date_, &after_drop_, &after_gap_, &after_loss_, &broken_since_, &heard_whole_})
+  for (Instant* date : {&date_, &first_date_, &after_drop_, &after_gap_, &after_loss_, &broken_since_,
+                        &told_of_loss_, &heard_whole_})
     *date += later;
 }
 

@@ -45,7 +45,7 @@ class FullList {
   // Misses have gone on since that date. Unless the list has gone through all its objects with no gap since
   // then, they are unknown until it has, and it is unproven until they have ended.
   void doubt_misses_since(Instant date);
-  Instant last_loss() const { return after_loss_; }
+  Instant last_loss() const { return std::max(after_loss_, told_of_loss_); }
   bool is_unproven() const { return unproven_; }
   bool denies_nothing() const { return (may_lack_listings() && !is_inherited()) || keeps_losing_reports(); }
   // Its losses have outlasted what is known of when each object is due, so its misses are no votes.
@@ -84,7 +84,8 @@ class FullList {
   Instant after_drop_ =
       tracker::kLongAgo;                   // The date of the last that may follow one which the node dropped.
   Instant after_gap_ = tracker::kLongAgo;  // Of the last that came later than is usual.
-  Instant after_loss_ = tracker::kLongAgo;  // Of the last that skipped a number.
+  Instant after_loss_ = tracker::kLongAgo;    // Of the last that skipped a number.
+  Instant told_of_loss_ = tracker::kLongAgo;  // Of the last whose holder said that it lacks listings.
   Instant broken_since_ = tracker::kLongAgo;
   Instant heard_whole_ = tracker::kLongAgo;
   Instant silent_from_ = tracker::kLongAgo;

@@ -53,6 +53,7 @@ class Source {
   Instant knew_until() const;
   // Whether it may have listed anything, for all that is known here.
   bool denies_nothing() const { return list_.denies_nothing(); }
+  Duration next_within() const { return next_within_; }
   Instant last_loss() const { return list_.last_loss(); }
   bool keeps_losing_reports() const { return list_.keeps_losing_reports(); }
   // The tracks that it may be listing, though it has no vote on them.

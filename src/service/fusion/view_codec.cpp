@@ -19,6 +19,9 @@ constexpr float kSigmaStepsPerM = 50;
 constexpr float kAgeStepsPerS = 200;
 constexpr float kSmallCorrectionM = 2.5F;
 constexpr Duration kIntervalStep = 10ms;
+// Above the longest interval, to which earlier releases cut it. In `interval` it says that the view keeps its
+// voice, and in `next_within` that it lacks listings.
+constexpr int kMark = 128;
 constexpr std::size_t kMostPlaces = 2 * tracker::kMaxClaims + kMaxMisses;
 
 // Rows travel as arrays of these, copied whole: a view is made and read for most reports.
@@ -193,8 +196,9 @@ bool ViewWriter::write(const Area& area, Bytes& out) {
             view.alignment,
             view.weight,
             view.ahead,
-            static_cast<std::uint8_t>(view.interval / kIntervalStep),
-            static_cast<std::uint8_t>(view.next_within / kIntervalStep),
+            static_cast<std::uint8_t>(view.interval / kIntervalStep + (view.keeps_voice ? kMark : 0)),
+            static_cast<std::uint8_t>(view.next_within / kIntervalStep +
+                                      (view.lacks_listings && view.sender.thinned ? kMark : 0)),
             static_cast<std::uint8_t>(view.lists_within / kIntervalStep),
             view.displaced,
             view.sender.on_trial,
@@ -231,12 +235,14 @@ HARBORLINE_VECTORISED bool read_view(VehicleId vehicle, GroupId group, Instant m
   view.standpoint = head.standpoint;
   view.weight = std::clamp(head.weight, 1e-3F, 1.0F);
   view.ahead = head.ahead;
-  view.interval = std::clamp<Duration>(head.interval * kIntervalStep, tracker::kShortestInterval,
+  view.interval = std::clamp<Duration>(head.interval % kMark * kIntervalStep, tracker::kShortestInterval,
                                        tracker::kLongestInterval);
   view.next_within =
       std::clamp<Duration>(head.next_within * kIntervalStep, view.interval, tracker::kLongestInterval);
   view.lists_within = head.lists_within * kIntervalStep;
   view.displaced = head.displaced;
+  view.lacks_listings = head.next_within >= kMark;
+  view.keeps_voice = head.interval >= kMark;
   view.sender.thinned = head.thinned;
   view.claims.clear();
   for (std::size_t at = 0; at < claims.size(); at += sizeof(PackedClaim)) {

@@ -5,6 +5,7 @@
 
 #include "base/time.h"
 #include "city/area.h"
+#include "model/report.h"
 
 namespace harborline::fusion {
 
@@ -15,6 +16,7 @@ struct Whereabouts {
 
   // Of a vehicle that has been silent for so long.
   static Whereabouts after(Duration silent, Vec2 last_place, float speed_mps, float range_m);
+  bool reaches(Vec2 place) const { return norm(place - centre) <= radius_m + range_m; }
 
   Vec2 centre;
   float radius_m = 0;
@@ -24,6 +26,14 @@ struct Whereabouts {
   // Nobody has heard of it, but one may have set out. All such discs stand for the same vehicle, or a finer
   // map would make more doubt.
   bool is_supposed = false;
+  // It lacks only its dossier. Wherever its report is at hand, it can say no more than that does.
+  std::optional<VehicleId> reporting{};
+};
+
+// What the members of a region that has no leader know of the vehicles that try to reach one.
+struct Unserved {
+  float range_m = 0;                                 // The longest.
+  std::optional<std::vector<Whereabouts>> vehicles;  // Nothing if they are too many to tell of.
 };
 
 // At most `most` discs, which must be over three, that cover these. Only those in one cell of a grid are

@@ -50,8 +50,9 @@ class Leadership : private region::Outlet {
   void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override;
   void send(RegionId to, region::MessageKind kind, Bytes message, Now now) override;
   bool may_send_stray(VehicleId vehicle, Instant now) override;
-  std::optional<float> range_in_stopped(RegionId region, Instant now) const override {
-    return services_.router.stoppages().range_in_stopped(region, now);
+  std::optional<fusion::Unserved> unserved_in(RegionId region, Instant now) const override {
+    const auto range_m = services_.router.stoppages().range_in_stopped(region, now);
+    return range_m ? std::optional(fusion::Unserved{*range_m}) : std::nullopt;
   }
   bool watched() const override { return services_.feed.wants_scenes(id_); }
   bool time_is_unconfirmed(Instant now) const override { return services_.clock.is_unconfirmed(now); }

@@ -53,6 +53,11 @@ fusion::Ranges ranges_in(const auto& message) {
   return ranges;
 }
 
+std::optional<int> members_in(const auto& message) {
+  if (!message.has_members()) return std::nullopt;
+  return static_cast<int>(std::min<std::uint32_t>(message.members(), UINT16_MAX));
+}
+
 void write_ranges(const fusion::Ranges& ranges, auto& message) {
   message.clear_ranges_m();
   for (const float range_m : ranges) message.add_ranges_m(static_cast<std::uint32_t>(std::ceil(range_m)));
@@ -153,6 +158,8 @@ void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arri
   for (const RegionId region : near_) {
     if (region == self_) continue;
     Neighbour& neighbour = of(region);
+    if (neighbour.members && neighbour.is_late(arrival.measured) && has_driven_into(region, arrival.position))
+      ++*neighbour.members;
     if (neighbour.tracked == nullptr) neighbour.tracked = &city_.tracked_area(region);
     view_.clear();
     if (!writer.write(*neighbour.tracked, view_)) continue;
@@ -231,8 +238,15 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   neighbour.absentees.clear();
   for (const pb::Whereabouts& disc : batch.absentees())
     neighbour.absentees.push_back(
-        {{disc.x(), disc.y()}, disc.radius_m(), disc.range_m(), disc.vehicles(), &city_.served_area(from)});
+        {{disc.x(), disc.y()},
+         disc.radius_m(),
+         disc.range_m(),
+         disc.vehicles(),
+         &city_.served_area(from),
+         false,
+         disc.has_reporting() ? std::optional(VehicleId{disc.reporting()}) : std::nullopt});
   neighbour.ranges = ranges_in(batch);
+  neighbour.members = batch.roads_digest() == city_.roads_digest() ? members_in(batch) : std::nullopt;
   const bool in_step =
       batch.batches() == std::exchange(neighbour.batches_heard, batch.batches()) + (had_views ? 1 : 0);
   // While a new map spreads, the two may disagree on what concerns this region.
@@ -285,6 +299,12 @@ void Neighbours::note_missing_vote(RegionId from, Instant now) {
     neighbour.votes_from = now + kWitnessesBackWithin;
 }
 
+// Only one report of such a vehicle is accepted here.
+bool Neighbours::has_driven_into(RegionId region, Vec2 place) const {
+  const auto segment = city_.serving_segment(place, self_);
+  return segment && city_.segment(*segment).region == region;
+}
+
 bool Neighbours::just_heard(RegionId region, Instant now) const {
   const Neighbour* found = find(region);
   return found != nullptr && now - found->heard < kJustHeard;
@@ -300,6 +320,7 @@ bool Neighbours::listen(bool listening) {
   if (std::exchange(listening_, listening) == listening) return false;
   for (auto& [region, neighbour] : neighbours_) {
     if (awaits(neighbour)) owe_reply(neighbour);
+    if (listening) neighbour.members.reset();
   }
   return listening;
 }
@@ -309,9 +330,35 @@ bool Neighbours::complete(Instant now) const {
       neighbours_, [&](const auto& entry) { return entry.second.is_complete(now) || !awaits(entry.second); });
 }
 
-// The first votes lapse well before the last, so a late batch is enough. A silent region's vehicles may be
-// anywhere on its ground. They see as far as it last said, and any number may have come that see as far as
-// most here. One more may have set out with the longest range that there is, unless its members know better.
+// A silent region's vehicles may be anywhere on its ground. They see as far as it last said, and any number
+// may have come that see as far as most here. But the members of one that has stopped hear its vehicles, and
+// only those that they lack are unaccounted for. Either way, one more may have set out.
+void Neighbours::add_silent(RegionId region, const Neighbour& neighbour, float own_range_m, Instant now) {
+  const Area& ground = city_.served_area(region);
+  const auto add = [&](float range_m, int vehicles, bool is_supposed = false) {
+    without_votes_.push_back({{}, fusion::Whereabouts::kAnywhere, range_m, vehicles, &ground, is_supposed});
+  };
+  const float usual_m = std::max({neighbour.ranges.back(), own_range_m, trust::kLookRangeM});
+  const auto unserved =
+      neighbour.sees_further ? fusion::Unserved{kLongestRangeM} : post_.outlet().unserved_in(region, now);
+  if (unserved && unserved->vehicles && neighbour.members) {
+    for (const fusion::Whereabouts& one : *unserved->vehicles)
+      without_votes_.emplace_back(one).ground = &ground;
+    const auto lacking = static_cast<int>(*neighbour.members - std::ssize(*unserved->vehicles));
+    const int farthest = std::clamp<int>(lacking, 0, std::tuple_size_v<fusion::Ranges>);
+    for (const float range_m : std::span(neighbour.ranges).first(farthest))
+      add(std::max(range_m, usual_m), 1);
+    if (lacking > farthest) add(usual_m, lacking - farthest);
+    return add(usual_m, 1, true);
+  }
+  add(usual_m, fusion::Whereabouts::kAnyNumber);
+  for (const float range_m : neighbour.ranges) {
+    if (range_m > usual_m) add(range_m, 1);
+  }
+  add(unserved ? unserved->range_m : listened_to_m_, 1, !unserved);
+}
+
+// The first votes lapse well before the last, so a late batch is enough.
 std::span<const fusion::Whereabouts> Neighbours::without_votes(const fusion::Ranges& own, Instant now) {
   without_votes_.clear();
   for (const auto& [region, neighbour] : neighbours_) {
@@ -320,34 +367,27 @@ std::span<const fusion::Whereabouts> Neighbours::without_votes(const fusion::Ran
     if ((!neighbour.is_late(now) || now < neighbour.all_seen_until) &&
         now - neighbour.heard <= kViewsDueWithin)
       continue;
-    const auto add = [&, &ground = city_.served_area(region)](float range_m, int vehicles) {
-      without_votes_.push_back({{}, fusion::Whereabouts::kAnywhere, range_m, vehicles, &ground});
-    };
-    const float usual_m = std::max({neighbour.ranges.back(), own.back(), trust::kLookRangeM});
-    add(usual_m, fusion::Whereabouts::kAnyNumber);
-    for (const float range_m : neighbour.ranges) {
-      if (range_m > usual_m) add(range_m, 1);
-    }
-    const std::optional<float> known_m =
-        neighbour.sees_further ? kLongestRangeM : post_.outlet().range_in_stopped(region, now);
-    add(known_m.value_or(listened_to_m_), 1);
-    without_votes_.back().is_supposed = !known_m;
+    add_silent(region, neighbour, own.back(), now);
   }
   return without_votes_;
 }
 
 void Neighbours::save(pb::SavedAbsentees& out) const {
   for (const auto& [region, neighbour] : neighbours_) {
-    if (neighbour.ranges.front() == 0) continue;
+    if (neighbour.ranges.front() == 0 && !(neighbour.members && awaits(neighbour))) continue;
     pb::SavedAbsentees::Neighbour& saved = *out.add_neighbours();
     saved.set_region(raw(region));
     write_ranges(neighbour.ranges, saved);
+    if (neighbour.members && awaits(neighbour)) saved.set_members(*neighbour.members);
   }
 }
 
 void Neighbours::restore(const pb::SavedAbsentees& saved) {
   for (const pb::SavedAbsentees::Neighbour& one : saved.neighbours()) {
-    if (one.region() < city_.region_count()) of(static_cast<RegionId>(one.region())).ranges = ranges_in(one);
+    if (one.region() >= city_.region_count()) continue;
+    Neighbour& neighbour = of(static_cast<RegionId>(one.region()));
+    neighbour.ranges = ranges_in(one);
+    neighbour.members = members_in(one);
   }
 }
 
@@ -419,6 +459,7 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
   batch.set_last(own.last);
   batch.set_roads_digest(city_.roads_digest());
   write_ranges(own.ranges, batch);
+  batch.set_members(own.members);
   batch.clear_lacking_segments();
   for (const SegmentId segment : own.lacking) {
     if (city_.segment(segment).region == to) batch.add_lacking_segments(raw(segment));
@@ -430,6 +471,7 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
     disc.set_radius_m(some.radius_m);
     disc.set_range_m(some.range_m);
     disc.set_vehicles(some.vehicles);
+    if (some.reporting) disc.set_reporting(raw(*some.reporting));
   }
   renew_votes(neighbour, own.lease_from, now.mono);
   post_.send(to, MessageKind::kViews, neighbour.outgoing, now);

@@ -31,6 +31,7 @@ struct Attestation {
   bool last = false;
   std::span<const fusion::Whereabouts> absentees;
   fusion::Ranges ranges{};
+  int members = 0;
   std::span<const SegmentId> lacking;  // Its vehicles that miss turns could see into these.
 };
 
@@ -138,6 +139,7 @@ class Neighbours {
     Instant votes_resumed{-1h};
     std::vector<fusion::Whereabouts> absentees;  // These two are by its last batch.
     fusion::Ranges ranges{};
+    std::optional<int> members;  // By that too, with those that have since driven there from here.
   };
 
   static void hear_last_leader(Neighbour& neighbour, const pb::ViewBatch& batch, Epoch epoch, bool dropped,
@@ -146,6 +148,8 @@ class Neighbours {
   const Neighbour* find(RegionId region) const;
   bool awaits(const Neighbour& neighbour) const;
   void expect_views(Neighbour& neighbour, Instant until);
+  void add_silent(RegionId region, const Neighbour& neighbour, float own_range_m, Instant now);
+  bool has_driven_into(RegionId region, Vec2 place) const;
   void owe_reply(Neighbour& neighbour);
   void renew_votes(Neighbour& neighbour, Instant lease_from, Instant now);
   void send(RegionId to, Neighbour& neighbour, const Attestation& own, Now now);

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "custody/shelf.h"
+#include "fusion/whereabouts.h"
 #include "model/records.h"
 #include "region/messages.h"
 
@@ -46,9 +47,8 @@ class Outlet {
   virtual std::optional<WallTime> surely_past(Now /*now*/) const { return std::nullopt; }
   // Whether the network has room for one more report on its way to its holder.
   virtual bool may_send_stray(VehicleId /*vehicle*/, Instant /*now*/) { return true; }
-  // If that region is known to have no leader, how far those of its vehicles see that are trying to reach
-  // one.
-  virtual std::optional<float> range_in_stopped(RegionId /*region*/, Instant /*now*/) const {
+  // Nothing, unless that region is known to have no leader.
+  virtual std::optional<fusion::Unserved> unserved_in(RegionId /*region*/, Instant /*now*/) const {
     return std::nullopt;
   }
   // Calls `part` with each index below `count`, on any threads, and returns when all have ended.

@@ -29,6 +29,7 @@ void write(const fusion::Member& member, pb::SavedAbsentees::Member& out) {
   out.set_range_m(member.range_m);
   out.set_silent_us(member.silent.count());
   out.set_has_dossier(!member.lacks_dossier);
+  out.set_dissents(member.lost_word == fusion::LostWord::kDissenting);
 }
 
 }  // namespace
@@ -109,6 +110,11 @@ void Region::restore(const State& committed, Now now) {
       framer_.note_lack(segment, rumours_until_);
   }
   for (const auto& member : tracks->absentees().members()) coverage_.expect(member_in(member), now.mono);
+  for (const auto& one : tracks->absentees().silent()) {
+    fusion::Member member = member_in(one);
+    member.lost_word = one.dissents() ? fusion::LostWord::kDissenting : fusion::LostWord::kAny;
+    coverage_.inherit_silent(member, now.mono);
+  }
   neighbours_.restore(tracks->absentees());
   if (tracks->has_surely_past_us()) inherited_past_ = schema::time_of(tracks->surely_past_us());
   if (!tracks->tracks().empty()) restore_tracks(*tracks, now);
@@ -171,16 +177,16 @@ void Region::expect_members(Now now) {
   }
   for (const auto& [vehicle, resident] : holdings_.in_order()) {
     if (resident->dossier.judged_at() >= newest - fusion::kReportedWithin)
-      expect_member(vehicle, *resident, now);
+      expect_member(vehicle, *resident, now, fusion::LostWord::kAny);
   }
 }
 
-void Region::expect_member(VehicleId vehicle, const Resident& resident, Now now) {
+void Region::expect_member(VehicleId vehicle, const Resident& resident, Now now, fusion::LostWord lost_word) {
   const trust::Bearings& bearings = resident.dossier.bearings;
-  if (!bearings.position || resident.dossier.stamp().down_weighted()) return;
+  if (!bearings.position || bearings.on_trial || resident.dossier.stamp().down_weighted()) return;
   coverage_.expect(
       {vehicle, *bearings.position, bearings.speed_mps, bearings.range_m.value_or(kExpectedRangeM),
-       std::max(now.wall - resident.dossier.judged_at(), Duration{})},
+       std::max(now.wall - resident.dossier.judged_at(), Duration{}), false, lost_word},
       now.mono);
 }
 
@@ -199,6 +205,7 @@ Attestation Region::attest(Instant now) {
           .slowest_listing = coverage_.slowest_listing(now),
           .absentees = coverage_.missing(),
           .ranges = coverage_.ranges(),
+          .members = coverage_.members(),
           .lacking = shedding_.lacking(now)};
 }
 
@@ -374,6 +381,8 @@ void Region::save_round(Changes& changes, Now now) {
   tracks.set_misplaced_for_us(std::max(time_line_.in_error_until(now) - now.mono, Duration{}).count());
   tracks.set_has_rumours(saved_rumours_);
   tracks.set_slowest_listing_us(coverage_.slowest_listing(now.mono).count());
+  for (const auto& member : coverage_.silent_to_hand_on(now.mono))
+    write(member, *tracks.mutable_absentees()->add_silent());
   for (const auto& member : coverage_.to_hand_on(now.mono))
     write(member, *tracks.mutable_absentees()->add_members());
   neighbours_.save(*tracks.mutable_absentees());

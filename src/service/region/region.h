@@ -69,6 +69,8 @@ class Region {
   void note_unheard_member(Instant now);
   // A member is out of touch, and some vehicles may reach no other. Nobody answers those.
   void note_cut(Instant now);
+  // The same, for longer than its vehicles are waited for.
+  void note_lasting_cut(Instant now) { coverage_.note_node_away(now); }
   // Sends the last views. If it had no rival, a prompt successor leaves the neighbours no gap.
   void stop_leading(bool had_no_rival, Now now);
   // No frame is cut before this instant, which may be brought forward.
@@ -220,7 +222,7 @@ class Region {
   void check_clock_that_restored(WallTime date, Instant now);
   bool is_idle(Instant now) const { return now - std::max(last_input_, last_unbound_) >= kIdleAfter; }
   void expect_members(Now now);
-  void expect_member(VehicleId vehicle, const Resident& resident, Now now);
+  void expect_member(VehicleId vehicle, const Resident& resident, Now now, fusion::LostWord lost_word = {});
   Attestation attest(Instant now);
   bool may_sleep(Instant now) const;
   void wake(Instant now);

@@ -112,7 +112,9 @@ struct View {
   Duration next_within = interval;        // The same at its likely longest, while that is unsure.
   Duration lists_within = interval;       // In this time it lists all that it sees.
   bool displaced = false;                 // Another vehicle already holds the spot that this one claims.
-  bool follows_loss = false;  // Its gateway lost the reports before it. It doesn't reach neighbours.
+  bool follows_loss = false;    // Its gateway lost the reports before it. It doesn't reach neighbours.
+  bool keeps_voice = false;     // Only a fault has cost it its weight, so it can still keep a question open.
+  bool lacks_listings = false;  // Of a thinned list: lost reports may have had anything that it omits.
   std::vector<Claim> claims;
   std::vector<Miss> misses;
 

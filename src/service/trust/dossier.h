@@ -35,6 +35,7 @@ struct Bearings {
   std::optional<Vec2> position;  // At its last judged report.
   float speed_mps = 0;           // Then, by its word or by its last step if that was faster.
   std::optional<float> range_m;  // The farthest that it had claimed or listed to that leader.
+  bool on_trial = false;         // It was no witness then, so the next leader does not wait for it.
   float recovery_s = 0;          // Above zero, it is lost until its reports have fitted for this long.
   float lost_s = 0;              // Spent lost, lately. It fades as reports fit.
 

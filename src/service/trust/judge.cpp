@@ -69,7 +69,10 @@ void update_trust(float agreed_s, Method method, Dossier& dossier) {
       most = std::min(most, std::max(pair.score(), kDownWeightedBelow));
   }
   if (!dossier.open_flags.empty()) most = std::min(most, kFlaggedTrust);
-  const bool disputed = std::ranges::any_of(dossier.pairs, &Pair::is_open);
+  const bool disputed = std::ranges::any_of(dossier.pairs, [](const Pair& pair) {
+    return pair.is_open() ||
+           (pair.uncontradicted_s == 0 && pair.length_s >= kUpheldS && pair.strength > kDrift);
+  });
   dossier.trust = std::min(most, dossier.trust + (disputed ? 0 : kTrustRisePerS * agreed_s));
 }
 
@@ -116,6 +119,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     verdict.reach = finder_.survey().reach();
     verdict.pairs_in_view = finder_.survey().in_view();
 
+    const bool was_pending = examination.absence == Absence::kLasts;
     const std::vector<Charge> charges = update_pairs(examination, findings, scales, dossier);
     if (sampled && dossier.stamp().down_weighted()) {
       census_.note(sender, {});
@@ -124,12 +128,12 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     }
     const float witnessed_s = update_broad(examination, findings, scales, dossier);
     if (observer_ != nullptr) return observer_->judged(examination, scales, dossier);
-    // A hider can plead lost reports at will. Doubt that is not its own doing costs it no weight, or the
-    // liars that are heard in a cut could refute what an honest minority sees.
-    verdict.lost |= examination.broken_s > 0 && std::ranges::any_of(dossier.pairs, [&](const Pair& pair) {
-                      return is_overdue(pair, scales);
-                    });
-    const float agreed_s = verdict.lost ? 0 : witnessed_s;
+    verdict.in_doubt = std::ranges::any_of(
+        dossier.pairs, [&](const Pair& pair) { return pair.pending || is_overdue(pair, scales); });
+    if (const auto pair = std::ranges::find_if(dossier.pairs, &Pair::pending);
+        pair != dossier.pairs.end() && !was_pending)
+      verdict.pending.emplace(pair->position, pair->length_s + pair->provisional_s);
+    const float agreed_s = verdict.lost || verdict.in_doubt ? 0 : witnessed_s;
     const bool lying = std::ranges::any_of(dossier.pairs, [](const Pair& pair) {
       return pair.serial != 0 && (pair.length_s > 0 || pair.is_open());
     });

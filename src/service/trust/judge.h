@@ -19,9 +19,12 @@ struct Conviction {
 };
 
 struct Verdict {
-  // This report has no weight: its vehicle has lost its position or its view, or only lost reports spare it a
-  // flag.
+  // This report has no weight: its vehicle has lost its position or its view.
   bool lost = false;
+  // Nor has it if only what is not heard spares the vehicle a flag. It may be right, so it keeps its voice.
+  bool in_doubt = false;
+  // A run that has just become pending: where, and for how long it had gone on.
+  std::optional<std::pair<Vec2, float>> pending;
   Mending mending;
   std::vector<Conviction> convictions;
   std::vector<FlagEvent> events;  // Undated.

@@ -268,6 +268,13 @@ enum class Regard : std::uint8_t {
   kMisses,  // It misses it in a view that it claims to have.
 };
 
+// What became of the witnesses that were missing when a run reached its limit.
+enum class Absence : std::uint8_t {
+  kUnexplained,  // Some may have been there, and nobody will know what they saw.
+  kLasts,
+  kOfNobody,  // The fault has ended, and none has turned up.
+};
+
 class ClutterMemory;
 class StandingViews;
 class StandingWalls;
@@ -287,7 +294,8 @@ struct Examination {
   float moved_s = elapsed_s;
   const Unheard& unheard = kNobody;
   bool contestable =
-      false;              // Those could contradict something that it says, so it earns and teaches nothing.
+      false;  // Those could contradict something that it says, so it earns and teaches nothing.
+  Absence absence{};
   bool resuming = false;  // The judging here has begun so lately that slow witnesses may have no votes yet.
   float unheard_s = 0;    // Of `elapsed_s`, in which it would have sent reports, and none was judged.
   float interval_s = 0;   // A gap between its reports that is usual of late, or that its rules allow.

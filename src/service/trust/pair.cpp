@@ -1,6 +1,7 @@
 #include "trust/pair.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace harborline::trust {
 
@@ -30,6 +31,12 @@ void Pair::lengthen(const Cues& look, float span_s) {
         break;
     }
   }
+}
+
+void Pair::note_cues(const Cues& look, float span_s, float waited_s) {
+  const float counted = std::exchange(length_s, length_s + (waited_s - span_s));
+  lengthen(look, span_s);
+  length_s = counted;
 }
 
 RunFeatures Pair::features(const Rates& rates) const {

@@ -27,6 +27,7 @@ struct Pair {
   bool flooded = false;      // Its vehicle has sent reports in a flood during the run.
   bool interrupted = false;  // By a silence, so that the run's length says nothing of the vehicle's make.
   bool relisted = false;     // Its phantom is back, and witnesses have yet to answer that sighting.
+  bool orphaned = false;     // Those that contradicted it have since gone unheard.
   Vec2 position;             // At the vehicle's last judged report.
   Vec2 velocity;
   Cues cues{};              // Means over the run's last limit. Old looks fade as new ones come.
@@ -44,7 +45,9 @@ struct Pair {
   float peak = 0;
   // Of reports since witnesses contradicted it. It is not stored, since only this judge could name them.
   float uncontradicted_s = INFINITY;
-  float counted_s = 0;  // For the last report that disagreed. Nor is this stored.
+  // Its run has reached its limit in doubt, and is kept until the absence is explained. Nor is this stored.
+  bool pending = false;
+  float counted_s = 0;  // For the last report that disagreed. Nor is this.
   bool came_back_elsewhere =
       false;                 // Its phantom, since it was last charged. It lasts a report, and is not stored.
   std::uint32_t serial = 0;  // Of the flag that it raised, if it has.
@@ -71,6 +74,8 @@ struct Pair {
 
   // Adds a look that stands for this long.
   void lengthen(const Cues& look, float span_s);
+  // The same for the latest part of `waited_s`, which does not count yet.
+  void note_cues(const Cues& look, float span_s, float waited_s);
   RunFeatures features(const Rates& rates) const;
 };
 

@@ -85,8 +85,13 @@ class Update {
         thinned_(examination.sender.thinned) {}
 
   std::vector<Charge> run(const Findings& findings) {
-    for (Pair& pair : pairs_)
+    for (Pair& pair : pairs_) {
       pair.interrupted |= pair.length_s > 0 && examination_.elapsed_s > kLongestPauseS;
+      if (pair.pending && (examination_.absence == Absence::kUnexplained || pair.serial != 0)) {
+        pair.pending = false;
+        pair.provisional_s = std::max(pair.provisional_s - pair.quiet_s, 0.0F);
+      }
+    }
     for (const Finding& finding : findings.against) {
       const int index = pair_for(finding);
       if (index >= 0) disagree(index, finding);
@@ -111,7 +116,10 @@ class Update {
                                           : pair.length_s == 0 && pair.peak == 0 && pair.sum() <= 0;
       if (spent) continue;
       // Only a report that witnesses contradict convicts, so that every flag names them.
-      const bool open = pair.serial == 0 && (witnessed_[index] || stands_refuted(pair));
+      const bool decided = pair.pending && examination_.absence == Absence::kOfNobody;
+      if (decided) lengthen(pair, Cues(pair.cues), std::exchange(pair.provisional_s, 0), scales_);
+      pair.pending &= pair.provisional_s > 0;
+      const bool open = pair.serial == 0 && (witnessed_[index] || decided || stands_refuted(pair));
       const bool adds_up = open && dossier_.slow_sum + folded(pair) > 1;
       if (adds_up) dossier_.slow_sum = 0;
       if (adds_up || (open && convicts(pair)))
@@ -213,20 +221,26 @@ class Update {
       return static_cast<int>(pairs_.size()) - 1;
     }
     const auto worth = [](const Pair& pair) {
-      return (strength_of(pair.lie, pair.cues) - kDrift) * pair.length_s + kSumWorthS * pair.sum() +
-             (pair.serial != 0 && pair.quiet_s < kLongestPauseS ? 1e3F : 0);
+      return (strength_of(pair.lie, pair.cues) - kDrift) * (pair.length_s + pair.provisional_s) +
+             kSumWorthS * pair.sum() + (pair.serial != 0 && pair.quiet_s < kLongestPauseS ? 1e3F : 0);
     };
     // However long it has lasted, a run that can't convict makes room for one that could.
     Pair opened{.lie = finding.lie, .family = finding.family, .sudden = finding.sudden};
     if (finding.pace > 0)
       lengthen(opened, finding.cues, kHorizon * scales_.limit_s(finding.lie, finding.family), scales_);
     const auto gives_way = [&](const Pair& pair) {
-      return opened.strength >= 1 && pair.strength < kIdleStrength && pair.serial == 0 && pair.length_s > 0;
+      return opened.strength >= 1 && pair.strength < kIdleStrength && pair.serial == 0 &&
+             pair.length_s > pair.provisional_s;
+    };
+    // Trust may rise once an open dispute has gone, so those keep half of the room.
+    const bool keeps_disputes = 2 * std::ranges::count_if(pairs_, &Pair::is_open) <= std::ssize(pairs_);
+    const auto stays = [&](const Pair& pair) {
+      if (keeps_disputes && pair.is_open()) return true;
+      return !gives_way(pair) && worth(pair) >= (finding.strength() - kDrift) * scales_.step_s * 2;
     };
     const auto weakest = std::ranges::min_element(
-        pairs_, {}, [&](const Pair& pair) { return std::pair(!gives_way(pair), worth(pair)); });
-    if (!gives_way(*weakest) && worth(*weakest) >= (finding.strength() - kDrift) * scales_.step_s * 2)
-      return -1;
+        pairs_, {}, [&](const Pair& pair) { return std::tuple(stays(pair), !gives_way(pair), worth(pair)); });
+    if (stays(*weakest)) return -1;
     end_run(*weakest);
     *weakest = {.lie = finding.lie};
     return static_cast<int>(weakest - pairs_.begin());
@@ -248,7 +262,7 @@ class Update {
     Pair& pair = pairs_[index];
     tracks_[index] = finding.track;
     pair.adrift_m = 0;
-    pair.relisted = false;
+    pair.relisted = pair.orphaned = false;
     const bool begins = pair.length_s == 0;
     witnessed_[index] = finding.pace > 0 && (pair.lie == Lie::kHidden || finding.strength() > kLoneRefusal);
     float span_s = begins ? first_span_s(finding) : scales_.step_s;
@@ -280,8 +294,13 @@ class Update {
     if (pair.lie == Lie::kHidden && !begins && finding.pace > 0 && !resumes)
       pair.cues[kUncountedS] = std::min(pair.cues[kUncountedS] + pair.quiet_s, kMostUncountedS);
     if (finding.stands || waiting_.must_wait(pair, finding)) {
-      witnessed_[index] = false;
       pair.provisional_s += span_s;
+      if (std::exchange(witnessed_[index], false) && !begins) {
+        pair.note_cues(finding.cues, span_s, pair.provisional_s);
+        pair.pending |= pair.serial == 0 && is_overdue(pair, scales_) &&
+                        waiting_.waits_only_for_absentees(finding) &&
+                        std::ranges::none_of(pairs_, &Pair::pending);
+      }
       if (begins) lengthen(pair, finding.cues, kOpenedS, scales_);
     } else if (pair.lie == Lie::kPhantom && !witnessed_[index] && waiting_.awaits_witnesses(pair)) {
       carry(pair, span_s);
@@ -339,6 +358,10 @@ class Update {
     const Look* nearest = nearest_look(pair, moved_s_);
     const bool phantom = pair.lie == Lie::kPhantom;
     pair.position += pair.velocity * moved_s_;
+    if (pair.pending && !(phantom && nearest != nullptr && nearest->others.seen > 0 && pair.quiet_s == 0)) {
+      pair.quiet_s += scales_.heard_s;
+      return;
+    }
     if (nearest != nullptr) {
       // A track that only this vehicle lists has coasted since its last report.
       const Figure& figure = is_lone(*nearest) ? nearest->claim : nearest->reference;
@@ -483,8 +506,8 @@ class Update {
 }  // namespace
 
 bool is_overdue(const Pair& pair, const Scales& scales) {
-  if (pair.lie != Lie::kHidden || pair.provisional_s < kUpheldS ||
-      pair.length_s + pair.provisional_s < pair.limit_s || pair.quiet_s > kLongestPauseS)
+  if (pair.provisional_s < kUpheldS || pair.length_s + pair.provisional_s < pair.limit_s ||
+      pair.quiet_s > kLongestPauseS)
     return false;
   Pair counted = pair;
   lengthen(counted, pair.cues, pair.provisional_s, scales);

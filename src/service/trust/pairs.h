@@ -20,7 +20,7 @@ struct Charge {
 std::vector<Charge> update_pairs(const Examination& examination, const Findings& findings,
                                  const Scales& scales, Dossier& dossier);
 
-// Whether the pair's run of misses would convict, if the time counted that waits for what is not heard.
+// Whether the pair's run would convict, if the time counted that waits for what is not heard.
 bool is_overdue(const Pair& pair, const Scales& scales);
 
 // For a report whose position is lost. A run that is under way goes on, though only a later report that fits

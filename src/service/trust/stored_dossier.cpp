@@ -57,6 +57,7 @@ constexpr int kLayoutBits = 1 << 12 | 1 << 14 | 1 << 17;
 constexpr int kHasProvisional = 1 << 13;
 constexpr int kRelisted = 1 << 15;
 constexpr int kHasPeak = 1 << 16;
+constexpr int kOrphaned = 1 << 18;
 
 // A run that has ended has none.
 std::size_t cues_of(const Pair& pair) {
@@ -87,7 +88,7 @@ HARBORLINE_VECTORISED void write(const Pair& pair, Vec2 vehicle, Column& out) {
   out.Add(raw(pair.lie) | raw(pair.object) << 3 | raw(pair.family) << 6 | (pair.sudden ? 1 : 0) << 9 |
           (pair.flooded ? 1 : 0) << 10 | (pair.interrupted ? 1 : 0) << 11 | kLayoutBits |
           (has_provisional ? kHasProvisional : 0) | (pair.relisted ? kRelisted : 0) |
-          (pair.peak > 0 ? kHasPeak : 0));
+          (pair.peak > 0 ? kHasPeak : 0) | (pair.orphaned ? kOrphaned : 0));
   out.Add(static_cast<std::int32_t>(pair.serial));
   put(pair.position.x - vehicle.x, kPairStepsPerM);
   put(pair.position.y - vehicle.y, kPairStepsPerM);
@@ -158,6 +159,7 @@ Pair read_pair(std::span<const std::int32_t>& column, Vec2 vehicle, Numbers& num
             .flooded = (kinds >> 10 & 1) != 0,
             .interrupted = (kinds >> 11 & 1) != 0,
             .relisted = (kinds & kRelisted) != 0,
+            .orphaned = (kinds & kOrphaned) != 0,
             .serial = static_cast<std::uint32_t>(next())};
   pair.position = vehicle + Vec2{get(kPairStepsPerM), get(kPairStepsPerM)};
   pair.velocity = {get(kStepsPerMps), get(kStepsPerMps)};
@@ -234,6 +236,7 @@ std::optional<Dossier> read(const pb::Dossier& in) {
     dossier.bearings.alignment = {{value(0), value(1)}, value(2), value(3)};
   }
   dossier.bearings.speed_mps = static_cast<float>(in.speed_mps());
+  dossier.bearings.on_trial = in.on_trial();
   if (in.has_range_m()) dossier.bearings.range_m = static_cast<float>(in.range_m());
   if (in.position_size() == 2) dossier.bearings.position = position_in(in);
   for (std::span<const std::int32_t> column(in.pairs().data(), in.pairs().size());
@@ -289,6 +292,7 @@ Bytes stored(const Dossier& dossier) {
   out.set_speed_mps(static_cast<std::uint32_t>(bearings.speed_mps));
   if (bearings.range_m)
     out.set_range_m(static_cast<std::uint32_t>(std::min<float>(*bearings.range_m, UINT16_MAX)));
+  out.set_on_trial(bearings.on_trial);
   out.set_recovery_s(bearings.recovery_s);
   out.set_lost_s(bearings.lost_s);
   for (const Pair& pair : dossier.pairs) write(pair, position_in(out), *out.mutable_pairs());

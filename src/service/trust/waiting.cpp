@@ -6,7 +6,7 @@ namespace harborline::trust {
 namespace {
 
 constexpr float kOverdueS = 1.5F * kReportS;  // A report or a listing that is this late has been left out.
-// Where no radio is known to fail, a disputed object that nobody speaks of is taken to have gone after this.
+// A disputed object that its witnesses no longer list is taken to have gone after this.
 // Longer keeps down the trust of more honest vehicles that stand still.
 constexpr float kLeftOpenS = 60;
 
@@ -121,6 +121,11 @@ bool Waiting::must_wait(const Pair& pair, const Finding& finding) const {
   return examination_.unheard.could_side(hidden, finding.position, 0, needed);
 }
 
+bool Waiting::waits_only_for_absentees(const Finding& finding) const {
+  return !finding.stands && !examination_.resuming && examination_.broken_s == 0 &&
+         majority_on(finding) > 0 && unheard_seconders(examination_, finding) == 0;
+}
+
 // Its finding may have lain a little way off.
 bool Waiting::is_contestable(const Pair& pair, const Look* nearest) const {
   return examination_.contestable &&
@@ -167,6 +172,9 @@ bool Waiting::waits(Pair& pair, const Look* nearest) const {
   pair.relisted = pair.relisted && still_stands(pair, nearest);
   const bool stands = still_stands(pair, nearest);
   const bool unanswered = !speaks_for_vehicle(nearest, pair.lie);
+  const bool in_doubt = is_contestable(pair, nearest);
+  const bool lacks_accusers = lacks_its_accusers(pair, nearest);
+  pair.orphaned = unanswered && (pair.orphaned || in_doubt || lacks_accusers);
   // A false account stands until it is given again, and a phantom that is given again waits for the
   // witnesses to return. That time counts if they then contradict it.
   if (stands && (!phantom || (unanswered && examination_.resuming))) {
@@ -175,7 +183,7 @@ bool Waiting::waits(Pair& pair, const Look* nearest) const {
     return true;
   }
   // In doubt, a pair keeps to its object and waits.
-  if (is_contestable(pair, nearest)) {
+  if (in_doubt) {
     pair.interrupted |= pair.length_s > 0;
     // Just after a gap, a report may go uncontradicted only because the witnesses have yet to be heard.
     const bool after_gap = examination_.resuming || examination_.elapsed_s > 2 * kReportS;
@@ -190,7 +198,7 @@ bool Waiting::waits(Pair& pair, const Look* nearest) const {
     return true;
   }
   // So it does while those that contradicted it are not heard. The time counts if they then still do.
-  if (!awaits_witnesses(pair) && lacks_its_accusers(pair, nearest)) {
+  if (!awaits_witnesses(pair) && lacks_accusers) {
     if (nearest == nullptr || pair.length_s == 0) return true;
     pair.provisional_s += scales_.heard_s + (phantom ? std::exchange(pair.quiet_s, 0) : 0);
     return true;
@@ -217,7 +225,7 @@ bool Waiting::is_left_open(const Pair& pair, const Look* nearest) const {
   if (pair.lie == Lie::kPhantom || !is_still_at_issue(pair)) return false;
   if (nearest != nullptr && (speaks_for_vehicle(nearest, pair.lie) || nearest->others.sure >= 2))
     return false;
-  return pair.quiet_s < kLeftOpenS || examination_.unheard.loses_reports_near(pair.position);
+  return pair.orphaned || pair.quiet_s < kLeftOpenS || examination_.unheard.loses_reports_near(pair.position);
 }
 
 }  // namespace harborline::trust

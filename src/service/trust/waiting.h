@@ -33,6 +33,8 @@ class Waiting {
   bool awaits_witnesses(const Pair& pair) const;
   // Whether those that are not heard could overturn the finding.
   bool must_wait(const Pair& pair, const Finding& finding) const;
+  // Whether only a fault's absentees could, and no last word or lost report.
+  bool waits_only_for_absentees(const Finding& finding) const;
   // Whether something that is not heard may be why the report has nothing against the pair. If so, the pair
   // is kept as far as that allows.
   bool waits(Pair& pair, const Look* nearest) const;

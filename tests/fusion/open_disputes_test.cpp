@@ -1,0 +1,50 @@
+// Trust rises only once something has shown a dispute to be over.
+#include <gtest/gtest.h>
+
+#include "tests/fusion/junction.h"
+
+namespace harborline::fusion {
+namespace {
+
+class OpenDispute : public testing::Test, protected Junction {
+ protected:
+  // Two more witnesses share the liar's view of some parked cars, and see nothing else.
+  OpenDispute() {
+    const Vec2 away = liar().place * (1 / norm(liar().place));
+    const Vec2 across{away.y, -away.x};
+    for (const float side : {-1.0F, 1.0F}) {
+      things.push_back({ObjectClass::kCar, liar().place + away * 15 + across * (8 * side)});
+      Driver& driver = drivers[side < 0 ? "left" : "right"];
+      driver.place = liar().place + away * 30 + across * (5 * side);
+      driver.tamper = [](Report& report, int /*round*/) {
+        report.range_m = 25;
+        std::erase_if(report.objects, [](const Detection& object) { return norm(object.offset) > 25; });
+      };
+    }
+    run(4s);
+    liar().tamper = [this](Report& report, int /*round*/) { hide(report, kTruck); };
+    run(1500ms);
+    lowered = liar().dossier.trust;
+  }
+
+  float lowered = 0;
+};
+
+TEST_F(OpenDispute, OutlastsAnySilenceOfItsWitnessesAndATakeover) {
+  ASSERT_LT(lowered, 0.8F);
+  for (const char* name : {"a", "b", "c"}) drivers.at(name).in_touch = false;
+  run(30s);
+  fail_over();
+  run(90s);
+  EXPECT_LE(liar().dossier.trust, lowered);
+}
+
+TEST_F(OpenDispute, EndsIfItsWitnessesNoLongerListTheObject) {
+  liar().tamper = {};
+  std::erase_if(things, [](const Thing& thing) { return thing.place == kTruck; });
+  run(70s);
+  EXPECT_GT(liar().dossier.trust, lowered);
+}
+
+}  // namespace
+}  // namespace harborline::fusion
