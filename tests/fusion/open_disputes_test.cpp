@@ -46,5 +46,18 @@ TEST_F(OpenDispute, EndsIfItsWitnessesNoLongerListTheObject) {
   EXPECT_GT(liar().dossier.trust, lowered);
 }
 
+TEST(LongOutage, FreesNoStandingVehicleThatBeginsToHideAPersonInIt) {
+  Junction junction;
+  junction.things.push_back({ObjectClass::kPedestrian, Junction::kEmptyPlace});
+  junction.run(500ms);
+  junction.hearing = false;
+  junction.run(5s);
+  junction.hearing = true;
+  junction.liar().tamper = [&](Report& report, int /*round*/) {
+    junction.hide(report, Junction::kEmptyPlace);
+  };
+  EXPECT_TRUE(junction.time_to_catch(3500ms));
+}
+
 }  // namespace
 }  // namespace harborline::fusion

@@ -72,7 +72,9 @@ def test_a_cut_link_does_not_get_an_honest_vehicle_flagged(tmp_path, cut=True):
               for index, place in enumerate([(240, 20), (243, -6)])]
     sketch = Sketch([Vehicle("honest", (234, 6), fields=NEAR), *hiders, *NEXT_DOOR], [WALKER], seconds=32)
     log = play(tmp_path, sketch, cut_from=4, cut=cut)
-    assert "honest" not in log.caught() and log.trusts("honest")[-1][0] > 30
+    # An inventor before two witnesses sends the same, so it may have null trust meanwhile.
+    assert "honest" not in log.caught() and min(trust for _, trust in log.trusts("honest")) >= 0.5
+    assert log.trusts("hider0")[-1][0] > 30
 
 
 @pytest.mark.parametrize("cut", [False, True])

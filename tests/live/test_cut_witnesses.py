@@ -53,7 +53,9 @@ def test_a_cut_off_follower_does_not_get_an_honest_vehicle_flagged(tmp_path, tri
               for index, place in enumerate([(240, 20), (243, -6)])]
     honest = [replace(one, tells=tells) for one in [Vehicle("honest", (234, 6), fields=NEAR), *NEXT_DOOR]]
     log = play(tmp_path, Sketch([*honest, *hiders], [WALKER], seconds=14), 3, trigger)
-    assert "honest" not in log.caught() and log.trusts("honest")[-1][0] > 10
+    # An inventor before two witnesses sends the same, so it may have null trust meanwhile.
+    assert "honest" not in log.caught() and min(trust for _, trust in log.trusts("honest")) >= 0.5
+    assert log.trusts("hider0")[-1][0] > 10
     assert_never("refuted", log, WALKER, 6)
 
 

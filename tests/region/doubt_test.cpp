@@ -535,6 +535,19 @@ TEST_F(DoubtTest, ALieInACutIsFlaggedAfterItOnlyIfTheNeighbourHadNobodyThere) {
   }
 }
 
+TEST_F(DoubtTest, WhatOneListsThatDoubtHasLeftWithNoWeightIsNotRefutedNextDoor) {
+  cars = {{"honest", {-16, 6}}, {"one", {10, 20}}, {"other", {12, -6}}, {"cut off", {-12, 20}}};
+  things = {{ObjectClass::kPedestrian, {22, 9}}};
+  play(4s);
+  cars.back().is_heard = [] { return false; };
+  things.insert(things.begin(), {ObjectClass::kPedestrian, kWalker});
+  let_two_hide_the_walker();
+  for (int turn = 0; turn < 70; ++turn, play(100ms)) sites[0].region->note_cut(now.mono);
+  EXPECT_FALSE(sites[0].stamp_of("honest"));
+  for (const Site& site : sites)
+    EXPECT_EQ(object_at(site.scenes.back(), kWalker).value().status, Status::kUnverified);
+}
+
 // The eastern region has stopped, and its members say so.
 class StoppedNeighbour : public DoubtTest {
  protected:

@@ -129,9 +129,9 @@ void forget_what_has_passed(const trust::Examination& examination, const View& v
   }
 }
 
-// A run that is under way shows that the list had no sighting of its object that could still stand.
+// A run shows that the list had no sighting of its object that could still stand, unless it has only waited.
 const Look* object_of(const trust::Pair& pair, const trust::Examination& examination) {
-  if (pair.length_s == 0 || (pair.lie != trust::Lie::kHidden && pair.lie != trust::Lie::kMoved))
+  if (pair.length_s < kReportS / 2 || (pair.lie != trust::Lie::kHidden && pair.lie != trust::Lie::kMoved))
     return nullptr;
   const Vec2 place = pair.position + pair.velocity * examination.moved_s;
   const auto apart_m = [&](const Look& look) { return norm(look.reference.position - place); };

@@ -243,7 +243,7 @@ void Host::on_locate(NodeId from, RegionId region, const peer::Locate& locate, I
   peer::Message answer = route_message(*route);
   const Leadership* led = leadership_of(region);
   if (led != nullptr ? !led->takes_reports(now) : registers_.is_stranded(region, now))
-    answer.mutable_route()->set_unserved_range_m(router_.stoppages().unserved_range_m(region, now));
+    router_.stoppages().tell(*answer.mutable_route(), now);
   context_.send(from, static_cast<RegionId>(locate.lane()), answer, Delivery::kFleeting);
 }
 

@@ -170,7 +170,9 @@ void Host::serve_or_relay(PendingReport report, bool is_behind, Now now) {
       // A vehicle may drive out of a region that nobody answers for.
       if (leadership != nullptr || registers_.is_stranded(region, now.mono))
         elsewhere = region_at(*context_.cluster->city, request.report, region);
-      if (elsewhere == region) router_.stoppages().note_unserved(region, request.report, now.mono);
+      if (elsewhere == region)
+        router_.stoppages().note_unserved(region, request.sender, request.report, *context_.cluster->city,
+                                          now.mono);
       if (elsewhere.value_or(region) == region) return relay_.pass_on(std::move(report), now.mono);
     }
     if (caller.unanswered) return;
@@ -235,7 +237,7 @@ void Host::on_message(NodeId from, RegionId region, ByteView bytes, Now now) {
   } else if (message->has_route()) {
     const Route route = route_in(message->route());
     router_.learn(from, route, now.mono);
-    router_.stoppages().hear(route.region, unserved_range_in(message->route()), now.mono);
+    router_.stoppages().hear(message->route(), now.mono);
     release_to_known_leader(route.region, now.mono);
   } else if (context_.has_region(region)) {
     on_region_message(from, region, *message, now);

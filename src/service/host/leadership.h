@@ -51,8 +51,7 @@ class Leadership : private region::Outlet {
   void send(RegionId to, region::MessageKind kind, Bytes message, Now now) override;
   bool may_send_stray(VehicleId vehicle, Instant now) override;
   std::optional<fusion::Unserved> unserved_in(RegionId region, Instant now) const override {
-    const auto range_m = services_.router.stoppages().range_in_stopped(region, now);
-    return range_m ? std::optional(fusion::Unserved{*range_m}) : std::nullopt;
+    return services_.router.stoppages().unserved_in(region, now);
   }
   bool watched() const override { return services_.feed.wants_scenes(id_); }
   bool time_is_unconfirmed(Instant now) const override { return services_.clock.is_unconfirmed(now); }

@@ -52,9 +52,6 @@ peer::Message mail_message(RegionId from, Epoch epoch, ByteView body);
 peer::Message reply_message(SessionId session, ByteView reply);
 peer::Message locate_message(Lane asker);
 peer::Message route_message(const Route& route);
-inline std::optional<float> unserved_range_in(const peer::Route& route) {
-  return route.has_unserved_range_m() ? std::optional(route.unserved_range_m()) : std::nullopt;
-}
 Route route_in(const peer::Route& message);
 
 // For the next hop. `held` is given by a front alone.

@@ -1,58 +1,50 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_map.h>
 
-#include "model/report.h"
+#include "city/city.h"
+#include "fusion/whereabouts.h"
+#include "host/peer_messages.pb.h"
 
 namespace harborline::host {
 
 // A silent region may be served beyond a cut, by any sensors. One whose members say that they have no leader
-// has stopped, and its vehicles keep trying those members, which therefore know how far they see.
+// has stopped, and its vehicles keep trying those members, which therefore know where they are and how far
+// they see.
 class Stoppages {
  public:
   // This node is such a member, and can't answer the report.
-  void note_unserved(RegionId region, const Report& report, Instant now) {
-    float range_m = report.range_m;
-    for (const Detection& object : report.objects) range_m = std::max(range_m, norm(object.offset));
-    if (range_m >= unserved_range_m(region, now)) unserved_[region] = {range_m, now + kVehicleReturnsWithin};
-  }
-  float unserved_range_m(RegionId region, Instant now) const {
-    return find(unserved_, region, now).value_or(0);
-  }
+  void note_unserved(RegionId region, const Identity& sender, const Report& report, const City& city,
+                     Instant now);
+  // Says so in its answer to a neighbour.
+  void tell(peer::Route& route, Instant now);
 
-  // A member has told its `unserved_range_m`, or with nothing that it has a leader.
-  void hear(RegionId region, std::optional<float> range_m, Instant now) {
-    const float told_m = range_m.value_or(kHasLeader);
-    if (told_m >= find(told_, region, now)) told_[region] = {told_m, now + kMemberAnswersWithin};
-  }
-  bool has_leader(RegionId region, Instant now) const { return find(told_, region, now) == kHasLeader; }
-  // How far its vehicles see, if every member that answers says that it has stopped.
-  std::optional<float> range_in_stopped(RegionId region, Instant now) const {
-    const std::optional<float> told_m = find(told_, region, now);
-    return told_m == kHasLeader ? std::nullopt : told_m;
-  }
+  void hear(const peer::Route& route, Instant now);
+  bool has_leader(RegionId region, Instant now) const;
+  // Nothing, unless every member that answers says that the region has stopped.
+  std::optional<fusion::Unserved> unserved_in(RegionId region, Instant now) const;
 
  private:
-  // Longer allows for slower senders with more contacts to try, and waits for more that have left.
-  static constexpr Duration kVehicleReturnsWithin = 10s;
-  // Longer allows for slower links, and is later to believe that the last leader has gone.
-  static constexpr Duration kMemberAnswersWithin = 500ms;
-  static constexpr float kHasLeader = std::numeric_limits<float>::max();
-
-  struct Longest {
+  struct Vehicle {
+    Vec2 place;
+    float speed_mps = 0;
     float range_m = 0;
-    Instant until;
+    Instant heard;
   };
-  using ByRegion = absl::flat_hash_map<RegionId, Longest>;
+  struct Account {
+    void note_range(float metres, Duration stands_for, Instant now);
+    void forget_those_that_left(Instant now);
 
-  static std::optional<float> find(const ByRegion& all, RegionId region, Instant now) {
-    const auto found = all.find(region);
-    return found != all.end() && now < found->second.until ? std::optional(found->second.range_m)
-                                                           : std::nullopt;
-  }
+    float range_m = 0;
+    Instant range_until = Instant::min();
+    Instant led_until = Instant::min();
+    Instant lacks_some_until = Instant::min();
+    absl::btree_map<VehicleId, Vehicle> vehicles;
+  };
 
-  ByRegion unserved_;
-  ByRegion told_;
+  absl::flat_hash_map<RegionId, Account> unserved_;
+  absl::flat_hash_map<RegionId, Account> told_;
 };
 
 }  // namespace harborline::host

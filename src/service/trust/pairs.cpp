@@ -54,6 +54,13 @@ void lengthen(Pair& pair, const Cues& look, float span_s, const Scales& scales) 
   pair.piece = as_stored(scales.piece_of(pair));
 }
 
+// For a run that reached its limit in doubt, whatever true reports have taken back since.
+void count_in_full(Pair& pair, const Scales& scales) {
+  const float span_s =
+      std::max(std::exchange(pair.provisional_s, 0), kHorizon * pair.limit_s - pair.length_s);
+  lengthen(pair, Cues(pair.cues), span_s, scales);
+}
+
 // Doubt slows a run, but does not stop one that witnesses keep refuting.
 Cues cues_for(const Pair& pair, const Finding& finding) {
   Cues cues = finding.cues;
@@ -87,10 +94,7 @@ class Update {
   std::vector<Charge> run(const Findings& findings) {
     for (Pair& pair : pairs_) {
       pair.interrupted |= pair.length_s > 0 && examination_.elapsed_s > kLongestPauseS;
-      if (pair.pending && (examination_.absence == Absence::kUnexplained || pair.serial != 0)) {
-        pair.pending = false;
-        pair.provisional_s = std::max(pair.provisional_s - pair.quiet_s, 0.0F);
-      }
+      pair.pending &= examination_.absence != Absence::kUnexplained && pair.serial == 0;
     }
     for (const Finding& finding : findings.against) {
       const int index = pair_for(finding);
@@ -117,7 +121,7 @@ class Update {
       if (spent) continue;
       // Only a report that witnesses contradict convicts, so that every flag names them.
       const bool decided = pair.pending && examination_.absence == Absence::kOfNobody;
-      if (decided) lengthen(pair, Cues(pair.cues), std::exchange(pair.provisional_s, 0), scales_);
+      if (decided) count_in_full(pair, scales_);
       pair.pending &= pair.provisional_s > 0;
       const bool open = pair.serial == 0 && (witnessed_[index] || decided || stands_refuted(pair));
       const bool adds_up = open && dossier_.slow_sum + folded(pair) > 1;
@@ -360,6 +364,7 @@ class Update {
     pair.position += pair.velocity * moved_s_;
     if (pair.pending && !(phantom && nearest != nullptr && nearest->others.seen > 0 && pair.quiet_s == 0)) {
       pair.quiet_s += scales_.heard_s;
+      pair.provisional_s = std::max(pair.provisional_s - scales_.heard_s, kOpenedS);
       return;
     }
     if (nearest != nullptr) {

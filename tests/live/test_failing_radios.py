@@ -1,4 +1,4 @@
-"""Open bugs among witnesses whose radio fails."""
+"""Liars gain nothing while the radio of their witnesses fails."""
 
 import itertools
 import json
@@ -9,7 +9,6 @@ from contextlib import ExitStack
 
 from client_kit import kit
 from network import VEHICLES, WiredCluster
-from open_bug import with_control
 from sketch import Sketch
 
 WITNESSES = {"w0": (12, 0), "w1": (22, 20), "w2": (9, 25), "w3": (26, 10), "w4": (14, -24)}
@@ -94,27 +93,23 @@ def play(folder, harm, seconds, boundary=False, thinned=WITNESSES):
     return deceived, {flag["vehicle"] for flag in flags if flag["vehicle"].startswith("w")}
 
 
-@with_control("RC6: those that keep losing a report are outvoted by a minority")
-def test_short_outages_verify_no_phantom_and_accuse_no_witness(tmp_path, trigger):
-    deceived, accused = play(tmp_path, outages(0.2 * trigger), seconds=18)
+def test_short_outages_verify_no_phantom_and_accuse_no_witness(tmp_path):
+    deceived, accused = play(tmp_path, outages(0.2), seconds=18)
     assert (deceived, accused) == (set(), set())
 
 
-@with_control("RC7: the next region takes a list without misses for one that has no view")
-def test_outages_beyond_a_boundary_verify_no_phantom(tmp_path, trigger):
-    deceived, _ = play(tmp_path, outages(0.5 * trigger), seconds=8, boundary=True)
+def test_outages_beyond_a_boundary_verify_no_phantom(tmp_path):
+    deceived, _ = play(tmp_path, outages(0.5), seconds=8, boundary=True)
     assert not deceived
 
 
-@with_control("RC8: a new leader forgets the witnesses that have been silent for over 1.4 s")
-def test_a_restart_during_a_radios_outage_verifies_no_phantom(tmp_path, trigger):
+def test_a_restart_during_a_radios_outage_verifies_no_phantom(tmp_path):
     def harm(cluster, done):
         done.wait(LIE_FROM_TICK / 10 + 0.7)
         with radio_out(cluster):
             done.wait(2)
-            if trigger:
-                cluster.kill("n0")
-                done.wait(0.2)
+            cluster.kill("n0")
+            done.wait(0.2)
             while not done.wait(0.1):
                 cluster.start_missing()
 
@@ -122,7 +117,6 @@ def test_a_restart_during_a_radios_outage_verifies_no_phantom(tmp_path, trigger)
     assert not deceived
 
 
-@with_control("RC9: each outage shortens the time for which a witness's last word stands")
-def test_repeated_outages_of_whole_lists_verify_no_phantom(tmp_path, trigger):
-    deceived, _ = play(tmp_path, outages(3.5, every_s=4 if trigger else 60), seconds=14, thinned=())
+def test_repeated_outages_of_whole_lists_verify_no_phantom(tmp_path):
+    deceived, _ = play(tmp_path, outages(3.5, every_s=4), seconds=14, thinned=())
     assert not deceived
