@@ -46,7 +46,7 @@ TEST_F(OpenDispute, EndsIfItsWitnessesNoLongerListTheObject) {
   EXPECT_GT(liar().dossier.trust, lowered);
 }
 
-TEST(LongOutage, FreesNoStandingVehicleThatBeginsToHideAPersonInIt) {
+TEST(OutageOfFiveSeconds, FreesNoStandingVehicleThatBeginsToHideAPersonInIt) {
   Junction junction;
   junction.things.push_back({ObjectClass::kPedestrian, Junction::kEmptyPlace});
   junction.run(500ms);

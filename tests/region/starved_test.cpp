@@ -1,5 +1,4 @@
 // Doubt that comes and goes, as among starved nodes, costs a catch no more than it must.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/cast.h"
@@ -75,7 +74,6 @@ TEST_F(Starved, OneThatLackedItsDossierAndNowVotesFromNextDoorIsNotMissing) {
   EXPECT_TRUE(is_caught());
 }
 
-// Expected to fail: journal/bugs/BK2-a-late-catch-in-overload.md.
 TEST_F(Starved, ALieIsCaughtInThreeSecondsIfTheNeighbourIsBackByThen) {
   cars.push_back({"idler", {300, 0}});
   play(4s);
@@ -84,9 +82,6 @@ TEST_F(Starved, ALieIsCaughtInThreeSecondsIfTheNeighbourIsBackByThen) {
   cars[0].tamper = invent;
   play(2500ms);
   sites[1].stalled = false;
-  play(500ms);
-  const bool caught = is_caught();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
   play(500ms);
   EXPECT_TRUE(is_caught());
 }
