@@ -17,8 +17,10 @@ and stalls cost little by themselves: with no neighbour in doubt, 300 random spe
 After the fixes, the slowest of 384 liars in 16 runs took 2.7 s. Before, 6 of 192 took 2.8 or 2.9 s. Two more runs stopped at [BL1](BL1-a-starved-leaders-last-scenes.md) before their catches were measured.
 
 **Left.** Time in doubt gives a run at most three quarters of its limit, so a catch comes at least half a second after the doubt ends. One inventor was in doubt for 2.2 s on end, and another for 2.6 s; what was missing was not logged in that run.
-A doubt that lasts over 2.4 s from the start of a lie still makes the catch late. `Starved.ALieIsCaughtInThreeSecondsIfTheNeighbourIsBackByThen` shows that, and is expected to fail. So the live test, which is unchanged, could still fail on a busy machine.
+A doubt that lasts over 2.4 s from the start of a lie still makes the catch late. `Starved.ALieIsCaughtInThreeSecondsIfTheNeighbourIsBackByThen` shows that. So the live test, which is unchanged, could still fail on a busy machine.
 
 In 159 later runs on five busy cores, the slowest catch was 2.9 s. One of 2.7 s was logged report by report: the run needed its 2.3 s, and each takeover cost it up to 0.2 s that had not been committed.
 
 **Tests.** `Starved` in tests/region/starved_test.cpp. Three fail without the fixes, and the fourth asks that an honest report still takes the time back.
+
+**Since.** A run that reached its limit in doubt now convicts as soon as the neighbour is back with nobody there ([RA6](RA6-a-stalling-follower-frees-liars.md)), and that test passes. Where the neighbour had vehicles, the liar has no weight for the last half second.

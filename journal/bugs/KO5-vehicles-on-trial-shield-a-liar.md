@@ -19,8 +19,7 @@ By the code, `Absentees::add_silent` counts silent vehicles on trial after a fau
 
 **Cost.** Such vehicles' absence no longer puts in doubt what others on trial say of each other.
 
-**Left.** For 2.35 s after a takeover, silent vehicles on trial still count, since a dossier does not say that its vehicle is on trial.
-
 **Test.** `ThoseOnTrialDelayNoCatch` in tests/region/doubt_test.cpp. The twelve-node case was not run again.
 
-`LateCatches.VehiclesOnTrialThatFallSilentInATakeoverDelayNone` shows what is left, and is expected to fail.
+**After a takeover.** A dossier now says that its vehicle was on trial, so the next leader does not wait for it.
+`LateCatches.VehiclesOnTrialThatFallSilentInATakeoverDelayNone` shows that. Its six cars used to vanish from the street as they fell silent, which gave the liar six slips and a limit of 2.8 s whatever the doubt. They now stay where they are.

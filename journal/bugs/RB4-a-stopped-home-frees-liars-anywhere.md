@@ -12,6 +12,6 @@ It has no flag 15 s later. 3 runs of 3.
 **Cause,** from reading the code. A vehicle whose dossier can't be reached is `lacks_dossier`, and `Coverage::is_missing` (fusion/coverage.cpp) counts it for as long as it reports. `Update::must_wait` (trust/pairs.cpp) takes it for one that could side with the liar,
 though its reports are at hand and don't.
 
-**Fix.** None yet.
+**Fix.** Such a report is kept as a last word, for each track that it lists and against each other one in its range. The vehicle counts as missing only where no current report of its own is at hand.
 
-**Tests.** `test_a_stopped_region_far_away_frees_no_liar` in `tests/live/test_open_flags_and_fleets.py`, expected to fail.
+**Tests.** `test_a_stopped_region_far_away_frees_no_liar` in tests/live/test_open_flags_and_fleets.py, and `StrangersTest` in tests/region/doubt_test.cpp.
