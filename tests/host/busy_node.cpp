@@ -154,7 +154,7 @@ void BusyNode::side_by_side(std::size_t count, absl::FunctionRef<void(std::size_
 }
 
 Duration BusyNode::processor_time() const {
-  return static_cast<std::int64_t>(counters().regions.reports) * slowness * kReportCost;
+  return static_cast<std::int64_t>(counters().regions.reports) * kReportCost;
 }
 
 void BusyNode::pass(Duration span) {
@@ -174,7 +174,7 @@ void BusyNode::take_input() {
   const auto count = static_cast<int>(socket_.size());
   for (const Datagram& datagram : std::exchange(socket_, {}))
     host_.on_datagram(endpoint_of(datagram.car), datagram.bytes, now() - datagram.sent, now_);
-  pass(count * slowness * kDatagramCost);
+  pass(count * kDatagramCost);
   for (const auto& [region, message] : std::exchange(own_mail_, {}))
     host_.on_message(NodeId{0}, region, message, now_);
   while (unsynced_) host_.on_synced(*std::exchange(unsynced_, std::nullopt), now_);

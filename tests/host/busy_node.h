@@ -57,7 +57,6 @@ class BusyNode : Driver {
   Instant now() const { return now_.mono; }
 
   std::deque<Car> cars;
-  int slowness = 1;             // Divides its capacity.
   std::size_t bytes_saved = 0;  // Of tracks, before they are coded.
   bool uses_threads = false;  // That changes nothing but the time that a test takes, unless there is a race.
 

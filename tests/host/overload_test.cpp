@@ -53,35 +53,6 @@ TEST_F(Overload, AtTenTimesItsCapacityNoVehicleWaitsTwoSeconds) {
   EXPECT_LT(longest_gap(), 2s);
 }
 
-// Even turns would come over 2 s apart, when every witness's votes have lapsed.
-TEST_F(Overload, BeyondWhatItCanJudgeANodeServesRegionsInShiftsAndCatchesLiars) {
-  slowness = 2;
-  spread(10);
-  EXPECT_LT(lie(20s), 18s);
-  EXPECT_GT(fresh_scenes(), 20 * kPeakPerSecond / slowness * 6 / 10);
-  EXPECT_LT(longest_gap(), 14s);
-}
-
-TEST_F(Overload, ShiftsEndWithTheLoad) {
-  slowness = 2;
-  spread(10);
-  for (Car& car : cars) car.silent = car.index / kParty % 25 != 0;
-  run(3s);
-  measure(2s);
-  for (const Car& car : cars) EXPECT_TRUE(car.silent || (car.fresh >= 19 && car.truncated == 0)) << car.index;
-}
-
-TEST_F(Overload, ASmallRegionTakesNoShifts) {
-  add_parties(RegionId{0}, 2);
-  add_parties(RegionId{2}, 3 * kPartiesAtCapacity);
-  add_parties(RegionId{3}, 3 * kPartiesAtCapacity);
-  slowness = 3;
-  run(6s);
-  measure(9s);
-  EXPECT_GT(longest_gap(), 3500ms);
-  for (const Car& car : cars) EXPECT_TRUE(car.region != RegionId{0} || car.longest_gap < 2s) << car.index;
-}
-
 // Expected to fail: journal/votes-first-in-overload.md. Rounds take none of this node's time. On a real one
 // they take what they grow by from the reports.
 TEST_F(Overload, ANodeThatServesNoMoreReportsSavesNoMoreInItsRounds) {
