@@ -121,6 +121,6 @@ def test_vehicles_that_list_drivers_as_pedestrians_free_no_later_phantom(tmp_pat
     assert log.caught().get("v0", math.inf) <= SINCE + 3
 
 
-@with_control("G19: too few vehicles are near to show that this make never loses a far person")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_far_pedestrian_that_is_hidden_among_few(tmp_path, trigger):
     assert seconds_to_catch(tmp_path, liar(35 if trigger else 20, hides=PERSON), [PERSON], witnesses=3) <= 3

@@ -350,8 +350,8 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
                        return other.listing != Listing::kNone && (other.others.seen > 0 || !claims(other));
                      });
   if (nats < kLeastVoteNats && !noted) return;
-  Cues cues{nats,
-            ramp(look.others.seen_weight / (look.others.seen_weight + look.others.missed_weight), 0.2F, 0.8F),
+  const float allied_weight = has_able_allies(look.others) ? look.others.missed_weight : 0;
+  Cues cues{nats, ramp(look.others.seen_weight / (look.others.seen_weight + allied_weight), 0.2F, 0.8F),
             norm(object.velocity - velocity_of(examination).value_or(object.velocity)),
             norm(object.position - examination.position)};
   for (const Cue cue : kShownCues) cues[cue] = miss.shown(cue);
@@ -417,10 +417,11 @@ void Finder::find_phantom(const Examination& examination, const Look& look, cons
   if (strength <= kDrift) return;
   const float ago_s = late ? look.age_s : 0;
   const float far =
-      farness_of(claim.position - examination.position, look.may_be_misplaced && !exact_, rates);
+      exact_ ? 0 : farness_of(claim.position - examination.position, look.may_be_misplaced, rates);
   // Beside a vehicle, a vehicle's box may be a piece of that one.
   const float reach = *family == Family::kLarge ? 2 : 1;
-  const float piece = is_small(*family) ? 0 : ramp(near.vehicle_m / reach, kPieceM[1], kPieceM[0]);
+  const bool apart = is_small(*family) || (exact_ && near.vehicle_m > kCrowdM);
+  const float piece = apart ? 0 : ramp(near.vehicle_m / reach, kPieceM[1], kPieceM[0]);
   const float doubt = look.listing == Listing::kOwnBody ? 1 : std::max(far, piece);
   // With no velocity of its own, it moves as its sender's sightings have.
   const Vec2 velocity =

@@ -93,15 +93,15 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
   const Rates rates = census_.rates_for(sender, model, dossier);
   const float longest_s = std::clamp(examination.interval_s, kLongestStepS, kSlowestStepS);
   const float step_s = std::min(examination.elapsed_s, longest_s);
-  const Scales scales{step_s,
-                      model,
-                      rates,
-                      model_.method,
-                      dossier.make_rates,
-                      is_flawless(dossier.make_rates, dossier.tallies),
-                      std::min(step_s, examination.elapsed_s - examination.unheard_s),
-                      is_spotless(rates, dossier.tallies),
-                      lists_people(dossier.tallies)};
+  Scales scales{step_s,
+                model,
+                rates,
+                model_.method,
+                dossier.make_rates,
+                is_flawless(dossier.make_rates, dossier.tallies),
+                std::min(step_s, examination.elapsed_s - examination.unheard_s),
+                is_spotless(rates, dossier.tallies),
+                lists_people(dossier.tallies)};
   Verdict verdict;
   dossier.amend([&] {
     hold_flags_by_rule(sender.vehicle, examination.elapsed_s, model_.hold_all_flags, dossier, verdict.events);
@@ -110,6 +110,7 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     const bool sampled = !examination.contestable && is_due_a_sample(dossier);
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
+    scales.record_holds = finder_.survey().record_holds();
     verdict.mending = update_bearings(examination, findings.against, scales, dossier);
     finder_.survey().weigh_votes(examination);  // Last, since that is about its say against others alone.
     verdict.lost = dossier.bearings.lost();

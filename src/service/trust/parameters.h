@@ -36,9 +36,12 @@ inline constexpr float kFieldMarginDeg = 4;    // where an error of pose decides
 inline constexpr float kMastM = 0.1F;          // Of the sensor above the roof.
 inline constexpr float kLeastVoteNats = 1.2F;  // A less surprising miss casts no vote.
 inline constexpr float kCoveredNats = 3.5F;    // From here, a miss counts among a scene's witnesses.
-inline constexpr float kMostNats = 10;         // No view is surer than this.
-inline constexpr float kFarM = 38;             // From here, misses are counted apart.
-inline constexpr float kSmallFarM = 25;        // The same for pedestrians and riders.
+// The trees know only sensors that slip. One that never has is this sure of what is in the open, as far off
+// as it is seen to detect such things. Two such misses refute any phantom.
+inline constexpr float kRecordNats = 5.4F;
+inline constexpr float kMostNats = 10;   // No view is surer than this.
+inline constexpr float kFarM = 38;       // From here, misses are counted apart.
+inline constexpr float kSmallFarM = 25;  // The same for pedestrians and riders.
 inline constexpr float kRuleHolds[]{
     0.015F, 0.3F};  // The excess of misses from which a rule of occlusion counts, and in full.
 inline constexpr int kManyWitnesses =

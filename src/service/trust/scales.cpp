@@ -10,6 +10,7 @@ namespace {
 constexpr float kOwnTreesShare = 0.3F;
 // From these odds of seeing, a plain view is none of those in which its make loses trucks.
 constexpr float kSureNats = 7;
+constexpr float kMostlyRecordNats = 0.95F * kRecordNats;  // A run has this if its object stays in reach.
 constexpr float kMarginSlowing = 2;  // Of a run whose view is plain only with no margins.
 // A third of the least that the built-in model allows any make.
 constexpr float kExactVarianceM2 = 0.03F;
@@ -148,7 +149,8 @@ float Scales::plain_strength(const Pair& pair) const {
   const bool obvious =
       pair.family == Family::kLarge ||
       (flawless && (pair.family == Family::kCar || (lists_people && pair.cues[kDistanceM] <= kSmallFarM)));
-  const bool shown = flawless && was_seen_as_far(pair, learnt);
+  const bool shown = ((flawless || record_holds) && was_seen_as_far(pair, learnt)) ||
+                     (record_holds && pair.sudden && pair.cues[kEvidence] >= kMostlyRecordNats);
   if (pair.cues[kEvidence] < (shown ? kLeastRunNats : kCoveredNats) || !(pair.sudden || obvious)) return 0;
   // Only a truck, or a vehicle that never slips, is judged as if an unknown make were a perfect one.
   const Rates& known = spotless || pair.family == Family::kLarge ? learnt : rates;

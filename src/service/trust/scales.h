@@ -32,6 +32,7 @@ struct Scales {
   float heard_s = step_s;  // Of that time, what may count in its vehicle's favour. An outage never does.
   bool spotless = false;
   bool lists_people = false;  // The vehicle has been seen to list people or riders nearby.
+  bool record_holds = false;  // It is spotless, and nothing shows that it has become harder to see.
 
   // The make's limit, lengthened where its vehicles now show more long runs than its model says. A flawless
   // vehicle's is shorter, and so is a spotless one's for a phantom or a miss.

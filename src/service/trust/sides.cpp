@@ -9,6 +9,9 @@ namespace {
 // A witness bears out the reference if it is off it by less than this share of what the accused is.
 constexpr float kUpholdingShare = 0.5F;
 
+// A lone witness with a poorer view misses one real object in seven, so it says nothing for another's miss.
+constexpr float kAllyNats = 1.8F;
+
 // How far a figure is from the reference in the field that the lie is about, if it gives that field.
 std::optional<float> departure(Lie lie, const Figure& figure, const Look& look) {
   const Figure& reference = look.reference;
@@ -60,9 +63,11 @@ int margin_against(const Examination& examination, Lie lie, const Look& look, co
   return margin;
 }
 
+bool has_able_allies(const Ballot& others) { return others.missed > 1 || others.miss_nats >= kAllyNats; }
+
 int margin_against_miss(const LookList& looks, const Look& missed) {
   if (missed.rests_on_outvoted) return 0;
-  int allies = missed.others.missed;
+  int allies = has_able_allies(missed.others) ? missed.others.missed : 0;
   // Its box may hide the object from those that share it, so they cast no miss. It is a second account of
   // that one only if nobody lists both.
   for (const Look& look : looks.near(missed.reference.position, kFarthestMoveM)) {

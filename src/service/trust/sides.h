@@ -15,4 +15,7 @@ int margin_against(const Examination& examination, Lie lie, const Look& look, co
 // too or put it where the vehicle does.
 int margin_against_miss(const LookList& looks, const Look& missed);
 
+// Whether those that miss an object too had any chance of seeing it.
+bool has_able_allies(const Ballot& others);
+
 }  // namespace harborline::trust

@@ -8,6 +8,7 @@
 #include "trust/likeness.h"
 #include "trust/occluders.h"
 #include "trust/pose.h"
+#include "trust/scales.h"
 #include "trust/standing_walls.h"
 
 namespace harborline::trust {
@@ -64,12 +65,22 @@ void add_rates(const Rates& rates, Rate like_this, Family family, sight::View& v
   view[sight::kMissedBehindPeople] = rates[kMissBehindPeople];
 }
 
-Miss miss_of(const sight::View& view, float tallest_m, float nats) {
+// That shows past everything that might hide it, and short of the end of the list.
+float plain_share(const sight::View& view) {
   using namespace sight;
-  const float plainly =
-      view[kInsideListM] < 0
-          ? 0
-          : std::min({view[kExpectedWider], view[kMiddleWider], view[kPeople], view[kUnconfirmed]});
+  if (view[kInsideListM] < 0) return 0;
+  return std::min({view[kExpectedWider], view[kMiddleWider], view[kPeople], view[kUnconfirmed]});
+}
+
+// Whether nothing of any height comes within the narrower margin of the lines of sight.
+bool is_clear(const sight::View& view) {
+  using namespace sight;
+  return view[kInsideListM] >= 0 && std::min({view[kFlatWide], view[kExpected], view[kWallsWider],
+                                              view[kPeople], view[kUnconfirmed]}) >= kPlainShare[0];
+}
+
+Miss miss_of(const sight::View& view, float plainly, float tallest_m, float nats) {
+  using namespace sight;
   const auto percent = [](float share) { return static_cast<std::uint8_t>(100 * share); };
   return {nats,
           {percent(view[kExpected]), percent(view[kExpectedWider]), percent(view[kExpectedCentre]),
@@ -78,9 +89,9 @@ Miss miss_of(const sight::View& view, float tallest_m, float nats) {
           tallest_m};
 }
 
-bool may_be_flicker(const Look& look, std::span<const Pair> pairs) {
+bool has_dropped(const Look& look, std::span<const Pair> pairs, float within_s) {
   return look.before != Before::kUnlisted || std::ranges::any_of(pairs, [&](const Pair& pair) {
-           return pair.lie == Lie::kHidden && pair.sudden && pair.length_s < kFlickerS &&
+           return pair.lie == Lie::kHidden && pair.sudden && pair.length_s < within_s &&
                   norm_squared(pair.position - look.reference.position) < square(2 * kPairGateM);
          });
 }
@@ -254,7 +265,29 @@ float Survey::nats_of(const Examination& examination, std::size_t index, const M
   sight::View view;
   if (view_of(examination, index, family, view) != Sight::kShown) return 0;
   add_rates(rates, kind_of(view, family).first, family, view);
-  return sight::odds_nats(model.forest, view);
+  const bool plain = plain_share(view) >= kPlainShare[1] || (exact_ && is_clear(view));
+  return odds_of(examination.looks[index], view, record_holds_ && plain, model);
+}
+
+float Survey::odds_of(const Look& look, const sight::View& view, bool by_record,
+                      const MakeModel& model) const {
+  const float nats = std::min(sight::odds_nats(model.forest, view), kMostNats);
+  return by_record && visibility_.sees_as_far(look) ? std::max(nats, kRecordNats) : nats;
+}
+
+bool Survey::is_clear_from_both_ends(std::size_t index, const sight::View& view) {
+  if (!is_clear(view)) return false;
+  move_sensor(mounting_.front());
+  sight::Exposure front;
+  const bool clear = shadows_.expose(index, optics_, front, twins_[index]) &&
+                     std::min(front.shares[sight::kFlat], front.shares[sight::kPeople]) >= kPlainShare[1];
+  move_sensor(mounting_.front() * -1);
+  return clear;
+}
+
+void Survey::move_sensor(Vec2 by) {
+  shadows_.move_sensor(by);
+  shadows_.project();
 }
 
 sight::CloseView Survey::close_view(const Examination& examination, const Look& truck,
@@ -282,9 +315,27 @@ void Survey::vote(Look& look, std::size_t index, const StandingView& view) {
   in_view_ += view.vote_nats > 0 ? 1 : 0;
 }
 
+float Survey::judged_m(const Report& report) const {
+  return std::min(std::max(reach_.range_m, sight::farthest_m(report.ground)) - kRangeMarginM, kJudgedRangeM);
+}
+
+bool Survey::lacks_little_beyond_its_list(const Examination& examination) const {
+  const float most_m = judged_m(examination.report);
+  int room = std::min(reach_.room, static_cast<int>(listed_.size()) / 2);
+  if (room <= 0 || !examination.looks.scenery.empty()) return false;
+  sight::Exposure exposure;
+  for (std::size_t index = 0; index < examination.looks.size() && room >= 0; ++index) {
+    const Look& look = examination.looks[index];
+    const float range_m = norm(look.reference.position - examination.position);
+    room -= look.listing == Listing::kNone && look.others.sure >= 2 && range_m > reach_.listed_m &&
+            range_m <= most_m && shadows_.expose(index, optics_, exposure, twins_[index]) &&
+            std::min(exposure.expected, exposure.shares[sight::kPeople]) >= kPlainShare[0];
+  }
+  return room >= 0;
+}
+
 void Survey::choose_looks(const Examination& examination, bool sampling, const Dossier& dossier) {
-  const float most_m = std::min(
-      std::max(reach_.range_m, sight::farthest_m(examination.report.ground)) - kRangeMarginM, kJudgedRangeM);
+  const float most_m = judged_m(examination.report);
   int beyond_the_list = 0;
   const LookList& looks = examination.looks;
   near_a_pair_.assign(looks.size(), 0);
@@ -367,7 +418,7 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
   if (sight != Sight::kShown) return;
   const auto [rate, pure] = kind_of(view, family);
   add_rates(rates, rate, family, view);
-  const bool counts = missed && (rate < kMissOverLower || !may_be_flicker(look, pairs));
+  const bool counts = missed && (rate < kMissOverLower || !has_dropped(look, pairs, kFlickerS));
   // What two liars invent must not teach that honest sensors miss such things.
   const bool undecided = look.yet_to_speak > 0 && look.others.seen <= look.others.missed + look.yet_to_speak;
   if (sampled && pure && !look.may_stand && !undecided && !is_outnumbered(look.others))
@@ -378,7 +429,18 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
     observer_->sample(examination, look, view, close ? &*close : nullptr);
   }
   if (!missed) return;
-  const float nats = std::min(sight::odds_nats(model.forest, view), kMostNats);
+  // Its record says nothing of a real object that it has never listed.
+  const bool by_record = record_holds_ && (lone || has_dropped(look, pairs, INFINITY));
+  if (by_record && view[sight::kInsideListM] < 0 && lacks_little_beyond_its_list(examination)) {
+    view[sight::kInsideListM] = kListEdgeM;
+    view[sight::kListLength] = 0;
+  }
+  // The wider margins allow for errors of place, a sensor at the front, and either of two long boxes hiding
+  // the other.
+  float plainly = plain_share(view);
+  if (by_record && exact_ && family != Family::kLarge && plainly < 1 && is_clear_from_both_ends(index, view))
+    plainly = 1;
+  const float nats = odds_of(look, view, by_record && plainly >= kPlainShare[1], model);
   const bool open = std::min(view[sight::kExpected], view[sight::kUnconfirmed]) >= 0.9F;
   if (open) visibility_.note_lack(examination, look);
   // What it answers for may rest on a closer look. Its vote against others never does.
@@ -392,7 +454,7 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
     let_stand(look, family, {.open = open});
     return;
   }
-  const Miss miss = miss_of(view, exposure_.tallest_m, own_nats < kLeastVoteNats ? 0 : own_nats);
+  const Miss miss = miss_of(view, plainly, exposure_.tallest_m, own_nats < kLeastVoteNats ? 0 : own_nats);
   const float unknown_nats = lone && nats >= kCoveredNats ? kClutterNats : 0;
   // A make's own trees learn from what two others see, so they are too sure of what only one can.
   const float vote_nats = lone && &model != &built_in_model()
@@ -411,8 +473,7 @@ void Survey::look_from(Vec2 end, const Examination& examination, const MakeModel
     return misses_[index].nats > 0 || examination.looks[index].miss_nats > 0;
   };
   if (norm(end) < kLongestCarM / 2 || std::ranges::none_of(chosen_, counts)) return;
-  shadows_.move_sensor(end);
-  shadows_.project();
+  move_sensor(end);
   for (const std::size_t index : chosen_) {
     if (!counts(index)) continue;
     const float nats = nats_of(examination, index, model, rates);
@@ -420,8 +481,7 @@ void Survey::look_from(Vec2 end, const Examination& examination, const MakeModel
     for (float* held : {&misses_[index].nats, &examination.looks[index].miss_nats})
       *held = nats < kLeastVoteNats ? 0 : std::min(*held, nats);
   }
-  shadows_.move_sensor(end * -1);
-  shadows_.project();
+  move_sensor(end * -1);
 }
 
 void Survey::run(const Examination& examination, const MakeModel& model, const Rates& rates, bool sampling,
@@ -437,6 +497,8 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   misses_.assign(examination.looks.size(), {});
   samples_.clear();
   visibility_.open(examination);
+  record_holds_ = is_spotless(rates, dossier.tallies) && visibility_.is_calm();
+  exact_ = is_exact(rates, dossier.tallies);
   // A flood of reports, or a stopped clock, makes no view stand for more of them.
   standing_ = examination.standing != nullptr ? examination.standing : &(unkept_ = {});
   standing_->age(std::max(examination.elapsed_s, kReportS));
@@ -468,7 +530,7 @@ void Survey::vote_past_denied_boxes(const Examination& examination, const MakeMo
   std::erase_if(chosen_, [&](std::size_t index) {
     const Look& look = looks[index];
     return look.listing != Listing::kNone || look.others.seen < 2 || !family_of(look.reference) ||
-           may_be_flicker(look, pairs);
+           has_dropped(look, pairs, kFlickerS);
   });
   const auto is_contested_box = [&](std::size_t index) {
     return !is_small(looks[index].reference) && !is_settled(looks[index]);

@@ -73,6 +73,8 @@ class Survey {
   float sensor_m() const { return sensor_m_; }
   float body_m() const { return body_m_; }
   bool is_hazy() const { return visibility_.is_hazy(); }
+  // The vehicle has never been seen to err, and nothing shows that it has become harder to see.
+  bool record_holds() const { return record_holds_; }
   bool blinded() const { return blinded_; }
   bool entangled() const { return entangled_; }
 
@@ -84,12 +86,20 @@ class Survey {
   sight::CloseView close_view(const Examination& examination, const Look& truck,
                               const sight::View& view) const;
   void look_from(Vec2 end, const Examination& examination, const MakeModel& model, const Rates& rates);
+  float judged_m(const Report& report) const;
+  // Whether its list has had room for all that it lacks in the open, beyond the end of the list.
+  bool lacks_little_beyond_its_list(const Examination& examination) const;
+  static void move_sensor(Vec2 by);
   void weigh_cover(const Examination& examination);
   void let_stand(const Look& look, Family family, StandingView view);
   void vote(Look& look, std::size_t index, const StandingView& view);
   enum class Sight : std::uint8_t { kOutOfReach, kHidden, kShown };
   // The view is filled in only if some of the object shows.
   Sight view_of(const Examination& examination, std::size_t index, Family family, sight::View& view);
+  // Whether nothing comes near the lines of sight from the vehicle's middle, nor those from its front.
+  bool is_clear_from_both_ends(std::size_t index, const sight::View& view);
+  // The odds of seeing, by the make's trees and, in a plain view, the vehicle's own record.
+  float odds_of(const Look& look, const sight::View& view, bool by_record, const MakeModel& model) const;
   // How surprising a miss of the object would be, by the shadows as they now are.
   float nats_of(const Examination& examination, std::size_t index, const MakeModel& model,
                 const Rates& rates);
@@ -101,6 +111,8 @@ class Survey {
   Mounting mounting_;
   float sensor_m_ = 0;
   float body_m_ = 0;
+  bool record_holds_ = false;
+  bool exact_ = false;
   bool uncut_ = false;  // The end of its list explains no miss.
   sight::Optics optics_;
   sight::Exposure exposure_;  // Of the last view.

@@ -26,6 +26,10 @@ constexpr float kNeighbourM = 120;
 constexpr std::uint64_t kVoiceRounds = 20;  // Longer than the slowest sender's interval.
 constexpr std::uint64_t kPollRounds = 3;    // More is cheaper, and later to notice a sudden fog.
 
+// Longer is later to doubt a good record, and sooner to trust it again.
+constexpr float kTroubledAfterS = 0.45F;
+constexpr std::uint64_t kTroubledRounds = 100;
+
 // Sight is trusted to this share of the range at which it fails, if things are seen so far, and else to that.
 constexpr float kShownShare = 0.8F;
 constexpr float kUnshownShare = 0.5F;
@@ -137,6 +141,11 @@ HARBORLINE_VECTORISED Visibility::Landmark Visibility::landmark_of(const Look& l
           family_of(look.reference).value_or(Family::kCar), look.object};
 }
 
+void Visibility::Trouble::note(bool lacks, float step_s, std::uint64_t round) {
+  if (lacks && lasted_s >= kTroubledAfterS) until = round + kTroubledRounds;
+  lasted_s = lacks ? lasted_s + step_s : 0;
+}
+
 void Visibility::seat(GroupId group) {
   const auto [entry, is_new] = outlooks_.try_emplace(group);
   own_ = &entry->second;
@@ -189,6 +198,7 @@ void Visibility::poll(const Identity& sender) {
   own_->mixed = false;
   int kin = 0;
   Mask kin_in_haze = 0;
+  Mask troubled = 0;
   float people_m = 0;
   for (std::size_t seat = 0; const Voice& voice : voices_) {
     own_->mixed |= voice.seated & (voice.make != sender.make);
@@ -198,10 +208,12 @@ void Visibility::poll(const Identity& sender) {
     people_m = std::max(people_m, choose(alike, voice.people_m, 0.0F));
     kin -= alike;
     kin_in_haze |= alike & mask_if(voice.signs.hazy_s > 0);
+    troubled |= near & mask_if(round_ < voice.lacks_any.until);
     near_[seat] = near;
     alike_[seat] = alike;
     near_alike_[seat++] = near & alike;
   }
+  own_->others_calm = troubled == 0;
   const auto rounds = static_cast<float>(round_ + kPollRounds - own_->polled_until);
   own_->polled_until = round_ + kPollRounds;
   // Vehicles with no make may have any sensors, so none speaks for another.
@@ -269,6 +281,8 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
   if (voice.spoke_before == 0) weather_.hear(dossier.precedent.sun, examination.elapsed_s);
   own_->spotless = is_spotless(dossier.make_rates, dossier.tallies);
   if (own_->spotless && examination.listers) yield_to_better_views(examination);
+  voice.lacks_any.note(!lacked_.empty(), step_s, round_);
+  own_->lacks_several.note(lacked_.size() > 1, step_s, round_);
   voice.place = sensor_;
   voice.make = sender.make;
   voice.on_trial = sender.on_trial;
@@ -354,6 +368,11 @@ bool Visibility::is_in_glare(const Landmark& landmark) const {
   const auto [right_deg, left_deg] =
       gaps_among(listed_bearings_, listed_near_m_.data(), landmark.bearing, landmark.range_m / kLuckyShare);
   return right_deg + left_deg >= kNarrowestWallDeg;
+}
+
+bool Visibility::sees_as_far(const Look& look) const {
+  const Landmark landmark = landmark_of(look);
+  return landmark.near_m <= seen_m_[raw(landmark.family)];
 }
 
 bool Visibility::is_out_of_sight(const Look& look) const {

@@ -21,6 +21,11 @@ class Visibility {
   void note_lack(const Examination& examination, const Look& look);
   void close(const Examination& examination, Dossier& dossier);
 
+  // Whether no other group has lately lacked a known object, nor this one two at once. Dusk, fog and glare
+  // begin so, and a sensor's good record then says nothing of what it can see.
+  bool is_calm() const { return own_->others_calm && round_ >= own_->lacks_several.until; }
+  // Whether it lists a known object as far off as this one, that is no easier to see.
+  bool sees_as_far(const Look& look) const;
   // Whether others show fog or a wall there, so that a miss says nothing of the sensor.
   bool is_out_of_sight(const Look& look) const;
   // Whether others explain the vehicle's miss. Its own lapses never do.
@@ -56,6 +61,13 @@ class Visibility {
       return kFirstPoint + ((bearing * kPoints >> 16) + aside) % kPoints;
     }
   };
+  // A lack that has outlasted a tracker's delay, and is remembered.
+  struct Trouble {
+    float lasted_s = 0;
+    std::uint64_t until = 0;  // A round.
+
+    void note(bool lacks, float step_s, std::uint64_t round);
+  };
   // What others need of a group's last report, besides what is in the polls.
   struct Voice {
     Vec2 place;
@@ -65,6 +77,7 @@ class Visibility {
     float claimed_m = 0;
     float people_m = 0;
     Weather::Signs signs;
+    Trouble lacks_any;
     bool on_trial = false;
     bool seated = false;
   };
@@ -77,6 +90,8 @@ class Visibility {
     float people_m = 0;  // Up to which it is seen to detect people, or its enrolled make is.
     bool mixed = false;  // Other makes are about.
     std::array<sight::Lapse, kPoints> glare{};
+    Trouble lacks_several;
+    bool others_calm = false;
     bool spotless = false;
     bool lost_one_against_a_side = false;  // A person whom two others see.
   };
