@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from open_bug import with_control
+from open_bug import open_bug, with_control
 from sketch import START
 from street import Box, Car, Street, cars
 from test_open_harm_to_the_honest import parked, polar
@@ -18,7 +18,7 @@ def assert_caught(log, *liars):
     assert set(caught) == set(liars) and max(caught.values()) <= SINCE + 3
 
 
-@with_control("JA9: witnesses that lack a sender at a false place pass for being in fog")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_one_liar_cannot_fake_a_fog(tmp_path, trigger):
     def edit(second, report):
         if report["vehicle"] != "liar" or not 3 <= second < 3.5:
@@ -51,11 +51,15 @@ def test_a_liar_cannot_take_a_witnesss_spot_in_a_gap_of_its_radio(tmp_path, trig
     assert_caught(street.replay(tmp_path, reports), "liar")
 
 
-@with_control("NA7: a few colluders outweigh more honest witnesses")
+NA7 = open_bug("NA7: a few colluders outweigh more honest witnesses")
+
+
 @pytest.mark.parametrize("kind, colluders, count, radius", [
-    ("truck", 3, 8, 20), ("pedestrian", 2, 7, 20), ("car", 2, 5, 28),
-], ids=["moved truck", "phantom person", "phantom car"])
-def test_outnumbered_colluders_are_caught(tmp_path, kind, colluders, count, radius, trigger):
+    ("truck", 1, 8, 20), pytest.param("truck", 3, 8, 20, marks=NA7),
+    ("pedestrian", 1, 7, 20), pytest.param("pedestrian", 2, 7, 20, marks=NA7),
+    ("car", 1, 5, 28), ("car", 2, 5, 28),
+])
+def test_outnumbered_colluders_are_caught(tmp_path, kind, colluders, count, radius):
     bearings = [10 + 360 * seat / count for seat in range(count)]
     vehicles = cars(*(polar(radius, bearing) for bearing in bearings))
     things = parked(*(polar(36, 30 + 45 * step) for step in range(8)))
@@ -63,7 +67,7 @@ def test_outnumbered_colluders_are_caught(tmp_path, kind, colluders, count, radi
         things += [Box("pedestrian", polar(13, bearing + 180 / count)) for bearing in bearings]
     real = [Box(kind, (0, 0))] * (kind == "truck")
     told = Box(kind, (0, 3.5 if real else 0))
-    liars = [lying(one, real, [told], SINCE) for one in vehicles[:colluders if trigger else 1]]
+    liars = [lying(one, real, [told], SINCE) for one in vehicles[:colluders]]
     log = Street(liars + vehicles[len(liars):], real + things, seconds=9).replay(tmp_path)
     assert_caught(log, *(one.name for one in liars))
 

@@ -55,18 +55,19 @@ def test_a_person_is_invented_beside_a_bus(tmp_path):
 
 
 @pytest.mark.parametrize("kind", ["pedestrian", "unknown"])
-@pytest.mark.parametrize("noise_m, within_s", [(0.08, 3), (0.25, 9)])
+@pytest.mark.parametrize("noise_m, within_s", [(0.08, 3), (0.25, 3)])
 def test_a_person_is_invented_beside_something_like_one(tmp_path, kind, noise_m, within_s):
     scene = street(liar(adds=PERSON), Box(kind, (0, 1.8)), noise_m=noise_m, lasts_s=within_s + 1)
     assert seconds_to_catch(tmp_path, scene) <= within_s
 
 
 @pytest.mark.parametrize("every, turn", [(5, 3), (5, 4), (10, 2), (10, 7)])
-def test_one_false_report_a_second_among_slow_witnesses(tmp_path, every, turn):
+@pytest.mark.parametrize("phantom", [PERSON, Box("car", (0, 0))], ids=["person", "car"])
+def test_one_false_report_a_second_among_slow_witnesses(tmp_path, phantom, every, turn):
     def is_sent(report):
         return report["vehicle"] == "liar" or int((report["t"] - START) * 10) % every == turn
 
-    scene = street(lying(LIAR, adds=PERSON, when=flashing))
+    scene = street(lying(LIAR, adds=phantom, when=flashing))
     sent = list(filter(is_sent, scene.reports()))
     assert seconds_to_catch(tmp_path, scene, sent) <= 3.3
 
@@ -128,7 +129,7 @@ def test_a_far_phantom_does_not_pass_for_a_person_that_an_exact_sensor_omits(tmp
     assert seconds_to_catch(tmp_path, street(inventor, real)) <= 3
 
 
-@with_control("JA2: other misses still slow the run of a truck")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_runs_that_never_convict_shut_out_no_lie(tmp_path, trigger):
     """It omits the people round it. It then hides a truck, or in the control invents a person."""
     angles = [0.9 + turn / 3.1 for turn in range(15)]
@@ -171,7 +172,7 @@ def test_the_one_car_that_faces_a_person_beside_a_bus_is_no_inventor(tmp_path):
     assert not accused(scene.replay(tmp_path))
 
 
-@with_control("JA15: a long phantom is looked for only at its centre")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_long_phantom_reaches_into_view(tmp_path, trigger):
     length = 120 if trigger else 12
     phantom = Box("bus", (4 + length / 2, 0), size=(length, 2.5, 3.2))

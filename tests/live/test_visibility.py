@@ -246,7 +246,7 @@ def nowhere(invents):
     return [ghost, *(seeing(one, detects) for one in cars((-9, 0), (0, -4), (10, 1)))]
 
 
-@pytest.mark.parametrize("witnesses", [2, pytest.param(3, marks=open_bug("Q3: three that lack it show fog"))])
+@pytest.mark.parametrize("witnesses", [2, 3])
 def test_an_inventor_that_is_not_where_it_says_is_caught_on_another_side(tmp_path, witnesses):
     vehicles = nowhere(Box("pedestrian", (4, -19)))[: 1 + witnesses]
     assert_caught(Street(vehicles, PARKED[:2], 7).replay(tmp_path), "liar")

@@ -138,6 +138,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   examination.listers = [&](const trust::Look& look) { return listers_of(tracker_, look, view.instant()); };
   examination.among_decks = trust::is_among_decks(city_.levels(), examination);
   examination.layouts = [this] { return layouts_near(tracker_, last_view_); };
+  examination.occupant = [&](const trust::Look& look) { return tracker_.tracks()[look.slot].occupant; };
   examination.regard = [&](const trust::Look& look) { return regard_of(tracker_, view, look, now); };
   examination.clutter = &resident.clutter;
   examination.unanswered = &resident.unanswered;

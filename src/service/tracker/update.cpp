@@ -16,6 +16,8 @@ constexpr float kShortestStepS = 0.02F;
 constexpr float kMostOthersVariance = 1;
 // Within this share of its scale, a median is smooth. More leaves it off the majority, and less is slower.
 constexpr float kMedianScales = 0.3F;
+// Sizes may be many scales apart. Less takes so long to reach their median that the wait passes for an error.
+constexpr float kSizeMedianScale = 5 * kSizeScale;
 // Places belie a velocity if they go this far from it within about a second, whichever way. Less takes the
 // centre of a long vehicle that comes into view for its motion.
 constexpr float kOutrunAfterM = 2;
@@ -42,6 +44,7 @@ struct Others {
   std::int16_t agreeing_on_heading;
   std::array<std::int16_t, 8> counts;  // The first of its ballot's.
   bool is_like_it;
+  std::int16_t agreeing_on_size;
 };
 
 constexpr const Others& kOthers = kAny<Others>;
@@ -244,11 +247,13 @@ void find_weights(Sightings& sightings, float time_s) {
   };
   const Sizes given = vote[kClaim.size];
   const Sizes box = size_or_typical(given, vote[kClaim.kind]);
+  const Reals stretched = stretch(box.length, others[kOthers.sizes[0]]) +
+                          stretch(box.width, others[kOthers.sizes[1]]) +
+                          stretch(box.height, others[kOthers.sizes[2]]);
   const Reals size =
-      agreement(compared & (size_weight > 0) & ((sized > 0) | outsider),
-                stretch(box.length, others[kOthers.sizes[0]]) + stretch(box.width, others[kOthers.sizes[1]]) +
-                    stretch(box.height, others[kOthers.sizes[2]]),
-                square(kSizeScale));
+      agreement(compared & (size_weight > 0) & ((sized > 0) | outsider), stretched, square(kSizeScale));
+  const Reals size_among = weight_among(sized & ~outsider, others[kOthers.agreeing_on_size], size,
+                                        stretched / square(kSizeMedianScale));
   const Reals turn = norm_squared(others[kOthers.claimed_axis] - others[kOthers.axes] * per(heading_weight));
   const Reals heading =
       agreement(compared & (heading_weight > 0) & ((headed > 0) | outsider), turn, square(kHeadingScale));
@@ -257,7 +262,7 @@ void find_weights(Sightings& sightings, float time_s) {
   const Masks has_girth = given.width + given.height > 0;
   vote.set(kVote.weights, {steps_of(min(precision, most) * place * casting.view.weight),
                            steps_of(velocity / max(velocity_variance, 1 / kMostWeight)),
-                           steps_of(given.length > 0 ? size : size * kLengthlessShare) & has_girth,
+                           steps_of(given.length > 0 ? size_among : size * kLengthlessShare) & has_girth,
                            steps_of(among) & vote[kClaim.has_heading]});
   vote.set(kVote.correction, bounded_correction(casting.view, vote[kClaim.position], track_velocity));
   vote.set(kVote.precision, counts(256 * precision + 1));
@@ -281,6 +286,7 @@ void take_others(const Claim& claim, const SeenVote* last, const Track& track, F
   others.reporters = tally.reporters;
   others.family = track.family;
   others.agreeing_on_heading = tally.ballot.agreeing[kHeading];
+  others.agreeing_on_size = tally.ballot.agreeing[kSize];
   others.is_like_it = !is_unlike(claim, track);
   others.has_last = last != &kVote;
   others.lends_velocity =

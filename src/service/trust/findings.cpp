@@ -30,6 +30,7 @@ constexpr float kMissedRankShare = 0.6F;
 // By which an honest range to a vehicle may be out, and the range and bearing of anything smaller.
 constexpr float kWrongRangeShare[]{0.11F, 0.18F};
 constexpr float kWrongBearingRad = 0.08F;
+constexpr float kSameSideCosine = 0.87F;  // Of the widest angle that one unknown thing is taken to hide.
 
 float rising(float value, const float (&range)[2]) {
   return kStrongestError * ramp(value, range[0], range[1]);
@@ -76,7 +77,7 @@ float refusal_of_several(const Look& look) {
 }
 
 // The strength with which the others say that nothing is there.
-float refusal_of(const Look& look) {
+float refusal_of(const Look& look, bool exact) {
   const Ballot& others = look.others;
   if (others.seen >= 2) return refusal_of_several(look);
   if (others.missed <= others.seen || look.since_witnessed_s < kCorroboratedS) return 0;
@@ -95,7 +96,10 @@ float refusal_of(const Look& look) {
       std::max(kSeconderNats * (static_cast<float>(seconders) + (once_witnessed ? 2.5F : 0.0F)),
                look.examined_s > kLongTrackedS ? kLongTrackedNats : 0);
   // Two witnesses suffice. More add nothing, since what hides an object from two may hide it from all.
-  return std::max((two_surest_nats(others) - 2 * kSharedNats) / needed_nats, kLoneRefusal);
+  const float refusal = std::max((two_surest_nats(others) - 2 * kSharedNats) / needed_nats, kLoneRefusal);
+  // Two that collude must fare no better than three would.
+  const bool outvoted = exact && others.seen > 0 && !once_witnessed && look.covering > others.seen + 1;
+  return outvoted ? std::max(refusal, refusal_of_several(look)) : refusal;
 }
 
 float strongest_refusal(const Look& look, Family family, bool isolated) {
@@ -191,6 +195,15 @@ bool is_being_missed(const Look& look, std::span<const Pair> pairs) {
   });
 }
 
+// What hides a person hides a truck only if it stands before both.
+bool may_share_a_cause(const Finding& miss, const Finding& other, Vec2 sensor) {
+  const Vec2 way = miss.position - sensor;
+  const Vec2 other_way = other.position - sensor;
+  return miss.family != Family::kLarge || !is_small(other.family) ||
+         (dot(way, other_way) > kSameSideCosine * norm(way) * norm(other_way) &&
+          2 * norm(other_way) > norm(way));
+}
+
 Finding finding_on(const Look& look, Lie lie, const Cues& cues) {
   const Figure& object = look.reference;
   return {lie,         object.kind,     family_of(object).value_or(Family::kPedestrian),
@@ -234,6 +247,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   lone_.clear();
   unanswered_.clear();
   if (examination.unanswered != nullptr) unanswered_.swap(*examination.unanswered);
+  spotless_ = is_spotless(rates, dossier.tallies);
   exact_ = is_exact(rates, dossier.tallies);
   const LookList& looks = examination.looks;
   for (std::size_t index = 0; index < looks.size(); ++index) {
@@ -377,10 +391,15 @@ void Finder::count_other_misses(const Examination& examination) {
     return finding.lie == Lie::kHidden && finding.pace > 0 && finding.cues[kEvidence] >= kOtherMissNats &&
            !is_disowned(examination, finding.position);
   };
-  const auto clear = static_cast<float>(std::ranges::count_if(findings_.against, is_clear));
   for (Finding& finding : findings_.against) {
-    if (finding.lie == Lie::kHidden)
-      finding.cues[kOtherMisses] = std::min(clear - (is_clear(finding) ? 1 : 0), kMostOtherMisses);
+    if (finding.lie != Lie::kHidden) continue;
+    float others = 0;
+    for (const Finding& other : findings_.against) {
+      if (&other != &finding && is_clear(other) && may_share_a_cause(finding, other, examination.position) &&
+          ++others >= kMostOtherMisses)
+        break;
+    }
+    finding.cues[kOtherMisses] = others;
   }
 }
 
@@ -401,7 +420,7 @@ void Finder::find_overlap(const Examination& examination, const Look& lone, cons
 }
 
 void Finder::find_phantom(const Examination& examination, const Look& look, const Rates& rates) {
-  const float refusal = refusal_of(look);
+  const float refusal = refusal_of(look, exact_);
   if (refusal == 0) return;
   const bool late = !claims(look);
   const Figure& claim = late ? look.reference : look.claim;
@@ -413,7 +432,7 @@ void Finder::find_phantom(const Examination& examination, const Look& look, cons
   const float undoubted = std::min(refusal, strongest_refusal(look, *family, isolation >= 1));
   const float strength =
       undoubted *
-      (exact_ && is_small(*family) && near.like_m > kCrowdM ? 1 : ramp(near.like_m, kCrowdM, 2 * kCrowdM));
+      (spotless_ && is_small(*family) && near.like_m > kCrowdM ? 1 : ramp(near.like_m, kCrowdM, 2 * kCrowdM));
   if (strength <= kDrift) return;
   const float ago_s = late ? look.age_s : 0;
   const float far =
@@ -423,6 +442,9 @@ void Finder::find_phantom(const Examination& examination, const Look& look, cons
   const bool apart = is_small(*family) || (exact_ && near.vehicle_m > kCrowdM);
   const float piece = apart ? 0 : ramp(near.vehicle_m / reach, kPieceM[1], kPieceM[0]);
   const float doubt = look.listing == Listing::kOwnBody ? 1 : std::max(far, piece);
+  // Honest sensors' pieces of vehicles come and go too.
+  if (late && look.before != Before::kListed && look.age_s > kVotedOnForS && !is_small(*family) && !spotless_)
+    return;
   // With no velocity of its own, it moves as its sender's sightings have.
   const Vec2 velocity =
       claim.has_velocity || !look.reference.has_velocity ? claim.velocity : look.reference.velocity;

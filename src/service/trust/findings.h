@@ -67,7 +67,8 @@ class Finder {
 
   Survey survey_;
   Findings findings_;
-  bool exact_ = false;  // The vehicle has been seen to need no allowance for echoes or wrong ranges.
+  bool spotless_ = false;              // The vehicle has been seen to need no allowance for echoes,
+  bool exact_ = false;                 // nor for wrong ranges.
   std::vector<std::uint16_t> missed_;  // Looks at objects that witnesses see and the vehicle didn't list.
   std::vector<std::uint16_t> lone_;    // And the reverse.
   std::vector<ObjectId> unanswered_;   // As of the report before.

@@ -309,7 +309,8 @@ struct Examination {
   // What each other group nearby lists, with weight or without. It is slow too.
   std::function<std::vector<Layout>()> layouts{};
   std::function<Regard(const Look&)> regard{};
-  ClutterMemory* clutter = nullptr;  // From its last reports, if any are kept.
+  std::function<VehicleId(const Look&)> occupant{};  // Of an object that has a regard.
+  ClutterMemory* clutter = nullptr;                  // From its last reports, if any are kept.
   // Tracks that it has listed and then dropped, before witnesses could vote on them.
   std::vector<ObjectId>* unanswered = nullptr;
   bool among_decks = false;  // What the report lacks or adds may all be on a level above or below it.

@@ -240,6 +240,7 @@ class Update {
     const bool keeps_disputes = 2 * std::ranges::count_if(pairs_, &Pair::is_open) <= std::ssize(pairs_);
     const auto stays = [&](const Pair& pair) {
       if (keeps_disputes && pair.is_open()) return true;
+      if (pair.strength >= 1 && opened.strength < kIdleStrength) return true;
       return !gives_way(pair) && worth(pair) >= (finding.strength() - kDrift) * scales_.step_s * 2;
     };
     const auto weakest = std::ranges::min_element(

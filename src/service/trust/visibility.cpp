@@ -240,9 +240,20 @@ void Visibility::poll(const Identity& sender) {
 void Visibility::note_lack(const Examination& examination, const Look& look) {
   Landmark landmark = landmark_of(look);
   if (examination.regard && !is_small(landmark.family)) landmark.regard = examination.regard(look);
+  if (landmark.regard != Regard::kNone && look.others.seen < 2)
+    landmark.sole_voucher = examination.occupant(look);
   if (look.others.sure >= 2 || landmark.regard != Regard::kNone) lacked_.push_back(landmark);
   if (own_->spotless && look.others.sure >= 2 && is_lost_against_a_side(look, examination.looks, sensor_))
     own_->lost_one_against_a_side = true;
+}
+
+void Visibility::note_vouchers(const sight::Lapses& lapses) {
+  bool has_lapses = std::ranges::any_of(lapses, [](const sight::Lapse& lapse) { return lapse.left_s > 0; });
+  for (const Landmark& landmark : lacked_) {
+    if (landmark.range_m <= seen_m_[raw(landmark.family)]) continue;
+    const bool same = !std::exchange(has_lapses, true) || own_->sole_voucher == landmark.sole_voucher;
+    own_->sole_voucher = same ? landmark.sole_voucher : std::nullopt;
+  }
 }
 
 void Visibility::close(const Examination& examination, Dossier& dossier) {
@@ -289,6 +300,7 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
   voice.heard_until = dossier.stamp().down_weighted() ? 0 : round_ + kVoiceRounds;
   voice.spoke_before = round_ + 1;
   voice.claimed_m = examination.report.range_m;
+  note_vouchers(dossier.precedent.lapses);
   unsigned told_kinds = 0;
   voice.people_m = seen_m_[raw(Family::kPedestrian)];
   for (std::size_t kind = 0; kind < nearest_m.size(); ++kind) {
@@ -303,7 +315,7 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
     }
     own_m_[kind] = kUnshownShare * lapse.from_m;
     if (kind >= kFirstPoint) continue;
-    const bool told = lapse.left_s >= memory.told_s;
+    const bool told = lapse.left_s >= memory.told_s && !own_->sole_voucher;
     polls_[kind].set(own_->seat, seen_m_[kind == kPatches && !told ? kFog : kind],
                      told ? lapse.from_m : INFINITY);
     told_kinds |= unsigned{told} << kind;

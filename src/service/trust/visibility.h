@@ -56,6 +56,7 @@ class Visibility {
     Family family{};
     ObjectId object{};
     Regard regard{};
+    std::optional<VehicleId> sole_voucher;  // A connected vehicle that nobody else lists.
 
     std::size_t point(int aside = 0) const {
       return kFirstPoint + ((bearing * kPoints >> 16) + aside) % kPoints;
@@ -90,6 +91,8 @@ class Visibility {
     float people_m = 0;  // Up to which it is seen to detect people, or its enrolled make is.
     bool mixed = false;  // Other makes are about.
     std::array<sight::Lapse, kPoints> glare{};
+    // Its lapses come of lacking this one vehicle, which may not be where it says. They are told to nobody.
+    std::optional<VehicleId> sole_voucher;
     Trouble lacks_several;
     bool others_calm = false;
     bool spotless = false;
@@ -101,6 +104,7 @@ class Visibility {
   void note_listed(std::span<const Look> looks);
   bool counts_for(const Identity& sender, const Voice& voice) const;
   void seat(GroupId group);
+  void note_vouchers(const sight::Lapses& lapses);
   void poll(const Identity& sender);
   bool is_beyond(const Landmark& landmark, std::span<const float> limits_m, float seen_share) const;
   bool is_in_haze(const Landmark& landmark) const;
