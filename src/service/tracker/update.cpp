@@ -16,8 +16,6 @@ constexpr float kShortestStepS = 0.02F;
 constexpr float kMostOthersVariance = 1;
 // Within this share of its scale, a median is smooth. More leaves it off the majority, and less is slower.
 constexpr float kMedianScales = 0.3F;
-// Sizes may be many scales apart. Less takes so long to reach their median that the wait passes for an error.
-constexpr float kSizeMedianScale = 5 * kSizeScale;
 // Places belie a velocity if they go this far from it within about a second, whichever way. Less takes the
 // centre of a long vehicle that comes into view for its motion.
 constexpr float kOutrunAfterM = 2;
@@ -252,8 +250,8 @@ void find_weights(Sightings& sightings, float time_s) {
                           stretch(box.height, others[kOthers.sizes[2]]);
   const Reals size =
       agreement(compared & (size_weight > 0) & ((sized > 0) | outsider), stretched, square(kSizeScale));
-  const Reals size_among = weight_among(sized & ~outsider, others[kOthers.agreeing_on_size], size,
-                                        stretched / square(kSizeMedianScale));
+  const Reals size_among =
+      weight_among(sized & ~outsider, others[kOthers.agreeing_on_size], size, stretched / square(kSizeScale));
   const Reals turn = norm_squared(others[kOthers.claimed_axis] - others[kOthers.axes] * per(heading_weight));
   const Reals heading =
       agreement(compared & (heading_weight > 0) & ((headed > 0) | outsider), turn, square(kHeadingScale));

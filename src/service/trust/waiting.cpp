@@ -77,6 +77,7 @@ bool is_unproved(const Look* look, Lie lie) {
 void carry(Pair& pair, float span_s) {
   if (pair.length_s < kUpheldS || pair.length_s > pair.limit_s) return;
   pair.length_s += span_s;
+  pair.interrupted = true;
 }
 
 bool may_be_seconded(const Examination& examination, const Finding& finding) {
