@@ -47,6 +47,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The excuses of matching](excuses-of-matching.md). **Partly overturned** by [Bodies are matched by the ground that they cover (Q10, Q11, Q12)](bodies-by-their-ground.md)
 - [Ghosts and phantoms](ghosts-and-phantoms.md)
 - [To deny, a witness must be able to see (Q1 to Q4)](able-to-see.md)
+- [A sensor's own record says what it can see (G19)](a-sensors-own-record.md)
 - [Glare, banks of fog, a lone lidar and a false place](glare-and-banks-of-fog.md). **Partly overturned** by [One sun for the whole city](one-sun-for-the-city.md)
 - [Haze and a low sun, counted over every make](haze-and-sun-over-every-make.md). **Partly overturned** by [One sun for the whole city](one-sun-for-the-city.md)
 - [Who was newly accused, and why](who-was-newly-accused.md)

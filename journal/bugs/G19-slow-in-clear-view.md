@@ -21,5 +21,5 @@ What is left is liars that have listed no person at all. A radar that lists none
 `BlamesAFlawlessSensorForANearPersonItNeverListedOnlyIfItListsOthers` and `test_a_pedestrian_that_is_never_listed_by_a_sensor_that_lists_another` show the rule for people who were never listed.
 
 **With few witnesses.** A tester found that the hider of a standing person whom it had listed can go free too. A make is known to be flawless only from five other groups. With two to four, `replay` catches the hider in 2.4 s up to 27 m,
-3.1 s at 29 m and 4.4 s at 31 m, and never at 35 m. A camera that loses people at that distance sends the same reports, so this is left. `test_a_far_pedestrian_that_is_hidden_among_few` is expected to fail.
+3.1 s at 29 m and 4.4 s at 31 m, and never at 35 m. That is now mended by [a sensor's own record](../a-sensors-own-record.md), which lists what is left.
 In the layouts that we tried, a hider went free at 29 m only if a witness's car stood in its line of sight.

@@ -8,6 +8,9 @@ Found by a tester of 0.6.0.
 
 **Fix.** A run with a strength under 0.8 gives way to a finding whose run would convict.
 
-**Left.** A hidden truck now gets a pair, but the other misses slow its run up to 3.6 times, since they may show a blocked view. That case of the test is expected to fail.
+**The hidden truck** had two more causes. Every other miss slowed its run, as a sign of a blocked view. A missed person now does so only within 30° of the truck and at over half its range, where one thing could hide both.
+And its young pair was always the cheapest to evict, so the next missed person took its place. A run that could convict now outlasts findings that could not.
+
+**Left.** A hider that also omits three people who stand before the truck is still slowed 3.6 times. An honest vehicle behind an unseen screen sends the same.
 
 **Test.** `MakesRoomForALieAmongRunsThatNeverConvict` in tests/trust/judge_test.cpp, and `test_runs_that_never_convict_shut_out_no_lie` in tests/live/test_plain_lies.py.

@@ -11,7 +11,9 @@ They show that it is not only about people: where there is nothing else to list,
 **Cause,** from reading the code. `Visibility::weigh_votes` wants a denier of several to have seen a person as far off, since two lidars among cameras at night send the same reports.
 For the car, `refusal_of` wants `kSeconderNats` more than such views give. The moved truck is not traced.
 
-**Fix.** None has been tried.
+**Fix.** Only for the two that invent a car. Three colluders faced the sum of all misses, but two faced only the two surest, which gave a strength of 0.94. Two exact sensors that more good views outvote now face the sum too.
+
+The moved truck is now traced. The false box has two other listers, so `find_moves` does not take it for the real truck out of place, and it hides that truck from two of the three. No fix was tried for that, or for the people.
 
 **Tests.** `test_outnumbered_colluders_are_caught` and `test_inventors_are_caught_in_a_street_with_no_people` in `tests/live/test_open_liars_tricks.py`, those of `InAnEmptyStreet` in `tests/region/empty_street_test.cpp`,
 and `OpenLies.AnAccompliceHasNoVeto...` in `tests/fusion/open_lies_test.cpp`, expected to fail.

@@ -12,6 +12,9 @@ In `replay`, with all ten starting together, nobody has after 25 s. Scenes there
 **Cause,** from reading the code, and not confirmed. `find_weights` (tracker/update.cpp) pulls only headings towards the median. A size has Cauchy's weight alone, so the mean stays with those who came first.
 Scenes show the median, but `take_shape` (fusion/looks.cpp) gives the judge the mean.
 
-**Fix.** None yet.
+**Fix.** That cause was right, and there was a second. Sizes are now pulled to the median, as headings are, while most witnesses gainsay the mean. The liars then had a limit of 20 s:
+each honest newcomer had disagreed once with the old mean, its run was carried on while no size was borne out, and eight such runs taught that the make errs for long. A run that has been carried now teaches nothing.
 
-**Tests.** `test_two_that_came_first_do_not_stretch_a_car_for_good` in `tests/live/test_open_flags_and_fleets.py`, expected to fail.
+**What failed.** Pulling five times as hard, to shorten those runs, changed nothing.
+
+**Tests.** `test_two_that_came_first_do_not_stretch_a_car_for_good` in `tests/live/test_open_flags_and_fleets.py`.

@@ -236,6 +236,16 @@ void add_lone_trains(const tracker::Tracker& tracker, const tracker::View& view,
   }
 }
 
+void choose_unlisted(const Onlooker& onlooker, const tracker::View& view, Instant lone_since,
+                     std::vector<Slot>& slots) {
+  const tracker::Associator& matches = onlooker.tracker.matches();
+  tracker::keep_if(slots, [&](Slot slot) {
+    const Track& track = onlooker.forecast.tracks[slot];
+    return may_be_there(track, onlooker.now) | matches.was_listed(slot) | may_flash(track, lone_since);
+  });
+  add_lone_trains(onlooker.tracker, view, slots);
+}
+
 }  // namespace
 
 Look look_from_afar(const tracker::Tracker& tracker, Slot slot, Instant now) {
@@ -351,11 +361,7 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
 
   fetch(slots_.size());
   const Instant lone_since = view.interval > kSlowInterval ? now - tracker::kDeniedLifetime : Instant::min();
-  tracker::keep_if(slots_, [&](Slot slot) {
-    const Track& track = onlooker.forecast.tracks[slot];
-    return may_be_there(track, now) | matches.was_listed(slot) | may_flash(track, lone_since);
-  });
-  add_lone_trains(tracker, view, slots_);
+  choose_unlisted(onlooker, view, lone_since, slots_);
   begin_unlisted(end, tracks, view, now);
   for (const Slot slot : slots_) {
     Look& look = *end++;
