@@ -15,6 +15,6 @@ Scenes show the median, but `take_shape` (fusion/looks.cpp) gives the judge the 
 **Fix.** That cause was right, and there was a second. Sizes are now pulled to the median, as headings are, while most witnesses gainsay the mean. The liars then had a limit of 20 s:
 each honest newcomer had disagreed once with the old mean, its run was carried on while no size was borne out, and eight such runs taught that the make errs for long. A run that has been carried now teaches nothing.
 
-**What failed.** Pulling five times as hard, to shorten those runs, changed nothing.
+**What failed.** Pulling five times as hard, to shorten those runs, changed nothing. Pulling where under two uphold the mean let a resizer's trust rise in an outage of the radio.
 
 **Tests.** `test_two_that_came_first_do_not_stretch_a_car_for_good` in `tests/live/test_open_flags_and_fleets.py`.

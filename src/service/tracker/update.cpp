@@ -250,8 +250,10 @@ void find_weights(Sightings& sightings, float time_s) {
                           stretch(box.height, others[kOthers.sizes[2]]);
   const Reals size =
       agreement(compared & (size_weight > 0) & ((sized > 0) | outsider), stretched, square(kSizeScale));
+  // One that came first can't keep the mean, since it is compared with the others.
+  const Counts keeping = others[kOthers.agreeing_on_size];
   const Reals size_among =
-      weight_among(sized & ~outsider, others[kOthers.agreeing_on_size], size, stretched / square(kSizeScale));
+      weight_among(sized & ~outsider & (keeping >= 2), keeping, size, stretched / square(kSizeScale));
   const Reals turn = norm_squared(others[kOthers.claimed_axis] - others[kOthers.axes] * per(heading_weight));
   const Reals heading =
       agreement(compared & (heading_weight > 0) & ((headed > 0) | outsider), turn, square(kHeadingScale));
