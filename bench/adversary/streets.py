@@ -193,7 +193,8 @@ class Street:
                 f'"thinned":{json.dumps(sender.thinned)},"objects":[{",".join(objects)}]}}\n')
 
     def recording(self) -> str:
-        return "".join(line for _, line in sorted(one for name in self.senders for one in self.lines_of(name)))
+        lines = sorted(one for name in self.senders for one in self.lines_of(name))
+        return "".join(line for _, line in lines)
 
 
 def sees_from_any_mounting(viewer: Body, target: Body, moments: dict[float, list[Body]]) -> bool:

@@ -5,7 +5,7 @@ import random
 from dataclasses import replace
 
 import pytest
-from open_bug import open_bug, with_control
+from open_bug import open_bug
 from sketch import START, lying
 from street import Box, Car, Shaped, Street, accused, cars
 

@@ -5,7 +5,6 @@ import random
 from dataclasses import replace
 
 import pytest
-from open_bug import open_bug
 from street import SIZE, Box, Car, Shaped, Street, accused, cars, statuses
 
 PARKED = [Box("car", place) for place in [(-44, 14), (41, 27), (36, -31), (-27, -38)]]
