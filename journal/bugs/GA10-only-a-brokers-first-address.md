@@ -4,8 +4,8 @@
 
 **Cause.** The library's call that doesn't wait stops at the first address.
 
-**Fix.** Attempts take the addresses in turn. TLS needs the name, so there an attempt that follows a quick refusal uses the call that waits, which goes through them all.
+**Fix.** Attempts take the addresses in turn.
 
-**Left.** With TLS, a first address that is silent, and does not refuse, still hides the others.
+**With TLS,** a silent first address still hid the others. Later addresses are now dialled by number, and OpenSSL is given the name to send and to check, so no call waits.
 
-**Test.** `test_a_broker_is_reached_at_the_last_address_of_its_name`.
+**Test.** `test_a_broker_is_reached_at_the_last_address_of_its_name`, and `test_tls_gets_past_a_silent_address_and_still_checks_the_broker`.

@@ -6,6 +6,8 @@
 
 **Fix.** A gateway's request may have 72 datagrams, which holds all that a flag keeps. A longer signed message is refused. Once a sender has been silent for 1.2 s, its messages are offered unasked, and the region keeps those that bear on a flag.
 
-**Left.** A liar that leaves the region with its very next report. Offering at every handoff would be 200 trails a second in the pilot, up to 13 MB.
+**A liar that leaves at once.** The answer that steers it on now asks too, and the gateway sends to the region that gave the last scene. After a jump to another region, or off the map, it offers them unasked. Offering at every handoff would be 200 trails a second in the pilot, up to 13 MB.
 
-**Test.** `AShard.OffersWhatASenderSignedOnceThatFallsSilent` and `Couriers.BringANodeTheLongestSignedMessage`.
+**Left.** A gateway that dies takes its trails with it. Asking as a pair enters the second tier would mend that, and was not built: it would tell a fleet that runs its own gateway just when to stop lying.
+
+**Tests.** tests/gateway/evidence_test.cpp, `AShard.OffersWhatASenderSignedOnceThatFallsSilent` and `Couriers.BringANodeTheLongestSignedMessage`.

@@ -8,4 +8,6 @@
 
 **Cost.** UDP has no receipts, so a gateway whose datagrams vanish on the way keeps its turn. Before, the other's still came.
 
+**Two keys.** Gateways on one machine take turns at a loopback address, whatever their keys. Any other address may be private, and name two units (GD5), so there they must still share a key.
+
 **Test.** `test_one_gateway_sends_to_a_roadside_unit_and_either_can`.

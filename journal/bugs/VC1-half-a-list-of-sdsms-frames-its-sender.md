@@ -1,6 +1,6 @@
 # VC1: the first of two SDSMs is judged as a whole list, and its honest sender is held
 
-Found by a tester of the clients and connectors, after 0.6.0. It is open.
+Found by a tester of the clients and connectors, after 0.6.0.
 
 **Promise.** SDSMs of one date are one list, a list that lacks a message is dropped, and honest vehicles are not flagged.
 
@@ -8,4 +8,10 @@ Found by a tester of the clients and connectors, after 0.6.0. It is open.
 
 **Cause, from reading.** `SdsmParts::join` waits for as many parts as the last date had. After a date with one, which it also drops, the next first part goes alone, and the whole follows 1 ms later. Nodes judge both, as JA8 asks. It is what is left of VB4.
 
-**Test.** `test_a_sender_whose_lists_take_one_or_two_sdsms_is_not_flagged` in tests/live/test_open_gateway_lists.py, which is expected to fail.
+**Fix.** `Parts` expects as many parts as any list of the last 5 s had. A list with fewer goes at once if it has as many objects as the last. Otherwise it waits for the next date, and within 450 ms of a whole list it then denies nothing, since it may have lost a part.
+
+**Cost.** Such a list is one interval late. One is lost as those 5 s end.
+
+**Left.** A sender under 3 Hz that loses parts can still be judged by half a list.
+
+**Test.** `test_a_sender_whose_lists_take_one_or_two_sdsms_is_not_flagged` in tests/live/test_open_gateway_lists.py.

@@ -1,6 +1,6 @@
 # VC10: behind two gateways, an unbound sender's braking car drives on, and is shown twice
 
-Found by a tester of the clients and connectors, after 0.6.0. It is open.
+Found by a tester of the clients and connectors, after 0.6.0.
 
 **Promise.** A message that goes to two gateways counts once.
 
@@ -8,4 +8,8 @@ Found by a tester of the clients and connectors, after 0.6.0. It is open.
 
 **Cause, from reading.** Each gateway draws its own random id for the sender. `Rumours::Rumour::is_shared` takes those for two senders, so `follow` lets the velocity change by only 2 m/s², until a new rumour begins. Two honest unbound senders should do the same, which was not tried.
 
-**Test.** `test_a_braking_car_of_an_unbound_sender_is_shown_once` in tests/live/test_open_gateway_sites.py, which is expected to fail.
+**Fix.** A stranger's id is a hash of its station id or pseudonym, so every gateway gives it the same.
+
+**Left.** Two different unbound senders still hold a braking car back. That limit is what keeps one from moving the other's object (VB8).
+
+**Test.** `test_a_braking_car_of_an_unbound_sender_is_shown_once` in tests/live/test_open_gateway_sites.py.

@@ -1,6 +1,6 @@
 # VC11: a CPM sender that gives no orientation is judged by the sensors that face north
 
-Found by a tester of the clients and connectors, after 0.6.0. It is open.
+Found by a tester of the clients and connectors, after 0.6.0.
 
 **Promise.** `range` and `fov` are the largest sector about the heading that the shapes cover. Hiders are caught, and honest vehicles are not flagged.
 
@@ -8,4 +8,6 @@ Found by a tester of the clients and connectors, after 0.6.0. It is open.
 
 **Cause, from reading.** `search` in cpm_report.cpp uses `heading().value_or(0)`. `SenderTranslator::finish` only then adds the heading, and the sector that was found about north is reported about that. The fix of VB13 moves just the centre.
 
-**Test.** `test_a_hider_whose_heading_comes_from_its_movement_is_flagged` in tests/live/test_open_gateway_lists.py, which is expected to fail.
+**Fix.** The heading is completed before the sector is sought.
+
+**Test.** `test_a_hider_whose_heading_comes_from_its_movement_is_flagged` in tests/live/test_open_gateway_lists.py.

@@ -1,6 +1,6 @@
 # VC2: a second CPM of one date is dropped as a copy
 
-Found by a tester of the clients and connectors, after 0.6.0. It is open.
+Found by a tester of the clients and connectors, after 0.6.0.
 
 **Promise.** An object is never silently dropped, and a list in several messages is joined.
 
@@ -8,4 +8,6 @@ Found by a tester of the clients and connectors, after 0.6.0. It is open.
 
 **Cause, from reading.** `SenderTranslator::admits` takes any CPM with a date that it has passed on for a copy, whatever it holds. VB4 was mended only for SDSMs.
 
-**Test.** `test_a_list_in_two_unnumbered_cpms_loses_no_object_and_frames_nobody` in tests/live/test_open_gateway_lists.py, which is expected to fail.
+**Fix.** Unnumbered CPMs of one date go through `Parts`, as SDSMs do.
+
+**Test.** `test_a_list_in_two_unnumbered_cpms_loses_no_object_and_frames_nobody` in tests/live/test_open_gateway_lists.py.

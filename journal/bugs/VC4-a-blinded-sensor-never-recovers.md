@@ -1,6 +1,6 @@
 # VC4: a sensor with no shape that was once blinded has no range ever after
 
-Found by a tester of the clients and connectors, after 0.6.0. It is open.
+Found by a tester of the clients and connectors, after 0.6.0.
 
 **Promise.** A hider is caught within 3 s.
 
@@ -8,4 +8,6 @@ Found by a tester of the clients and connectors, after 0.6.0. It is open.
 
 **Cause, from reading.** `CpmReader::read_sensors` replaces `vista_` only if the new outlook is not empty. A sound sensor with no shape leaves it empty, so the range of 0 stays. It came with the fix of VB18.
 
-**Test.** `test_a_hider_whose_sensor_has_recovered_is_flagged` in tests/live/test_open_gateway_lists.py, which is expected to fail.
+**Fix.** A description with no shape and no blinded sensor drops the outlook that a blinded one left.
+
+**Test.** `test_a_hider_whose_sensor_has_recovered_is_flagged` in tests/live/test_open_gateway_lists.py.

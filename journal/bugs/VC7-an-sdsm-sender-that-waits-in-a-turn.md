@@ -1,6 +1,6 @@
 # VC7: an honest SDSM sender that waits in a left turn is held
 
-Found by a tester of the clients and connectors, after 0.6.0. It is open.
+Found by a tester of the clients and connectors, after 0.6.0.
 
 **Promise.** Honest vehicles are not flagged.
 
@@ -8,4 +8,8 @@ Found by a tester of the clients and connectors, after 0.6.0. It is open.
 
 **Cause, from reading.** `Motion::follow_heading` takes the chord of the last whole step of 3 m. The report then gives that guess as exact, with the whole enrolled `fov` about it.
 
-**Test.** `test_an_sdsm_sender_that_waits_in_a_left_turn_is_not_flagged` in tests/live/test_open_gateway_lists.py, which is expected to fail.
+**Fix.** A heading from places is taken to lag by up to twice its angle to the latest movement, and the field is narrowed by that on each side.
+
+**Cost.** A sender that stops in a sharp turn answers for little or nothing until it drives on. The heading in the scenes still lags.
+
+**Test.** `test_an_sdsm_sender_that_waits_in_a_left_turn_is_not_flagged` in tests/live/test_open_gateway_lists.py.

@@ -1,6 +1,6 @@
 # VC8: a liar that dates its signed CPMs ahead leaves no evidence
 
-Found by a tester of the clients and connectors, after 0.6.0. It is open.
+Found by a tester of the clients and connectors, after 0.6.0.
 
 **Promise.** A gateway refuses a message that is dated over 500 ms from the present, and a flag keeps what its vehicle signed.
 
@@ -8,4 +8,6 @@ Found by a tester of the clients and connectors, after 0.6.0. It is open.
 
 **Cause, from reading.** `Shard::translate` checks `seal->made` in place of the date whenever that is over 500 ms later, and so never checks the date itself. The trail then keeps each message under its false date, which is outside the window of any flag.
 
-**Test.** None yet, since the live tests have no signer that gives two times.
+**Fix.** The date is always checked, and the seal's time as well if that is earlier.
+
+**Test.** `AGateway.RefusesAMessageThatIsDatedAheadOfItsSeal`.

@@ -110,5 +110,14 @@ TEST_F(AGateway, ShowsWhatASignedMessageListsBeforeItsCertificateHasCome) {
   EXPECT_EQ(rumours_, 3);
 }
 
+TEST_F(AGateway, RefusesAMessageThatIsDatedAheadOfItsSeal) {
+  const WallTime signed_at = std::exchange(now_.wall, now_.wall + 18s);
+  const Bytes packet =
+      root_.pseudonym({signed_at - 1h})
+          .signed_packet(geonet::broadcast_of(messages().front(), 1, {}, signed_at), signed_at, true);
+  now_.wall = signed_at;
+  EXPECT_EQ(shard_.take(sorter_.sort(packet, "a", now_), now_), Fate::kEarly);
+}
+
 }  // namespace
 }  // namespace harborline::gateway

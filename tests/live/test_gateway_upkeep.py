@@ -1,7 +1,9 @@
 """A gateway holds up to changes of its files, its nodes and its brokers, and says what is wrong."""
 
+import re
 import shutil
 import socket
+import subprocess
 import time
 
 import convoy
@@ -123,6 +125,24 @@ def test_a_broker_is_reached_at_the_last_address_of_its_name(trio, tmp_path):
         names = f"LD_PRELOAD={preloadable(tmp_path, TWO_ADDRESSES)}"
         exchange.start("env", names, trio.program, "gateway", "--config", config)
         assert eventually(lambda: page(PORT).get("troubles") == [])
+
+
+@pytest.mark.parametrize("name, signer", [("broker", "own"), ("impostor", "own"), ("broker", "other")])
+def test_tls_gets_past_a_silent_address_and_still_checks_the_broker(trio, tmp_path, capfd, name, signer):
+    for one in ("own", "other"):
+        subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", f"/CN={one}",
+                        "-addext", f"subjectAltName=DNS:{name},IP:127.0.0.1", "-keyout", f"{one}.secret",
+                        "-out", f"{one}.pem"], cwd=tmp_path, check=True)
+    config = tmp_path / "gateway.toml"
+    config.write_text(f'key = "city.key"\nmetrics = "127.0.0.1:{PORT}"\n[[mqtt]]\n'
+                      f'broker = "broker:{BROKER_PORT}"\nca_file = "{signer}.pem"\ntopics = ["in"]')
+    with Exchange(trio) as exchange, socket.create_server(("127.0.0.2", BROKER_PORT)):
+        exchange.broker(f"certfile {tmp_path}/own.pem\nkeyfile {tmp_path}/own.secret\nallow_anonymous true")
+        exchange.add_key("city", "--no-senders")
+        names = f"LD_PRELOAD={preloadable(tmp_path, TWO_ADDRESSES)}"
+        exchange.start("env", names, trio.program, "gateway", "--config", config)
+        ends = eventually(lambda: re.findall("connected to the broker|verify failed", capfd.readouterr().err))
+        assert (ends[0] == "connected to the broker") == ((name, signer) == ("broker", "own"))
 
 
 def test_a_refused_tls_connection_is_known_as_such(trio, tmp_path, capfd):

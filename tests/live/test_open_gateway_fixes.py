@@ -42,11 +42,12 @@ def test_a_new_key_file_leads_a_gateways_senders_to_its_nodes(tmp_path, city, tr
         eventually(lambda: is_answered(tmp_path), timeout=12)
 
 
-@pytest.mark.parametrize("trigger", [False, True])
-def test_one_wrong_clock_in_three_stops_no_road_of_a_gateways_fleet(tmp_path, trigger):
+@pytest.mark.parametrize("trigger, senders", [(False, 3), (True, 3), (True, 1)])
+def test_one_wrong_clock_in_three_stops_no_road_of_a_gateways_fleet(tmp_path, trigger, senders):
     roads = {name: [(east - 250, 0), (east + 250, 0)]
              for name, east in (("main", 0), ("next", 500), ("last", 1000))}
-    street = Street(cars(*((east, 0) for east in (-20, 0, 20, 480, 500, 520, 1000))), seconds=8, roads=roads)
+    easts = (-20, 0, 20)[:senders] + (480, 500, 520, 1000)
+    street = Street(cars(*((east, 0) for east in easts)), seconds=8, roads=roads)
     street.write_with_a_region_for_each_road(tmp_path)
     clock = (f"LD_PRELOAD={preloadable(tmp_path, SHIFTED_CLOCK)}", f"SHIFT={-2 * trigger}")
     with Cluster(tmp_path, tmp_path / "city.geojson", nodes=3) as cluster, Exchange(cluster) as exchange:

@@ -1,4 +1,4 @@
-"""Open bugs in how a gateway joins a sender's lists, and in what it remembers of its sensors."""
+"""How a gateway joins a sender's lists, and in what it remembers of its sensors."""
 
 import json
 import math
@@ -6,7 +6,7 @@ import socket
 from dataclasses import replace
 
 from carried_street import PORT, carried, play
-from open_bug import require, with_control
+from open_bug import require
 from sketch import START
 from square import LIAR, PARKED, PERSON, TRUCK, WITNESSES, lying
 from street import Box, Car, Street, cars, statuses
@@ -47,7 +47,7 @@ def halves(report):
     return [report | {"objects": part} for part in (report["objects"][2:], report["objects"][:2])]
 
 
-@with_control("VC1: the first of two SDSMs is judged as a whole list if the last list came in one")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_sender_whose_lists_take_one_or_two_sdsms_is_not_flagged(tmp_path, trigger):
     honest = replace(LIAR, name="honest", fields={"format": "sdsm"})
     street = Street([honest, *WITNESSES], [TRUCK, Box("pedestrian", (-60, 0)), *PARKED])
@@ -62,7 +62,7 @@ def test_a_sender_whose_lists_take_one_or_two_sdsms_is_not_flagged(tmp_path, tri
     assert log.flagged == set()
 
 
-@with_control("VC2: a second CPM of one date is dropped as a copy unless the two are numbered")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_list_in_two_unnumbered_cpms_loses_no_object_and_frames_nobody(tmp_path, trigger):
     person = Box("pedestrian", (-95, 0))
     street = Street([replace(LIAR, name="honest", fields=ORANGE), *WITNESSES], [TRUCK, person, *PARKED])
@@ -72,7 +72,7 @@ def test_a_list_in_two_unnumbered_cpms_loses_no_object_and_frames_nobody(tmp_pat
     assert (statuses(log, person, 3), ("honest", "hidden") in log.flagged) == ({"unverified"}, False)
 
 
-@with_control("VC3: an object counts as seen if it names only a sensor that has yet to be described")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_hearsay_of_a_new_sensor_verifies_no_phantom(tmp_path, trigger):
     def relays(second, seen):
         return [thing.told(sensor=1) for thing in seen] + [PERSON.told(sensor=2)] * (second >= 3.1)
@@ -89,7 +89,7 @@ def test_hearsay_of_a_new_sensor_verifies_no_phantom(tmp_path, trigger):
     assert "verified" not in statuses(log, PERSON, 3)
 
 
-@with_control("VC4: a sensor with no shape that was once blinded has no range ever after")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_whose_sensor_has_recovered_is_flagged(tmp_path, trigger):
     def containers(tick):
         sensor = OWN | {"perception_region_confidence": 10 if trigger and 5 <= tick < 15 else 95}
@@ -102,7 +102,7 @@ def test_a_hider_whose_sensor_has_recovered_is_flagged(tmp_path, trigger):
     assert log.flagged >= CAUGHT
 
 
-@with_control("VC5: an enrolled sender's objects beyond 250 m are dropped with no mark while it warms up")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_far_object_of_a_newly_heard_sender_is_shown(tmp_path, trigger):
     truck = Box("truck", (120 if trigger else 90, 0), fields={"sensor": 1})
     radar = Car("radar", (-150, 0), fields=ORANGE | {"range": 290})
@@ -116,7 +116,7 @@ def test_a_far_object_of_a_newly_heard_sender_is_shown(tmp_path, trigger):
 LATECOMERS = [replace(car, sends=lambda second: second >= 2.5) for car in WITNESSES]
 
 
-@with_control("VC6: a remembered sector does not turn with its vehicle, so a region leaves it no range")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_that_has_turned_and_gives_a_perception_region_is_flagged(tmp_path, trigger):
     def containers(tick):
         heading = min(60 * tick, 900) if trigger else 900
@@ -132,7 +132,7 @@ def test_a_hider_that_has_turned_and_gives_a_perception_region_is_flagged(tmp_pa
     assert log.flagged >= CAUGHT
 
 
-@with_control("VC7: an SDSM sender that stops in a turn is judged by its heading of 3 m before")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_an_sdsm_sender_that_waits_in_a_left_turn_is_not_flagged(tmp_path, trigger):
     radius, angle = 5, math.radians(28)
 
@@ -159,7 +159,7 @@ def test_an_sdsm_sender_that_waits_in_a_left_turn_is_not_flagged(tmp_path, trigg
     assert log.flagged == set()
 
 
-@with_control("VC11: the sector of a CPM with no orientation is sought about north, and not its heading")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_whose_heading_comes_from_its_movement_is_flagged(tmp_path, trigger):
     def arriving(second, report):
         left = 8 * max(2 - second, 0)

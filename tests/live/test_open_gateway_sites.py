@@ -1,4 +1,4 @@
-"""Open bugs in how gateways share their work."""
+"""How gateways share their work."""
 
 import json
 import select
@@ -9,7 +9,7 @@ from functools import partial
 from carried_street import PORT, carried, play
 from exchange import Exchange, page
 from network import WiredCluster
-from open_bug import require, with_control
+from open_bug import require
 from rig import PROGRAM, eventually
 from street import Car, Street
 from test_translation import ITS_EPOCH, orange_object
@@ -22,7 +22,7 @@ def waiting_at(radio):
     return count
 
 
-@with_control("VC9: gateways with one key take turns at a loopback address, though on different machines")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_each_of_two_machines_with_one_key_serves_its_own_radio(tmp_path, city, trigger):
     sites = {"n0": PORT + 1, "n1": PORT + 2 - trigger}
     with WiredCluster(tmp_path, city, nodes=3) as cluster, Exchange(cluster) as exchange:
@@ -47,7 +47,7 @@ def test_each_of_two_machines_with_one_key_serves_its_own_radio(tmp_path, city, 
     assert sum(counts) > 65, "each should have about 50"
 
 
-@with_control("VC10: an unbound sender that two gateways hear counts as two, who hold each other back")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_braking_car_of_an_unbound_sender_is_shown_once(tmp_path, trigger):
     street = Street([Car("far", (200, 0))], seconds=5)
     place = {"latitude": round(1e7 * street.ground.lat), "longitude": round(1e7 * street.ground.lon)}

@@ -5,6 +5,7 @@ import json
 import multiprocessing
 import socket
 
+import pytest
 from exchange import BROKER, BROKER_PORT, Exchange
 from far_links import carry
 from rig import DIRECT, eventually
@@ -23,11 +24,13 @@ def counted(name):
     return sum(map(at, PORTS))
 
 
-def test_one_gateway_sends_to_a_roadside_unit_and_either_can(trio, tmp_path):
+@pytest.mark.parametrize("keys", [("city", "city"), ("city", "spare")])
+def test_one_gateway_sends_to_a_roadside_unit_and_either_can(trio, tmp_path, keys):
     scenes = f'[[scenes]]\nudp = "127.0.0.1:{PORT + 2}"\nformat = "cpm-cdd241"\nsegments = ["road-0"]'
     with Exchange(trio) as exchange, socket.socket(type=socket.SOCK_DGRAM) as unit:
-        exchange.add_key("city", "--no-senders")
-        first, _ = (exchange.gateway("city", port, tables=scenes) for port in PORTS)
+        for key in set(keys):
+            exchange.add_key(key, "--no-senders")
+        first, _ = (exchange.gateway(key, port, tables=scenes) for key, port in zip(keys, PORTS))
         got, published = counted("scenes"), counted("published_scenes")
         eventually(lambda: counted("scenes") > got + 60)
         assert 0 < counted("published_scenes") - published < 0.75 * (counted("scenes") - got)

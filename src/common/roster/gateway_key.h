@@ -45,7 +45,7 @@ struct GatewayKey {
   std::vector<Road> roads;
 
   // For a member's id, an unbound_id or a listener_id. It only copies. Nodes refuse any other id. Draw the
-  // numbers of the last two at random, so that no two processes share one.
+  // number of a listener at random, so that no two processes share one.
   wire::Credentials credentials_of(VehicleId sender) const;
   void fields(auto& io) { io(name, secret, key, signature, authority, seeds, members, roads); }
 };

@@ -93,6 +93,7 @@ Outlook CpmReader::read_sensors(const cpm::Payload& payload, const Outfit& outfi
   for_each<cpm::Sensors>(payload, [&](const cpm::Sensors& sensors) {
     if (!relaying) relaying.emplace();
     for (const cpm::Sensor& sensor : sensors) {
+      named_.set(sensor.id);
       has_own_sensor |= sensor.type != cpm::Sensor::kOthersMessagesFused;
       if (sensor.type == cpm::Sensor::kOthersMessagesFused) {
         relaying->set(sensor.id);
@@ -107,6 +108,13 @@ Outlook CpmReader::read_sensors(const cpm::Payload& payload, const Outfit& outfi
   if (relaying) {
     relaying_ = *relaying;
     only_relays_ = !has_own_sensor;
+    settled_ = named_;
+    // A sensor with no shape has recovered.
+    if (of_sensors.is_empty() && searched_.has_unsure()) {
+      vista_.reset();
+      searched_ = of_sensors;
+      searched_heading_deg_.reset();
+    }
   }
   // Its list would be left empty, and so deny all that others see.
   if (only_relays_) refuse("its list is fused from others' messages");
@@ -127,9 +135,11 @@ std::optional<Vista> CpmReader::read_regions(const cpm::Payload& payload, Outloo
                                              Vec2 centre, const Report& report) const {
   bool is_as_its_sensors = crowds_.empty();
   const bool is_from_memory = now.is_empty();
-  if (is_from_memory)
-    now.add(centre,
-            vista_ ? vista_->sector : Sector{report.range_m, report.fov_deg, report.heading().value_or(0)});
+  if (is_from_memory) {
+    Sector sector = vista_ ? vista_->sector : Sector{report.range_m, report.fov_deg};
+    if (!vista_ || outfit.station == Station::kVehicle) sector.heading_deg = report.heading().value_or(0);
+    now.add(centre, sector);
+  }
   for_each<cpm::Regions>(payload, [&](const cpm::Regions& regions) {
     is_as_its_sensors = false;
     for (const cpm::Region& region : regions)
@@ -209,10 +219,16 @@ Report CpmReader::report_of(const cpm::Payload& payload, const Outfit& outfit,
   std::erase_if(crowds_, [&](const Crowd& crowd) {
     return std::chrono::abs(report.measured - crowd.listed) > kCrowdLasts;
   });
+  names_a_new_sensor_ = false;
   for_each<cpm::Objects>(payload, [&](const cpm::Objects& objects) {
     report.objects.reserve(objects.listed.size());
     for (const cpm::Object& object : objects.listed) {
       has_named_sensors_ |= object.sensors.has_value();
+      if (object.sensors) {
+        for (const cpm::Byte id : *object.sensors) named_.set(id);
+        names_a_new_sensor_ |=
+            std::ranges::none_of(*object.sensors, [&](cpm::Byte id) { return settled_.test(id); });
+      }
       if (is_hearsay(object)) continue;
       report.objects.emplace_back(detection_of(object)).offset += centre * -1;
       note_crowd(object, report);

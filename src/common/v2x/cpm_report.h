@@ -33,6 +33,8 @@ class CpmReader {
       absl::FunctionRef<void(Report&)> add_motion = [](Report&) {});
   // Whether any object has said which sensors it came from.
   bool has_named_sensors() const { return has_named_sensors_; }
+  // Whether an object of the last list came only from sensors that are newer than the last description.
+  bool names_a_new_sensor() const { return names_a_new_sensor_; }
 
  private:
   // An object that stands for several, none of which its sender lists by itself.
@@ -53,7 +55,10 @@ class CpmReader {
   Outlook searched_{{}};  // For that, when its sender had this heading.
   std::optional<float> searched_heading_deg_;
   std::bitset<256> relaying_;  // The ids of its sensors that are others' messages.
-  float unexplained_ = 0;      // The share of its latest objects that lay off its ground.
+  std::bitset<256> named_;     // By any object or description.
+  std::bitset<256> settled_;   // Those, as of its last description.
+  bool names_a_new_sensor_ = false;
+  float unexplained_ = 0;  // The share of its latest objects that lay off its ground.
   std::vector<Crowd> crowds_;
   bool only_relays_ = false;
   bool has_named_sensors_ = false;

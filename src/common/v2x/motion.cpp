@@ -15,6 +15,10 @@ constexpr float kSurelyForwardsMps = 5;
 constexpr float kStepM = 3;
 // A step that lies further off its axis than 45 degrees shows that the heading is no longer known.
 constexpr float kLeastCosine = 0.7F;
+// Less lets a wandering fix pass for a turn, and more overlooks a slower one.
+constexpr float kMovingMps = 1;
+// The judge allows for so much.
+constexpr float kHarmlessLagDeg = 4;
 
 }  // namespace
 
@@ -26,6 +30,7 @@ void Motion::follow_heading(Vec2 velocity, LatLon place) {
            norm_squared(velocity) * seconds(to.time - from.time);
   };
   if (!keeps_pace(fixes_.front(), middle) || !keeps_pace(middle, fixes_.back())) return;
+  if (norm(velocity) >= kMovingMps) course_deg_ = heading_of(velocity);
   if (norm(velocity) >= kSurelyForwardsMps) {
     heading_deg_ = heading_of(velocity);
     headed_at_ = place;
@@ -38,9 +43,19 @@ void Motion::follow_heading(Vec2 velocity, LatLon place) {
   headed_at_ = place;
 }
 
+void Motion::allow_for_a_turn(Report& report) const {
+  if (!is_guessed_ || !heading_deg_ || !course_deg_ || report.fov_deg >= 360) return;
+  // The course lags too, by no more than it leads the heading.
+  const float lag_deg = 2 * std::abs(std::remainder(*course_deg_ - *heading_deg_, 180.0F));
+  if (lag_deg <= kHarmlessLagDeg) return;
+  report.fov_deg = std::max(report.fov_deg - 2 * lag_deg, 0.0F);
+  report.sector_is_partial = true;
+}
+
 void Motion::complete(Report& report) {
   const WallTime now = report.measured;
   if (!fixes_.empty() && std::chrono::abs(now - fixes_.back().time) > kLongestBaseline) *this = {};
+  is_guessed_ = !report.heading();
   if (fixes_.empty() || now - fixes_.back().time >= kLeastSpacing) fixes_.push_back({now, report.position});
   while (fixes_.size() > 1 && now - fixes_[1].time >= kBaseline) fixes_.pop_front();
 

@@ -12,6 +12,8 @@ class Motion {
  public:
   // Fills in whichever of the two the report lacks, once its places tell.
   void complete(Report& report);
+  // A heading from places lags in a turn, so the report keeps only the field that it covers either way.
+  void allow_for_a_turn(Report& report) const;
 
  private:
   struct Fix {
@@ -23,7 +25,9 @@ class Motion {
 
   std::deque<Fix> fixes_;  // In order of time.
   std::optional<float> heading_deg_;
-  LatLon headed_at_;  // Where it last had that.
+  std::optional<float> course_deg_;  // Of its latest movement.
+  bool is_guessed_ = false;          // The last report's heading.
+  LatLon headed_at_;                 // Where it last had that.
 };
 
 }  // namespace harborline::v2x

@@ -44,6 +44,7 @@ class Outlook {
   void add_unsure() { has_unsure_ = true; }
   // It is no part of the sector, and still of the ground.
   void add_crowd(Vec2 centre, float radius_m) { crowds_.push_back(wedge(centre, {radius_m, 360})); }
+  bool has_unsure() const { return has_unsure_; }
   bool is_empty() const { return seen_.empty() && !has_unsure_; }
 
   // `apex` is the centre of a sender that is `length_m` long. The sector is centred on `heading_deg`, or on

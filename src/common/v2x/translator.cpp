@@ -122,7 +122,8 @@ cpm::Payload SenderTranslator::decode_cpm(const Envelope& envelope, Translation&
 void SenderTranslator::translate_cpm(const Envelope& envelope, IsTimely is_timely, Translation& result) {
   cpm::Payload payload = decode_cpm(envelope, result);
   result.flaw = Translation::kUnusable;
-  if (!admits(time_of(payload), is_timely, result)) return;
+  const bool may_continue = !payload.management.segment && time_of(payload) == parts_.date();
+  if (!may_continue && !admits(time_of(payload), is_timely, result)) return;
   if (!is_enrolled_) drop_shapes(payload);
   const std::size_t bytes =
       envelope.message.size() / (envelope.syntax == Syntax::kJson ? kJsonBytesForOne : 1);
@@ -130,8 +131,13 @@ void SenderTranslator::translate_cpm(const Envelope& envelope, IsTimely is_timel
   if (!whole) return;
   if (!is_enrolled_) outfit_.station = has<cpm::FromVehicle>(*whole) ? Station::kVehicle : Station::kRoadside;
   knows_sensors_ |= has<cpm::Sensors>(*whole);
-  finish(cpms_.report_of(*whole, outfit_, [&](Report& report) { add_motion(envelope, report); }), result);
-  note_passed_on(result.report.measured);
+  Report report = cpms_.report_of(*whole, outfit_, [&](Report& read) { add_motion(envelope, read); });
+  if (may_continue) {
+    if (parts_.is_continued_by(report)) std::erase(passed_on_, report.measured);
+    if (!admits(report.measured, is_timely, result)) return;
+  }
+  note_passed_on(report.measured);
+  if (parts_.join(report)) finish(std::move(report), result);
 }
 
 void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives, IsTimely is_timely,
@@ -170,6 +176,7 @@ void SenderTranslator::add_motion(const Envelope& envelope, Report& report) {
 }
 
 void SenderTranslator::finish(Report report, Translation& result) const {
+  motion_.allow_for_a_turn(report);
   // An unbound sender is itself an object only if it has a size.
   if (outfit_.station == Station::kVehicle && !is_enrolled_)
     report.size = size_or_typical({}, ObjectClass::kCar);

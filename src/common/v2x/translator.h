@@ -6,7 +6,7 @@
 #include "v2x/cpm_report.h"
 #include "v2x/envelope.h"
 #include "v2x/motion.h"
-#include "v2x/sdsm_parts.h"
+#include "v2x/parts.h"
 #include "v2x/segments.h"
 
 namespace harborline::v2x {
@@ -38,6 +38,7 @@ class SenderTranslator {
   const Outfit& outfit() const { return outfit_; }
   std::size_t incomplete_lists() const { return segments_.incomplete(); }
   bool knows_sensors() const { return knows_sensors_; }
+  bool names_a_new_sensor() const { return cpms_.names_a_new_sensor(); }
   bool has_named_sensors() const { return cpms_.has_named_sensors(); }
 
  private:
@@ -53,7 +54,7 @@ class SenderTranslator {
   bool is_enrolled_;
   bool knows_sensors_ = false;
   Segments segments_;
-  SdsmParts parts_;
+  Parts parts_;
   CpmReader cpms_;
   Motion motion_;
   std::deque<WallTime> passed_on_;  // The dates of its latest reports.

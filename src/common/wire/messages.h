@@ -108,6 +108,9 @@ struct Request {
   static constexpr int kStepsInFlags = 15;
   static constexpr Duration kLongestEchoDelay = (kStepsInFlags + Acknowledged::kMostFurtherSteps) * kEchoStep;
 
+  // A gateway has no use for the city. By that bit it says that three of its senders' dates bear out `sent`.
+  bool is_seconded_elsewhere() const { return sender.carried && wants_city; }
+
   // A client need not give the further steps.
   bool may_have_waited_longer() const {
     return echo_delay == kStepsInFlags * kEchoStep || echo_delay >= kLongestEchoDelay;

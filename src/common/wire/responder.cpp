@@ -328,7 +328,7 @@ Responder::Opened Responder::read_request(Sender& sender, Run& run, ByteView mes
   run.last_sequence = request_.sequence;
   request_.newest_node = run.newest_node = std::max(run.newest_node, request_.newest_node);
   run.wants_held = request_.wants_held;
-  run.wants_city = request_.wants_city;
+  run.wants_city = request_.wants_city && !sender.certificate.is_gateways;
   return &request_;
 }
 

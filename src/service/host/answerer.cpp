@@ -55,19 +55,18 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                    contains(std::array{Refusal::kLate, Refusal::kUnserved}, std::get<Refusal>(reception))))
     services_.feed.tap(id_, request.sender, request.report, arrival);
   if (caller.unanswered) return std::nullopt;
-  const Pending pending{
-      request.sender.vehicle,
-      caller,
-      request.sequence,
-      request.route_digest,
-      accepted != nullptr ? accepted->next : id_,
-      order_of(request),
-      accepted != nullptr ? accepted->held : std::nullopt,
-      observed.disputes_time,
-      request.sender.carried && region.archive().wants_originals(request.sender.vehicle, now.wall),
-      course_of(request),
-      request.wants_held && is_listener(request.sender.vehicle),
-      request.report.sector_is_partial};
+  const Pending pending{request.sender.vehicle,
+                        caller,
+                        request.sequence,
+                        request.route_digest,
+                        accepted != nullptr ? accepted->next : id_,
+                        order_of(request),
+                        accepted != nullptr ? accepted->held : std::nullopt,
+                        observed.disputes_time,
+                        request.sender.carried,
+                        course_of(request),
+                        request.wants_held && is_listener(request.sender.vehicle),
+                        request.report.sector_is_partial};
   if (caller.from_front) crowd_.heard(caller.path.node, now.mono);
   if (accepted != nullptr) {
     if (is_bound) crowd_.count(pending.vehicle);
@@ -116,9 +115,11 @@ Answerer::Observation Answerer::observe_time(const region::Region& region, const
   const auto proven_after = testimony.weight == Testimony::Weight::kHint ? std::nullopt : after;
   // The gateway has the one vote. Each of its senders has a clock of its own to second that by.
   const GroupId group = request.sender.carried ? GroupId{raw(request.sender.vehicle)} : request.sender.group;
-  const FleetClock::Stamper by{votes ? std::optional(group) : std::nullopt,
-                               request.sender.carried ? std::optional(caller.path.key) : std::nullopt,
-                               testimony.is_seconded};
+  const FleetClock::Stamper by{
+      votes ? std::optional(group) : std::nullopt,
+      request.sender.carried ? std::optional(caller.path.key) : std::nullopt, testimony.is_seconded,
+      // Those agree with it only to within a deadline.
+      request.is_seconded_elsewhere() && std::chrono::abs(testimony.sent - now.wall) > 2 * kDeadline};
   const Duration younger = services_.clock.observe(by, testimony.sent, proven_after, arrived,
                                                    !cut || request.may_have_waited_longer());
   const bool may_be_replayed = !after && now.wall - request.report.measured > region::kOldestReport;
@@ -151,7 +152,8 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
     answer.held = pending.wants_turn ? duties_.must_stand_by(pending.vehicle, scene.segment, now.mono)
                                      : pending.flag_held;
     answer.reads_ground = pending.has_partial_sector;
-    answer.wants_originals = pending.wants_originals && pending.next == id_;
+    answer.wants_originals =
+        pending.is_carried && region.archive().wants_originals(pending.vehicle, now.wall);
     if (caller.from_front && crowd_.gathered()) {
       Bundle& bundle = bundle_of(caller, scene.segment);
       bundle.with_sigmas |= pending.order.with_sigmas;

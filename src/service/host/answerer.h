@@ -64,7 +64,7 @@ class Answerer {
     wire::SceneOrder order;
     std::optional<bool> flag_held;
     bool disputes_time = false;
-    bool wants_originals = false;
+    bool is_carried = false;
     std::optional<Course> course;  // Of one that crops.
     bool wants_turn = false;
     bool has_partial_sector = false;

@@ -35,6 +35,7 @@ class FleetClock {
     std::optional<GroupId> group;
     std::optional<wire::PublicKey> gateway;
     bool is_seconded = false;  // The vehicle's own date bears out its gateway's clock against this one.
+    bool has_quorum = false;   // Its gateway says that three do, wherever they drive.
   };
 
   // The node's reading, with the fleet's time of day.
@@ -79,6 +80,7 @@ class FleetClock {
   struct Bounds {
     Duration least{};
     Duration most{};
+    bool is_exact = false;  // They are apart by a round trip alone, and not by a wait at the vehicle.
 
     bool allow(Duration offset, Duration slack) const {
       return offset + slack >= least && offset - slack <= most;
@@ -86,6 +88,7 @@ class FleetClock {
     // The message would have been quick, with that offset.
     bool look_prompt(Duration offset) const;
     bool narrow() const;
+    Duration best_guess() const;
   };
 
   // Of the leaders' times of day, and of the true one, which their margins allow for.
@@ -123,7 +126,8 @@ class FleetClock {
   Votes<GroupId> votes_;  // One a group, so that sending more buys no more say.
   Votes<wire::PublicKey> gateways_;
   absl::flat_hash_map<GroupId, bool>
-      carried_;                     // The groups behind those, and whether each seconds its gateway.
+      carried_;  // The groups behind those, and whether each seconds its gateway.
+  bool gateway_has_quorum_ = false;
   std::optional<Hearsay> leaders_;  // From the message of this window that was delayed least.
   std::optional<Instant> ahead_of_leaders_since_;
   Instant next_decision_;

@@ -21,9 +21,8 @@ Listeners::Listeners(const roster::GatewayKey& key, std::span<const roster::Road
   client::Driver& driver = *this;
   for (const roster::Road& road : roads) {
     const std::string duty = world_.duty(listeners_.size());
-    const VehicleId id = duty.empty()
-                             ? listener_id(first + listeners_.size())
-                             : wire::listener_for(text_hash("duty", key.name + duty + road.name), first);
+    const VehicleId id = duty.empty() ? listener_id(first + listeners_.size())
+                                      : wire::listener_for(text_hash("duty", duty + road.name), first);
     auto core = std::make_unique<client::Core>(key.credentials_of(id), driver, options);
     by_run_[core->run()] = listeners_.size();
     listeners_.push_back({road, std::move(core), !duty.empty()});
@@ -62,6 +61,7 @@ Instant Listeners::tick(Now now) {
     for (std::size_t index = slot_++ % kSlots; index < listeners_.size(); index += kSlots) {
       auto& [road, core, has_duty, able_until] = listeners_[index];
       core->set_wants_held(has_duty && now.mono < able_until);
+      core->set_clock_is_seconded(time_.lead() == 0s && nodes_.seconders().are_enough(now.mono));
       core->submit({.measured = now.wall, .position = road.post, .range_m = 0}, now.mono, now);
     }
   }

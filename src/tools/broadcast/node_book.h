@@ -3,6 +3,7 @@
 #include <atomic>
 #include <mutex>
 
+#include "broadcast/seconders.h"
 #include "wire/messages.h"
 
 namespace harborline::broadcast {
@@ -24,11 +25,14 @@ class NodeBook {
     return contacts_;
   }
   Instant heard() const { return heard_; }
+  // Its clients tell the nodes of these.
+  Seconders& seconders() { return seconders_; }
 
  private:
   // Shorter has the threads wait for each other more.
   static constexpr Duration kNoteEvery = 20ms;
 
+  Seconders seconders_;
   std::atomic<Instant> heard_;
   mutable std::mutex mutex_;
   std::vector<wire::Contact> contacts_;

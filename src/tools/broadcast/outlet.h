@@ -14,7 +14,7 @@ class Outlet {
   // From any thread. Why scenes don't get out, as a sentence.
   virtual std::optional<std::string> trouble() const { return std::nullopt; }
   // Gateways that give the same take turns through the road's leader. Empty if it has its own way to.
-  virtual std::string duty() const { return {}; }
+  virtual std::string duty(std::string_view /*gateway*/) const { return {}; }
   // Called every few milliseconds.
   virtual void tick(Instant /*now*/) {}
   // Returns whether it sent the scene, which was asked for at `asked`.

@@ -63,7 +63,7 @@ void Service::run(const std::stop_token& stop, const roster::GatewayKey& key, No
                       {.send = [&](const Endpoint& to, ByteView datagram) { socket.send(to, datagram); },
                        .random = wire::random_number,
                        .deliver = std::bind_front(&Service::publish, this),
-                       .duty = std::bind_front(&Service::duty_of, this)});
+                       .duty = std::bind_front(&Service::duty_of, this, key.name)});
   const auto on_datagram = [&](ByteView datagram) { listeners.on_datagram(datagram, now()); };
   while (!stop.stop_requested()) {
     for (int batch = 0; batch < kBatchesInATurn && socket.receive(on_datagram); ++batch) {
@@ -77,9 +77,9 @@ void Service::run(const std::stop_token& stop, const roster::GatewayKey& key, No
   }
 }
 
-std::string Service::duty_of(std::size_t road) const {
+std::string Service::duty_of(std::string_view gateway, std::size_t road) const {
   std::set<std::string> duties;
-  for (const Route& route : routes_[road]) duties.insert(route.outlet->duty());
+  for (const Route& route : routes_[road]) duties.insert(route.outlet->duty(gateway));
   return fmt::format("{}", fmt::join(duties, ""));
 }
 
@@ -91,7 +91,7 @@ bool Service::publish(std::size_t road, const client::Delivered& delivered, bool
   if (!bulletin) return false;
   bool is_able = true;
   for (const Route& route : routes_[road]) {
-    const bool takes_turns = !route.outlet->duty().empty();
+    const bool takes_turns = !route.outlet->duty({}).empty();
     if (takes_turns && stands_by) continue;
     const bool is_sent = route.outlet->take(route.road, *bulletin, delivered.freshness.due);
     counters_.published += is_sent ? 1 : 0;

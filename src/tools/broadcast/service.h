@@ -36,7 +36,7 @@ class Service {
 
   void run(const std::stop_token& stop, const roster::GatewayKey& key, NodeBook& nodes);
   Now now() const;
-  std::string duty_of(std::size_t road) const;
+  std::string duty_of(std::string_view gateway, std::size_t road) const;
   bool publish(std::size_t road, const client::Delivered& delivered, bool stands_by);
 
   std::vector<std::unique_ptr<Outlet>> outlets_;

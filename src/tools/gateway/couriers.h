@@ -20,6 +20,7 @@ class Trail {
   void add(WallTime date, const Bytes& packet, const Bytes& certificate, Instant now);
   void keep(WallTime date);
   void forget_old(Instant now);
+  bool is_empty() const { return kept_.empty(); }
   // Appends those that came after so many, and returns how many have come.
   std::uint64_t copy_after(std::uint64_t count, std::deque<Original>& out) const;
 

@@ -2,6 +2,7 @@
 
 #include "base/contains.h"
 #include "base/socket_address.h"
+#include "base/text_hash.h"
 #include "v2x/omissions.h"
 
 namespace harborline::gateway {
@@ -13,7 +14,10 @@ constexpr Duration kWarmUp = 1100ms;
 // One whose objects name sensors has some to describe, so it is given this long, in case a description is
 // lost. Longer leaves one that never does so with no weight for longer.
 constexpr Duration kLongestWarmUp = 5 * kWarmUp;
-// A sender that is silent for this long may have gone for good, and would then never be asked for what it
+// A warm-up for a new sensor takes so many times as long to earn again. Less lets a liar dodge the judge
+// more.
+constexpr int kCostOfDoubt = 10;
+// A sender that gets no scene for this long may have gone for good, and would then never be asked for what it
 // signed.
 constexpr Duration kGoneAfter = 1200ms;
 // An idle gateway asks for a frame this often, to learn of new nodes before the old ones retire.
@@ -35,6 +39,7 @@ constexpr Duration kAskTheTimeEvery = 100ms;
 constexpr Duration kFindLacksEvery = 40ms;
 // For a second of its own travel, and of its objects'.
 constexpr float kStrayM = 30;
+constexpr float kFarthestRumourM = 250;  // A region shows no stranger's object beyond this.
 
 constexpr std::array kFateOfFlaw{Fate::kMalformed, Fate::kWrongFormat, Fate::kUnusable};
 constexpr std::array<std::string_view, geonet::kVerdictNames.size()> kCauseOfVerdict{
@@ -56,6 +61,16 @@ std::string text_of(const Origin& origin) {
   return topic != nullptr ? *topic : to_string(std::get<Endpoint>(origin));
 }
 
+// Where a sender that signs was last judged.
+struct Served {
+  wire::Steering by;
+  std::optional<SegmentId> segment;
+  LatLon position;
+  Instant at;
+  bool was_farewell = false;
+  bool has_offered_trail = false;  // Since then.
+};
+
 }  // namespace
 
 struct Shard::Sender final : client::Driver {
@@ -63,17 +78,52 @@ struct Shard::Sender final : client::Driver {
       : shard(owner),
         key(its_key),
         member(key.is_bound() ? &owner.key_->members[key.number] : nullptr),
-        id(member != nullptr ? member->id() : unbound_id(owner.outlet_.random())),
+        id(member != nullptr ? member->id() : id_as_a_stranger()),
         translator(member != nullptr ? std::optional(member->outfit) : std::nullopt),
         reported(owner.now_.mono - kBreak) {}
 
-  bool may_pass_on_hearsay() const {
-    return member != nullptr && member->outfit.format != v2x::Format::kSdsm && !translator.knows_sensors() &&
-           shard.now_.mono - first_listed.value_or(shard.now_.mono) <
-               (translator.has_named_sensors() ? kLongestWarmUp : kWarmUp);
+  // Of the list that it has just given. Only time in which it is heard uses up a warm-up.
+  bool may_pass_on_hearsay() {
+    if (member == nullptr || member->outfit.format == v2x::Format::kSdsm) return false;
+    const Duration gap = shard.now_.mono - std::exchange(listed, shard.now_.mono).value_or(shard.now_.mono);
+    const Duration step = gap < kBreak ? gap : kWarmUp / 10;
+    if (translator.knows_sensors() && !std::exchange(knew_sensors, true)) {
+      doubted_for = {};
+      return false;
+    }
+    if (knew_sensors && !translator.names_a_new_sensor()) {
+      doubted_for = std::max(doubted_for - step / kCostOfDoubt, {});
+      return false;
+    }
+    const Duration most = !knew_sensors && translator.has_named_sensors() ? kLongestWarmUp : kWarmUp;
+    doubted_for = std::min(doubted_for + step, most);
+    return doubted_for < most;
+  }
+
+  // Each gateway must give it the same, or regions would take it for two. No station id, which anyone can
+  // choose, gives that of a sender that has been proven.
+  VehicleId id_as_a_stranger() const {
+    const bool is_proven = key.kind == SenderKey::kMember || key.kind == SenderKey::kPseudonym;
+    const std::uint64_t hash =
+        text_hash("stranger", member != nullptr ? member->name : std::to_string(key.number));
+    return unbound_id(hash << 1 | (is_proven ? 1 : 0));
   }
   Couriers::Address address() const {
-    return {credentials(), core->steering(), position, shard.revoked_keys_};
+    return {credentials(), served.by, served.position, shard.revoked_keys_};
+  }
+
+  // A scene comes from the region that has judged the report, even if it steers the sender on to another.
+  void note_scene(SegmentId segment, LatLon from) {
+    const wire::Steering& steering = core->steering();
+    const bool has_moved_on = served.by.region != steering.region;
+    const bool is_farewell = has_moved_on && segment == served.segment;
+    // After a jump, the last region has had no chance to ask.
+    if (has_moved_on && !is_farewell && !served.was_farewell && served.segment)
+      shard.couriers_.offer(trail, address());
+    if (!is_farewell) served = {steering, segment, from};
+    served.was_farewell = is_farewell;
+    served.at = shard.now_.mono;
+    if (std::exchange(is_asked, false)) shard.couriers_.send(trail, address());
   }
 
   void note_lack() { shard.lacks_.note(position, farthest_m + kStrayM, shard.now_.mono); }
@@ -87,8 +137,11 @@ struct Shard::Sender final : client::Driver {
   void send(const Endpoint& to, ByteView datagram) override { shard.outlet_.send(to, datagram); }
   std::uint64_t random() override { return shard.outlet_.random(); }
   void deliver(const client::Delivered& scene) override { shard.on_scene(*this, scene); }
-  void asked_for_originals() override { shard.couriers_.send(trail, address()); }
+  void asked_for_originals() override { is_asked = true; }
   void settle(const DeliveryRecord& record) override {
+    if (record.latency && !record.degraded && !trail.is_empty() && !is_unbound(id))
+      note_scene(record.segment, unsettled.front());
+    unsettled.erase(unsettled.begin());
     if (is_listener(id)) return;
     awaited_since = Instant::max();
     // A node that has no time for a stranger doesn't open its report, and so can't tell what to mark.
@@ -125,10 +178,14 @@ struct Shard::Sender final : client::Driver {
   Instant alarm = Instant::max();         // Its earliest entry in alarms_.
   std::array<std::size_t, 16> digests{};  // Of its last messages, so that copies cost no check of a seal.
   std::size_t messages = 0;
-  bool has_room = false;           // Among the unbound.
-  bool has_offered_trail = false;  // Since its last report.
+  bool has_room = false;          // Among the unbound.
+  std::vector<LatLon> unsettled;  // The positions of its core's open reports.
+  Served served;
+  bool is_asked = false;  // For its trail, by the scene that is being taken.
   Instant ignored_since = Instant::max();
-  std::optional<Instant> first_listed;
+  std::optional<Instant> listed;
+  Duration doubted_for{};
+  bool knew_sensors = false;
   Instant heard;
   Instant reported;  // These three are of its last report.
   WallTime date;
@@ -246,8 +303,10 @@ Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
   Translation translation =
       sender.translator.translate(parcel.envelope, time_.time_at(now_), [&](WallTime date) {
         dated = date;
+        untimely = check_date(date, sender);
         // An SDSM may give only its seconds, which come round again.
-        untimely = check_date(seal && seal->made + kMostMisdating < date ? seal->made : date, sender);
+        if (!untimely && seal && seal->made + kMostMisdating < date)
+          untimely = check_date(seal->made, sender);
         if (!untimely && seal && sender.member != nullptr)
           sender.trail.add(date, *parcel.bytes, verifier_.signer_of(*seal).bytes, now_.mono);
         return !untimely;
@@ -268,7 +327,7 @@ Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
             fmt::format("station {} is bound to no vehicle, and there is no room for more such",
                         parcel.envelope.station_id)};
   if (translation.outcome == Translation::kReport) {
-    sender.trail.keep(dated);
+    sender.trail.keep(std::min(dated, translation.report.measured));
     return report(translation, parcel.arrived, sender);
   }
   return {translation.outcome == Translation::kSegment ? Fate::kSegment : Fate::kRepeated};
@@ -276,6 +335,7 @@ Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
 
 std::optional<Shard::Outcome> Shard::check_date(WallTime date, Sender& sender) {
   if (sender.member != nullptr || tally_.bound_senders == 0) time_.hear_sender(sender.key.number, date, now_);
+  if (sender.member != nullptr) commons_.nodes.seconders().hear(sender.key.number, date, now_);
   const Duration lead = date - time_.time_at(now_);
   if (std::chrono::abs(lead) <= kMostMisdating) {
     // A clock that had made the stray date would not go on to make one that is much earlier.
@@ -303,19 +363,20 @@ std::optional<Shard::Outcome> Shard::check_date(WallTime date, Sender& sender) {
 
 Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sender& sender) {
   Report& report = translation.report;
-  if (!sender.first_listed) sender.first_listed = now_.mono;
   // Its objects must show meanwhile, so it goes as a stranger, who is a vehicle just if it has a size.
   const bool is_doubted = sender.may_pass_on_hearsay();
   if (is_doubted && !commons_.takes_unbound) return {Fate::kWarmingUp};
   if (sender.member != nullptr) {
     if (is_doubted != is_unbound(sender.id)) {
       end_run(sender);
-      sender.id = is_doubted ? unbound_id(outlet_.random()) : sender.member->id();
+      sender.id = is_doubted ? sender.id_as_a_stranger() : sender.member->id();
     }
     if (is_doubted)
       report.size = sender.member->outfit.station == Station::kVehicle
                         ? size_or_typical(report.size, ObjectClass::kCar)
                         : Size{};
+    if (is_doubted && translation.farthest_m > kFarthestRumourM)
+      lacks_.note(report.position, translation.farthest_m + kStrayM, now_.mono);
     sender.omissions.note(translation);
     report.follows_loss = sender.member->thinned && follows_loss(sender);
   }
@@ -326,9 +387,10 @@ Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sen
   sender.awaited_since = std::min(sender.awaited_since, arrived);
   sender.position = report.position;
   sender.farthest_m = std::max(sender.farthest_m - 1, translation.farthest_m);
+  if (!sender.served.segment && !is_doubted && !sender.trail.is_empty())
+    sender.served = {sender.core->steering(), {}, report.position, arrived};
   sender.date = std::max(sender.date, report.measured);
   sender.came_late.reset();
-  sender.has_offered_trail = false;
   return {is_doubted ? Fate::kWarmingUp : Fate::kReported};
 }
 
@@ -354,7 +416,10 @@ std::optional<std::string_view> Shard::submit(const Report& report, Instant due,
     sender.core = std::make_unique<client::Core>(sender.credentials(), sender, options);
     by_run_[sender.core->run()] = &sender;
   }
+  sender.core->set_clock_is_seconded(time_.offset() == 0s &&
+                                     commons_.nodes.seconders().are_enough(now_.mono));
   const auto fault = sender.core->submit(report, due, corrected_now());
+  if (!fault) sender.unsettled.push_back(report.position);
   set_alarm(sender);
   return fault;
 }
@@ -362,6 +427,7 @@ std::optional<std::string_view> Shard::submit(const Report& report, Instant due,
 void Shard::end_run(Sender& sender) {
   if (sender.core) by_run_.erase(sender.core->run());
   sender.core.reset();
+  sender.unsettled.clear();
   sender.alarm = sender.awaited_since = Instant::max();
   sender.came_late.reset();
 }
@@ -495,10 +561,9 @@ void Shard::sweep() {
   for (const auto& [key, sender] : senders_) {
     if (sender->member == nullptr) continue;
     sender->trail.forget_old(now_.mono);
-    const bool has_gone =
-        sender->core && !is_unbound(sender->id) && now_.mono - sender->reported > kGoneAfter;
-    if (has_gone && !sender->has_offered_trail)
-      sender->has_offered_trail = couriers_.offer(sender->trail, sender->address());
+    Served& served = sender->served;
+    if (!served.by.contacts.empty() && now_.mono - served.at > kGoneAfter && !served.has_offered_trail)
+      served.has_offered_trail = couriers_.offer(sender->trail, sender->address());
     for (std::string& phrase : sender->omissions.phrases(sender->translator))
       tally_.complaints.push_back({sender->member->name, true, "omission", std::move(phrase)});
     // One list may only be on its way.

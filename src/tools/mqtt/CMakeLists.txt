@@ -1,3 +1,4 @@
+find_package(OpenSSL REQUIRED)
 pkg_check_modules(mosquitto REQUIRED IMPORTED_TARGET libmosquitto)
 
-harborline_library(mqtt hl_settings PkgConfig::mosquitto spdlog::spdlog Threads::Threads)
+harborline_library(mqtt hl_settings OpenSSL::SSL PkgConfig::mosquitto spdlog::spdlog Threads::Threads)

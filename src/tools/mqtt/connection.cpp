@@ -2,6 +2,8 @@
 
 #include <mqtt_protocol.h>
 #include <netdb.h>
+#include <openssl/ssl.h>
+#include <openssl/x509v3.h>
 #include <poll.h>
 #include <spdlog/spdlog.h>
 
@@ -55,26 +57,40 @@ const char* or_null(const std::string& text) { return text.empty() ? nullptr : t
 
 }  // namespace
 
-Connection::Connection(const Broker& broker, const SessionOptions& options, Attempt attempt)
-    : options_(options), client_(mosquitto_new(or_null(options.client_id), true, this), mosquitto_destroy) {
+Connection::Connection(const Broker& broker, const SessionOptions& options, std::size_t turn)
+    : options_(options),
+      host_(broker.address.host),
+      client_(mosquitto_new(or_null(options.client_id), true, this), mosquitto_destroy) {
   if (!client_) check(MOSQ_ERR_ERRNO);
   check(mosquitto_int_option(client_.get(), MOSQ_OPT_PROTOCOL_VERSION, MQTT_PROTOCOL_V5));
   check(mosquitto_int_option(client_.get(), MOSQ_OPT_TCP_NODELAY, 1));
   check(mosquitto_username_pw_set(client_.get(), or_null(broker.username), or_null(broker.password)));
   set_handlers();
+  const std::vector<std::string> hosts = numeric_hosts_of(host_);
+  turn %= hosts.size();
   if (broker.uses_tls) secure(broker);
-  connect(broker, attempt);
+  if (broker.uses_tls && turn > 0) check_name_apart();
+  const std::string& host = broker.uses_tls && turn == 0 ? host_ : hosts[turn];
+  check(mosquitto_connect_async(client_.get(), host.c_str(), broker.address.port, kKeepAliveS));
 }
 
-// TLS needs the broker's name, and the library gets past a name's first address only if it may wait. After a
-// refusal that takes no time.
-void Connection::connect(const Broker& broker, Attempt attempt) {
-  const std::vector<std::string> hosts = numeric_hosts_of(broker.address.host);
-  const std::size_t turn = attempt.turn % hosts.size();
-  const std::string& host = broker.uses_tls ? broker.address.host : hosts[turn];
-  const bool may_wait = broker.uses_tls && turn > 0 && attempt.follows_refusal;
-  check((may_wait ? mosquitto_connect : mosquitto_connect_async)(client_.get(), host.c_str(),
-                                                                 broker.address.port, kKeepAliveS));
+// The library dials only a name's first address, and checks the certificate against whatever it dials. So for
+// any other address, OpenSSL is given the name instead.
+void Connection::check_name_apart() {
+  const std::unique_ptr<SSL_CTX, decltype(&SSL_CTX_free)> context(SSL_CTX_new(TLS_client_method()),
+                                                                  SSL_CTX_free);
+  X509_VERIFY_PARAM* const checks = context ? SSL_CTX_get0_param(context.get()) : nullptr;
+  if (checks == nullptr || X509_VERIFY_PARAM_set1_host(checks, host_.c_str(), 0) != 1)
+    throw Error("can't set up TLS");
+  X509_VERIFY_PARAM_set_hostflags(checks, X509_CHECK_FLAG_NO_PARTIAL_WILDCARDS);
+  SSL_CTX_set_app_data(context.get(), host_.data());
+  SSL_CTX_set_info_callback(context.get(), [](const SSL* link, int event, int) {
+    if (event == SSL_CB_HANDSHAKE_START)
+      SSL_set_tlsext_host_name(const_cast<SSL*>(link), SSL_CTX_get_app_data(SSL_get_SSL_CTX(link)));
+  });
+  check(mosquitto_void_option(client_.get(), MOSQ_OPT_SSL_CTX, context.get()));
+  check(mosquitto_int_option(client_.get(), MOSQ_OPT_SSL_CTX_WITH_DEFAULTS, 1));
+  check(mosquitto_tls_insecure_set(client_.get(), true));
 }
 
 void Connection::secure(const Broker& broker) {

@@ -14,12 +14,8 @@ namespace harborline::mqtt {
 // Any call may throw Error, with its cause, and that ends the connection.
 class Connection {
  public:
-  struct Attempt {
-    std::size_t turn = 0;  // Among the broker's addresses.
-    bool follows_refusal = false;
-  };
-
-  Connection(const Broker& broker, const SessionOptions& options, Attempt attempt);
+  // `turn` chooses among the broker's addresses.
+  Connection(const Broker& broker, const SessionOptions& options, std::size_t turn);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
 
@@ -35,7 +31,7 @@ class Connection {
   void publish(const std::string& topic, ByteView message, Instant now);
 
  private:
-  void connect(const Broker& broker, Attempt attempt);
+  void check_name_apart();
   void secure(const Broker& broker);
   void set_handlers();
   void on_connect(int reason);
@@ -47,6 +43,7 @@ class Connection {
   void check(int result) const;
 
   const SessionOptions& options_;
+  std::string host_;
   bool is_up_ = false;
   int messages_ = 0;
   int slow_answers_ = 0;

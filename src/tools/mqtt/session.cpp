@@ -58,14 +58,13 @@ class Session::Loop {
     const std::stop_callback wake(stop, [this] { bell_.ring(); });
     std::string last_fault;
     for (Duration retry = kFirstRetry; !stop.stop_requested(); retry = std::min(2 * retry, kLastRetry)) {
-      const Instant began = BootClock::now();
       try {
         serve(stop);
       } catch (const Error& fault) {
         const bool was_connected = is_connected.exchange(false);
         if (was_connected) retry = kFirstRetry;
         // An address that has worked is tried again first.
-        if (!was_connected) attempt_ = {attempt_.turn + 1, BootClock::now() - began < kLastRetry};
+        if (!was_connected) ++turn_;
         if (std::exchange(last_fault, fault.what()) != fault.what() || was_connected)
           spdlog::warn("the broker {}: {}", broker_.address.text(), fault.what());
       }
@@ -77,7 +76,7 @@ class Session::Loop {
   }
 
   void serve(const std::stop_token& stop) {
-    Connection connection(broker_, options_, attempt_);
+    Connection connection(broker_, options_, turn_);
     while (!stop.stop_requested()) {
       bell_.await(kLongestSleep, connection.descriptor(),
                   connection.wants_to_write() ? POLLIN | POLLOUT : POLLIN);
@@ -108,7 +107,7 @@ class Session::Loop {
 
   Broker broker_;
   SessionOptions options_;
-  Connection::Attempt attempt_;
+  std::size_t turn_ = 0;
   Bell bell_;
   std::mutex mutex_;
   std::vector<Outgoing> waiting_;

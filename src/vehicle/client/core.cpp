@@ -213,7 +213,8 @@ wire::Request Core::head_of(const Pending& pending, Instant now) const {
                      .sent = clocks_.wall + (now - clocks_.mono),
                      .wants_held = options_.wants_held,
                      .wants_uncertainty = options_.wants_uncertainty,
-                     .wants_city = options_.memory != nullptr && !city_,
+                     .wants_city = sealer_.certificate().is_gateways ? clock_is_seconded_
+                                                                     : options_.memory != nullptr && !city_,
                      .wants_borne_out = options_.wants_borne_out,
                      .declines_objects = options_.declines_objects || pending.wish != Wish::kScene,
                      .reads_rice = true,

@@ -93,6 +93,7 @@ class Core {
   Instant next_deadline() const;
 
   void set_wants_held(bool wants) { options_.wants_held = wants; }
+  void set_clock_is_seconded(bool is_seconded) { clock_is_seconded_ = is_seconded; }  // For a gateway.
   void set_crop(std::uint16_t radius_m) { options_.crop_m = radius_m; }
   void set_scene_interval(Duration interval) { options_.scene_interval = interval; }
 
@@ -182,7 +183,8 @@ class Core {
   wire::Postponed spares_;
   CopyBudget budget_;
   std::optional<NodeId> answered_by_;  // Since the last report.
-  bool nodes_read_ground_ = false;     // The last scene said so, and nothing has been resent since.
+  bool clock_is_seconded_ = false;
+  bool nodes_read_ground_ = false;  // The last scene said so, and nothing has been resent since.
   std::uint32_t next_sequence_;
   std::vector<Pending> pending_;  // Oldest first.
   Echo base_;                     // The last scene.
