@@ -338,19 +338,5 @@ TEST_F(GatewaysClockTest, ByItselfItMovesNoClock) {
   EXPECT_EQ(clock.offset(), 0s);
 }
 
-TEST_F(FleetClockTest, AGuessBehindOneSlowWayIsNeverHarmfullyWrong) {
-  for (const Duration uplink : {110ms, 10ms}) {
-    clock = {};
-    node_error = 5s;
-    for (int step = 0; step < 40; ++step, mono += 50ms) {
-      read();
-      for (const std::uint64_t group : {1, 2, 3})
-        clock.observe({GroupId{group}}, truth() - uplink, mono - 120ms, mono, step < 10);
-    }
-    EXPECT_LE(std::chrono::abs(read().wall - truth()), 70ms);
-    EXPECT_TRUE(clock.confirmed(mono));
-  }
-}
-
 }  // namespace
 }  // namespace harborline::host

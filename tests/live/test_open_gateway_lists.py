@@ -5,6 +5,7 @@ import math
 import socket
 from dataclasses import replace
 
+import pytest
 from carried_street import PORT, carried, play
 from open_bug import require
 from sketch import START

@@ -6,6 +6,7 @@ import socket
 import time
 from functools import partial
 
+import pytest
 from carried_street import PORT, carried, play
 from exchange import Exchange, page
 from network import WiredCluster

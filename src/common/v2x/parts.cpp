@@ -47,7 +47,8 @@ bool Parts::join(Report& part) {
     waiting_ = std::move(part);
     if (!earlier) return false;
     part = std::move(*earlier);
-    if (part.objects.size() < whole_objects_ && std::chrono::abs(part.measured - whole_at_) < kLongestExcuse) {
+    if (part.objects.size() < whole_objects_ &&
+        std::chrono::abs(part.measured - whole_at_) < kLongestExcuse) {
       // It may have lost a part, so it shows its objects and denies none.
       part.range_m = 0;
       part.sector_is_partial = true;

@@ -55,13 +55,6 @@ bool FleetClock::Bounds::look_prompt(Duration offset) const {
 
 bool FleetClock::Bounds::narrow() const { return most <= least + kNarrowWithin; }
 
-// Either way may be the slow one, so it leaves no room for a harmful error in either direction.
-Duration FleetClock::Bounds::best_guess() const {
-  const Duration trip = most - least;
-  return least +
-         std::min(std::max(kTypicalDelay, is_exact && narrow() ? trip - kPromptWithin : 0s), trip / 2);
-}
-
 // A request that only looks prompt proves nothing, since it does so to a clock that is slow by its delay.
 bool FleetClock::confirms(const Bounds& bounds) const {
   return bounds.narrow() && bounds.allow(offset_, kLeaveBeyond);
@@ -94,8 +87,7 @@ FleetClock::Bounds FleetClock::bounds_of(WallTime sent, std::optional<Instant> a
 
 Duration FleetClock::observe(const Stamper& by, WallTime sent, std::optional<Instant> after, Instant arrived,
                              bool waited_untold) {
-  Bounds bounds = bounds_of(sent, after, arrived);
-  bounds.is_exact = !waited_untold;
+  const Bounds bounds = bounds_of(sent, after, arrived);
   if (std::exchange(requests_until_, next_decision_) != next_decision_)
     requests_ = prompt_requests_ = early_requests_ = slow_requests_ = 0;
   ++requests_;
@@ -237,17 +229,15 @@ bool FleetClock::follow(const Votes<Voter>& votes, bool is_quorum) {
   const auto allowed = [&](Duration offset, Duration slack) {
     return enough(votes, [=](const Bounds& bounds) { return bounds.allow(offset, slack); });
   };
-  const auto is_harmless = [this](const Bounds& bounds) {
-    return bounds.most - offset_ <= kHarmless || bounds.best_guess() <= offset_ + kResumeWithin;
-  };
   // A slow network allows both clocks, which is no reason to go back to one that was proved wrong.
   if (allowed({}, kResumeWithin) && (std::chrono::abs(offset_) <= kPromptWithin || !allowed(offset_, {}))) {
     move_to({});
-  } else if (!allowed(offset_, kLeaveBeyond) || (is_quorum && offset_ != 0s && !enough(votes, is_harmless))) {
+  } else if (!allowed(offset_, kLeaveBeyond)) {
     if (!is_quorum) return false;
     std::vector<Duration> guesses;
     guesses.reserve(votes.size());
-    for (const auto& [voter, bounds] : votes) guesses.push_back(bounds.best_guess());
+    for (const auto& [voter, bounds] : votes)
+      guesses.push_back(bounds.least + std::min(kTypicalDelay, (bounds.most - bounds.least) / 2));
     const auto median = guesses.begin() + std::ssize(guesses) / 2;
     std::ranges::nth_element(guesses, median);
     const auto agrees = [&](const auto& vote) { return vote.second.allow(*median, kLeaveBeyond); };

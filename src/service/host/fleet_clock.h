@@ -80,7 +80,6 @@ class FleetClock {
   struct Bounds {
     Duration least{};
     Duration most{};
-    bool is_exact = false;  // They are apart by a round trip alone, and not by a wait at the vehicle.
 
     bool allow(Duration offset, Duration slack) const {
       return offset + slack >= least && offset - slack <= most;
@@ -88,7 +87,6 @@ class FleetClock {
     // The message would have been quick, with that offset.
     bool look_prompt(Duration offset) const;
     bool narrow() const;
-    Duration best_guess() const;
   };
 
   // Of the leaders' times of day, and of the true one, which their margins allow for.
