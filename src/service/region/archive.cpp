@@ -76,7 +76,12 @@ bool Archive::wants_originals(VehicleId vehicle, WallTime now) const {
        flag != flags_.rend() && std::chrono::abs(now - flag->time) < Original::kWantedFor; ++flag) {
     if (flag->vehicle == vehicle) return true;
   }
-  return false;
+  return has_unsynced_flag(vehicle);
+}
+
+bool Archive::has_unsynced_flag(VehicleId vehicle) const {
+  return contains(proposed_flags_, vehicle, &FlagRecord::vehicle) ||
+         contains(new_flags_, vehicle, [](const FlagEvidence& one) { return one.flag.vehicle; });
 }
 
 std::function<bool(WallTime)> Archive::beside_clips_of(VehicleId vehicle) const {
@@ -90,6 +95,7 @@ std::function<bool(WallTime)> Archive::beside_clips_of(VehicleId vehicle) const 
 }
 
 bool Archive::keep(VehicleId vehicle, std::span<const Original> originals) {
+  if (has_unsynced_flag(vehicle)) return false;
   const auto is_unwanted = beside_clips_of(vehicle);
   bool synced = true;
   for (const Original& original : originals)

@@ -47,7 +47,7 @@ class Archive {
   void set_erased(std::set<VehicleId> erased) { erased_ = std::move(erased); }
   const std::set<VehicleId>& erased() const { return erased_; }
 
-  // It has just been flagged here.
+  // It has just been flagged here, whether or not that is synced.
   bool wants_originals(VehicleId vehicle, WallTime now) const;
   // Stores those that bear on a clip of the vehicle's, for as long as that. True once they are synced.
   bool keep(VehicleId vehicle, std::span<const Original> originals);
@@ -72,6 +72,7 @@ class Archive {
   Key new_key_for(const FlagEvent& event) const;
   void keep_outcome(const FlagEvent& event, Changes& out);
   void drop_forgotten();
+  bool has_unsynced_flag(VehicleId vehicle) const;
   // Tells the dates that bear on no clip of the vehicle's.
   std::function<bool(WallTime)> beside_clips_of(VehicleId vehicle) const;
   void sweep(const IsClosed& shows_closed, Changes& out);
