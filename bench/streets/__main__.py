@@ -51,8 +51,8 @@ def read_log(street: Street, log: str) -> Outcome:
     return outcome
 
 
-def play(programs: list[str], seed: int) -> list[Outcome]:
-    street = Street(seed)
+def play(programs: list[str], seed: int, slips: bool = False) -> list[Outcome]:
+    street = Street(seed, slips)
     reports = "".join(json.dumps(report) + "\n" for report in street.reports())
     with tempfile.NamedTemporaryFile("w", suffix=".geojson") as city:
         json.dump(street.city(), city)
@@ -80,6 +80,7 @@ def seeds_in(text: str) -> range:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("seeds", nargs="+", type=seeds_in)
+    parser.add_argument("--slips", action="store_true", help="sensors now and then lose or misname things")
     parser.add_argument("--program", default="build/harborline")
     parser.add_argument("--beside", action="append", default=[], help="another program to compare")
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
@@ -87,7 +88,7 @@ def main() -> int:
     seeds, programs = [seed for some in options.seeds for seed in some], [options.program, *options.beside]
     rows = []
     with ProcessPoolExecutor(options.jobs) as pool:
-        for seed, row in zip(seeds, pool.map(partial(play, programs), seeds)):
+        for seed, row in zip(seeds, pool.map(partial(play, programs, slips=options.slips), seeds)):
             rows.append(row)
             for harm in (*row[0].refuted.values(), *row[0].accused.values()):
                 print(f"{seed}: {harm}", flush=True)

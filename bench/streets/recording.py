@@ -3,6 +3,7 @@
 import cmath
 import math
 from collections.abc import Iterator
+from hashlib import blake2s
 from random import Random
 from typing import Any
 
@@ -12,6 +13,13 @@ START_S, LON, LAT, M_PER_LON, M_PER_LAT = 1_800_000_000, 9.98, 53.54, 66_296.0, 
 SECONDS = 12
 NOISE_M = 0.1
 MAST_M = 0.1
+# A sensor that slips loses each object for this share of such spells, and misnames it for as many.
+SLIP_SHARE, SLIP_S = 0.04, 0.6
+MISNAMED = {"car": "truck", "truck": "bus", "bus": "truck", "motorcycle": "cyclist", "cyclist": "motorcycle"}
+
+
+def _chance(key: str) -> float:
+    return int.from_bytes(blake2s(key.encode(), digest_size=4).digest(), "big") / 2**32
 
 
 def _blocks(box: Thing, centre: complex, end: complex, eye_m: float, end_m: float) -> bool:
@@ -50,7 +58,8 @@ def _in_sight(sender: Thing, things: list[Thing], second: float) -> Iterator[Thi
 
 
 class Street:
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, slips: bool = False) -> None:
+        self._seed, self._slips = seed, slips
         self._dice = Random(seed)
         self._turn = cmath.rect(1, self._dice.uniform(0, math.tau))
         self.things = draw(self._dice)
@@ -83,6 +92,13 @@ class Street:
         heading = round(90 - math.degrees(cmath.phase(thing.way * self._turn))) % 360
         return {"heading": heading, "sigma": 0.3, **dict(zip(("length", "width", "height"), thing.size))}
 
+    def _slip(self, sender: Thing, thing: Thing, second: float) -> str | None:
+        if not self._slips:
+            return None
+        pair = f"{self._seed} {sender.sensor.name} {thing.start}"
+        spell = int(second / SLIP_S + _chance(pair))
+        return {0: "lost", 1: "misnamed"}.get(int(_chance(f"{pair} {spell}") / SLIP_SHARE))
+
     def _report(self, sender: Thing, second: float) -> dict[str, Any]:
         sensor, here = sender.sensor, sender.place(second)
 
@@ -92,9 +108,12 @@ class Street:
             velocity = thing.way * thing.pace.at(second)[1] * self._turn
             motion = {"east": at.real, "north": at.imag, "v_east": velocity.real, "v_north": velocity.imag}
             fields = {"class": thing.kind, "id": self.things.index(thing), **self._box(thing)}
+            if self._slip(sender, thing, second) == "misnamed":
+                fields["class"] = MISNAMED.get(thing.kind, "unknown")
             fields |= {name: round(value, 2) for name, value in motion.items()}
             return {name: value for name, value in fields.items() if name not in sensor.omits}
 
+        seen = _in_sight(sender, self.things, second)
         return {
             "t": round(START_S + second, 4),
             "vehicle": sensor.name,
@@ -103,5 +122,5 @@ class Street:
             "speed": round(sender.pace.at(second)[1], 2),
             "fov": sensor.fov_deg,
             "range": sensor.range_m,
-            "objects": [entry(thing) for thing in _in_sight(sender, self.things, second)],
+            "objects": [entry(thing) for thing in seen if self._slip(sender, thing, second) != "lost"],
         }

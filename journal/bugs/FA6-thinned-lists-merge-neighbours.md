@@ -6,6 +6,8 @@ Found by a review of 0.6.0.
 
 **Cause.** A new sighting took the track of the neighbour that its report rightly left out.
 
-**Fix.** In a thinned list, a sighting can't take a track that its sender last listed under another id, over 1.1 m away. Senders that give no ids get nothing from this.
+**Fix.** In a thinned list, a sighting can't take a track that its sender last listed under another id, over 1.1 m away.
+With no ids, the same holds if ETSI's rules could not yet have made that object due, and the two places are more than two joint sigmas apart. People are all listed together, so they need no such rule.
+Senders that give neither ids nor velocities get nothing from this.
 
 **Test.** `test_neighbours_that_a_thinned_list_gives_in_turn_are_two_objects` in tests/live/test_guessed_matches.py.

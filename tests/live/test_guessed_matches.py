@@ -1,7 +1,6 @@
 """Scenes stay right where a sighting could be taken for another object, or its track be drawn away."""
 
 import pytest
-from open_bug import open_bug
 from sketch import START
 from street import SIZE, Box, Car, Shaped, Street, accused, cars, retelling, statuses
 
@@ -39,9 +38,7 @@ def test_a_connected_rider_that_starts_beside_a_truck_is_an_object_of_its_own(tm
     assert statuses(log, rider.body(), 2.5) == {"unverified"} and not accused(log)
 
 
-@pytest.mark.parametrize(
-    "ids", [(0, 1), pytest.param((None, None), marks=open_bug("FA6: only ids tell such neighbours apart"))]
-)
+@pytest.mark.parametrize("ids", [(0, 1), (None, None)])
 def test_neighbours_that_a_thinned_list_gives_in_turn_are_two_objects(tmp_path, ids):
     pair = [Box("motorcycle", (0, 1.5 * at), fields={"id": ids[at]}, size=MOTORCYCLE) for at in (0, 1)]
 

@@ -129,6 +129,15 @@ bool may_be_one(const Tracks& tracks, Slot taken, Slot missed, Instant time) {
           std::min(other.distance_to(listed.centre), listed.distance_to(other.centre)) < kOverlapWithinM);
 }
 
+// Whether ETSI's rules would have a thinned list give an object again that it gave so long ago.
+bool could_be_due(const Claim& claim, const Claim& last, float since_s) {
+  constexpr float kDueS = 0.9F;
+  constexpr float kDueM = 3.5F;
+  constexpr float kDueMps = 0.4F;
+  return claim.kind == ObjectClass::kPedestrian || !claim.has_velocity || since_s > kDueS ||
+         norm(last.velocity) * since_s > kDueM || norm(claim.velocity - last.velocity) > kDueMps;
+}
+
 }  // namespace
 
 void Associator::begin(const Voter& voter, Instant now) {
@@ -185,15 +194,20 @@ float Associator::preference(const Claim& claim, Slot slot) const {
 }
 
 // A thinned list leaves out what it has lately given. So a sighting under another id, some way from that, is
-// of a neighbour.
+// of a neighbour. With no ids, so is one that was not due, and that no honest error could put there.
 bool Associator::is_listed_apart(const Claim& claim, Slot slot, const View& view) const {
   const SeenVote* last = last_vote(slot);
-  if (last == nullptr || last->borrowed || !claim.senders_id || !last->claim.senders_id ||
-      view.measured <= voter_->trail.ids_distrusted_until ||
-      contains(view.claims, last->claim.senders_id, &Claim::senders_id))
-    return false;
-  const Vec2 offset =
-      claim.position - last->claim.position - last->claim.velocity * in_seconds(instant_ - voter_->instant);
+  if (last == nullptr || last->borrowed || claim.own_body || last->claim.own_body) return false;
+  const float since_s = in_seconds(instant_ - voter_->instant);
+  const Vec2 offset = claim.position - last->claim.position - last->claim.velocity * since_s;
+  constexpr float kHonestVariances = 4;
+  const bool may_be_the_same =
+      claim.senders_id && last->claim.senders_id
+          ? view.measured <= voter_->trail.ids_distrusted_until ||
+                contains(view.claims, last->claim.senders_id, &Claim::senders_id)
+          : could_be_due(claim, last->claim, since_s + last->claim.age_s) ||
+                norm_squared(offset) < kHonestVariances * (claim.variance + last->claim.variance);
+  if (may_be_the_same) return false;
   // Neighbours have room for each other, where a new id and an error of place seldom leave any.
   const Track& track = tracks_[slot];
   const Size size = size_or_typical(claim.size, claim.kind);
