@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass, replace
 
 import pytest
+from open_bug import with_control
 from street import Box, Car, Shaped, Street, accused, cars
 
 
@@ -94,3 +95,30 @@ def test_a_liar_that_drags_a_van_onto_a_car_takes_no_weight_from_it(tmp_path, tr
     trucks = [Box("truck", (east, 3.2)) for east in (4.5, 28)]
     log = Street(vehicles, [*vans, *trucks, *things], seconds=12).replay(tmp_path)
     assert weighted_share(log, "victim", 5) >= 0.8
+
+
+@with_control("JA11: a better sensor that looks along a bus sends the same reports as an inventor")
+def test_the_one_car_that_sees_a_person_along_a_bus_is_not_accused(tmp_path, trigger):
+    """In the control, one more of them sees her."""
+    def keenly(second, seen):
+        return seen + [Box("pedestrian", (0, 0))] * (second >= 12)
+
+    vehicles = cars((-32, 3.5), (-14, 3.5), (-27, 7), (16, 3.5), (27, 7))
+    for vehicle in vehicles[:1 if trigger else 2]:
+        vehicle.tells = keenly
+    things = parked((36, -13), (-9, 31), (13, -42), (-34, 17), (41, 15), (-26, -21))
+    assert not accused(Street(vehicles, [Box("bus", (0, -2.05)), *things], seconds=18).replay(tmp_path))
+
+
+@with_control("NA5: people whom no one report lists together share a track")
+def test_two_people_whom_different_vehicles_list_are_two_objects(tmp_path, trigger):
+    pair = [Box("pedestrian", (east, 0)) for east in (0, 1 if trigger else 3)]
+
+    def without(person):
+        return lambda second, seen: [thing for thing in seen if thing is not person]
+
+    west = cars((-15, 0), (-25, 3), prefix="west", tells=without(pair[1]))
+    east = cars((15, 0), (25, -3), prefix="east", tells=without(pair[0]))
+    things = parked((36, -13), (-9, 31), (13, -42), (-34, 17), (41, 15), (-26, -21))
+    log = Street([*west, *east], [*pair, *things], seconds=4).replay(tmp_path)
+    assert {len(log.find(scene, pair[0], 4)) for scene in log.between(2)} == {2}
