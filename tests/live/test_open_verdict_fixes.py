@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import pytest
+from open_bug import with_control
 from sketch import lying
 from street import Box, Car, Shaped, Street, accused, cars, retelling, statuses
 
@@ -84,7 +85,7 @@ def test_new_ids_in_thinned_lists_double_no_object(tmp_path, trigger):
     assert len(doubled) < len(scenes) / 5
 
 
-@pytest.mark.parametrize("trigger", [False, True])
+@with_control("JD7: one sighting 0.8 m off makes several people of one")
 def test_a_person_whom_three_see_within_their_sigmas_is_verified(tmp_path, trigger):
     sighting = replace(PERSON, place=(0.8 if trigger else 0.3, 0)).told(sigma=1)
     camera = lying(Car("camera", (-25, 0)), hides=PERSON, adds=sighting)

@@ -8,11 +8,10 @@ namespace harborline {
 
 struct Account {
   GroupId group{};
-  Vec2 offset;         // From the place that the witnesses give together.
-  Vec2 velocity;       // As it was given, or else as its sender's places show it.
-  Vec2 axis;           // Zero if no heading was given.
-  Size size;           // Each side is zero if it was not given.
-  float variance = 0;  // Of its place, by its sender's word as far as its profile allows.
+  Vec2 offset;    // From the place that the witnesses give together.
+  Vec2 velocity;  // As it was given, or else as its sender's places show it.
+  Vec2 axis;      // Zero if no heading was given.
+  Size size;      // Each side is zero if it was not given.
   ObjectClass kind{};
   bool own_body = false;  // Its class is then a guess from its length.
   bool on_trial = false;

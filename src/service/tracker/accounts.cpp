@@ -109,7 +109,6 @@ void Accounts::gather(const Voters& voters, const Tracks& tracks, Instant now) {
     account.velocity = vote.is_told ? vote.course.told : claim.velocity;
     account.axis = claim.has_heading ? kDirections[claim.heading] : Vec2{};
     account.size = {claim.size.length, claim.size.width, claim.has_height ? claim.size.height : 0};
-    account.variance = claim.variance;
     account.kind = claim.kind;
     account.own_body = claim.own_body;
     account.on_trial = vote.standing == Standing::kOnTrial;

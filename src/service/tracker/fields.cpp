@@ -165,14 +165,14 @@ float usual_error_m(const Accounts& accounts, const Tracks& tracks) {
 }
 
 // People who hide each other are in no one list, so they share a track. No three of its sightings then lie
-// together, by the usual error or by their own.
+// together.
 bool may_be_several(Witnesses witnesses, float within_m, const Track& track) {
   if (!is_small(track.family) || witnesses.size() < 3 || witnesses.size() > kMostSplitSightings) return false;
   return std::ranges::none_of(witnesses, [&](const Account& one) {
-    return is_group(one.kind, one.size) || 3 <= std::ranges::count_if(witnesses, [&](const Account& other) {
-                                             return norm_squared(one.offset - other.offset) <=
-                                                    std::max(square(within_m), one.variance + other.variance);
-                                           });
+    return is_group(one.kind, one.size) ||
+           3 <= std::ranges::count_if(witnesses, [&](const Account& other) {
+             return norm_squared(one.offset - other.offset) <= square(within_m);
+           });
   });
 }
 

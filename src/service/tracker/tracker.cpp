@@ -23,7 +23,7 @@ constexpr float kMissGateM = 1;
 // less time and shows more objects twice.
 constexpr float kPooledWithinM = 2.2F;
 constexpr int kPooledFrom = 3;
-// A vehicle that is silent for longer loses its spot to whoever claims it meanwhile.
+// A vehicle that is away from its spot for longer than it held it, or than this, has no claim to it.
 constexpr Duration kSpotOwnedFor = 60s;
 constexpr std::uint32_t kNoPool = UINT32_MAX;
 
@@ -203,7 +203,9 @@ void Tracker::take_spot(View& view, const std::optional<Stamp>& stamp, Instant n
   spot.occupant = view.sender.vehicle;
   spot.occupied_until = voter_->expires + kSpotGrace;
   if (now >= spot.owned_until) spot.owner = spot.occupant;
-  if (spot.owner == spot.occupant) spot.owned_until = now + kSpotOwnedFor;
+  if (spot.owner != spot.occupant) return;
+  const Duration held = std::clamp<Duration>(view.measured - voter_->measured, {}, view.interval);
+  spot.owned_until = std::min(std::max(spot.owned_until, now) + 2 * held, now + kSpotOwnedFor);
 }
 
 void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now) {

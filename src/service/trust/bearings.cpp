@@ -18,13 +18,15 @@ constexpr float kLenientGuilt = 0.35F;
 // mend.
 constexpr float kDriftedM = 3;
 
-// A leap is only a poor fix if so many of its report's sigmas cover it.
+// A leap is only a poor fix if so many of its report's sigmas cover it, and none came in so long before it.
 constexpr float kPoorFixSigmas = 3;
+constexpr float kPoorFixEveryS = 8;
 
-// Whether the report itself says that its place may be so far out, and witnesses don't bear that place out.
-bool is_poor_fix(const Examination& examination, float travelled_m, float elapsed_s) {
-  return is_leap(travelled_m, elapsed_s) && examination.fit.close <= examination.fit.astray &&
-         !is_leap(travelled_m - kPoorFixSigmas * examination.report.sigma_m, elapsed_s);
+// A poor fix that its report owns to costs nothing, and nor does the way back. Both reports are still judged.
+bool forgive_leap(const Report& report, float travelled_m, float elapsed_s, Bearings& bearings) {
+  const bool owned = !is_leap(travelled_m - kPoorFixSigmas * report.sigma_m, elapsed_s);
+  const bool poor_fix = std::exchange(bearings.steady_s, 0) >= kPoorFixEveryS && owned;
+  return std::exchange(bearings.has_poor_fix, poor_fix) || poor_fix;
 }
 
 void count_lost(float lost_s, Dossier& dossier) {
@@ -101,13 +103,9 @@ Mending update_bearings(const Examination& examination, std::span<const Finding>
   Bearings& bearings = dossier.bearings;
   const float travelled_m = norm(examination.position - bearings.position.value_or(examination.position));
   const float elapsed_s = std::max(examination.elapsed_s, std::abs(examination.moved_s));
-  if (is_poor_fix(examination, travelled_m, elapsed_s)) {
-    // This report alone has no weight. The next is set beside where the vehicle should be by now.
-    *bearings.position += examination.ahead * (bearings.speed_mps * elapsed_s);
-    bearings.recovery_s = std::max(bearings.recovery_s, kReportS / 2);
-    return {.misfits = true};
-  }
-  note_travel(travelled_m, elapsed_s, dossier);
+  bearings.steady_s = std::min(bearings.steady_s + step_s, kPoorFixEveryS);
+  if (is_leap(travelled_m, elapsed_s) && !forgive_leap(examination.report, travelled_m, elapsed_s, bearings))
+    count_lost(kLossS, dossier);
   bearings.speed_mps = std::ceil(speed_of(examination.report, travelled_m, elapsed_s));
   bearings.position = examination.position;
   const Fit& fit = examination.fit;
