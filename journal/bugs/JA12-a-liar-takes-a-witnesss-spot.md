@@ -8,6 +8,6 @@ Found by a tester of the judge, on 0.6.0.
 
 **Cause.** `Tracker::take_spot` leaves a spot with whoever holds it once `kSpotGrace` has passed. Nothing asks why the liar left a body that witnesses still see.
 
-**Fix.** A track remembers the vehicle that first held it, until that has been silent for a minute. Another may use the spot meanwhile, and is displaced when the owner returns. A new leader does not inherit this.
+**Fix.** A track remembers the vehicle that first held it, until that has been away for as long as it held it, or for a minute. Another may use the spot meanwhile, and is displaced when the owner returns. A new leader does not inherit this.
 
 **Tests.** `test_a_liar_cannot_take_a_witnesss_spot_in_a_gap_of_its_radio` in `tests/live/test_open_liars_tricks.py`.

@@ -10,6 +10,7 @@ Found by a tester of the fixes. 0.6.0 does not have it, and the code at fault ca
 
 **Cause.** `may_be_several` (tracker/fields.cpp) goes by the region's median error for all objects, and not by each sighting's sigma.
 
-**Fix.** Two sightings also lie together if their own errors cover the distance, by their sigmas as far as their profiles allow. With sigmas of 0.3 m that adds nothing, so [NA5](NA5-two-people-are-one-verified-person.md)'s two people stay unverified.
+**Fix.** None. Going by the stated sigmas was tried, and verified two people as one ([SE4](SE4-cautious-sigmas-verify-two-people-as-one.md)), so it was undone.
+Two people, whom two vehicles and one list, would send the same reports ([NA5](NA5-two-people-are-one-verified-person.md)).
 
-**Test.** `test_a_person_whom_three_see_within_their_sigmas_is_verified` in tests/live/test_open_verdict_fixes.py.
+**Test.** `test_a_person_whom_three_see_within_their_sigmas_is_verified` in tests/live/test_open_verdict_fixes.py, expected to fail.

@@ -8,4 +8,6 @@ Found by a tester of FA9's fix. It is open, and a regression: the program from b
 
 **Cause, from reading.** `is_poor_fix` (trust/bearings.cpp) costs nothing however often it holds. Its 50 ms of `recovery_s` outlast the next report, so the judge only carries the pairs.
 
-**Test.** `test_a_liar_that_sends_a_poor_fix_before_each_lie_is_caught` in tests/live/test_open_sparing_fixes.py, expected to fail.
+**Fix.** A poor fix no longer makes its vehicle lost, so every report is judged. Only one in 8 s is forgiven.
+
+**Test.** `test_a_liar_that_sends_a_poor_fix_before_each_lie_is_caught` in tests/live/test_open_sparing_fixes.py.

@@ -8,4 +8,6 @@ Found by a tester of FA9's fix. It is open, and a regression: the program from b
 
 **Cause, from reading.** A poor fix never replaces `bearings.position`. If the way back is a leap by less than three sigmas, every true report is a poor fix beside the wrong place.
 
-**Test.** `test_a_car_whose_first_fixes_were_far_out_regains_its_weight` in tests/live/test_open_sparing_fixes.py, expected to fail.
+**Fix.** The dossier's place follows every report again, and a poor fix takes no weight.
+
+**Test.** `test_a_car_whose_first_fixes_were_far_out_regains_its_weight` in tests/live/test_open_sparing_fixes.py.

@@ -8,4 +8,6 @@ Found by a tester of JD7's fix. It is open, and a regression: the program from b
 
 **Cause, from reading.** `may_be_several` (tracker/fields.cpp) lets stated sigmas join sightings, though they lie steadily in two pairs.
 
-**Test.** `test_two_people_are_not_one_verified_person_if_sigmas_are_cautious` in tests/live/test_open_sparing_fixes.py, expected to fail.
+**Fix.** The fix of JD7 is undone. A person whom one coarse sensor misplaces sends the same reports as two people, so she stays unverified.
+
+**Test.** `test_two_people_are_not_one_verified_person_if_sigmas_are_cautious` in tests/live/test_open_sparing_fixes.py.

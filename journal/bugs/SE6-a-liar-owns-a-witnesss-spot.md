@@ -8,4 +8,6 @@ Found by a tester of JA12's fix. It is open, and a regression: the program from 
 
 **Cause, from reading.** `Tracker::take_spot` makes the first claimant the owner for 60 s, though it has since reported from another body. The owner displaces the established vehicle.
 
-**Test.** `test_a_liar_that_once_claimed_a_witnesss_spot_cannot_take_it_back` in tests/live/test_open_sparing_fixes.py, expected to fail.
+**Fix.** A claim to a spot lasts only as long as the spot was held, up to a minute. A liar that posed there for longer than the honest car has since been on the air can still return. It then sends what an honest car does whose spot was taken in a gap.
+
+**Test.** `test_a_liar_that_once_claimed_a_witnesss_spot_cannot_take_it_back` in tests/live/test_open_sparing_fixes.py.

@@ -1,16 +1,15 @@
-"""Open bugs that came with fixes that spare honest vehicles."""
+"""What spares honest vehicles frees no liar, and verifies no guess."""
 
 from dataclasses import replace
 
 import pytest
-from open_bug import with_control
 from sketch import START
 from square import BYSTANDERS, PARKED, PERSON, SINCE, TRUCK, WITNESSES, lying
 from street import Box, Car, Street, accused, statuses
 from test_open_harm_to_the_honest import parked, polar, weighted_share
 
 
-@with_control("SE2: a poor fix costs nothing, and leaves the report just after it unjudged")
+@pytest.mark.parametrize("trigger", [False, True])
 @pytest.mark.parametrize("hides", [False, True], ids=["phantom", "hidden"])
 def test_a_liar_that_sends_a_poor_fix_before_each_lie_is_caught(tmp_path, hides, trigger):
     liar = lying(lacks=[TRUCK]) if hides else lying(adds=[PERSON])
@@ -21,7 +20,7 @@ def test_a_liar_that_sends_a_poor_fix_before_each_lie_is_caught(tmp_path, hides,
     assert accused(street.replay(tmp_path, sorted(reports, key=lambda one: one["t"]))) == {"liar"}
 
 
-@with_control("SE3: each true fix passes for a poor one beside a wrong place that is never replaced")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_car_whose_first_fixes_were_far_out_regains_its_weight(tmp_path, trigger):
     def edit(second, report):
         if report["vehicle"] != "cold" or second >= 1:
@@ -34,7 +33,7 @@ def test_a_car_whose_first_fixes_were_far_out_regains_its_weight(tmp_path, trigg
     assert weighted_share(street.replay(tmp_path), "cold", 5) == 1
 
 
-@with_control("SE4: stated sigmas let the sightings of two people lie together")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_two_people_are_not_one_verified_person_if_sigmas_are_cautious(tmp_path, trigger):
     west, east = (Box("pedestrian", (x, 0)).told(sigma=0.8 if trigger else 0.3) for x in (-0.5, 0.5))
     vehicles = [Car(f"v{index}", place, tells=lambda _, seen, far=far: [o for o in seen if o is not far])
@@ -44,7 +43,7 @@ def test_two_people_are_not_one_verified_person_if_sigmas_are_cautious(tmp_path,
     assert "verified" not in statuses(log, west, 2) | statuses(log, east, 2)
 
 
-@with_control("SE6: whoever first claimed a spot can evict its established vehicle for a minute")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_liar_that_once_claimed_a_witnesss_spot_cannot_take_it_back(tmp_path, trigger):
     victim, other = Car("victim", (3, -13)), Car("other", (-3, 13))
     phantom = Box("pedestrian", (-4, 1))

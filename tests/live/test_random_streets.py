@@ -2,11 +2,14 @@
 
 import json
 import sys
+from dataclasses import replace
 
 import pytest
+from open_bug import with_control
 from rig import PROGRAM, ROOT
 
 sys.path.insert(0, str(ROOT))
+from bench.streets import layout  # noqa: E402
 from bench.streets.__main__ import play, read_log  # noqa: E402
 from bench.streets.recording import LAT, LON, START_S, Street  # noqa: E402
 
@@ -19,6 +22,16 @@ def harms_in(seed):
 
 @pytest.mark.parametrize("seed", range(4))
 def test_an_honest_street_comes_to_no_harm(seed):
+    assert not harms_in(seed)
+
+
+@with_control("FA1: lines of sight begin at a car's middle, and never at a vehicle's back")
+@pytest.mark.parametrize("seed", [808, 918, 1745])
+def test_a_sensor_at_the_end_of_its_vehicle_does_no_harm(monkeypatch, seed, trigger):
+    """In the control, every sensor is in the middle."""
+    drawn = layout._sensor
+    if not trigger:
+        monkeypatch.setattr(layout, "_sensor", lambda *given: replace(drawn(*given), ahead_m=0))
     assert not harms_in(seed)
 
 
