@@ -1,6 +1,6 @@
 # SE2: a liar that sends a poor fix before each lie is never flagged
 
-Found by a tester of FA9's fix. It is open, and a regression: the program from before that fix passes.
+Found by a tester of FA9's fix. It was a regression: the program from before that fix passes.
 
 **Promise.** A single-object liar is down-weighted within 3 s.
 

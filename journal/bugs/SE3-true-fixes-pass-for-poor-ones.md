@@ -1,6 +1,6 @@
 # SE3: a car whose first fixes were far out has no weight once they are true
 
-Found by a tester of FA9's fix. It is open, and a regression: the program from before that fix passes.
+Found by a tester of FA9's fix. It was a regression: the program from before that fix passes.
 
 **Promise.** An honest vehicle keeps its weight.
 

@@ -1,6 +1,6 @@
 # SE4: two people are one verified person again, if sigmas are cautious
 
-Found by a tester of JD7's fix. It is open, and a regression: the program from before that fix passes.
+Found by a tester of JD7's fix. It was a regression: the program from before that fix passes.
 
 **Promise.** What only two vehicles report is never verified.
 

@@ -1,6 +1,6 @@
 # SE6: a liar that once claimed a witness's spot can take it back
 
-Found by a tester of JA12's fix. It is open, and a regression: the program from before that fix passes.
+Found by a tester of JA12's fix. It was a regression: the program from before that fix passes.
 
 **Promise.** A single-object liar is down-weighted within 3 s.
 
