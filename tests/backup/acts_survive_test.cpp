@@ -33,9 +33,9 @@ struct BindingsFile {
 
 class ActsSurvive : public Seeded {
  protected:
-  void step() {
+  void step(bool with_repairs) {
     const std::string vehicle = any_of(kVehicles);
-    const std::vector<std::pair<const char*, std::function<void()>>> steps{
+    std::vector<std::pair<const char*, std::function<void()>>> steps{
         {"rekey", [&] { rekey(vehicle); }},
         {"rekey", [&] { rekey(vehicle); }},
         {"revoke", [&] { revoke(vehicle); }},
@@ -51,6 +51,11 @@ class ActsSurvive : public Seeded {
         {"hear an old file", [&] { hear(any_of(files_)); }},
         {"hear an old file", [&] { hear(any_of(files_)); }},
         {"hear an old file", [&] { hear(any_of(files_)); }}};
+    if (with_repairs) {
+      steps.insert(steps.end(), 3, {"give a make", [&] { give_make(vehicle); }});
+      steps.insert(steps.end(), 2, {"withdraw any that was ever bound", [&] { withdraw_any(); }});
+      steps.emplace_back("lose acts and repeat them", [&] { lose_and_repeat(vehicle); });
+    }
     const auto [name, take] = any_of(steps);
     story_ += fmt::format("{} ({}), ", name, vehicle);
     take();
@@ -96,8 +101,42 @@ class ActsSurvive : public Seeded {
   }
 
   void rekey(const std::string& vehicle) {
-    const auto issued = admin::rekey(site_.directory(), {{.name = vehicle}}, site_.path("keys")).issued;
+    const auto issued =
+        admin::rekey(site_.directory(), {{.name = vehicle, .group = "", .make = ""}}, site_.path("keys"))
+            .issued;
+    makes_.erase(vehicle);
     note({Kind::kRekey, vehicle, wire::read_credentials(issued.front().file).certificate.key});
+  }
+  void give_make(const std::string& vehicle) {
+    if (site_.file().cluster->has_no_key(vehicle_id(vehicle))) rekey(vehicle);
+    makes_[vehicle] = fmt::format("make-{}", files_.size());
+    admin::enrol(site_.directory(), {{.name = vehicle, .make = makes_[vehicle]}}, site_.path("keys"));
+  }
+  // The old file then has nothing to tell, so it must cost no pseudonym and bring no name.
+  void lose_and_repeat(const std::string& vehicle) {
+    bind_new();
+    const geonet::CertificateId stolen = deeds_.back().pseudonym;
+    const auto act = [&, dismisses = below(2) == 0] {
+      revoke(vehicle);
+      bind(Kind::kWithdraw, stolen);
+      if (dismisses && site_.file().cluster->key_of_operator(kOperator) != wire::PublicKey{})
+        hire_or_dismiss();
+    };
+    const Backup backup = site_.back_up();
+    const Known in_backup = known_;
+    act();
+    const std::pair old{site_.file(), known_};
+    site_.keep_only_the_authority();
+    site_.restore(backup, {});
+    noted_ = known_ = in_backup;
+    act();
+    bind_new();
+    const BindingsFile deployed = written_.back();
+    const geonet::CertificateId fresh = deeds_.back().pseudonym;
+    erase(any_of(kVehicles));
+    hear(old);
+    EXPECT_FALSE(site_.file().cluster->has_erased_name) << story_;
+    EXPECT_TRUE(has_weight(deployed, *site_.file().cluster, fresh)) << story_;
   }
   void revoke(const std::string& vehicle) {
     site_.publish([&](auto& next) { admin::revoke_vehicle(next, vehicle, admin::Risk::kAccept); });
@@ -110,7 +149,10 @@ class ActsSurvive : public Seeded {
     stale.sole_keys[vehicle_id(vehicle)].reset();
     stale.history.push_back(
         {++stale.version, read_clocks().wall, "admin", cluster::kVehicleRevoked, vehicle});
-    if (stale.version >= site_.file().edition.version) first_sure_ = deeds_.size();
+    if (stale.version >= site_.file().edition.version) {
+      first_sure_ = deeds_.size();
+      makes_.clear();
+    }
     hear({cluster::open_cluster(sign_cluster(stale, site_.directory().authority()), stale.authority), known});
     note({Kind::kRevoke, vehicle});
   }
@@ -156,6 +198,13 @@ class ActsSurvive : public Seeded {
     if (written_.back().bindings.empty()) return bind_new();
     bind(Kind::kWithdraw, any_of(written_.back().bindings).pseudonym);
   }
+  void withdraw_any() {
+    if (const BindingsFile file = any_of(written_); !file.bindings.empty()) {
+      const geonet::CertificateId pseudonym = any_of(file.bindings).pseudonym;
+      bind(Kind::kWithdraw, pseudonym);
+      EXPECT_FALSE(has_weight(file, *site_.file().cluster, pseudonym)) << story_;
+    }
+  }
 
   void hear(const std::pair<cluster::ClusterFile, Known>& old) {
     site_.directory().keep(old.first);
@@ -175,6 +224,7 @@ class ActsSurvive : public Seeded {
       known_.insert(in_file.begin(), in_file.end());
     }
     first_sure_ = deeds_.size();
+    makes_.clear();
     if (below(4) == 0) {
       options.erased = {vehicle};
       note({Kind::kErase, vehicle});
@@ -201,6 +251,10 @@ class ActsSurvive : public Seeded {
       if (!ruling || deeds_[index].subject != vehicle || deeds_[index].kind != Kind::kRekey) continue;
       EXPECT_EQ(file.cluster->is_revoked(vehicle_id(vehicle), deeds_[index].key), index != ruling) << vehicle;
     }
+    if (const auto listed = file.cluster->vehicles.find(vehicle_id(vehicle));
+        listed && makes_.contains(vehicle)) {
+      EXPECT_EQ(listed->make, makes_.at(vehicle));
+    }
     const bool is_erased = latest(vehicle, {Kind::kErase}) > latest(vehicle, {Kind::kRekey});
     EXPECT_EQ(erased_in(*file.cluster).contains(vehicle_id(vehicle)), is_erased) << vehicle;
     const bool is_named = has_text(file, vehicle);
@@ -210,6 +264,7 @@ class ActsSurvive : public Seeded {
   Site site_;
   std::string story_;
   std::vector<Deed> deeds_;
+  std::map<std::string, std::string> makes_;  // Those given since `first_sure_`.
   Known known_;
   Known noted_;                 // Beside the backup.
   std::size_t first_sure_ = 0;  // A restore, or a rival that rules, may lose an earlier hiring.
@@ -220,7 +275,14 @@ class ActsSurvive : public Seeded {
 
 TEST_P(ActsSurvive, EveryMergeAndRestoreAndUndoNoLaterOne) {
   for (int count = 0; count < 30 && !HasFailure(); ++count) {
-    step();
+    step(false);
+    check();
+  }
+}
+
+TEST_P(ActsSurvive, AndSoDoTheRepairsThatFollowARestore) {
+  for (int count = 0; count < 30 && !HasFailure(); ++count) {
+    step(true);
     check();
   }
 }

@@ -151,6 +151,94 @@ TEST_F(Restoring, ARepeatUndoesNoChangeThatFollowedTheFirst) {
   EXPECT_EQ(file().cluster->sole_keys, later.cluster->sole_keys);
 }
 
+TEST_F(Restoring, ALostRekeyingBringsItsGroupAndLeavesALaterMake) {
+  const Backup backup = back_up();
+  cluster::Enrolment expected =
+      admin::rekey(directory(), {{.name = car, .group = "council"}}, path("keys")).issued.front().enrolment;
+  const cluster::ClusterFile old = lose_all();
+  restore(backup, {});
+  expected.make = "untried";
+  admin::enrol(directory(), {{.name = car, .make = expected.make}}, path("keys"));
+  directory().keep(old);
+  EXPECT_EQ(file().cluster->vehicles.at(vehicle_id(car)), expected);
+}
+
+TEST_F(Restoring, ALostRekeyingLeavesTheGroupThatAGatewayGaveLater) {
+  const Backup backup = back_up();
+  admin::rekey(directory(), {{.name = car}}, path("keys"));
+  const cluster::ClusterFile old = lose_all();
+  restore(backup, {});
+  binding::add_gateway(directory(), {.name = "depot", .senders = {{.application = {.name = car}}}},
+                       path("keys"));
+  directory().keep(old);
+  EXPECT_EQ(file().cluster->vehicles.at(vehicle_id(car)).group, "depot");
+}
+
+TEST_F(Restoring, ARepeatedWithdrawalHidesNoLostShorteningOfAnExpiry) {
+  bind(kStolen, 9h);
+  bind(kOther, 9h);
+  const Backup backup = back_up();
+  bind(kOther, 1h);
+  bind(kStolen, -1h);
+  const cluster::ClusterFile old = lose_all();
+  restore(backup, {});
+  bind(kStolen, -1h);
+  directory().keep(old);
+  EXPECT_EQ(count_of_bindings(), 0U);
+}
+
+TEST_F(Restoring, AnExpiredRowThatNoGatewayCanHaveShutsNoneOut) {
+  bind(kStolen, -1h);
+  EXPECT_THAT(file().cluster->withdrawals, testing::IsEmpty());
+}
+
+TEST_F(Restoring, ALedgerThatWasBegunAgainKeepsItsRowsAndGainsTheBackups) {
+  for (const Duration lasts : {1h, 2h, 3h}) bind(kStolen, lasts);
+  const Backup backup = back_up();
+  std::filesystem::remove(directory().ledger_path());
+  bind(kOther, 1h);
+  restore(backup, {});
+  EXPECT_EQ(count_of_bindings(), 2U);
+}
+
+TEST_F(Restoring, ALedgerThatWasBegunAgainGainsNoPseudonymThatWasWithdrawnMeanwhile) {
+  bind(kStolen, 1h);
+  const Backup backup = back_up();
+  bind(kStolen, -1h);
+  std::filesystem::remove(directory().ledger_path());
+  EXPECT_THAT(bind(kOther, 1h).unbound, testing::ElementsAre(car));
+  bind(kOther, 1h);
+  restore(backup, {});
+  EXPECT_EQ(bind(kStolen, 1h).kept_out, 1U);
+  EXPECT_EQ(count_of_bindings(), 1U);
+}
+
+TEST_F(Restoring, AnIndependentGatewaysSuccessorMakesNoGroupUnasked) {
+  give_depot(car);
+  publish([](Publication& next) { binding::revoke_gateway(next, "depot"); });
+  EXPECT_THROW(binding::add_gateway(
+                   directory(), {.name = "depot", .senders = {{.application = {.name = car}}}}, path("keys")),
+               Error);
+  give_depot(car);
+  EXPECT_EQ(file().cluster->vehicles.at(vehicle_id(car)).group, "");
+}
+
+TEST_F(Restoring, NoOperatorsKeyIsWrittenOverAnothers) {
+  const cluster::Directory home(path("omar"));
+  admin::add_operator(directory(), "omar", {}, home);
+  EXPECT_THROW(admin::add_operator(directory(), "maria", {}, home), Error);
+  EXPECT_EQ(file().cluster->key_of_operator("omar"), home.operator_key().secret.public_key());
+}
+
+TEST_F(Restoring, AddingAnOperatorResumesIfItsFilesWereNotCopied) {
+  const cluster::Directory home(path("omar"));
+  make_folders(home.registry_path());
+  EXPECT_ANY_THROW(admin::add_operator(directory(), "omar", {}, home));
+  std::filesystem::remove(home.registry_path());
+  admin::add_operator(directory(), "omar", {}, home);
+  EXPECT_EQ(home.cluster_file().cluster->key_of_operator("omar"), home.operator_key().secret.public_key());
+}
+
 TEST_F(Restoring, ADrainedNodeStaysDrained) {
   publish([](Publication& next) { drain_node(next, "n4"); });
   restore(back_up(), {});

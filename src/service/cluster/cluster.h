@@ -75,6 +75,13 @@ struct Act {
   auto operator<=>(const Act&) const = default;
 };
 
+// A vehicle's withdrawals with numbers above `after` and up to `last` did nothing but withdraw these.
+struct WithdrawalRun {
+  std::uint64_t after = 0;
+  std::uint64_t last = 0;
+  std::set<std::uint64_t> pseudonyms{};  // As in Cluster::withdrawn.
+};
+
 // To build one in memory, set `city` and `nodes`, and call place_regions.
 struct Cluster {
   std::uint64_t version = 1;
@@ -122,7 +129,9 @@ struct Cluster {
   // The withdrawn pseudonyms, which an old ledger may never have had, as hashes that only the authority can
   // make.
   absl::btree_set<std::uint64_t> withdrawn;
-  // The erased vehicles that had neither a group nor a make. A rekeying must be told those of any other.
+  // By these, a withdrawal that was repeated under another number is known for the same.
+  std::map<VehicleId, WithdrawalRun> withdrawal_runs;
+  // The erased vehicles whose enrolment had only defaults. A rekeying must be told that of any other.
   std::set<VehicleId> erased_as_default;
   // The signed bytes have the name of a vehicle that is erased, which only the authority can mend. It is not
   // stored.

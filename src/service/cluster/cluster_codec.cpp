@@ -200,6 +200,11 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
     pb::Withdrawal& entry = *message.add_withdrawals();
     entry.set_vehicle(raw(vehicle));
     entry.set_number(number);
+    if (const auto run = cluster.withdrawal_runs.find(vehicle); run != cluster.withdrawal_runs.end()) {
+      entry.set_run_after(run->second.after);
+      entry.set_run_last(run->second.last);
+      entry.mutable_run_pseudonyms()->Add(run->second.pseudonyms.begin(), run->second.pseudonyms.end());
+    }
     if (const auto before = cluster.earlier_withdrawals.find(vehicle);
         before != cluster.earlier_withdrawals.end())
       entry.mutable_earlier()->Add(before->second.begin(), before->second.end());
@@ -257,6 +262,8 @@ std::optional<Content> decode_content(ByteView bytes, std::shared_ptr<const Byte
   for (const pb::Withdrawal& entry : message.withdrawals()) {
     const VehicleId vehicle{entry.vehicle()};
     cluster.withdrawals[vehicle] = entry.number();
+    if (const auto& taken = entry.run_pseudonyms(); !taken.empty())
+      cluster.withdrawal_runs[vehicle] = {entry.run_after(), entry.run_last(), {taken.begin(), taken.end()}};
     for (const std::uint64_t number : entry.earlier()) cluster.earlier_withdrawals[vehicle].insert(number);
   }
   for (const std::uint64_t vehicle : message.erased_as_default())

@@ -87,18 +87,64 @@ class Order {
   std::set<std::uint64_t> restores_;  // Their versions.
 };
 
+// For each of these vehicles, the acts that set its enrolment, oldest first.
+std::map<VehicleId, std::vector<Act>> enrolling_acts(const Cluster& cluster,
+                                                     const std::set<VehicleId>& vehicles) {
+  std::map<VehicleId, std::vector<Act>> found;
+  if (vehicles.empty()) return found;
+  for (const Act& act : whole_history(cluster)) {
+    if ((act.kind == kEnrolled || act.kind == kRekey) && vehicles.contains(vehicle_id(act.subject)))
+      found[vehicle_id(act.subject)].push_back(act);
+  }
+  return found;
+}
+
+// The detail of such an act begins with the group.
+bool have_one_group(const Act& one, const Act& other) {
+  const auto group_in = [](const Act& act) { return act.detail.substr(0, act.detail.find(", make \"")); };
+  return group_in(one) == group_in(other);
+}
+
+// A rekeying brings its enrolment, but for what the cluster has set without its knowledge and not before it.
+void take_enrolments(Cluster& cluster, const Cluster& other, const std::set<VehicleId>& rekeyed,
+                     const Order& order) {
+  auto own_acts = enrolling_acts(cluster, rekeyed);
+  auto others_acts = enrolling_acts(other, rekeyed);
+  for (const VehicleId vehicle : rekeyed) {
+    const std::vector<Act>& acts = own_acts[vehicle];
+    const auto is_superseded = [&](const Act& act) {
+      return std::ranges::any_of(others_acts[vehicle], [&](const Act& rival) {
+        return act == rival || order.is_before(act, rival);
+      });
+    };
+    const auto basis = std::find_if(acts.rbegin(), acts.rend(), is_superseded);
+    Enrolment taken = other.vehicles.at(vehicle);
+    if (const auto own = cluster.vehicles.find(vehicle); own && basis != acts.rbegin()) {
+      taken.make = own->make;
+      taken.station = own->station;
+      taken.thinned = own->thinned;
+      if (basis == acts.rend()) taken.profile = own->profile;
+      if (basis == acts.rend() || !have_one_group(*basis, acts.back())) taken.group = own->group;
+    }
+    for (const auto& [key, gateway] : cluster.gateways) {
+      if (gateway.vehicles.contains(vehicle)) taken.group = gateway.group.value_or(taken.group);
+    }
+    cluster.vehicles[vehicle] = taken;
+  }
+}
+
 void take_sole_keys(Cluster& cluster, const Cluster& other, const Order& order) {
   auto own_acts = by_vehicle(revoking_acts(cluster));
+  std::set<VehicleId> rekeyed;
   for (const auto& [vehicle, acts] : by_vehicle(revoking_acts(other))) {
     const Acts& own = own_acts[vehicle];
     if (order.outdate(own, acts)) continue;
     const auto sole = other.sole_keys.find(vehicle);
     const bool other_is_later = order.outdate(acts, own) && sole != other.sole_keys.end();
     cluster.sole_keys[vehicle] = other_is_later ? sole->second : std::nullopt;
-    // A rekeying also says which group and profile the new key has.
-    if (const auto listed = other.vehicles.find(vehicle); other_is_later && listed)
-      cluster.vehicles[vehicle] = *listed;
+    if (other_is_later && other.vehicles.contains(vehicle)) rekeyed.insert(vehicle);
   }
+  take_enrolments(cluster, other, rekeyed, order);
 }
 
 bool knows_withdrawal(const Cluster& cluster, VehicleId vehicle, std::uint64_t number) {
@@ -109,13 +155,28 @@ bool knows_withdrawal(const Cluster& cluster, VehicleId vehicle, std::uint64_t n
          number > *earlier->second.rbegin() || earlier->second.contains(number);
 }
 
+// By their numbers, or because it has repeated them since.
+bool has_withdrawals_of(const Cluster& cluster, const Cluster& other, VehicleId vehicle) {
+  const std::uint64_t number = other.withdrawals.at(vehicle);
+  if (knows_withdrawal(cluster, vehicle, number)) return true;
+  const auto own = cluster.withdrawals.find(vehicle);
+  const auto found = other.withdrawal_runs.find(vehicle);
+  if (own == cluster.withdrawals.end() || own->second < number || found == other.withdrawal_runs.end())
+    return false;
+  const WithdrawalRun& run = found->second;
+  return run.last == number && (run.after == 0 || knows_withdrawal(cluster, vehicle, run.after)) &&
+         std::ranges::all_of(run.pseudonyms,
+                             [&](std::uint64_t hash) { return cluster.withdrawn.contains(hash); });
+}
+
 // If each has one that the other lacks, the bindings of neither are good. A number above both says so.
 void take_withdrawals(Cluster& cluster, const Cluster& other) {
-  cluster.withdrawn.insert(other.withdrawn.begin(), other.withdrawn.end());
   for (const auto& [vehicle, number] : other.withdrawals) {
-    if (knows_withdrawal(cluster, vehicle, number)) continue;
+    if (has_withdrawals_of(cluster, other, vehicle)) continue;
     const std::uint64_t own = cluster.withdrawals[vehicle];
-    if (own == 0 || knows_withdrawal(other, vehicle, own)) {
+    if (own == 0 || has_withdrawals_of(other, cluster, vehicle)) {
+      if (other.withdrawal_runs.contains(vehicle))
+        cluster.withdrawal_runs[vehicle] = other.withdrawal_runs.at(vehicle);
       cluster.withdrawals[vehicle] = number;
       cluster.earlier_withdrawals.erase(vehicle);
     } else {
@@ -126,6 +187,7 @@ void take_withdrawals(Cluster& cluster, const Cluster& other) {
         earlier != other.earlier_withdrawals.end())
       cluster.earlier_withdrawals[vehicle].insert(earlier->second.begin(), earlier->second.end());
   }
+  cluster.withdrawn.insert(other.withdrawn.begin(), other.withdrawn.end());
 }
 
 void take_gateways(Cluster& cluster, const Cluster& other, const Order& order) {
@@ -228,13 +290,32 @@ bool has_all_but_acts_of(const Cluster& cluster, const Cluster& other) {
     return node.is_revoked() && cluster.node_with(node.key) != nullptr;
   };
   const auto is_known = [&](const auto& withdrawal) {
-    return knows_withdrawal(cluster, withdrawal.first, withdrawal.second);
+    return has_withdrawals_of(cluster, other, withdrawal.first);
   };
   return cluster.format >= other.format && std::ranges::all_of(other.withdrawals, is_known) &&
 
          std::ranges::includes(cluster.revoked_keys, other.revoked_keys) &&
          std::ranges::none_of(other.nodes, is_let_in) &&
          std::ranges::all_of(other.nodes, [&](const Node& node) { return knows(cluster, node); });
+}
+
+// Whether it would take anything from an operator or a gateway.
+bool takes_powers(const Cluster& cluster, const Cluster& other, const Order& order) {
+  Cluster merged{.operators = cluster.operators,
+                 .dismissals = other.dismissals,
+                 .history = cluster.history,
+                 .gateways = cluster.gateways};
+  take_gateways(merged, other, order);
+  take_operators(merged, other, order);
+  const auto is_as_before = [&](const auto& entry) {
+    const auto own = cluster.gateways.find(entry.first);
+    return own != cluster.gateways.end() && own->second.is_revoked == entry.second.is_revoked &&
+           own->second.vehicles == entry.second.vehicles;
+  };
+  const auto is_known = [&](const auto& entry) { return cluster.dismissals.contains(entry.first); };
+  return !std::ranges::all_of(merged.gateways, is_as_before) ||
+         !std::ranges::all_of(merged.dismissals, is_known) ||
+         !std::ranges::equal(merged.operators, cluster.operators, {}, &Operator::role, &Operator::role);
 }
 
 }  // namespace
@@ -247,21 +328,35 @@ bool has_revocations_of(const Cluster& cluster, const Cluster& other) {
 bool can_do_without(const Cluster& cluster, const Cluster& other) {
   const Acts known = revoking_acts(cluster);
   const Acts others = revoking_acts(other);
-  const Order order(cluster, other);
-  const auto is_needless = [&](const Act& act) {
-    return known.contains(act) || std::ranges::any_of(known, [&](const Act& own) {
-             return own.nameless == act.nameless && own.kind == kVehicleErased && order.is_before(act, own) &&
-                    !others.contains(own);
-           });
+  if (!has_all_but_acts_of(cluster, other)) return false;
+  if (std::ranges::includes(known, others)) return true;
+  const auto is_new_erasure = [&](const Act& own) {
+    return own.kind == kVehicleErased && !others.contains(own);
   };
-  return has_all_but_acts_of(cluster, other) && std::ranges::all_of(others, is_needless);
+  if (std::ranges::none_of(known, is_new_erasure)) return false;
+
+  const Order order(cluster, other);
+  const std::set<VehicleId> erased = erased_in(cluster);
+  auto own_acts = by_vehicle(known);
+  // An act on a vehicle's key may change nothing today, and yet outrank one that a third file brings. So a
+  // later act must stand in for it.
+  const auto is_needless = [&](const Act& act) {
+    if (known.contains(act)) return true;
+    if (!act.nameless || act.kind == kGatewayNarrowed) return act.kind != kClusterRestored;
+    const bool decides_erasure =
+        act.kind == kVehicleErased || (act.kind == kRekey && erased.contains(*act.nameless));
+    return std::ranges::any_of(own_acts[*act.nameless], [&](const Act& own) {
+      return order.is_before(act, own) && (!decides_erasure || own.kind == kVehicleErased);
+    });
+  };
+  return std::ranges::all_of(others, is_needless) && !takes_powers(cluster, other, order);
 }
 
 void take_revocations(Cluster& cluster, const Cluster& other) {
   cluster.format = std::max(cluster.format, other.format);  // A raised format shuts out older programs.
   const Order order(cluster, other);
-  take_sole_keys(cluster, other, order);
   take_gateways(cluster, other, order);
+  take_sole_keys(cluster, other, order);
   take_withdrawals(cluster, other);
   cluster.revoked_keys.insert(other.revoked_keys.begin(), other.revoked_keys.end());
   for (const auto& [key, signature] : other.dismissals) {
@@ -328,7 +423,8 @@ void forget_erased(Cluster& cluster) {
   for (const VehicleId vehicle : erased) {
     if (const auto enrolment = cluster.vehicles.find(vehicle)) {
       cluster.erased_as_default.erase(vehicle);
-      if (enrolment->group.empty() && enrolment->make.empty()) cluster.erased_as_default.insert(vehicle);
+      if (*enrolment == Enrolment{.name = enrolment->name, .key_number = enrolment->key_number})
+        cluster.erased_as_default.insert(vehicle);
     }
     cluster.vehicles.erase(vehicle);
     for (auto& [key, gateway] : cluster.gateways) gateway.vehicles.erase(vehicle);

@@ -49,8 +49,8 @@ void note_withdrawal(Cluster& cluster, VehicleId vehicle, std::uint64_t number);
 
 // And knows its nodes, as it does if it descends from `other`.
 bool has_revocations_of(const Cluster& cluster, const Cluster& other);
-// The same, but for acts from before an erasure that `other` lacks. They take nothing more from that vehicle,
-// and their file would bring its name back.
+// The same, but if `other` lacks an erasure, acts that would change nothing are passed over, since their file
+// would bring the name back.
 bool can_do_without(const Cluster& cluster, const Cluster& other);
 
 // Their acts join the history too. A vehicle that each revoked or rekeyed without knowing of the other is

@@ -41,14 +41,18 @@ void drop_some(std::vector<cluster::Erasure>& left, const auto& is_done) {
 
 }  // namespace
 
+Bytes marks_of(std::span<const cluster::Erasure> erasures) {
+  std::vector<std::uint64_t> marks(erasures.size());
+  std::ranges::transform(erasures, marks.begin(), mark_of);
+  std::ranges::sort(marks);
+  return encode(marks);
+}
+
 void Eraser::follow(const cluster::Cluster& cluster) {
   std::vector<cluster::Erasure> erasures = cluster::erasures_in(cluster);
   if (erasures == erasures_) return;
   erasures_ = std::move(erasures);
-  std::vector<std::uint64_t> marks(erasures_.size());
-  std::ranges::transform(erasures_, marks.begin(), mark_of);
-  std::ranges::sort(marks);
-  marks_ = encode(marks);
+  marks_ = marks_of(erasures_);
   tasks_.clear();
 }
 

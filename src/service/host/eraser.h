@@ -5,6 +5,9 @@
 
 namespace harborline::host {
 
+// What a region has under kErasedKey once it has carried these out.
+Bytes marks_of(std::span<const cluster::Erasure> erasures);
+
 // Rids the regions that are led here of the vehicles that the cluster file has erased. So an erasure needs no
 // command to be running when a region learns of it, as one that was restored may do much later.
 class Eraser {

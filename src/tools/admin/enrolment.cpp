@@ -184,10 +184,13 @@ Enrolled rekey(const cluster::Directory& directory, const std::vector<Applicatio
     const VehicleId id = vehicle_id(enrolment.name);
     if (!is_on_record(next, id))
       throw Error("{}no vehicle named \"{}\" is enrolled", vehicles[index].origin, enrolment.name);
-    if (erased.contains(id) && !next.draft().erased_as_default.contains(id) &&
-        !(vehicles[index].group && vehicles[index].make)) {
-      throw Error("{}\"{}\" was erased, with its group and make. Give --group and --make, with \"\" for none",
-                  vehicles[index].origin, enrolment.name);
+    const bool is_known =
+        next.registry().find(id) || (erased.contains(id) && next.draft().erased_as_default.contains(id));
+    if (!is_known && !(vehicles[index].group && vehicles[index].make)) {
+      throw Error(
+          "{}the enrolment of \"{}\" was {}. Give --group and --make, with \"\" for none, and its station, "
+          "thinning and sensor profile unless they are the defaults",
+          vehicles[index].origin, enrolment.name, erased.contains(id) ? "erased" : "lost");
     }
     // Drawn and not counted, since a count restored from a backup would give an old key again.
     enrolment.key_number = static_cast<std::uint32_t>(wire::random_number());

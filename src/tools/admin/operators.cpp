@@ -21,6 +21,28 @@ void copy_whole(const std::filesystem::path& from, const std::filesystem::path& 
   if (exists(from)) replace_file(to, schema::bytes_in(InputFile(from).read_all(INT32_MAX)), readers);
 }
 
+// Only the authority's own directory may change its operator, since it can always make another.
+void require_no_key_in_use(const cluster::Directory& home, Publication& next) {
+  require_no_other_key(home.operator_key_path(), "operator");
+  if (home.has_cluster()) {
+    try {
+      const std::string file = InputFile(home.cluster_path()).read_all(cluster::kMaxJoinedFileBytes);
+      cluster::open_cluster({file.begin(), file.end()}, next.draft().authority, &next.draft());
+    } catch (const Error&) {
+      if (!exists(home.operator_key_path()))
+        throw Error("{}: it is another cluster's directory", home.root().string());
+    }
+  }
+  if (!wire::is_key_file(home.operator_key_path(), "operator")) return;
+  const auto key = wire::read_key_file<cluster::MemberKey>(home.operator_key_path(), "operator");
+  if (key.authority != next.draft().authority)
+    throw Error("{}: it is another cluster's directory", home.root().string());
+  const cluster::Operator* holder = next.draft().operator_with(key.secret.public_key());
+  if (holder != nullptr && !std::filesystem::equivalent(home.root(), next.directory().root()))
+    throw Error("{}: it has the key of the operator {} already, which would be lost: give another --out",
+                home.root().string(), holder->name);
+}
+
 }  // namespace
 
 Published add_operator(const cluster::Directory& directory, const std::string& name, cluster::Role role,
@@ -28,9 +50,7 @@ Published add_operator(const cluster::Directory& directory, const std::string& n
   require_plain_name(name);
   Publication next(directory);
   cluster::Cluster& draft = next.draft();
-  if (home.has_cluster() && home.operator_key().authority != draft.authority)
-    throw Error("{}: it is another cluster's directory", home.root().string());
-  require_no_other_key(home.operator_key_path(), "operator");
+  require_no_key_in_use(home, next);
   next.require_newest();
 
   // The key is on disk before any file lists it. It waits aside until the nodes know it, since `home` may
@@ -53,13 +73,15 @@ Published add_operator(const cluster::Directory& directory, const std::string& n
   const bool is_own = std::filesystem::equivalent(home.root(), directory.root());
   if (is_own && !published.exposed.empty())
     throw Error("too few nodes have stored the new key, so this directory keeps its old one. Run this again");
+  if (!is_own) {
+    copy_whole(directory.registry_path(), home.registry_path(), Readers::kOwner);
+    copy_whole(directory.cluster_path(), home.cluster_path(), Readers::kAll);
+  }
+  // This comes last, since a command that is cut short resumes only while the key is aside.
   std::filesystem::rename(aside.operator_key_path(), home.operator_key_path());
   sync_path(home.root());
-  if (is_own) return published;
   std::error_code in_use;
-  std::filesystem::remove(aside.root(), in_use);
-  copy_whole(directory.registry_path(), home.registry_path(), Readers::kOwner);
-  copy_whole(directory.cluster_path(), home.cluster_path(), Readers::kAll);
+  if (!is_own) std::filesystem::remove(aside.root(), in_use);
   return published;
 }
 

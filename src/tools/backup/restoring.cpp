@@ -1,5 +1,7 @@
 #include "backup/restoring.h"
 
+#include <absl/strings/str_split.h>
+
 #include "admin/erasure.h"
 #include "admin/founding.h"
 #include "admin/membership.h"
@@ -11,6 +13,7 @@
 #include "binding/bind.h"
 #include "cluster/revocations.h"
 #include "custody/custody.h"
+#include "host/eraser.h"
 #include "host/erasure.h"
 #include "model/incarnation.h"
 #include "region/archive.h"
@@ -73,12 +76,10 @@ Bytes stripped(const Bytes& stored) {
 }
 
 // Even if they have been admitted again. With them are those whose erasure the backup may have interrupted.
-std::set<VehicleId> erased_since(const Backup& backup, const cluster::Cluster& cluster) {
-  const cluster::ClusterFile then =
-      opened(backup.cluster_file, cluster.authority, "the backup's cluster file");
-  std::set<VehicleId> erased = cluster::erased_in(*then.cluster);
+std::set<VehicleId> erased_since(const cluster::Cluster& then, const cluster::Cluster& cluster) {
+  std::set<VehicleId> erased = cluster::erased_in(then);
   for (const cluster::Act& act : cluster.history) {
-    if (act.kind == cluster::kVehicleErased && act.nameless && !contains(then.cluster->history, act))
+    if (act.kind == cluster::kVehicleErased && act.nameless && !contains(then.history, act))
       erased.insert(*act.nameless);
   }
   return erased;
@@ -86,7 +87,12 @@ std::set<VehicleId> erased_since(const Backup& backup, const cluster::Cluster& c
 
 // Every dossier is parked at its home, so no transfer is under way, and no two regions have to agree.
 admin::FirstRecords first_records(const Backup& backup, const cluster::Cluster& cluster, WallTime now) {
-  const std::set<VehicleId> erased = erased_since(backup, cluster);
+  const auto then = opened(backup.cluster_file, cluster.authority, "the backup's cluster file").cluster;
+  const std::set<VehicleId> erased = erased_since(*then, cluster);
+  // What the backup has of a vehicle that had been admitted again is from after its erasure, whatever the
+  // clocks said.
+  std::vector<cluster::Erasure> finished = cluster::erasures_in(*then);
+  std::erase_if(finished, [&](const cluster::Erasure& each) { return erased.contains(each.vehicle); });
   std::vector<Changes> records(backup.archives.size());
   std::vector<region::Archive> archives;
   for (std::size_t index = 0; index < records.size(); ++index) {
@@ -97,6 +103,7 @@ admin::FirstRecords first_records(const Backup& backup, const cluster::Cluster& 
     records[index] = {{region::kFormatKey, encode(region::kFormat)},
                       {{Table::kAcceptedLoss}, encode(now)},
                       {region::kLossCheckedKey, encode(now)}};
+    if (!finished.empty()) records[index].push_back({region::kErasedKey, host::marks_of(finished)});
     for (const auto& [key, value] : archive) records[index].push_back({key, value});
   }
   for (const auto& [vehicle, stored] : backup.dossiers) {
@@ -142,6 +149,27 @@ void leave_note(const cluster::Directory& directory, const std::filesystem::path
   fmt::print(stderr, "{}. So only this directory knows that the backup has been restored.\n", error.what());
 }
 
+// It only grows, unless it is lost and begun again. So the directory's own lines stay, and come last.
+void restore_registry(const std::filesystem::path& path, const Backup& backup) {
+  const std::string own = exists(path) ? InputFile(path).read_all(INT32_MAX) : "";
+  if (backup.registry.size() <= own.size()) return;
+  const std::set<absl::string_view> saved = absl::StrSplit(backup.registry, '\n');
+  std::string lines = backup.registry;
+  for (const absl::string_view line : absl::StrSplit(own, '\n', absl::SkipWhitespace())) {
+    if (!saved.contains(line)) lines += fmt::format("\n{}\n", std::string(line));
+  }
+  replace_file(path, schema::bytes_in(lines), Readers::kOwner);
+}
+
+void restore_ledger(const std::filesystem::path& path, const Backup& backup) {
+  if (backup.ledger_entries == 0) return;
+  const std::filesystem::path copy = path.string() + (exists(path) ? ".restoring" : "");
+  replace_file(copy, schema::bytes_in(backup.ledger), Readers::kOwner);
+  if (copy == path) return;
+  binding::Ledger(path).merge(copy);
+  std::filesystem::remove(copy);
+}
+
 }  // namespace
 
 void furnish(const cluster::Directory& directory, const Backup& backup, const Paths& cluster_files) {
@@ -155,12 +183,6 @@ void furnish(const cluster::Directory& directory, const Backup& backup, const Pa
     directory.write_operator_key({{wire::random_seed()}, authority});
   if (!directory.has_cluster()) replace_file(directory.cluster_path(), *file.bytes, Readers::kAll);
   directory.keep(file);
-  // Both only grow.
-  const std::filesystem::path registry = directory.registry_path();
-  if (backup.registry.size() > (std::filesystem::exists(registry) ? std::filesystem::file_size(registry) : 0))
-    replace_file(registry, schema::bytes_in(backup.registry), Readers::kOwner);
-  if (backup.ledger_entries > 0 && backup.ledger_entries > binding::Ledger(directory.ledger_path()).entries())
-    replace_file(directory.ledger_path(), schema::bytes_in(backup.ledger), Readers::kOwner);
 }
 
 Lineage catch_up(admin::Publication& next, const Backup& backup, const Paths& cluster_files,
@@ -168,6 +190,8 @@ Lineage catch_up(admin::Publication& next, const Backup& backup, const Paths& cl
   const wire::PublicKey authority = next.draft().authority;
   std::vector given{opened(backup.cluster_file, authority, "the backup's cluster file")};
   for (const std::filesystem::path& path : cluster_files) given.push_back(opened(path, authority));
+  restore_registry(next.directory().registry_path(), backup);
+  restore_ledger(next.directory().ledger_path(), backup);
   Lineage lineage = settle_lineage(
       next, given, exists(note_file) ? std::optional(opened(note_file, authority)) : std::nullopt);
   if (const auto path = next.directory().ledger_path(); exists(path))

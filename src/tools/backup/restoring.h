@@ -7,12 +7,13 @@
 
 namespace harborline::backup {
 
-// Gives a directory that has authority.key whatever else it lacks, and the revocations of the backup and of
-// these other cluster files. Throws Error.
+// Gives a directory that has authority.key what it needs to ask the nodes, and the revocations of the backup
+// and of these other cluster files. Throws Error.
 void furnish(const cluster::Directory& directory, const Backup& backup, const Paths& cluster_files);
 
 // Has the draft start from the latest that those files and `note_file` know. That one stays with the backup,
-// and tells a directory that has missed a restore of it. Throws Error.
+// and tells a directory that has missed a restore of it. The directory gains the backup's enrolments and
+// pseudonyms. Throws Error.
 Lineage catch_up(admin::Publication& next, const Backup& backup, const Paths& cluster_files,
                  const std::filesystem::path& note_file);
 

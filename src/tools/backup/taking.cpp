@@ -5,12 +5,19 @@
 #include "backup/region_reader.h"
 #include "binding/ledger.h"
 #include "cluster/registry.h"
+#include "cluster/revocations.h"
 
 namespace harborline::backup {
 namespace {
 
 std::string content_of(const std::filesystem::path& path) {
   return std::filesystem::exists(path) ? InputFile(path).read_all(INT32_MAX) : "";
+}
+
+std::vector<cluster::Erasure> readmissions_in(const cluster::Cluster& cluster) {
+  std::vector<cluster::Erasure> erasures = cluster::erasures_in(cluster);
+  std::erase_if(erasures, [](const cluster::Erasure& each) { return each.before == WallTime::max(); });
+  return erasures;
 }
 
 void require_no_loss(const Backup& backup, const cluster::Directory& directory,
@@ -36,10 +43,16 @@ Backup take_backup(const cluster::Directory& directory, Duration patience) {
   client.require_any_node();
   client.require_allowed(host::AskRecords{});
   RegionReader reader(client, patience);
-  gather(reader, client.cluster()->city->region_count(), backup);
+  // A restore does not repeat the erasure of a vehicle that the backup's cluster file has admitted again.
+  for (auto known = readmissions_in(*client.cluster());; backup = {.began = backup.began}) {
+    gather(reader, client.cluster()->city->region_count(), backup);
+    const cluster::ClusterFile file = client.file();
+    backup.cluster_file = *file.bytes;
+    const auto latest = readmissions_in(*file.cluster);
+    if (std::exchange(known, latest) == latest) break;
+  }
   require_no_loss(backup, directory, *client.cluster());
   backup.highest_epoch = reader.highest_epoch();
-  backup.cluster_file = *client.file().bytes;
 
   const FileHandle no_publication = cluster::lock(directory.root());
   backup.registry = content_of(directory.registry_path());

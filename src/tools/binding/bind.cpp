@@ -2,12 +2,15 @@
 
 #include <sodium.h>
 
+#include "base/contains.h"
 #include "base/counted.h"
 #include "base/replace_file.h"
 #include "cluster/revocations.h"
 
 namespace harborline::binding {
 namespace {
+
+constexpr const char* kLedgerRestored = "ledger_restored";
 
 // Returns how many vehicles it names. The rows of a vehicle with a `missed` withdrawal may have the stolen
 // pseudonym.
@@ -51,6 +54,29 @@ std::size_t drop_withdrawn(PseudonymList& list, const cluster::Cluster& cluster,
   return std::erase_if(list.rows, [&, now = read_clocks().wall](const ListedPseudonym& row) {
     return row.expires > now && cluster.withdrawn.contains(hash_of(row.pseudonym, secret));
   });
+}
+
+void list_withdrawals(const Ledger& ledger, const std::map<VehicleId, std::uint64_t>& missed,
+                      const wire::Seed& secret, cluster::Cluster& draft) {
+  for (const auto& [vehicle, number] : ledger.withdrawals()) {
+    const auto taken = ledger.taken().find(vehicle);
+    if (taken != ledger.taken().end() && !taken->second.has_shortened && !missed.contains(vehicle) &&
+        number > draft.withdrawals[vehicle]) {
+      cluster::WithdrawalRun& run = draft.withdrawal_runs[vehicle];
+      if (run.last != draft.withdrawals[vehicle]) run = {.after = draft.withdrawals[vehicle]};
+      run.last = number;
+      for (const geonet::CertificateId pseudonym : taken->second.pseudonyms)
+        run.pseudonyms.insert(hash_of(pseudonym, secret));
+    }
+    cluster::note_withdrawal(draft, vehicle, number);
+  }
+  for (const geonet::CertificateId pseudonym : ledger.withdrawn())
+    draft.withdrawn.insert(hash_of(pseudonym, secret));
+}
+
+bool may_lack_entries(const Ledger& ledger, const cluster::Cluster& cluster) {
+  return ledger.entries() < cluster.ledger_entries || cluster.incarnation > 0 ||
+         contains(cluster.history, std::string(kLedgerRestored), &cluster::Act::kind);
 }
 
 }  // namespace
@@ -102,6 +128,7 @@ Bound bind(const cluster::Directory& directory, PseudonymList list, const std::f
   next.require_newest();
   Ledger ledger(directory.ledger_path());
   require_latest(ledger, next, risk);
+  if (may_lack_entries(ledger, next.draft())) ledger.allow_for_lost_entries();
   const std::uint64_t before = ledger.entries();
   take_withdrawals(ledger, next.draft());
   const auto missed = withdrawals_missed(ledger, next.draft());
@@ -117,12 +144,8 @@ Bound bind(const cluster::Directory& directory, PseudonymList list, const std::f
   // No gateway gets a binding until it is both in the ledger and audited.
   ledger.commit();
   const std::uint64_t audited = std::exchange(next.draft().ledger_entries, ledger.entries());
-  for (const auto& [vehicle, number] : ledger.withdrawals())
-    cluster::note_withdrawal(next.draft(), vehicle, number);
-  for (const geonet::CertificateId pseudonym : ledger.withdrawn())
-    next.draft().withdrawn.insert(hash_of(pseudonym, secret));
-  if (before < audited)
-    next.note("ledger_restored", "", fmt::format("{} entries are lost", audited - before));
+  list_withdrawals(ledger, missed, secret, next.draft());
+  if (before < audited) next.note(kLedgerRestored, "", fmt::format("{} entries are lost", audited - before));
   if (ledger.entries() > std::min(before, audited))
     next.note("bind", "",
               fmt::format("{} of {}", counted(ledger.entries() - std::min(before, audited), "pseudonym"),

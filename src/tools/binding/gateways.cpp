@@ -21,6 +21,20 @@ cluster::Gateway* gateway_named(cluster::Cluster& cluster, const std::string& na
   return nullptr;
 }
 
+constexpr const char* kIndependent = "each of the group that it is enrolled in";
+
+// By default its successor would make one witness of a whole city, and a name alone must not pass trust on.
+void require_choice_of_groups(const GatewayApplication& application, const cluster::Cluster& cluster) {
+  if (application.independent || application.group || application.senders.empty()) return;
+  const auto last =
+      std::find_if(cluster.history.rbegin(), cluster.history.rend(), [&](const cluster::Act& act) {
+        return (act.kind == cluster::kGatewayAdded || act.kind == cluster::kGatewayChanged) &&
+               act.subject == application.name;
+      });
+  if (last != cluster.history.rend() && last->detail.ends_with(kIndependent))
+    throw Error("the revoked gateway {} was --independent: give that again, or --group", application.name);
+}
+
 std::optional<std::string> group_for(const GatewayApplication& application, const cluster::Gateway* before,
                                      std::span<const cluster::Enrolment> enrolments) {
   if (application.independent || application.group) return application.group;
@@ -115,6 +129,7 @@ AddedGateway add_gateway(const cluster::Directory& directory, const GatewayAppli
   std::ranges::transform(application.senders, std::back_inserter(vehicles), &convert::Sender::application);
   const std::vector<cluster::Enrolment> enrolments = admin::enrolments_of(vehicles, next.registry());
   const cluster::Gateway* before = gateway_named(next.draft(), application.name);
+  if (before == nullptr) require_choice_of_groups(application, next.draft());
   cluster::Gateway gateway{
       application.name,
       before != nullptr ? before->key_number : static_cast<std::uint32_t>(wire::random_number()),
@@ -173,8 +188,7 @@ void revoke_gateway(admin::Publication& next, const std::string& name) {
 std::string description_of(const cluster::Gateway& gateway) {
   if (gateway.is_revoked) return "revoked";
   return fmt::format("{}, {}", counted(gateway.vehicles.size(), "vehicle"),
-                     gateway.group ? fmt::format("all of the group \"{}\"", *gateway.group)
-                                   : "each of the group that it is enrolled in");
+                     gateway.group ? fmt::format("all of the group \"{}\"", *gateway.group) : kIndependent);
 }
 
 }  // namespace harborline::binding

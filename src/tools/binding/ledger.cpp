@@ -1,11 +1,47 @@
 #include "binding/ledger.h"
 
+#include <absl/strings/str_replace.h>
+
 #include "base/replace_file.h"
 
 namespace harborline::binding {
 namespace {
 
 constexpr int kFormat = 1;
+
+constexpr const char* kNowMs = "CAST(round((julianday() - julianday(0, 'unixepoch')) * 86400000) AS INTEGER)";
+
+// The numbers follow the time of day, so that they go on rising in an old copy.
+std::string sql_to_number(std::string_view vehicle) {
+  return fmt::format(
+      "INSERT INTO withdrawals VALUES ({}, {}) "
+      "ON CONFLICT DO UPDATE SET number = max(number + 1, excluded.number)",
+      vehicle, kNowMs);
+}
+
+constexpr const char* kDropRules =
+    "DROP TRIGGER IF EXISTS main.withdraw; DROP TRIGGER IF EXISTS main.keep_out;"
+    "DROP TRIGGER IF EXISTS main.mark_on_insert; DROP TRIGGER IF EXISTS main.mark_on_update";
+
+// The rules are in the file, so they hold while an earlier release writes to it too.
+void set_rules(node::Database& database) {
+  database.execute(kDropRules);
+  database.execute(
+      fmt::format("CREATE TRIGGER withdraw AFTER UPDATE ON bindings WHEN new.expires_us < old.expires_us "
+                  "BEGIN {}; END;"
+                  "CREATE TRIGGER keep_out BEFORE UPDATE ON bindings "
+                  "WHEN new.expires_us > old.expires_us AND new.pseudonym IN withdrawn "
+                  "BEGIN SELECT RAISE(IGNORE); END",
+                  sql_to_number("new.vehicle"))
+          .c_str());
+  for (const char* event : {"insert", "update"}) {
+    database.execute(fmt::format("CREATE TRIGGER mark_on_{0} AFTER {0} ON bindings "
+                                 "WHEN new.expires_us / 1000 <= {1} AND new.pseudonym NOT IN withdrawn "
+                                 "BEGIN INSERT INTO withdrawn VALUES (new.pseudonym); END",
+                                 event, kNowMs)
+                         .c_str());
+  }
+}
 
 std::int64_t stored(auto id) { return static_cast<std::int64_t>(raw(id)); }
 
@@ -19,20 +55,14 @@ node::Database opened(const std::filesystem::path& path) {
                   "CREATE TABLE IF NOT EXISTS bindings (pseudonym INTEGER PRIMARY KEY, vehicle, expires_us);",
                   kFormat)
           .c_str());
-  // The numbers follow the time of day, in milliseconds, so that they go on rising in an old copy.
-  database.execute(
-      "CREATE TABLE IF NOT EXISTS withdrawals (vehicle INTEGER PRIMARY KEY, number);"
-      "DROP TRIGGER IF EXISTS withdraw;"
-      "CREATE TRIGGER withdraw AFTER UPDATE ON bindings WHEN new.expires_us < old.expires_us "
-      "BEGIN INSERT INTO withdrawals "
-      "VALUES (new.vehicle, CAST((julianday() - julianday(0, 'unixepoch')) * 86400000 AS INTEGER)) "
-      "ON CONFLICT DO UPDATE SET number = max(number + 1, excluded.number); END");
+  database.execute("CREATE TABLE IF NOT EXISTS withdrawals (vehicle INTEGER PRIMARY KEY, number)");
   // A ledger of 0.6.0 knows only whose pseudonyms were withdrawn.
   database.execute(fmt::format("CREATE TABLE IF NOT EXISTS withdrawn AS SELECT pseudonym FROM bindings "
                                "WHERE expires_us <= {} AND vehicle IN (SELECT vehicle FROM withdrawals);"
                                "CREATE UNIQUE INDEX IF NOT EXISTS withdrawn_once ON withdrawn (pseudonym)",
                                read_clocks().wall.time_since_epoch().count())
                        .c_str());
+  set_rules(database);
   return database;
 }
 
@@ -42,10 +72,9 @@ Ledger::Ledger(const std::filesystem::path& path) try
     : database_(opened(path)),
       write_(database_,
              "INSERT INTO bindings VALUES (?1, ?2, ?3) "
-             "ON CONFLICT DO UPDATE SET expires_us = ?3 WHERE vehicle = ?2 AND expires_us != ?3 "
-             "AND (expires_us > ?3 OR ?1 NOT IN withdrawn)"),
+             "ON CONFLICT DO UPDATE SET expires_us = ?3 WHERE vehicle = ?2 AND expires_us != ?3"),
       read_(database_, "SELECT vehicle, expires_us FROM bindings WHERE pseudonym = ?"),
-      withdraw_(database_, "REPLACE INTO withdrawn VALUES (?)") {
+      number_(database_, sql_to_number("?").c_str()) {
   node::Statement head(database_, "SELECT format, entries FROM head");
   if (!head.next_row() || head.number(0) != kFormat) throw Error("written by a later version of harborline");
   entries_ = head.number(1);
@@ -54,10 +83,16 @@ Ledger::Ledger(const std::filesystem::path& path) try
 }
 
 VehicleId Ledger::enter(const roster::Binding& binding) {
+  const int changes = sqlite3_total_changes(database_.handle());
   write_.run(stored(binding.pseudonym), stored(binding.vehicle), binding.expires.time_since_epoch().count());
   if (sqlite3_changes(database_.handle()) > 0) {
     ++entries_;
-    if (binding.expires <= read_clocks().wall) withdraw_.run(stored(binding.pseudonym));
+    if (binding.expires <= read_clocks().wall) {
+      taken_[binding.vehicle].pseudonyms.push_back(binding.pseudonym);
+      if (may_lack_entries_) number_.run(stored(binding.vehicle));
+    } else if (sqlite3_total_changes(database_.handle()) > changes + 1) {  // A rule has numbered it.
+      taken_[binding.vehicle].has_shortened = true;
+    }
     return binding.vehicle;
   }
   read_.run(stored(binding.pseudonym));
@@ -75,6 +110,37 @@ void Ledger::withdraw_all(const roster::Withdrawal& missed) {
   node::Statement(database_, "UPDATE bindings SET expires_us = 0 WHERE vehicle = ? AND expires_us > 0")
       .run(stored(missed.vehicle));
   entries_ += sqlite3_changes(database_.handle());
+}
+
+// Of each vehicle, the copy with the higher number of withdrawal knows better. What only the other has may
+// have been withdrawn, so it stays bound but is not in force until a list gives it again.
+void Ledger::merge(const std::filesystem::path& copy) {
+  {
+    Ledger other(copy);
+    other.commit();
+    entries_ = std::max(entries_, other.entries());
+  }
+  const std::string name = absl::StrReplaceAll(absolute(copy).string(), {{"'", "''"}});
+  database_.execute(fmt::format("ATTACH '{}' AS other", name).c_str());
+  database_.execute(kDropRules);
+  database_.execute(R"(
+    CREATE TEMP TABLE leads AS SELECT vehicle, sum(number) AS lead FROM
+      (SELECT * FROM main.withdrawals UNION ALL SELECT vehicle, -number FROM other.withdrawals)
+      GROUP BY vehicle;
+    UPDATE main.bindings SET expires_us = min(expires_us, 0)
+      WHERE vehicle IN (SELECT vehicle FROM leads WHERE lead < 0);
+    INSERT INTO main.bindings SELECT pseudonym, vehicle,
+        iif(vehicle IN (SELECT vehicle FROM leads WHERE lead > 0), min(expires_us, 0), expires_us)
+      FROM other.bindings WHERE true
+      ON CONFLICT DO UPDATE SET expires_us = max(expires_us, excluded.expires_us)
+      WHERE vehicle = excluded.vehicle;
+    INSERT OR IGNORE INTO main.withdrawn SELECT * FROM other.withdrawn;
+    UPDATE main.bindings SET expires_us = min(expires_us, 0) WHERE pseudonym IN main.withdrawn;
+    REPLACE INTO main.withdrawals SELECT vehicle, number FROM other.withdrawals JOIN leads USING (vehicle)
+      WHERE lead < 0;
+    DROP TABLE leads)");
+  set_rules(database_);
+  commit();
 }
 
 void Ledger::commit() {

@@ -1,6 +1,8 @@
 // Every pseudonym that was ever bound, beside the authority's key. Nothing is ever taken out.
 #pragma once
 
+#include <map>
+
 #include "node/database.h"
 #include "roster/bindings.h"
 
@@ -11,12 +13,23 @@ class Ledger {
  public:
   explicit Ledger(const std::filesystem::path& path);
 
+  // A gateway may then have a pseudonym that this copy lacks, so every withdrawal gets a number.
+  void allow_for_lost_entries() { may_lack_entries_ = true; }
   // Returns whose the pseudonym is. If that is this vehicle, it takes the new expiry. One that is given a
   // past expiry is withdrawn, and never takes a later one.
   VehicleId enter(const roster::Binding& binding);
   // Withdraws every pseudonym of the vehicle, under a number above this one.
   void withdraw_all(const roster::Withdrawal& missed);
   void commit();
+  // Adds what another copy knows, and commits. Call it once at most.
+  void merge(const std::filesystem::path& copy);
+
+  struct Taken {
+    std::vector<geonet::CertificateId> pseudonyms;
+    bool has_shortened = false;  // Some other expires sooner than it did.
+  };
+  // What `enter` has withdrawn here.
+  const std::map<VehicleId, Taken>& taken() const { return taken_; }
   // How many of those that were entered here stayed withdrawn.
   std::size_t kept_out() const { return kept_out_; }
 
@@ -31,7 +44,9 @@ class Ledger {
   node::Database database_;
   node::Statement write_;
   node::Statement read_;
-  node::Statement withdraw_;
+  node::Statement number_;
+  bool may_lack_entries_ = false;
+  std::map<VehicleId, Taken> taken_;
   std::size_t kept_out_ = 0;
   std::uint64_t entries_ = 0;
 };
