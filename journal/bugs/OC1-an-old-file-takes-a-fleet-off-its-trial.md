@@ -11,6 +11,10 @@ In one run, a group that `gateways add` gave after the restore was undone too. E
 
 **Control.** Without the viewer's `status`, nothing is verified.
 
-**Cause, from reading.** `take_sole_keys` in `cluster/revocations.cpp` copies the lost file's whole enrolment. It compares only revoking acts, so a later `enrol` does not outrank that.
+**Cause.** `take_sole_keys` in `cluster/revocations.cpp` copies the lost file's whole enrolment. It compares only revoking acts, so a later `enrol` does not outrank that.
 
-**Test.** `test_a_viewers_old_file_takes_no_fleet_off_its_trial` in `tests/live/test_open_operators_acts.py`.
+**Fix.** A merged rekeying brings its key and enrolment, but `take_enrolments` leaves what the ruling file has set since: the make, station and thinning of a later `enrol`, and a group that it changed.
+A vehicle of a fleet's gateway keeps that gateway's group. The first attempt let a first enrolment after the restore win in every field, and so dropped the rekeying's group. Its blanks now change nothing.
+`Restoring.ALostRekeying...` and `ActsSurvive.AndSoDoTheRepairsThatFollowARestore` failed without it.
+
+**Test.** `test_a_viewers_old_file_takes_no_fleet_off_its_trial` in `tests/live/test_acts_after_a_restore.py`.

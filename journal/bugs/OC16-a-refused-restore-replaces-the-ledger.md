@@ -9,6 +9,9 @@ The ledger is the backup's all the same, and the batch's pseudonym can be bound 
 
 **Control.** Without the `restore`, that is refused.
 
-**Cause, from reading.** `furnish` in `backup/restoring.cpp` runs before `require_stopped`, and takes the ledger with more entries for the later one. `bind --force` lowers that count.
+**Cause.** `furnish` in `backup/restoring.cpp` runs before `require_stopped`, and takes the ledger with more entries for the later one. `bind --force` lowers that count.
 
-**Test.** `test_a_refused_restore_leaves_the_ledger_of_pseudonyms` in `tests/live/test_open_exports_and_names.py`.
+**Fix.** The ledger is touched only once the cluster is known to be stopped, and is then merged with the backup's, so no count decides and no row is lost. Withdrawals of either copy hold.
+`vehicles.jsonl` had the same mistake, and now keeps its own lines too. See also `Restoring.ALedgerThatWasBegunAgain...`.
+
+**Test.** `test_a_refused_restore_leaves_the_ledger_of_pseudonyms` in `tests/live/test_acts_after_a_restore.py`.

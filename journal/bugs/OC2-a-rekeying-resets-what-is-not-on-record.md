@@ -11,7 +11,10 @@ Found by t2ops, a tester of the operator's tools, in 0.7.0.
 
 **Control.** With a backup that has the buses, and with `revoke` in place of `erase`, each keeps its enrolment.
 
-**Cause, from reading.** `admin::rekey` asks for `--group` and `--make` only of an erased vehicle, though any entry in `sole_keys` passes `is_on_record`. `revoke --force` leaves such an entry too.
+**Cause.** `admin::rekey` asks for `--group` and `--make` only of an erased vehicle, though any entry in `sole_keys` passes `is_on_record`. `revoke --force` leaves such an entry too.
 `forget_erased` looks only at the group and the make, and the refusal names only those.
 
-**Test.** `test_a_group_that_a_restore_revoked_...` and `test_a_rekeying_resets_no_field_...` in `tests/live/test_open_operators_acts.py`.
+**Fix.** `rekey` asks whenever it does not know the enrolment, be that erased or lost. An erased vehicle passes for a default one only if every field was a default.
+The refusal names the station, thinning and profile too. Only `--group` and `--make` are demanded, so whoever gives just those gets the defaults for the rest.
+
+**Test.** `test_a_group_that_a_restore_revoked_...` and `test_a_rekeying_resets_no_field_...` in `tests/live/test_acts_after_a_restore.py`.

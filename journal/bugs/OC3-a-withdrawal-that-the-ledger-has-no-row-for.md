@@ -9,7 +9,14 @@ Their messages still have weight through that gateway, in both of two runs.
 
 **Control.** With a backup that has the bindings, they have none.
 
-**Cause, from reading.** The trigger in `binding/ledger.cpp` numbers a withdrawal only on an update, and this row is inserted. `Ledger::withdrawn` joins on those numbers, so the cluster file does not get the pseudonym's hash either.
+**Cause.** The trigger in `binding/ledger.cpp` numbers a withdrawal only on an update, and this row is inserted. `Ledger::withdrawn` joins on those numbers, so the cluster file does not get the pseudonym's hash either.
 A lost ledger and `bind --force`, with no restore, did the same in one run.
 
-**Test.** `test_nodes_refuse_a_withdrawn_pseudonym_that_was_bound_after_the_backup` in `tests/live/test_open_operators_acts.py`.
+**Fix.** A ledger may lack rows once the cluster has been restored, or `bind --force` has accepted an old copy. From then on every row that is given a new, past expiry gets a number of withdrawal.
+`ActsSurvive.AndSoDoTheRepairsThatFollowARestore` withdraws pseudonyms of any bindings file that was ever written.
+
+**Cost.** In such a cluster, a list with a new row that has expired already shuts its vehicle out until the gateway has the new bindings. No gateway of any other cluster can have that row, so those are spared.
+
+**Left.** An expiry that is brought forward but is still to come gets no number if the ledger has lost the row, since it looks like a new binding.
+
+**Test.** `test_nodes_refuse_a_withdrawn_pseudonym_that_was_bound_after_the_backup` in `tests/live/test_acts_after_a_restore.py`.

@@ -9,6 +9,13 @@ The next `bind` withdraws the honest vehicle's whole new batch, for good, and it
 
 **Control.** Without the viewer's `status`, it keeps its weight.
 
-**Cause, from reading.** The repeat has another number. `take_withdrawals` in `cluster/revocations.cpp` takes the first for one that was missed, and sets a number above both, though both files' `withdrawn` have the same hash.
+**Cause.** The repeat has another number. `take_withdrawals` in `cluster/revocations.cpp` takes the first for one that was missed, and sets a number above both, though both files' `withdrawn` have the same hash.
 
-**Test.** `test_a_withdrawal_that_is_repeated_after_a_restore_leaves_the_other_pseudonyms` in `tests/live/test_open_operators_acts.py`.
+**Fix.** The cluster file says which pseudonyms a vehicle's latest withdrawals took (`WithdrawalRun`). A file that has withdrawn them all, under a number that is no lower, has missed nothing.
+The fields are new, and earlier releases ignore them. `ActsSurvive.AndSoDoTheRepairsThatFollowARestore` failed without it.
+
+**Cost.** 8 more bytes of the cluster file for each withdrawn pseudonym, and about 16 for each vehicle that has one.
+
+**Left.** A lost withdrawal that 0.6.0 made, or one that only brought an expiry forward, names no pseudonym. Nothing shows that a repeat was the same, so the vehicle still needs a new batch, and `bind` says so.
+
+**Test.** `test_a_withdrawal_that_is_repeated_after_a_restore_leaves_the_other_pseudonyms` in `tests/live/test_acts_after_a_restore.py`.

@@ -8,6 +8,8 @@ Found by t2ops, a tester of the operator's tools, in 0.7.0.
 
 **Control.** With 0.7.0 throughout, they stay out.
 
-**Cause, from reading.** `opened` in `binding/ledger.cpp` fills the table `withdrawn` from 0.6.0's withdrawals only when it creates it.
+**Cause.** `opened` in `binding/ledger.cpp` fills the table `withdrawn` from 0.6.0's withdrawals only when it creates it.
 
-**Test.** `test_no_list_revives_a_pseudonym_that_was_withdrawn_after_going_back` in `tests/live/test_open_operators_acts.py`.
+**Fix.** The rules that mark a pseudonym as withdrawn, and keep it out, are triggers in the ledger's file. So they hold whichever release writes to it.
+
+**Test.** `test_no_list_revives_a_pseudonym_that_was_withdrawn_after_going_back` in `tests/live/test_acts_after_a_restore.py`.

@@ -9,6 +9,10 @@ The flag's record is gone, with its witnesses. The dossier keeps the flag. It sh
 
 **Control.** With the right clock, the record and the confirmation stay.
 
-**Cause, from reading.** A backup lacks `kErasedKey`, so the restored regions carry out every erasure in the history again. `erasures_in` bounds a rekeyed vehicle's by the act's time, which is the operator's.
+**Cause.** A backup lacks `kErasedKey`, so the restored regions carry out every erasure in the history again. `erasures_in` bounds a rekeyed vehicle's by the act's time, which is the operator's.
 
-**Test.** `test_a_restore_keeps_the_evidence_from_after_an_erasure` in `tests/live/test_open_operators_acts.py`.
+**Fix.** The restore marks as done each erasure whose vehicle the backup's own cluster file has admitted again, so no clock is asked. A backup during which such a vehicle is admitted reads the regions again.
+
+**Left.** The mark is inferred, since a backup does not have the regions' own. If `erase` has not finished, the vehicle is rekeyed, and a backup reads a region in the seconds before its leader erases by itself, a restore keeps those records. This is from reading.
+
+**Test.** `test_a_restore_keeps_the_evidence_from_after_an_erasure` in `tests/live/test_acts_after_a_restore.py`.

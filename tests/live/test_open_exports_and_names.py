@@ -4,35 +4,14 @@ import json
 import shutil
 import signal
 import subprocess
-import time
 
 import convoy
 from open_bug import require, with_control
 from rig import PROGRAM, eventually, harborline
 from test_archive import archiving
-from test_backup import back_up, flags_of
-from test_binding import add, bind
-from test_erasure import files_that_name
-from test_open_operators_acts import add_viewer, with_clock
-from test_open_operators_tools import restore_afresh
+from test_backup import flags_of
+from test_open_operators_acts import with_clock
 from trial import end
-
-
-@with_control("OC13: a joined file keeps the old part's signed bytes")
-def test_a_viewers_old_file_brings_no_erased_name_back(trio, tmp_path, trigger):
-    viewers_status = add_viewer(trio)
-    for name in ("the-mayors-car", "stolen"):
-        trio.run("enrol", name, "--out", tmp_path)
-    before, _ = back_up(trio, "before")
-    trio.run("revoke", "--vehicle", "stolen")
-    after, _ = back_up(trio, "after")
-    viewers_status()
-    restore_afresh(trio, before if trigger else after, "--revoke-vehicle", "stolen")
-    trio.run("erase", "the-mayors-car")
-    require(not files_that_name("the-mayors-car", trio.dir / "nodes"), "the erasure left the name")
-    viewers_status()
-    time.sleep(2)
-    assert files_that_name("the-mayors-car", trio.dir / "nodes") == []
 
 
 @with_control("OC14: the audit has rows only for flags that have a record")
@@ -75,16 +54,3 @@ def test_an_audit_under_the_alarm_leaves_the_export_that_it_says_to_compare_with
         require("Compare with your last audit export" in trio.run("status", check=False).stdout, "no alarm")
     trio.run(*export, check=False)
     assert all("hider-1" in (tmp_path / name).read_text() for name in ("audit.csv", "evidence"))
-
-
-@with_control("OC16: `restore` takes the larger ledger for the later, before it checks anything")
-def test_a_refused_restore_leaves_the_ledger_of_pseudonyms(trio, trigger):
-    add(trio, "depot", "a,sdsm\nb,sdsm\n")
-    bind(trio, "".join(f"a,{number:016x},2200-01-01\n" for number in (1, 2, 3)))
-    backup, _ = back_up(trio)
-    (trio.dir / "pseudonyms.db").unlink()
-    bind(trio, "a,00000000000000ff,2200-01-01\n", "--force")
-    if trigger:
-        said = trio.run("restore", "--from", backup, check=False).stderr
-        require("the cluster is running" in said, said)
-    assert "a pseudonym binds once" in str(bind(trio, "b,00000000000000ff,2200-01-01\n", check=False))

@@ -123,8 +123,9 @@ void take_enrolments(Cluster& cluster, const Cluster& other, const std::set<Vehi
       taken.make = own->make;
       taken.station = own->station;
       taken.thinned = own->thinned;
-      if (basis == acts.rend()) taken.profile = own->profile;
-      if (basis == acts.rend() || !have_one_group(*basis, acts.back())) taken.group = own->group;
+      const bool is_first = basis == acts.rend();  // Then what it left blank changes nothing.
+      if (is_first && own->profile != SensorProfile{}) taken.profile = own->profile;
+      if (is_first ? !own->group.empty() : !have_one_group(*basis, acts.back())) taken.group = own->group;
     }
     for (const auto& [key, gateway] : cluster.gateways) {
       if (gateway.vehicles.contains(vehicle)) taken.group = gateway.group.value_or(taken.group);
