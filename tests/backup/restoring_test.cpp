@@ -239,6 +239,17 @@ TEST_F(Restoring, AddingAnOperatorResumesIfItsFilesWereNotCopied) {
   EXPECT_EQ(home.cluster_file().cluster->key_of_operator("omar"), home.operator_key().secret.public_key());
 }
 
+TEST_F(Restoring, AddingANodeResumesIfItsFolderStillWaitsAside) {
+  const auto add = [](Publication& next) { add_node(next, "n5", "", ""); };
+  publish(add);
+  const cluster::ClusterFile listed = file();
+  std::filesystem::rename(directory().node("n5").root(), directory().root() / "joining/n5");
+  publish(add);
+  EXPECT_EQ(file().cluster->nodes.size(), listed.cluster->nodes.size());
+  EXPECT_TRUE(exists(directory().node("n5").key_path()));
+  EXPECT_THROW(publish(add), Error);
+}
+
 TEST_F(Restoring, ADrainedNodeStaysDrained) {
   publish([](Publication& next) { drain_node(next, "n4"); });
   restore(back_up(), {});

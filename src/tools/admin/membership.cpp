@@ -9,6 +9,7 @@
 #include "base/replace_file.h"
 #include "cluster/revocations.h"
 #include "node/node.h"
+#include "wire/key_file.h"
 
 namespace harborline::admin {
 namespace {
@@ -87,19 +88,35 @@ void archive_folder(const cluster::Directory& directory, const std::string& name
   sync_path(directory.nodes_path());
 }
 
-// The key is on disk before any file lists it, and waits aside until one does.
-cluster::NodeFolder admit(Publication& next, const cluster::Node& node) {
-  const cluster::Directory& directory = next.directory();
-  cluster::NodeFolder waiting(directory.root() / "joining" / node.name);
-  std::filesystem::remove_all(waiting.data_path());  // A restore that failed may have left it.
-  enlist(waiting, node, next.draft());
-  next.once_stored([&directory, waiting] {
+// The key is on disk before any file lists it, and waits here until one does.
+cluster::NodeFolder waiting_folder(const Publication& next, const std::string& name) {
+  return cluster::NodeFolder(next.directory().root() / "joining" / name);
+}
+
+void move_in_once_stored(Publication& next, const cluster::NodeFolder& waiting) {
+  next.once_stored([&directory = next.directory(), waiting] {
     archive_folder(directory, waiting.name());
     make_folders(directory.nodes_path());
     std::filesystem::rename(waiting.root(), directory.node(waiting.name()).root());
     sync_path(directory.nodes_path());
   });
+}
+
+cluster::NodeFolder admit(Publication& next, const cluster::Node& node) {
+  cluster::NodeFolder waiting = waiting_folder(next, node.name);
+  std::filesystem::remove_all(waiting.data_path());  // A restore that failed may have left it.
+  enlist(waiting, node, next.draft());
+  move_in_once_stored(next, waiting);
   return waiting;
+}
+
+// Whether the node that was listed last is this one, and the command was cut short before its folder moved.
+bool is_half_admitted(Publication& next, const std::string& name, const std::string& address) {
+  const cluster::Node& last = next.draft().nodes.back();
+  const std::filesystem::path key = waiting_folder(next, name).key_path();
+  return !last.is_revoked() && wire::is_key_file(key, "node") &&
+         wire::read_key_file<cluster::MemberKey>(key, "node").secret.public_key() == last.key &&
+         (address.empty() || node_at(name, address).has_address_of(last));
 }
 
 // After a wrong choice, a vehicle would use one new node's key at another's address for good. So the address
@@ -157,6 +174,7 @@ void require_room_to_grow(const cluster::Cluster& cluster) {
 void add_node(Publication& next, const std::string& name, const std::string& address,
               const std::string& zone) {
   cluster::Cluster& draft = next.draft();
+  if (is_half_admitted(next, name, address)) return move_in_once_stored(next, waiting_folder(next, name));
   if (address.empty() && !std::ranges::all_of(draft.nodes, node::is_local))
     throw Error("this cluster is on several machines: give the new node's address");
   cluster::Node node = address.empty() ? next_local_node(name, draft.nodes) : node_at(name, address);
