@@ -10,4 +10,6 @@ Found by a tester of 0.6.0.
 
 `status` now says that the name is there and asks for a `publish`, and any publication removes it, from `vehicles.jsonl` too. Until then it stays.
 
+A second reader, keys, found no fix within today's format. One is still untried: a format that signs salted hashes of the names, so that a node could drop a name and keep the signature.
+
 **Test.** `test_status_tells_of_a_name_that_a_late_erasure_leaves_until_a_publication` in `tests/live/test_after_a_restore.py`.
