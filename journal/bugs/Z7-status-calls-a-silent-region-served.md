@@ -26,3 +26,10 @@ A lone vehicle with a deaf radio, or a liar, can give this sign in an empty regi
 
 A region that has no vehicle counts as served, and so does one in which a single vehicle takes scenes. That a restore of every disk brings back a flagged
 liar's trust, and raises the alarm only where another region knows better, is not changed.
+
+## Receipts
+
+A leader's answer to `status` or a list of flags now has a receipt: its lineage and its last commit. The operator's directory keeps the newest for each region. If a later leader lacks that commit, an administrator's command shows it the receipt,
+and it raises the alarm as it does for a member that returns. A vouch or a restore raises none. What was committed after an operator last looked is still lost with no alarm, since nothing that is left differs from a plain restart.
+
+**Tests.** `tests/replica/receipts_test.cpp`, and the control of `test_flags_that_were_lost_with_every_disk_raise_the_alarm`.
