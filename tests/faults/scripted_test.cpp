@@ -50,6 +50,7 @@ class Scripted : public testing::TestWithParam<int> {
     const RegionId region = region_of(testbed_.vehicles[car]);
     const auto status = testbed_.leader_of(region)->status(region).value_or(replica::ReplicaStatus{});
     std::vector<Machine*> found;
+    found.reserve(status.route.members.size());
     for (const NodeId member : status.route.members) found.push_back(&testbed_.machines.at(raw(member)));
     return found;
   }
