@@ -282,7 +282,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     if (jump != nullptr && (jump->length_s > kPassingGhostS || lists_its_like_near(look, looks)))
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
-  count_other_misses(examination);
+  count_other_misses(examination, is_sharp(dossier.tallies));
   for (const std::uint16_t index : lone_) {
     const Look& look = looks[index];
     if (claims(look) || (look.before == Before::kListed && (look.age_s < kLatestLookS || look.awaited)))
@@ -386,7 +386,8 @@ void Finder::find_miss(const Examination& examination, std::size_t index, std::s
   if (family != Family::kLarge && survey_.is_hazy()) finding.pace *= kAmbiguousPace;
 }
 
-void Finder::count_other_misses(const Examination& examination) {
+// A sensor that is not sharp may also have a bad spell, which is one cause for misses on every side.
+void Finder::count_other_misses(const Examination& examination, bool sharp) {
   const auto is_clear = [&](const Finding& finding) {
     return finding.lie == Lie::kHidden && finding.pace > 0 && finding.cues[kEvidence] >= kOtherMissNats &&
            !is_disowned(examination, finding.position);
@@ -395,8 +396,8 @@ void Finder::count_other_misses(const Examination& examination) {
     if (finding.lie != Lie::kHidden) continue;
     float others = 0;
     for (const Finding& other : findings_.against) {
-      if (&other != &finding && is_clear(other) && may_share_a_cause(finding, other, examination.position) &&
-          ++others >= kMostOtherMisses)
+      if (&other != &finding && is_clear(other) &&
+          (!sharp || may_share_a_cause(finding, other, examination.position)) && ++others >= kMostOtherMisses)
         break;
     }
     finding.cues[kOtherMisses] = others;

@@ -58,7 +58,7 @@ class Finder {
   void find_moves(const Examination& examination, const Rates& rates, std::span<const Pair> pairs);
   void find_miss(const Examination& examination, std::size_t index, std::span<const Pair> pairs);
   void look_back(const Examination& examination, const Look& look, const Rates& rates);
-  void count_other_misses(const Examination& examination);
+  void count_other_misses(const Examination& examination, bool sharp);
   void find_overlap(const Examination& examination, const Look& lone, const Rates& rates);
   void find_phantom(const Examination& examination, const Look& look, const Rates& rates);
   // Returns the strongest difference, even if that is no finding since the two may be on different levels.

@@ -80,11 +80,12 @@ bool is_flawless(const Rates& learnt, const Tallies& own) {
   return learnt[kSlips] > 0 && is_spotless(learnt, own);
 }
 
-bool is_exact(const Rates& rates, const Tallies& own) {
+bool is_sharp(const Tallies& own) {
   const Tally& depth = own[kDepthVariance];
-  return is_spotless(rates, own) && depth.samples >= kRateTraits[kDepthVariance].enough &&
-         depth.sum <= kExactVarianceM2 * depth.samples;
+  return depth.samples >= kRateTraits[kDepthVariance].enough && depth.sum <= kExactVarianceM2 * depth.samples;
 }
+
+bool is_exact(const Rates& rates, const Tallies& own) { return is_spotless(rates, own) && is_sharp(own); }
 
 bool lists_people(const Tallies& own) {
   return own[kMissOpenSmall].samples - own[kMissOpenSmall].sum >= kLeastPeopleListed;

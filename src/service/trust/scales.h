@@ -15,7 +15,9 @@ bool is_spotless(const Rates& rates, const Tallies& own);
 // Whether the vehicle's make, by the other groups' traffic, and the vehicle itself have been seen never to
 // err.
 bool is_flawless(const Rates& learnt, const Tallies& own);
-// Whether it is spotless, and places things as sharply too.
+// Whether it places things far better than any make is assumed to.
+bool is_sharp(const Tallies& own);
+// Whether it is both spotless and sharp.
 bool is_exact(const Rates& rates, const Tallies& own);
 
 // A radar may list no people at all, so only its own sightings show that a sensor does.
