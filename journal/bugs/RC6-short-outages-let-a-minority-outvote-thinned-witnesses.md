@@ -13,3 +13,6 @@ and after so short a gap no vote has lapsed, so the denial just vanishes. Whoeve
 **Test.** `test_short_outages_verify_no_phantom_and_accuse_no_witness` in tests/live/test_failing_radios.py.
 
 **Fix.** `Coverage::take_back` reopens the hearing of each miss that was counted too, and not only of those in a lapsed word.
+
+**A lone inventor** went free for up to 24 s among thinned witnesses that lost a fifth of their reports at random, since they seldom had 1.15 s unbroken. Their misses now lose their votes only if the losses could have taken three listings of one object in a row,
+which is one more than is excused. `LossyRadio.OfThinnedWitnessesFreesNoInventor` in tests/fusion/outage_test.cpp shows it.

@@ -118,6 +118,16 @@ class Trial : Junction {
     return outcome;
   }
 
+  // The witnesses lose a fifth of their reports, at random.
+  Duration through_random_loss(std::mt19937& random) {
+    Duration lied = -4s;
+    for (; lied < kLongestTrial && !liar().dossier.stamp().down_weighted(); lied += 100ms, run(100ms)) {
+      lying_ = lied >= 0s;
+      for (auto& [name, driver] : drivers) driver.in_touch = name == "liar" || random() % 5 != 0;
+    }
+    return lied;
+  }
+
   bool has_weight() { return liar().weight && !liar().dossier.stamp().down_weighted(); }
   using Junction::time_to_catch;
 
@@ -374,6 +384,17 @@ TEST(FlutteringRadio, AccusesNoHonestSender) {
         EXPECT_FALSE(outcome.witness_accused || outcome.to_catch < kLongestTrial) << phase;
       }
     }
+  }
+}
+
+TEST(LossyRadio, OfThinnedWitnessesFreesNoInventor) {
+  for (int seed = 0; seed < 20; ++seed) {
+    std::mt19937 random(seed);
+    EXPECT_LE(
+        seconds(
+            Trial({Lie::kPhantomCar, Sending::kWhole, Sending::kThinned, seed}).through_random_loss(random)),
+        4.5)
+        << seed;
   }
 }
 

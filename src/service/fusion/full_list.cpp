@@ -33,6 +33,9 @@ static_assert(kSightingStands == 1s + kLate);
 // So many listings of one object in a row may be taken for lost with their reports. Each spares honest
 // senders on a worse link, and gives a hider that withholds those reports one more period.
 constexpr int kMostLostListings = 2;
+// At which a standing object is listed. A sender may wait for the report after the one in which it is due.
+constexpr std::array<Duration, 3> kPeriods{500ms, 1s, 1100ms};
+constexpr Duration kApart = 60ms;  // The least between a lost report and one that came.
 // Each report lets the usual gap grow by this part of itself, so that a rate that falls is no loss for long.
 constexpr int kGapGrowth = 8;
 constexpr Duration kHabitMemory = 5s;
@@ -167,11 +170,25 @@ void FullList::note_break() {
 void FullList::note_loss() {
   if (const Instant last = date_ - gap_; last - after_loss_ >= kSightingStands) broken_since_ = last;
   after_loss_ = date_;
+  std::erase_if(losses_,
+                [&](Loss loss) { return date_ - loss.to > (kMostLostListings + 1) * kSightingStands; });
+  const Loss loss = losses_.emplace_back(Loss{date_ - gap_ + kApart, date_ - kApart});
+  if (std::ranges::any_of(kPeriods, [&](Duration period) { return recurs(loss, period, kMostLostListings); }))
+    after_losses_in_step_ = date_;
+}
+
+bool FullList::recurs(Loss loss, Duration period, int times) const {
+  return times == 0 || std::ranges::any_of(losses_, [&](Loss earlier) {
+           const Loss both{std::max(loss.from - period, earlier.from),
+                           std::min(loss.to - period, earlier.to)};
+           return both.from < both.to && recurs(both, period, times - 1);
+         });
 }
 
 bool FullList::keeps_losing_reports() const {
   return (thinned_ && told_of_loss_ == date_) ||
-         in_seconds(broken_for()) > (kMostLostListings + 1) * kRelistedPersonS;
+         (is_recent(after_losses_in_step_) &&
+          in_seconds(broken_for()) > (kMostLostListings + 1) * kRelistedPersonS);
 }
 
 void FullList::note_lost(const View& view, const tracker::Tracker& tracker) {
@@ -335,8 +352,9 @@ void FullList::keep_shown(const View& view, tracker::Tracks& tracks) {
 
 void FullList::retime(Duration later) {
   for (Instant* date : {&date_, &first_date_, &after_drop_, &after_gap_, &after_loss_, &broken_since_,
-                        &told_of_loss_, &heard_whole_})
+                        &told_of_loss_, &after_losses_in_step_, &heard_whole_})
     *date += later;
+  for (Loss& loss : losses_) loss = {loss.from + later, loss.to + later};
 }
 
 }  // namespace harborline::fusion

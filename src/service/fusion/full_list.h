@@ -48,7 +48,8 @@ class FullList {
   Instant last_loss() const { return std::max(after_loss_, told_of_loss_); }
   bool is_unproven() const { return unproven_; }
   bool denies_nothing() const { return (may_lack_listings() && !is_inherited()) || keeps_losing_reports(); }
-  // Its losses have outlasted what is known of when each object is due, so its misses are no votes.
+  // Its losses may have taken more listings of one object in a row than are excused, so its misses are no
+  // votes.
   bool keeps_losing_reports() const;
   std::span<const tracker::Subject> unknown() const { return unknown_; }
   // Of the tracks that were here by `heard`, its omissions answer those that were by this instant.
@@ -63,6 +64,13 @@ class FullList {
     int lost = 0;
   };
 
+  // The dates that lost reports may have had.
+  struct Loss {
+    Instant from, to;
+  };
+
+  // Whether a part of it was lost too at each of so many periods before.
+  bool recurs(Loss loss, Duration period, int times) const;
   bool is_recent(Instant date) const { return thinned_ && date_ - date < kSightingStands; }
   bool may_lack_listings() const { return is_recent(first_date_) || is_recent(after_drop_); }
   // For how long no stretch of its reports has come unbroken, in which it must have listed everything.
@@ -93,6 +101,8 @@ class FullList {
   Duration habitual_gap_ =
       tracker::kShortestInterval;  // A mean in which each gap weighs as much as it lasts.
   Duration usual_gap_ = tracker::kLongestInterval;
+  std::vector<Loss> losses_;
+  Instant after_losses_in_step_ = tracker::kLongAgo;
   std::vector<Due> dues_;
   std::vector<tracker::Subject> dropped_;  // From the list, in reports that were lost or not judged.
   std::vector<tracker::Subject> unknown_;
