@@ -540,12 +540,19 @@ TEST_F(DoubtTest, WhatOneListsThatDoubtHasLeftWithNoWeightIsNotRefutedNextDoor) 
   things = {{ObjectClass::kPedestrian, {22, 9}}};
   play(4s);
   cars.back().is_heard = [] { return false; };
-  things.insert(things.begin(), {ObjectClass::kPedestrian, kWalker});
-  let_two_hide_the_walker();
-  for (int turn = 0; turn < 70; ++turn, play(100ms)) sites[0].region->note_cut(now.mono);
-  EXPECT_FALSE(sites[0].stamp_of("honest"));
-  for (const Site& site : sites)
-    EXPECT_EQ(object_at(site.scenes.back(), kWalker).value().status, Status::kUnverified);
+  for (const std::size_t hider : {1, 2}) {
+    cars[hider].tamper = [](std::vector<Thing>& seen) {
+      std::erase_if(seen, [](const Thing& thing) { return thing.place.x == kWalker.x; });
+    };
+  }
+  // The second comes after its last report with weight.
+  for (const Vec2 walker : {kWalker, kWalker + Vec2{0, -5}}) {
+    things.push_back({ObjectClass::kPedestrian, walker});
+    for (int turn = 0; turn < 40; ++turn, play(100ms)) sites[0].region->note_cut(now.mono);
+    EXPECT_FALSE(sites[0].stamp_of("honest"));
+    for (const Site& site : sites)
+      EXPECT_EQ(object_at(site.scenes.back(), walker).value().status, Status::kUnverified);
+  }
 }
 
 // The eastern region has stopped, and its members say so.
