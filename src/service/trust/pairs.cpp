@@ -358,6 +358,17 @@ class Update {
     return nearest;
   }
 
+  void keep_to(const Look& look, Pair& pair) const {
+    const bool phantom = pair.lie == Lie::kPhantom;
+    // A track that only this vehicle lists has coasted since its last report.
+    const Figure& figure = is_lone(look) ? look.claim : look.reference;
+    if (!phantom) pair.adrift_m = 0;
+    pair.came_back_elsewhere |=
+        phantom && distance(pair, figure.position, moved_s_) >= square(kFlashGateShare);
+    pair.position = figure.position;
+    pair.velocity = figure.has_velocity ? figure.velocity : look.reference.velocity;
+  }
+
   // For a pair against which this report has nothing.
   void follow(Pair& pair) {
     const Look* nearest = nearest_look(pair, moved_s_);
@@ -368,15 +379,7 @@ class Update {
       pair.provisional_s = std::max(pair.provisional_s - scales_.heard_s, kOpenedS);
       return;
     }
-    if (nearest != nullptr) {
-      // A track that only this vehicle lists has coasted since its last report.
-      const Figure& figure = is_lone(*nearest) ? nearest->claim : nearest->reference;
-      if (!phantom) pair.adrift_m = 0;
-      pair.came_back_elsewhere |=
-          phantom && distance(pair, figure.position, moved_s_) >= square(kFlashGateShare);
-      pair.position = figure.position;
-      pair.velocity = figure.has_velocity ? figure.velocity : nearest->reference.velocity;
-    }
+    if (nearest != nullptr) keep_to(*nearest, pair);
     if (waiting_.waits(pair, nearest)) return;
     // An earlier sighting that still stands says nothing new of a phantom.
     const bool listed = nearest != nullptr && nearest->listing != Listing::kNone &&
