@@ -9,6 +9,8 @@ Found by t2ops, a tester of the operator's tools, in 0.7.0.
 
 **Control.** With `revoke` in place of `erase`, both commands work.
 
-**Cause, from reading.** The fixes of KA5 and CA4 meet. `strip` keeps `behind`, `losses_in` counts erased vehicles, and `Region::carry_out` refuses every order about one.
+**Cause.** The fixes of KA5 and CA4 meet. `strip` keeps `behind`, `losses_in` counts erased vehicles, and `Region::carry_out` refuses every order about one.
 
-**Test.** `test_an_erased_vehicle_stops_no_backup` in `tests/live/test_open_after_a_loss.py`.
+**Fix.** `backup` does not wait for an erased vehicle, and `status` does not name one. Nothing is lost by that: the backup has the dossier that is behind, and the outcomes of its flags (OC9).
+
+**Test.** `test_an_erased_vehicle_stops_no_backup` in `tests/live/test_after_a_loss.py`.

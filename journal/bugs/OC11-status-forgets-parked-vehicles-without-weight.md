@@ -9,6 +9,10 @@ So the runbook's review misses every parked vehicle, which has no weight when it
 
 **Control.** Just after a question has woken the dossier, it is named.
 
-**Cause, from reading.** `Host::rollbacks` looks only at the dossiers in memory, and one that is behind is parked like any other.
+**Cause.** `Host::rollbacks` looks only at the dossiers in memory, and one that is behind is parked like any other.
 
-**Test.** `test_status_names_a_parked_vehicle_that_has_no_weight` in `tests/live/test_open_after_a_loss.py`.
+**Fix.** A dossier that is behind is not parked, unless its vehicle is erased. A cross-check wakes one that 0.6.0 or a restore has parked, if it has a flag on record.
+
+**Cost.** Its region does not sleep until the dossier is restored. One that is erased and rekeyed is named only once it drives or is asked for.
+
+**Test.** `test_status_names_a_parked_vehicle_that_has_no_weight` in `tests/live/test_after_a_loss.py`.

@@ -9,6 +9,9 @@ When the vehicle drives where it was flagged, its trust is `null`, and a second 
 
 **Control.** If it drove there before the `--restore`, one is enough.
 
-**Cause, from reading.** The restored dossier's version is 3, and that region's `StampBook` remembers a higher one. It keeps a flagged stamp for ten minutes, so this should show only within those.
+**Cause.** The restored dossier's version is 3, and that region's `StampBook` remembers a higher one. It keeps a flagged stamp for ten minutes, so this should show only within those.
 
-**Test.** `test_a_vehicle_that_is_restored_while_parked_has_a_trust_when_it_drives` in `tests/live/test_open_after_a_loss.py`.
+**Fix.** Restoring skips the version to the Unix second, within its incarnation's band, as it does the flags' serials. A version rises only when the shown trust moves by a tenth or a flag changes,
+so the lost copy's is lower. If it ever is not, the vehicle has no weight until a second `--restore`.
+
+**Test.** `test_a_vehicle_that_is_restored_while_parked_has_a_trust_when_it_drives` in `tests/live/test_after_a_loss.py`.

@@ -8,6 +8,8 @@ Found by t2ops, a tester of the operator's tools, in 0.7.0.
 
 **Control.** With `revoke` in place of `erase`, the flag has its row.
 
-**Cause, from reading.** `Presenter::audit` sorts by time, and skips a flag without a record.
+**Cause.** `Presenter::audit` sorts by time, and skips a flag without a record.
 
-**Test.** `test_the_audit_has_every_flag_that_is_in_force` in `tests/live/test_open_exports_and_names.py`.
+**Fix.** Such a flag has a row, before all that have a time.
+
+**Test.** `test_the_audit_has_every_flag_that_is_in_force` in `tests/live/test_exports_and_samples.py`.

@@ -9,6 +9,9 @@ and writes over the only copy of the lost flags. On ten nodes, the export lost 2
 
 **Control.** Before the `vouch`, the earlier export stays.
 
-**Cause, from reading.** `place_for_export` goes by `Ledger::silent` alone, and `RegionFlags` does not say that its region lacks commits.
+**Cause.** `place_for_export` goes by `Ledger::silent` alone, and `RegionFlags` does not say that its region lacks commits.
 
-**Test.** `test_an_audit_under_the_alarm_leaves_the_export_that_it_says_to_compare_with` in `tests/live/test_open_exports_and_names.py`.
+**Fix.** `audit` asks the nodes for their alarms. While one says that flags may be missing, it warns, writes beside an earlier export, and then exits with 1.
+Once the alarm has ended, an export replaces the earlier one as usual.
+
+**Test.** `test_an_audit_under_the_alarm_leaves_the_export_that_it_says_to_compare_with` in `tests/live/test_exports_and_samples.py`.

@@ -8,6 +8,8 @@ Found by t2ops, a tester of the operator's tools, in 0.7.0.
 
 **Control.** With another id for that road, it hears them.
 
-**Cause, from reading.** `busiest_regions` in `proving/prove.cpp` passes regions by name, and `region_for` in `console/recorder.cpp` tries segments' names first.
+**Cause.** `busiest_regions` in `proving/prove.cpp` passes regions by name, and `region_for` in `console/recorder.cpp` tries segments' names first.
 
-**Test.** `test_prove_hears_its_fleet_whatever_the_roads_are_called` in `tests/live/test_open_operators_acts.py`.
+**Fix.** A region's own name comes first, which mends `record --region r1` too. The road's region can still be given by its name.
+
+**Test.** `test_prove_hears_its_fleet_whatever_the_roads_are_called` in `tests/live/test_exports_and_samples.py`.

@@ -9,6 +9,12 @@ After a `rekey` its dossier has no flag and a trust of 0.9, and nothing is left 
 
 **Control.** With the `vouch` first, it keeps the flag.
 
-**Cause, from reading.** `erasure_of` deletes a flag's record and outcomes, trusting the dossier to have the flag. Nothing checks that it is not behind. `backup` refuses in that state, and `erase` does not.
+**Cause.** `erasure_of` deletes a flag's record and outcomes, trusting the dossier to have the flag. Nothing checks that it is not behind. `backup` refuses in that state, and `erase` does not.
 
-**Test.** `test_a_liar_that_is_erased_under_the_alarm_comes_back_flagged` in `tests/live/test_open_after_a_loss.py`.
+**Fix.** An erasure turns a vehicle's flags and decisions into outcomes, which have no time, place, operator or reason. So whichever of the loss and the erasure comes first, the cross-check finds the dossier behind,
+and `dossier --restore` puts the flag back after a `rekey`. If every region answers, `erase` also puts lost flags back before it begins.
+Refusing under the alarm was weighed and left: a silent home raises no alarm, and nodes erase by themselves as soon as they have the cluster file.
+
+**Cost.** About seven bytes stay for each flag and decision. `erase` first reads the ledger. A leader of 0.6.0 still deletes the outcomes.
+
+**Test.** `test_a_liar_that_is_erased_under_the_alarm_comes_back_flagged` and `test_an_erasure_that_cannot_reach_the_dossier_leaves_its_flag_to_be_put_back` in `tests/live/test_after_a_loss.py`.

@@ -49,6 +49,8 @@ TEST(ErasedVehicle, ThatIsAdmittedAgainLosesOnlyItsEarlierRecords) {
       EXPECT_EQ(flag.vehicle == kErased || !flag.witnessed_by.empty(), flag.serial == 2);
     ASSERT_EQ(each.events().size(), 1U);
     EXPECT_EQ(each.events().front().serial, 2U);
+    const FlagOutcomes left{{kErased, {{1, FlagEventKind::kHeld}, {1, FlagEventKind::kConfirmed}}}};
+    EXPECT_EQ(each.outcomes(), left);
   }
 }
 

@@ -320,6 +320,11 @@ TEST_F(OldCopyTest, AClearThatComesBeforeTheHoldersReminderReachesItToo) {
   EXPECT_EQ(flags_long_after_a_clear(), 0U);
 }
 
+TEST_F(OldCopyTest, AClearThatWaitsIsDroppedIfItsOperatorLosesTheRoleMeanwhile) {
+  home.allows_orders = false;
+  EXPECT_EQ(flags_long_after_a_clear(), 1U);
+}
+
 TEST_F(OldCopyTest, AClearThatTheHomeTookWhileTheHolderWasDownReachesTheHolder) {
   EXPECT_EQ(flags_after_a_clear_without_the_holder(), 0U);
 }

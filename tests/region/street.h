@@ -21,6 +21,7 @@ class Street {
     bool watched() const override { return true; }
     bool time_confirmed(Instant /*now*/) const override { return time_is_sure; }
     bool time_is_unconfirmed(Instant /*now*/) const override { return doubts_time; }
+    bool still_allows(ByteView /*envelope*/) const override { return allows_orders; }
     void publish(const Record& record) override {
       if (const auto* scene = std::get_if<SceneRecord>(&record)) scenes.push_back(*scene);
       if (const auto* flag = std::get_if<FlagRecord>(&record)) flags.push_back(*flag);
@@ -48,6 +49,7 @@ class Street {
     std::size_t engines = 1;  // Of its next leader.
     bool stalled = false;     // Its commits wait.
     bool cut_off = false;     // Its mail is lost.
+    bool allows_orders = true;
     bool reads_stalled = false;
     std::optional<fusion::Unserved> unserved;  // In the other region, if that has stopped.
     Duration mail_delay{};

@@ -49,11 +49,17 @@ Action declare(CLI::App& app) {
     std::optional<LongText> evidence;
     if (!arguments->evidence.empty()) evidence = gather_evidence(desk, ledger, arguments->period);
     desk.add_accesses(ledger);
-    if (evidence) evidence->write_whole(place_for_export(arguments->evidence, ledger.silent.empty()));
+    const bool has_loss = console::has_lost_records(desk);
+    if (has_loss)
+      fmt::print(stderr, "harborline: records were lost, so flags may be missing. See `harborline status`\n");
+    const bool is_complete = ledger.silent.empty() && !has_loss;
+    const std::string clips = evidence ? place_for_export(arguments->evidence, is_complete) : "";
+    if (evidence) evidence->write_whole(clips);
     console::Json audit = console::Presenter(desk).audit(ledger);
     std::erase_if(audit["events"].get_ref<console::Json::array_t&>(),
                   [&](const console::Json& row) { return !arguments->period.has(row); });
-    return arguments->print(audit, console::audit_csv, arguments->out);
+    const int status = arguments->print(audit, console::audit_csv, arguments->out, is_complete);
+    return clips == arguments->evidence ? status : 1;
   };
 }
 

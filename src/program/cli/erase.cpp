@@ -1,9 +1,13 @@
 #include "admin/erasure.h"
 #include "cli/command.h"
 #include "cli/outcome.h"
+#include "console/lost_flags.h"
 
 namespace harborline::cli {
 namespace {
+
+// A home takes about 3 s to find that a dossier is lost.
+constexpr Duration kPatience = 6s;
 
 struct Options {
   std::filesystem::path directory;
@@ -13,9 +17,28 @@ struct Options {
   Outcome outcome;
 };
 
+// So that a vehicle which returns needs no `dossier --restore`. An erasure does not wait for a silent region,
+// since the outcomes that it leaves can still give the flags back.
+void put_flags_back(const cluster::Directory& directory, const std::vector<std::string>& names) {
+  console::Desk desk(directory, kPatience);
+  desk.client().require_allowed(host::ScrubFiles{});
+  const console::Ledger ledger = desk.ledger(console::Desk::Wait::kOneRound);
+  if (!ledger.silent.empty()) return;
+  for (const std::string& name : names) {
+    const VehicleId vehicle = desk.vehicle_named(name);
+    if (console::orders_to_put_back(ledger, vehicle, {}).empty()) continue;
+    try {
+      const auto held = desk.find_dossier(vehicle);
+      console::with_lost_flags(desk, ledger, vehicle, held ? held->dossier : trust::Dossier{});
+    } catch (const Error& error) {
+      fmt::print(stderr, "harborline: the dossier of {} was not checked: {}\n", name, error.what());
+    }
+  }
+}
+
 int run(Options& options) {
   const cluster::Directory directory(options.directory);
-  link::OperatorClient(directory).require_allowed(host::ScrubFiles{});
+  put_flags_back(directory, options.names);
   std::vector<VehicleId> vehicles;
   {
     admin::Publication next(directory);

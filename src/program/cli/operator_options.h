@@ -49,13 +49,13 @@ struct OperatorOptions {
 
   console::Desk desk() const { return {cluster::Directory(directory), timeout}; }
 
-  // Returns the exit status, which is 1 if the answer may be incomplete.
+  // Returns the exit status, which is 1 if a region was silent, or the answer went beside `path`.
   int print(const console::Json& answer, std::string (*as_text)(const console::Json&),
-            const std::string& path = "-") const {
+            const std::string& path = "-", bool may_replace = true) const {
     const auto silent = answer.value("silent_regions", std::vector<std::string>{});
-    write_whole_output(place_for_export(path, silent.empty()),
-                       json ? console::text_of(answer, 2) + '\n' : as_text(answer));
-    if (silent.empty()) return 0;
+    const std::string place = place_for_export(path, may_replace && silent.empty());
+    write_whole_output(place, json ? console::text_of(answer, 2) + '\n' : as_text(answer));
+    if (silent.empty()) return place == path ? 0 : 1;
     fmt::print(stderr, "harborline: this may be incomplete, as these regions did not answer: {}\n",
                fmt::join(silent, " "));
     return 1;

@@ -13,14 +13,24 @@
 namespace harborline::host {
 namespace {
 
-// Outcomes have neither a time nor a place.
 bool is_from_before(WallTime before, const Key& key, const Bytes& value) {
   if (before == WallTime::max()) return true;
   if (key.table == Table::kFlag)
     return schema::read_flag(key, value).value_or(FlagEvidence{}).flag.time < before;
   if (key.table == Table::kClearance)
     return schema::read_flag_event(key, value).value_or(FlagEvent{}).time < before;
-  return key.table == Table::kOriginal && decode<Original>(value).value_or(Original{}).date < before;
+  return decode<Original>(value).value_or(Original{}).date < before;
+}
+
+// Its dossier may have lost a flag, and then these are all that can give it back.
+void keep_outcomes(VehicleId vehicle, State erased, const State& state, Changes& out) {
+  const Key key{Table::kOutcomes, raw(vehicle)};
+  if (const auto kept = state.find(key); kept != state.end()) erased.insert(*kept);
+  const FlagOutcomes histories = region::Archive(erased).histories([](VehicleId) { return true; });
+  if (!histories.contains(vehicle)) return;
+  region::pb::Outcomes saved;
+  saved.set_outcomes(schema::field_of(encode(histories.at(vehicle))));
+  out.push_back({key, schema::serialize(saved)});
 }
 
 }  // namespace
@@ -40,12 +50,16 @@ bool has_unstripped(VehicleId vehicle, const State& state) {
 
 Changes erasure_of(VehicleId vehicle, const State& state, WallTime before) {
   Changes changes;
-  for (const Table table : {Table::kFlag, Table::kClearance, Table::kOutcomes, Table::kOriginal}) {
+  State erased;
+  for (const Table table : {Table::kFlag, Table::kClearance, Table::kOriginal}) {
     const auto end = state.upper_bound({table, raw(vehicle), UINT64_MAX});
     for (auto own = state.lower_bound({table, raw(vehicle)}); own != end; ++own) {
-      if (is_from_before(before, own->first, own->second)) changes.push_back({own->first});
+      if (!is_from_before(before, own->first, own->second)) continue;
+      changes.push_back({own->first});
+      erased.insert(*own);
     }
   }
+  if (!erased.empty()) keep_outcomes(vehicle, std::move(erased), state, changes);
   // Reading every clip would hold up the region's scenes. An id is stored as these bytes.
   const Bytes id = encode(vehicle);
   for (const auto& [key, value] : entries_of(state, Table::kFlag)) {

@@ -10,7 +10,7 @@ namespace harborline::host {
 // Whether a dossier of the vehicle that is held here, or is leaving, has yet to be stripped.
 bool has_unstripped(VehicleId vehicle, const State& state);
 // The changes that take out the rest: its flags' records, its testimony in others', and where it was last
-// heard. Given a time, only the records from before it.
+// heard. Given a time, only the records from before it. Their outcomes stay, which have no time or place.
 Changes erasure_of(VehicleId vehicle, const State& state, WallTime before = WallTime::max());
 
 }  // namespace harborline::host

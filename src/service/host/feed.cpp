@@ -39,11 +39,11 @@ void Feed::subscribe(SessionId session, std::uint64_t request, Subscribe wanted)
     subscription.reports += subscription.covers(source.first, source.second) ? reports : 0;
 }
 
-void Feed::progress(SessionId session, Duration uptime, Instant now) {
+void Feed::progress(SessionId session, Duration uptime, Now now) {
   const auto found = subscriptions_.find(session);
   if (found == subscriptions_.end() || !found->second.wanted.reports) return;
   send(session, found->second,
-       FeedProgress{context_.lane.address(), now - uptime, uptime, found->second.reports},
+       FeedProgress{context_.lane.address(), now.mono - uptime, uptime, found->second.reports, now.wall},
        Delivery::kOrdered);
 }
 

@@ -22,7 +22,7 @@ class Feed {
   // Replaces the session's last subscription.
   void subscribe(SessionId session, std::uint64_t request, Subscribe wanted);
   // Tells a session that records reports how many it should have had.
-  void progress(SessionId session, Duration uptime, Instant now);
+  void progress(SessionId session, Duration uptime, Now now);
   void unsubscribe(SessionId session) { subscriptions_.erase(session); }
   bool wants_scenes(RegionId region) const;
   // To all who subscribe to the region.

@@ -73,12 +73,12 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                  [&](const Subscribe& wanted) {
                    accesses_.subscribe(session, operator_name, wanted, now);
                    feed_.subscribe(session, request.id, wanted);
-                   feed_.progress(session, vitals_.uptime(now.mono), now.mono);
+                   feed_.progress(session, vitals_.uptime(now.mono), now);
                    for (const auto& [region, leadership] : leaderships_)
                      leadership->publish_stored_flags(session);
                  },
                  [&](const AskStatus&) {
-                   feed_.progress(session, vitals_.uptime(now.mono), now.mono);
+                   feed_.progress(session, vitals_.uptime(now.mono), now);
                    report_status(asker, now);
                  },
                  [&](const AskFlags& question) { report_flags(asker, question, now.mono); },
@@ -132,7 +132,8 @@ std::vector<Rollback> Host::rollbacks(WallTime now) const {
                       leadership->region().rollback_seen()};
     if (rollback.seen && now - *rollback.seen > kAlarmLasts) rollback.seen.reset();
     for (const auto& [vehicle, held] : leadership->region().holdings().in_order()) {
-      if (held->dossier.behind) rollback.behind.push_back(vehicle);
+      if (held->dossier.behind && !leadership->region().archive().erased().contains(vehicle))
+        rollback.behind.push_back(vehicle);
     }
     if (rollback.lacks_commits || rollback.seen || !rollback.behind.empty())
       found.push_back(std::move(rollback));

@@ -1,6 +1,7 @@
 #include "host/leadership.h"
 
 #include "cluster/revocations.h"
+#include "host/permissions.h"
 #include "region/rhythm.h"
 #include "replica/timing.h"
 
@@ -92,6 +93,11 @@ void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now 
   mail.mutable_mail()->set_passes_inquiry(kind == region::MessageKind::kInquiry);
   mail.mutable_mail()->set_has_suspect(holds_suspect_ && kind == region::MessageKind::kViews);
   services_.router.send(to, mail, delivery, now.mono);
+}
+
+bool Leadership::still_allows(ByteView envelope) const {
+  return allows_inquiry(envelope, *services_.context.cluster) &&
+         !services_.context.driver.awaits_cluster_file();
 }
 
 bool Leadership::may_send_stray(VehicleId vehicle, Instant now) {

@@ -50,6 +50,7 @@ class Leadership : private region::Outlet {
   void answer(const Scene& scene, std::span<const region::Waiter> waiters, Now now) override;
   void send(RegionId to, region::MessageKind kind, Bytes message, Now now) override;
   bool may_send_stray(VehicleId vehicle, Instant now) override;
+  bool still_allows(ByteView envelope) const override;
   std::optional<fusion::Unserved> unserved_in(RegionId region, Instant now) const override {
     return services_.router.stoppages().unserved_in(region, now);
   }

@@ -237,11 +237,13 @@ void put(const FeedProgress& progress, operators::FeedProgress* out) {
   out->set_started_us(progress.started.time_since_epoch().count());
   out->set_uptime_us(progress.uptime.count());
   out->set_reports(progress.reports);
+  if (progress.time) out->set_time_us(schema::microseconds_of(*progress.time));
 }
 
 FeedProgress progress_in(const operators::FeedProgress& message) {
   return {static_cast<RegionId>(message.lane()), Instant{schema::duration_of(message.started_us())},
-          schema::duration_of(message.uptime_us()), message.reports()};
+          schema::duration_of(message.uptime_us()), message.reports(),
+          message.has_time_us() ? std::optional(schema::time_of(message.time_us())) : std::nullopt};
 }
 
 std::optional<ArrivedReport> arrival_in(const operators::ArrivedReport& message) {

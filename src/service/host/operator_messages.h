@@ -189,6 +189,7 @@ struct FeedProgress {
   Instant started;  // On the node's clock. It tells one run of the node from another.
   Duration uptime{};
   std::uint64_t reports = 0;
+  std::optional<WallTime> time;  // By the clock that dates its reports and scenes. 0.6.0 doesn't say.
 };
 
 // It has all the entries of each id that it reaches, and those may include a pending commit's.

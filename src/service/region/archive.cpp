@@ -29,6 +29,11 @@ std::optional<std::vector<FlagOutcome>> outcomes_in(const pb::Outcomes& saved) {
   return decode<std::vector<FlagOutcome>>(schema::bytes_in(saved.outcomes()));
 }
 
+void read_outcomes(const Key& key, ByteView value, FlagOutcomes& into) {
+  const auto saved = schema::parse<pb::Outcomes>(value).value_or(pb::Outcomes{});
+  if (auto outcomes = outcomes_in(saved)) into[VehicleId{key.id}] = std::move(*outcomes);
+}
+
 }  // namespace
 
 bool is_closed(FlagKey flag, std::span<const FlagOutcome> outcomes) {
@@ -60,8 +65,7 @@ Archive::Archive(const State& synced) : originals_(synced) {
       if (const auto event = schema::read_flag_event(key, value))
         events.emplace(event->time, std::pair(key, *event));
     } else if (key.table == Table::kOutcomes) {
-      const auto saved = schema::parse<pb::Outcomes>(value).value_or(pb::Outcomes{});
-      if (auto outcomes = outcomes_in(saved)) outcomes_[VehicleId{key.id}] = std::move(*outcomes);
+      read_outcomes(key, value, outcomes_);
     }
   }
   std::ranges::stable_sort(flags_, {}, &FlagRecord::time);
@@ -177,12 +181,14 @@ void Archive::drop_forgotten() {
       if (goes(events_[index])) event_keys_.erase(event_keys_.begin() + index);
     }
     std::erase_if(events_, goes);
-    if (entry.second == WallTime::max()) outcomes_.erase(vehicle);
     originals_.drop_if(vehicle, is_old);
   }
 }
 
 void Archive::prepare_sync(const IsClosed& shows_closed, Changes& out) {
+  for (const auto& [key, value] : carried_) {
+    if (key.table == Table::kOutcomes && value) read_outcomes(key, *value, outcomes_);
+  }
   std::ranges::move(std::exchange(carried_, {}), std::back_inserter(out));
   drop_forgotten();
   if (has_news_ || ++syncs_unswept_ == kSyncsBetweenSweeps) sweep(shows_closed, out);

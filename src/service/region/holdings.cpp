@@ -115,14 +115,17 @@ Resident* Holdings::take_in(const custody::Received& received, bool synced, Inst
   return resident;
 }
 
-std::size_t Holdings::send_off(Panel& panel, custody::Custody& custody, Instant now) {
+std::size_t Holdings::send_off(Panel& panel, custody::Custody& custody, const std::set<VehicleId>& erased,
+                               Instant now) {
   std::size_t handed_off = 0;
   std::erase_if(order_, [&](const auto& entry) {
     const VehicleId vehicle = entry.first;
     Resident& resident = *entry.second;
     const bool is_superseded = custody.is_superseded(vehicle);
     if (is_superseded || !is_leaving(resident, now)) resident.leaving.reset();
-    if (!resident.leaving && !is_superseded && !is_silent(resident, now)) return false;
+    // The alarm names only dossiers that are held, so one that waits for an operator is not parked.
+    const bool awaits_operator = resident.dossier.behind && !erased.contains(vehicle);
+    if (!resident.leaving && !is_superseded && (awaits_operator || !is_silent(resident, now))) return false;
     panel.close(vehicle);
     // This region may not hear of its next flag, nor have used one that this very sync raises.
     panel.expire_by(vehicle, now + kForeignLease);

@@ -62,7 +62,8 @@ class Holdings {
   void allow_for_loss(trust::Dossier& dossier) const;
   bool shows_closed(const FlagRecord& flag) const;
   // Hands over the dossiers that are leaving, silent or superseded. Returns how many went to another holder.
-  std::size_t send_off(Panel& panel, custody::Custody& custody, Instant now);
+  std::size_t send_off(Panel& panel, custody::Custody& custody, const std::set<VehicleId>& erased,
+                       Instant now);
   void prepare_sync(custody::Custody& custody, Changes& out);
   void synced();
   // The dossiers that have changed since then, and could be stored by themselves.

@@ -47,6 +47,8 @@ class Outlet {
   virtual std::optional<WallTime> surely_past(Now /*now*/) const { return std::nullopt; }
   // Whether the network has room for one more report on its way to its holder.
   virtual bool may_send_stray(VehicleId /*vehicle*/, Instant /*now*/) { return true; }
+  // Whether the operator whose order this envelope has may still give it.
+  virtual bool still_allows(ByteView /*envelope*/) const { return true; }
   // Nothing, unless that region is known to have no leader.
   virtual std::optional<fusion::Unserved> unserved_in(RegionId /*region*/, Instant /*now*/) const {
     return std::nullopt;

@@ -344,7 +344,7 @@ void Region::save_record(Changes& changes, Now now) {
       finding.dossier = trust::stored(resident->dossier);
     proposal_.findings.push_back(std::move(finding));
   }
-  counters_.handoffs += holdings_.send_off(panel_, custody_, now.mono);
+  counters_.handoffs += holdings_.send_off(panel_, custody_, archive_.erased(), now.mono);
   holdings_.prepare_sync(custody_, changes);
   archive_.prepare_sync([this](const FlagRecord& flag) { return holdings_.shows_closed(flag); }, changes);
   custody_.prepare_sync(changes);

@@ -57,7 +57,8 @@ void Region::take_cross_check_mail(RegionId from, const pb::Envelope& envelope, 
 bool Region::parked_has_lost(VehicleId vehicle, const pb::OnRecord& on_record) const {
   const ByteView stored = custody_.parked(vehicle);
   auto dossier = stored.empty() ? trust::Dossier{} : trust::read_dossier(stored);
-  if (!dossier || dossier->behind) return false;
+  if (!dossier) return false;
+  if (dossier->behind) return true;
   holdings_.allow_for_loss(*dossier);
   return has_lost(*dossier, on_record);
 }

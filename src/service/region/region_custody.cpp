@@ -133,6 +133,8 @@ void Region::retry_unfetched(Now now) {
   for (auto& [envelope, since] : std::exchange(unfetched_, {})) {
     if (custody_.fetch(VehicleId{envelope.for_holder().vehicle()}) &&
         !awaits_holders(envelope.for_holder())) {
+      if (envelope.for_holder().inquiry().has_order() && !outlet_.still_allows(schema::serialize(envelope)))
+        continue;
       wake(now.mono);
       add_travel(envelope, now.mono - since);
       pass_to_holder(envelope, std::nullopt, now);

@@ -28,6 +28,15 @@ std::uint64_t digest_of(const FlagEvent& order, FlagKey subject) {
 
 bool needs_clearing(const Dossier& dossier) { return !dossier.open_flags.empty() || dossier.behind; }
 
+// Nobody knows how far the lost copy had counted, and a region that remembers its stamp would take the loss
+// for a new one. Versions rise more slowly than seconds pass, so they skip as serials do, within their band.
+void accept_loss(WallTime now, Dossier& dossier) {
+  dossier.skip_serials(now);
+  const std::uint64_t band = dossier.version & ~std::uint64_t{UINT32_MAX};
+  dossier.version = std::max(dossier.version, band + dossier.last_serial());
+  dossier.behind = false;
+}
+
 std::string obstacle_to_clear(const FlagEvent& order, const Seen& seen, const Dossier& dossier) {
   if (order.serial > dossier.flags_raised)
     return fmt::format("the vehicle's latest flag is number {}, not {}", dossier.flags_raised, order.serial);
@@ -53,7 +62,7 @@ Ruling clear(const FlagEvent& order, const Seen& seen, bool is_known, Dossier& d
   // A vehicle may need restoring again, so a known order that the dossier still calls for is a new one.
   if (std::string obstacle = obstacle_to_clear(order, seen, dossier); !obstacle.empty())
     return {.refusal = is_known ? "" : std::move(obstacle)};
-  if (dossier.behind) dossier.skip_serials(order.time);
+  if (dossier.behind) accept_loss(order.time, dossier);
   Ruling ruling{.carried_out = true};
   for (const OpenFlag& flag : dossier.open_flags) ruling.flags.push_back(flag.key());
   for (const FlagKey flag : seen.unrecorded) {
@@ -95,8 +104,7 @@ Ruling hold(const FlagEvent& order, FlagKey key, const Seen& seen, bool is_known
   const auto flag = std::ranges::find(dossier.open_flags, key, &OpenFlag::key);
   if (flag == dossier.open_flags.end()) return {.refusal = "the vehicle has no such open flag"};
   if (seen.restores && dossier.behind && seen.decisions == dossier.decisions.count) {
-    dossier.skip_serials(order.time);
-    dossier.behind = false;
+    accept_loss(order.time, dossier);
   } else if (is_known) {
     return {};
   } else if (seen.restores) {

@@ -8,6 +8,7 @@
 #include "console/desk.h"
 #include "console/enrolled_names.h"
 #include "console/hole_finder.h"
+#include "console/nodes_clock.h"
 
 namespace harborline::console {
 namespace {
@@ -46,7 +47,10 @@ class Intake {
 
   void hear(NodeId node, link::Reply&& reply) {
     const std::scoped_lock lock(mutex_);
-    if (const auto* progress = std::get_if<host::FeedProgress>(&reply)) finder_.on_progress(node, *progress);
+    if (const auto* progress = std::get_if<host::FeedProgress>(&reply)) {
+      finder_.on_progress(node, *progress);
+      if (progress->time) clock_.hear(node, *progress->time, read_clocks().mono);
+    }
     if (gathered_.objects > kMostWaitingObjects) return;
     if (auto* arrival = std::get_if<host::ArrivedReport>(&reply)) add(node, std::move(*arrival));
     if (auto* scene = std::get_if<SceneRecord>(std::get_if<Record>(&reply))) add(std::move(*scene));
@@ -55,11 +59,19 @@ class Intake {
   // Returns whether every region was heard.
   bool survey(link::OperatorClient& client, Duration timeout) {
     std::unique_lock lock(mutex_);
-    finder_.begin_survey(read_clocks().wall);
+    const Instant asked = read_clocks().mono;
+    finder_.begin_survey(clock_.at(asked));
     lock.unlock();
     const auto answers = client.statuses(timeout);
     lock.lock();
-    return finder_.end_survey(answers, city_.region_count(), read_clocks().wall);
+    clock_.end_survey(answers, asked);
+    finder_.redate_survey(clock_.at(asked));
+    return finder_.end_survey(answers, city_.region_count(), clock_.at(read_clocks().mono));
+  }
+
+  WallTime time_at(Instant instant) {
+    const std::scoped_lock lock(mutex_);
+    return clock_.at(instant);
   }
 
   void await_all_regions(link::OperatorClient& client) {
@@ -73,7 +85,7 @@ class Intake {
     const std::scoped_lock lock(mutex_);
     // Its reports were filed by the old one.
     if (std::exchange(map_generation_, cluster->map_generation) != cluster->map_generation)
-      gathered_.holes.push_back({kNoRegion, {watched.from, read_clocks().wall}, kNewMap});
+      gathered_.holes.push_back({kNoRegion, {watched.from, clock_.at(read_clocks().mono)}, kNewMap});
     city_ = *cluster->city;
     gathered_.cluster = cluster;
     HoleFinder::Findings found = finder_.take();
@@ -106,6 +118,7 @@ class Intake {
   std::uint32_t map_generation_;
   Gathered gathered_;
   HoleFinder finder_;
+  NodesClock clock_{read_clocks()};
 };
 
 incidents::Block block_of(RegionId region, Gathered::OfRegion gathered, cluster::Registry& registry) {
@@ -164,14 +177,15 @@ void keep_archive(const cluster::Directory& directory, const std::filesystem::pa
     archive.add(watched, blocks, gathered.holes, limits, gathered.withdrawn);
   };
   std::future<void> storing = std::async([] {});
-  Span watched{read_clocks().wall, read_clocks().wall};
+  const WallTime began = intake->time_at(read_clocks().mono);
+  Span watched{began, began};
   on_started();
   Instant due = read_clocks().mono + kWatch;
   for (bool is_last = false; !is_last;) {
     std::this_thread::sleep_for(kSurveyGap);
     is_last = should_stop();
     desk.client().require_allowed(wanted);
-    watched.to = read_clocks().wall;
+    watched.to = intake->time_at(read_clocks().mono);
     if (is_last) {
       intake->await_all_regions(desk.client());
     } else {

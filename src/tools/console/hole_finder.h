@@ -20,6 +20,8 @@ class HoleFinder {
 
   // A node answers a survey after all that it sent before it was asked.
   void begin_survey(WallTime now);
+  // Its answers may have corrected the clock.
+  void redate_survey(WallTime began) { asked_ = began; }
   // Returns whether every region was heard.
   bool end_survey(const std::map<NodeId, host::StatusReply>& answers, std::size_t region_count, WallTime now);
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "region/archive.h"
+
 namespace harborline::console {
 namespace {
 
@@ -10,6 +12,9 @@ namespace {
 struct Step {
   FlagEvent event;
   bool is_kept = true;
+
+  // It stands for the flag's own record, which was erased.
+  bool is_raising() const { return !is_kept && region::is_raising({event.serial, event.kind, event.hold}); }
 
   // Nodes date events, and their clocks may differ. Nothing follows a clear, and the first to reach a flag is
   // the one that reaches least far.
@@ -20,7 +25,7 @@ struct Step {
 
 void apply(const Step& step, LedgerFlag& flag) {
   const FlagEvent& event = step.event;
-  if (flag.is_closed()) return;
+  if (flag.is_closed() || step.is_raising()) return;
   if (event.kind == FlagEventKind::kWorkedOff && flag.state != FlagState::kOpen) return;
   if (step.is_kept) flag.history.push_back(event);
   if (event.closes()) {

@@ -263,7 +263,7 @@ Json Presenter::audit(const Ledger& ledger) {
   std::multimap<WallTime, Json> by_time;
   std::set<std::pair<VehicleId, FlagKey>> sharing;
   for (const LedgerFlag& entry : ledger.flags) {
-    if (entry.has_record) by_time.emplace(entry.record.time, flag(entry));
+    by_time.emplace(entry.record.time, flag(entry));
     if (entry.shares_serial) sharing.emplace(entry.record.vehicle, entry.record.key());
   }
   for (const auto& [region, event] : ledger.events) {

@@ -23,7 +23,11 @@ constexpr Duration kSurveyGap = 500ms;
 // not.
 constexpr std::uint64_t kMostWaitingBytes = std::uint64_t{1} << 30;
 
+// A region's own name comes first, since a segment's region can always be given by that.
 RegionId region_for(const City& city, const std::string& name) {
+  for (std::size_t index = 0; index < city.region_count(); ++index) {
+    if (const auto region = static_cast<RegionId>(index); name == region_name(region)) return region;
+  }
   const auto segment = city.segment_named(name);
   return segment ? city.segment(*segment).region : admin::region_named(city, name);
 }
@@ -140,7 +144,7 @@ Recorded record(const cluster::Directory& directory, const RecordingPlan& plan,
                 const std::function<void()>& on_started, const std::function<bool()>& should_stop) {
   std::optional<Intake> intake;  // It outlives the client, whose thread calls it.
   Desk desk(directory, 0s);
-  desk.client().require_any_node();
+  if (plan.needs_a_node) desk.client().require_any_node();
   host::Subscribe wanted{.scenes = false, .reports = true};
   desk.client().require_allowed(wanted);
   for (const std::string& name : plan.regions) wanted.regions.push_back(region_for(desk.city(), name));

@@ -15,6 +15,7 @@ struct RecordingPlan {
   Duration duration = 20min;
   std::uint64_t max_bytes = std::uint64_t{8} << 30;
   std::function<void(const RecordedReport&)> take;  // If given, it gets the reports in place of `out`.
+  bool needs_a_node = true;                         // If not, it begins in an outage too.
 };
 
 struct Recorded {

@@ -3,6 +3,7 @@
 #include <atomic>
 #include <thread>
 
+#include "admin/survey.h"
 #include "base/contains.h"
 #include "cluster/revocations.h"
 #include "custody/custody.h"
@@ -81,6 +82,13 @@ Ledger checked_ledger(Desk& desk) {
   }
   settle_doubts(desk, ledger);
   return ledger;
+}
+
+bool has_lost_records(Desk& desk) {
+  const auto is_loss = [](const host::Rollback& rollback) { return rollback.lacks_commits || rollback.seen; };
+  return std::ranges::any_of(admin::take_survey(desk.client()).nodes, [&](const admin::NodeView& view) {
+    return view.status && std::ranges::any_of(view.status->rollbacks, is_loss);
+  });
 }
 
 }  // namespace harborline::console

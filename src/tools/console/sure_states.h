@@ -10,4 +10,7 @@ namespace harborline::console {
 // the flags in force whose records were lost or erased.
 Ledger checked_ledger(Desk& desk);
 
+// Whether any region has the alarm that says that flags may be missing, as far as nodes answer.
+bool has_lost_records(Desk& desk);
+
 }  // namespace harborline::console

@@ -29,7 +29,8 @@ std::vector<std::string> busiest_regions(const cluster::Directory& directory, co
       ++reports[region_name(city.segment(*segment).region)];
   };
   console::record(
-      directory, {.makes = {make}, .duration = kScouting, .take = count}, [] {}, [] { return false; });
+      directory, {.makes = {make}, .duration = kScouting, .take = count, .needs_a_node = false}, [] {},
+      [] { return false; });
   std::vector<std::string> regions;
   regions.reserve(reports.size());
   for (const auto& [region, unused] : reports) regions.push_back(region);
@@ -49,7 +50,8 @@ bool sample_until(Duration driven, Instant end, const cluster::Directory& direct
         .duration =
             std::clamp<Duration>(end - read_clocks().mono, std::min(kShortestSpell, plan.longest), kSpell),
         .max_bytes = UINT64_MAX,
-        .take = [&](const RecordedReport& recorded) { sample.add(recorded); }};
+        .take = [&](const RecordedReport& recorded) { sample.add(recorded); },
+        .needs_a_node = false};
     if (spell.regions.empty()) continue;
     const console::Recorded recorded = console::record(
         directory, spell, [] {}, [&] { return is_full() || sample.driven() >= driven; });
@@ -87,6 +89,7 @@ std::string faults_in(Sample& sample, MakeId make) {
 }  // namespace
 
 Proof prove(const cluster::Directory& directory, const City& city, const Plan& plan) {
+  link::OperatorClient(directory).require_any_node();  // A later outage must not cost hours of sampling.
   const Instant end = read_clocks().mono + plan.longest;
   const MakeId make = make_id(plan.make);
   Sample sample(city.plane(), make);
