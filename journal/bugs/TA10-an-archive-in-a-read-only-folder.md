@@ -6,6 +6,7 @@ Found in 0.6.0 by a tester of the operator's tools.
 
 **Cause.** The file stayed in SQLite's WAL mode, whose readers make side files.
 
-**Fix.** `archive keep` leaves that mode as it ends. A file whose keeper crashed, or was 0.6.0, still needs a folder that can be written.
+**Fix.** `archive keep` leaves that mode as it ends. A file whose keeper crashed, or was 0.6.0, is still in that mode.
+A reader that can't make side files opens it without them, and holds a lock meanwhile, so no keeper can start.
 
-**Test.** `test_a_finished_archive_needs_no_side_file_and_a_stalled_reader_holds_no_lock` in `tests/live/test_archive.py`.
+**Test.** `test_a_finished_archive_needs_no_side_file_and_a_stalled_reader_holds_no_lock` and `test_an_unfinished_archive_is_read_where_nothing_can_be_written` in `tests/live/test_archive.py`.

@@ -1,12 +1,16 @@
 """The incident archive gives back what vehicles sent and were told, and says what it lacks."""
 
 import json
+import os
 import re
+import shutil
 import signal
 import sqlite3
 import subprocess
+import tempfile
 import time
 from contextlib import closing, contextmanager
+from pathlib import Path
 from types import SimpleNamespace
 
 import convoy
@@ -178,3 +182,24 @@ def test_a_finished_archive_needs_no_side_file_and_a_stalled_reader_holds_no_loc
         assert list(tmp_path.glob("archive?*")) == []
         with closing(sqlite3.connect(path)) as writer:
             writer.execute("BEGIN EXCLUSIVE")
+
+
+def test_an_unfinished_archive_is_read_where_nothing_can_be_written(trio, tmp_path):
+    def kept_in_a_vault(*suffixes):
+        with tempfile.TemporaryDirectory(suffix=" 100%?#") as folder:
+            program = shutil.copy(PROGRAM, folder)
+            for suffix in suffixes:
+                Path(shutil.copy(f"{path}{suffix}", folder)).chmod(0o444)
+            Path(folder).chmod(0o555)
+            said = subprocess.check_output([program, "archive", "holes", f"{folder}/archive", "--json"],
+                                           user="nobody" if os.geteuid() == 0 else None)
+        return json.loads(said)["kept"]
+
+    path = tmp_path / "archive"
+    trio.settle()
+    with archiving(trio, path) as keeper:
+        eventually(lambda: '"from"' in harborline("archive", "holes", path, "--json", check=False).stdout)
+        keeper.kill()
+    with_its_log = kept_in_a_vault("", "-wal")
+    kept = json.loads(harborline("archive", "holes", path, "--json").stdout)["kept"]  # It takes the log in.
+    assert kept and with_its_log == kept_in_a_vault("") == kept

@@ -4,10 +4,9 @@
 
 namespace harborline::node {
 
-Database::Database(const std::filesystem::path& path) {
+Database::Database(const std::filesystem::path& path, int flags) {
   sqlite3* opened = nullptr;
-  const int result = sqlite3_open_v2(
-      path.c_str(), &opened, SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE | SQLITE_OPEN_NOMUTEX, nullptr);
+  const int result = sqlite3_open_v2(path.c_str(), &opened, flags | SQLITE_OPEN_NOMUTEX, nullptr);
   handle_.reset(opened);
   check(result);
 }

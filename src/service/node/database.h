@@ -15,7 +15,8 @@ using deltas::Corruption;
 
 class Database {
  public:
-  explicit Database(const std::filesystem::path& path);
+  explicit Database(const std::filesystem::path& path,
+                    int flags = SQLITE_OPEN_READWRITE | SQLITE_OPEN_CREATE);
 
   void execute(const char* statements);
   // Throws Corruption or Error unless `result` is a success.

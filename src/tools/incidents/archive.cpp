@@ -1,5 +1,6 @@
 #include "incidents/archive.h"
 
+#include <absl/strings/str_replace.h>
 #include <fcntl.h>
 #include <oneapi/tbb/parallel_for.h>
 #include <sys/file.h>
@@ -53,6 +54,23 @@ FileHandle lock_for(Archive::Use use, const std::filesystem::path& path) {
   return lock;
 }
 
+// A file that was not finished has a write-ahead log, which its readers share through side files. Where they
+// can't make those, they shut keepers out instead.
+node::Database opened(Archive::Use use, const std::filesystem::path& path, FileHandle& lock) {
+  node::Database database(path);
+  const int result = sqlite3_exec(database.handle(), "PRAGMA schema_version", nullptr, nullptr, nullptr);
+  if (use == Archive::kWrite || (result != SQLITE_READONLY && result != SQLITE_CANTOPEN)) return database;
+  lock.reset(std::fopen(path.c_str(), "re"));
+  if (!lock || flock(fileno(lock.get()), LOCK_SH | LOCK_NB) != 0) return database;
+  const std::string name = std::filesystem::canonical(path);
+  if (std::filesystem::exists(name + "-journal")) return database;
+  const std::string escaped = absl::StrReplaceAll(name, {{"%", "%25"}, {"?", "%3f"}, {"#", "%23"}});
+  const char* how = std::filesystem::exists(name + "-wal") ? "vfs=unix-none" : "immutable=1";
+  node::Database alone(fmt::format("file:{}?{}", escaped, how), SQLITE_OPEN_READONLY | SQLITE_OPEN_URI);
+  alone.execute("PRAGMA locking_mode = EXCLUSIVE");
+  return alone;
+}
+
 }  // namespace
 
 std::vector<Hole> joined(std::vector<Hole> holes) {
@@ -71,7 +89,8 @@ std::vector<Hole> joined(std::vector<Hole> holes) {
   return out;
 }
 
-Archive::Archive(const std::filesystem::path& path, Use use) : lock_(lock_for(use, path)), database_(path) {
+Archive::Archive(const std::filesystem::path& path, Use use)
+    : lock_(lock_for(use, path)), database_(opened(use, path, lock_)) {
   try {
     database_.execute(
         "PRAGMA busy_timeout = 10000; PRAGMA secure_delete = ON; PRAGMA journal_size_limit = 0; PRAGMA "
