@@ -12,8 +12,8 @@ from standard_fleet import bind, town
 from test_backup import back_up, flags_of
 from test_binding import add, bind as bind_rows
 from test_erasure import files_that_name
+from test_exports_and_samples import for_the_convoy, with_clock
 from test_later_acts import SMALL, first_vehicle, set_expiry, weighed
-from test_open_operators_acts import for_the_convoy, with_clock
 from test_open_operators_tools import restore_afresh
 from test_upgrade_steps import released
 

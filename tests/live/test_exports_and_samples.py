@@ -1,6 +1,7 @@
 """The audit, the archive and `prove` give what they say, and destroy no earlier copy."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -13,10 +14,20 @@ import pytest
 from rig import PROGRAM, Cluster, eventually, harborline, read_log
 from test_archive import archiving
 from test_backup import flags_of
-from test_open_operators_acts import for_the_convoy, with_clock
+from test_client_clock import SHIFTED_CLOCK, preloadable
 from trial import end
 
 either_way = pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+
+
+def for_the_convoy(cluster, command, **columns):
+    rows = [["name", *columns]] + [[name, *columns.values()] for name in convoy.CONNECTED]
+    cluster.run(command, "--csv", "-", "--out", cluster.dir.parent / "keys",
+                stdin="".join(",".join(row) + "\n" for row in rows))
+
+
+def with_clock(folder, shift_s):
+    return os.environ | {"LD_PRELOAD": str(preloadable(folder, SHIFTED_CLOCK)), "SHIFT": str(shift_s)}
 
 
 @either_way

@@ -22,7 +22,9 @@ std::vector<cluster::Erasure> readmissions_in(const cluster::Cluster& cluster) {
 
 void require_no_loss(const Backup& backup, const cluster::Directory& directory,
                      const cluster::Cluster& cluster) {
-  const std::vector<VehicleId> vehicles = losses_in(backup).unmended;
+  std::vector<VehicleId> vehicles = losses_in(backup).unmended;
+  // No order can mend these. The backup has their flags' outcomes, and a restore gives them no weight.
+  for (const VehicleId erased : cluster::erased_in(cluster)) std::erase(vehicles, erased);
   if (vehicles.empty()) return;
   cluster::Registry registry(directory, cluster);
   std::vector<std::string> names(vehicles.size());
