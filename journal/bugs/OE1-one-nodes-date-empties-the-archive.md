@@ -1,0 +1,11 @@
+# OE1: one node's wrong date empties the archive
+
+Found by t3c, a tester of the fix of OC7. It is open, and a regression: the program from before that fix passes.
+
+**Promise.** The archive drops only what is past `--max-size` or `--max-days`, and no promise depends on the time of day.
+
+**How it showed.** Every node was killed while `archive keep` ran. The first to start again had a date 30 days ahead, and was alone for 14 s. All that the archive had kept was deleted.
+
+**Cause, from reading.** `NodesClock::end_survey` takes the median of the nodes that answer, or of the busy ones, though that may be one node. `Archive::add` drops by that time. A date that is an hour behind makes the archive say that it began an hour earlier.
+
+**Test.** `test_one_node_with_a_wrong_date_empties_no_archive` in tests/live/test_open_operators_repairs.py, expected to fail.
