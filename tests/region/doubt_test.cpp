@@ -482,11 +482,10 @@ TEST_F(ParkingTest, ALiarThatOnlyDoubtSparesHasNoWeight) {
 TEST_F(ParkingTest, ItIsFlaggedOnceTheCutHasEndedAndTheyHaveNotTurnedUp) {
   park_two_at(-450);
   lie();
-  for (int turn = 0; turn < 80; ++turn, play(100ms)) {
+  for (int turn = 0; turn < 60; ++turn, play(100ms)) {
     if (turn == 40) cars[0].tamper = {};
     sites[0].region->note_cut(now.mono);
   }
-  for (int turn = 0; turn < 200; ++turn, play(100ms)) sites[0].region->note_lasting_cut(now.mono);
   EXPECT_FALSE(sites[0].stamp_of("liar"));
   EXPECT_THAT(sites[0].flags, IsEmpty());
   play(3s);
@@ -494,7 +493,7 @@ TEST_F(ParkingTest, ItIsFlaggedOnceTheCutHasEndedAndTheyHaveNotTurnedUp) {
   EXPECT_THAT(sites[0].flags[0].witnessed_by, SizeIs(3));
 }
 
-TEST_F(ParkingTest, IfTheyTurnUpItHasItsWeightBack) {
+TEST_F(ParkingTest, NotIfTheCutGaveThemTimeToDriveAway) {
   park_two_at(-450);
   lie();
   for (int turn = 0; turn < 80; ++turn, play(100ms)) {
@@ -502,6 +501,18 @@ TEST_F(ParkingTest, IfTheyTurnUpItHasItsWeightBack) {
     sites[0].region->note_cut(now.mono);
   }
   for (int turn = 0; turn < 200; ++turn, play(100ms)) sites[0].region->note_lasting_cut(now.mono);
+  play(5s);
+  EXPECT_THAT(sites[0].flags, IsEmpty());
+  EXPECT_FALSE(sites[0].stamp_of("liar").value().down_weighted());
+}
+
+TEST_F(ParkingTest, IfTheyTurnUpItHasItsWeightBack) {
+  park_two_at(-450);
+  lie();
+  for (int turn = 0; turn < 60; ++turn, play(100ms)) {
+    if (turn == 40) cars[0].tamper = {};
+    sites[0].region->note_cut(now.mono);
+  }
   cars.insert(cars.end(), {{"parks", {-150, -22}}, {"parks too", {-150, 24}}});
   play(5s);
   EXPECT_THAT(sites[0].flags, IsEmpty());

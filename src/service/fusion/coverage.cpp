@@ -35,6 +35,7 @@ constexpr std::size_t kMostTold = 32;
 // No more are counted than could level twice a track's votes and so many, and no more accounts are compared.
 constexpr int kVotesToCome = 8;
 constexpr std::size_t kMostAccounts = 64;
+constexpr float kStandingMps = 2;  // A standing vehicle's fixes may seem to move so fast.
 // The hearings of so many witnesses are counted in every round, however slow they are.
 constexpr std::size_t kFewOnTheRoll = 128;
 
@@ -584,9 +585,14 @@ Inquest Coverage::open_inquest(Vec2 place, Instant since, Instant now) const {
 
 // A silent neighbour had nobody there if it returns with no view lost.
 trust::Absence Coverage::review(const Inquest& inquest, Instant now) const {
-  const auto has_turned_up = [&](VehicleId vehicle) {
+  // Only one that stood still, and has had no time to get out of earshot, shows by its silence that it
+  // parked.
+  const auto may_have_been_there = [&](VehicleId vehicle) {
     const auto found = roll_.find(vehicle);
-    return found != roll_.end() && std::max(found->second.heard, found->second.voted) > inquest.opened;
+    if (found == roll_.end()) return true;
+    const Witness& witness = found->second;
+    return !witness.is_ours || witness.member.speed_mps > kStandingMps ||
+           std::max(witness.heard, witness.voted) > inquest.opened;
   };
   const auto has_no_weight = [&](const Voter& voter) {
     return &voter != &tracker_.voter() && now <= voter.overdue && !voter.stamp && !voter.sender.on_trial &&
@@ -595,7 +601,7 @@ trust::Absence Coverage::review(const Inquest& inquest, Instant now) const {
   const auto is_a_neighbours = [&](const Whereabouts& those) {
     return those.radius_m < Whereabouts::kAnywhere && those.reaches(inquest.place);
   };
-  if (lost_reports_ >= inquest.since || std::ranges::any_of(inquest.absent, has_turned_up) ||
+  if (lost_reports_ >= inquest.since || std::ranges::any_of(inquest.absent, may_have_been_there) ||
       std::ranges::any_of(tracker_.voters().all(), has_no_weight) ||
       std::ranges::any_of(beyond_, is_a_neighbours))
     return trust::Absence::kUnexplained;
