@@ -22,10 +22,9 @@ It would need a vote that counts a head and has no weight, in neighbours' views 
 **Weight.** A run that would convict if its waiting time counted gives its vehicle `null` trust. Its report is kept as a last word, as a late neighbour's is, which counts a head and has no weight. A mark in the view tells the neighbours.
 0.6.0 reads that mark as an interval of a second, and counts no head, so during a rolling upgrade an old neighbour may refute what such a vehicle alone lists.
 
-**The flag.** Such a run is then pending, and `Coverage::review` follows those that were missing. If the fault ends, none has turned up and no report or view was lost, the run convicts, though the lie may be over.
+**The flag.** Such a run is then pending. If only a silent neighbour was waited for, and it returns with no view lost, the run convicts, though the lie may be over. Doing so for vehicles that never report again was [undone](DE1-the-end-of-a-fault-flags-an-honest-vehicle.md).
 
 **Cost.** An honest vehicle whose seconders are cut off, before two hiders, has no weight until the cut heals. An inventor before two witnesses sends the same reports. Two live tests asked that it keep its weight, and now ask that it is never down-weighted.
-If all those seconders are also switched off during the cut, it is flagged afterwards, since that is the very street of this bug.
 
 **Left.** What is pending is not stored, so after a takeover or a handoff only a lie that goes on is flagged.
 

@@ -479,29 +479,15 @@ TEST_F(ParkingTest, ALiarThatOnlyDoubtSparesHasNoWeight) {
   EXPECT_FALSE(sites[0].stamp_of("liar"));
 }
 
-TEST_F(ParkingTest, ItIsFlaggedOnceTheCutHasEndedAndTheyHaveNotTurnedUp) {
+// They may have seen her, and have driven on or have a radio that is still out.
+TEST_F(ParkingTest, ARunThatEndsInTheCutRaisesNoFlagThoughTheyNeverReportAgain) {
   park_two_at(-450);
   lie();
   for (int turn = 0; turn < 60; ++turn, play(100ms)) {
     if (turn == 40) cars[0].tamper = {};
     sites[0].region->note_cut(now.mono);
   }
-  EXPECT_FALSE(sites[0].stamp_of("liar"));
-  EXPECT_THAT(sites[0].flags, IsEmpty());
-  play(3s);
-  ASSERT_THAT(sites[0].flags, SizeIs(1));
-  EXPECT_THAT(sites[0].flags[0].witnessed_by, SizeIs(3));
-}
-
-TEST_F(ParkingTest, NotIfTheCutGaveThemTimeToDriveAway) {
-  park_two_at(-450);
-  lie();
-  for (int turn = 0; turn < 80; ++turn, play(100ms)) {
-    if (turn == 40) cars[0].tamper = {};
-    sites[0].region->note_cut(now.mono);
-  }
-  for (int turn = 0; turn < 200; ++turn, play(100ms)) sites[0].region->note_lasting_cut(now.mono);
-  play(5s);
+  play(15s);
   EXPECT_THAT(sites[0].flags, IsEmpty());
   EXPECT_FALSE(sites[0].stamp_of("liar").value().down_weighted());
 }

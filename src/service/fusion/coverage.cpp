@@ -376,8 +376,6 @@ void Coverage::note_cut(Instant now) {
   await_members(now);
 }
 
-void Coverage::note_node_away(Instant now) { away_until_ = now + kAwaitFor; }
-
 void Coverage::note_rival(Instant now) {
   // The vehicles that it answers are not heard here, so how slow they were must last as long as the gap.
   recalled_listing_ = slowest_listing(now);
@@ -575,38 +573,26 @@ bool Coverage::lacks_region_at(Vec2 place) const {
   });
 }
 
-Inquest Coverage::open_inquest(Vec2 place, Instant since, Instant now) const {
-  Inquest inquest{place, since, now};
-  for (const Witness* witness : absentees(now)) {
-    if (whereabouts_of(*witness, now).reaches(place)) inquest.absent.push_back(witness->member.vehicle);
-  }
-  return inquest;
+// A missing vehicle that never reports again may have parked. But it may as well have driven on, or have a
+// radio that is still out.
+Inquest Coverage::open_inquest(Vec2 place, Instant since) const {
+  const auto reaches = [place](const Whereabouts& those) {
+    return those.radius_m < Whereabouts::kAnywhere && those.reaches(place);
+  };
+  return {place, since, std::ranges::any_of(missing_, reaches) || std::ranges::any_of(beyond_, reaches)};
 }
 
 // A silent neighbour had nobody there if it returns with no view lost.
 trust::Absence Coverage::review(const Inquest& inquest, Instant now) const {
-  // Only one that stood still, and has had no time to get out of earshot, shows by its silence that it
-  // parked.
-  const auto may_have_been_there = [&](VehicleId vehicle) {
-    const auto found = roll_.find(vehicle);
-    if (found == roll_.end()) return true;
-    const Witness& witness = found->second;
-    return !witness.is_ours || witness.member.speed_mps > kStandingMps ||
-           std::max(witness.heard, witness.voted) > inquest.opened;
-  };
   const auto has_no_weight = [&](const Voter& voter) {
     return &voter != &tracker_.voter() && now <= voter.overdue && !voter.stamp && !voter.sender.on_trial &&
            norm(voter.standpoint - inquest.place) <= kTrackingMarginM;
   };
-  const auto is_a_neighbours = [&](const Whereabouts& those) {
-    return those.radius_m < Whereabouts::kAnywhere && those.reaches(inquest.place);
-  };
-  if (lost_reports_ >= inquest.since || std::ranges::any_of(inquest.absent, may_have_been_there) ||
-      std::ranges::any_of(tracker_.voters().all(), has_no_weight) ||
-      std::ranges::any_of(beyond_, is_a_neighbours))
+  if (lost_reports_ >= inquest.since || inquest.had_absentees ||
+      open_inquest(inquest.place, now).had_absentees ||
+      std::ranges::any_of(tracker_.voters().all(), has_no_weight))
     return trust::Absence::kUnexplained;
-  const bool awaited = !inquest.absent.empty() && now < std::max(awaited_until_, away_until_);
-  return awaited || could_see(inquest.place, 0, 1) ? trust::Absence::kLasts : trust::Absence::kOfNobody;
+  return could_see(inquest.place, 0, 1) ? trust::Absence::kLasts : trust::Absence::kOfNobody;
 }
 
 bool Coverage::has_lost_words_near(Vec2 place, float within_m) const {

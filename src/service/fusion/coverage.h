@@ -43,8 +43,7 @@ struct Member {
 struct Inquest {
   Vec2 place;
   Instant since;
-  Instant opened;
-  std::vector<VehicleId> absent;  // The region's own, that were missing then and could have been there.
+  bool had_absentees = false;  // Some that are known of could have been there.
 };
 
 // The witnesses that are counted may be a minority. So a region keeps a roll of all that it has lately heard
@@ -88,8 +87,6 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   void note_takeover(Instant now);
   // Some of them may be cut off from this node. Only such a fault is handed on to the next leader.
   void note_cut(Instant now);
-  // A node is out of touch, for however long.
-  void note_node_away(Instant now);
   // And another node may be answering those.
   void note_rival(Instant now);
   // Reports have been dropped in overload.
@@ -129,7 +126,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   // Leaves unverified what those that a fault keeps away could overturn.
   void qualify(std::span<SceneObject> objects) const;
 
-  Inquest open_inquest(Vec2 place, Instant since, Instant now) const;
+  Inquest open_inquest(Vec2 place, Instant since) const;
   trust::Absence review(const Inquest& inquest, Instant now) const;
 
   void hint_witness(VehicleId vehicle) const { hint_entry(roll_, vehicle); }
@@ -234,7 +231,6 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   Instant awaited_since_;  // Members last heard before this had stopped by themselves.
   Instant awaited_until_ = Instant::min();
   Instant cut_until_ = Instant::min();
-  Instant away_until_ = Instant::min();
   Instant lost_reports_ = tracker::kLongAgo;  // Whose is not known.
   Instant took_over_ = tracker::kLongAgo;
   Instant gap_until_ = tracker::kLongAgo;

@@ -147,7 +147,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   trust::Verdict verdict = judge_.judge(examination, dossier);
   if (std::ranges::none_of(dossier.pairs, &trust::Pair::pending)) resident.inquest.reset();
   if (const auto& run = verdict.pending)
-    resident.inquest = coverage_.open_inquest(run->first, now - from_seconds(run->second), now);
+    resident.inquest = coverage_.open_inquest(run->first, now - from_seconds(run->second));
   if (!source.take_mending(verdict.mending.shift.has_value())) verdict.mending.shift.reset();
   dossier.bearings.alignment = next_alignment(view, examination, verdict.mending, dossier.unsampled_s == 0);
   dossier.bearings.on_trial = arrival.sender.on_trial;

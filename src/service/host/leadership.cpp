@@ -141,15 +141,12 @@ void Leadership::watch_predecessors(Instant now) {
 }
 
 void Leadership::watch_members(Instant now) {
-  std::optional<Instant> last_well;
-  for (const replica::Peer& member : services_.registers.all_peers(id_)) {
-    if (member.may_be_active && member.fitness < replica::Fitness::kRetiring &&
-        (member.only_heard || now - member.unheard_since().value_or(now) >= kOutOfTouch))
-      last_well = std::max(last_well, std::optional(member.last_well));
-  }
-  if (!last_well) return;
-  if (now - *last_well < kCutLasts) return region_.note_cut(now);
-  region_.note_lasting_cut(now);
+  const auto may_be_cut_off = [now](const replica::Peer& member) {
+    return member.may_be_active && member.fitness < replica::Fitness::kRetiring &&
+           now - member.last_well < kCutLasts &&
+           (member.only_heard || now - member.unheard_since().value_or(now) >= kOutOfTouch);
+  };
+  if (std::ranges::any_of(services_.registers.all_peers(id_), may_be_cut_off)) region_.note_cut(now);
 }
 
 void Leadership::follow_register(Now now) {

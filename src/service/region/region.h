@@ -69,8 +69,6 @@ class Region {
   void note_unheard_member(Instant now);
   // A member is out of touch, and some vehicles may reach no other. Nobody answers those.
   void note_cut(Instant now);
-  // The same, for longer than its vehicles are waited for.
-  void note_lasting_cut(Instant now) { coverage_.note_node_away(now); }
   // Sends the last views. If it had no rival, a prompt successor leaves the neighbours no gap.
   void stop_leading(bool had_no_rival, Now now);
   // No frame is cut before this instant, which may be brought forward.
