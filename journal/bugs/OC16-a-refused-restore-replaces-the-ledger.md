@@ -14,6 +14,6 @@ The ledger is the backup's all the same, and the batch's pseudonym can be bound 
 **Fix.** The ledger is touched only once the cluster is known to be stopped, and is then merged with the backup's, so no count decides and no row is lost. Withdrawals of either copy hold.
 `vehicles.jsonl` had the same mistake, and now keeps its own lines too. See also `Restoring.ALedgerThatWasBegunAgain...`.
 
-**Cost,** from reading. A ledger of 0.6.0 does not tell a withdrawn pseudonym from an expired one of the same vehicle. Merging such a backup withdraws both, even if the second has been extended since.
+**Cost.** A ledger of 0.6.0 does not tell a withdrawn pseudonym from an expired one of the same vehicle. See OE3.
 
 **Test.** `test_a_refused_restore_leaves_the_ledger_of_pseudonyms` in `tests/live/test_acts_after_a_restore.py`.

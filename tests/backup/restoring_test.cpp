@@ -7,6 +7,7 @@
 #include "binding/bind.h"
 #include "binding/gateways.h"
 #include "cluster/revocations.h"
+#include "schema/message.h"
 #include "tests/backup/site.h"
 #include "wire/key_file.h"
 
@@ -37,6 +38,39 @@ class Restoring : public testing::Test, protected Site {
     binding::add_gateway(
         directory(), {.name = "depot", .senders = {{.application = {.name = vehicle}}}, .independent = true},
         path("keys"));
+  }
+  // Release 0.6.0 marked no pseudonym as withdrawn. `kOther` gets this expiry, with no new number.
+  void make_ledger_old(WallTime expires) const {
+    node::Database(directory().ledger_path())
+        .execute(fmt::format("DROP TRIGGER withdraw; DROP TRIGGER keep_out; DROP TRIGGER mark_on_insert;"
+                             "DROP TRIGGER mark_on_update; DROP TABLE withdrawn; DROP TABLE IF EXISTS lapsed;"
+                             "UPDATE bindings SET expires_us = {} WHERE pseudonym = {}",
+                             expires.time_since_epoch().count(), raw(kOther))
+                     .c_str());
+  }
+  // Of two hours ago. `kStolen` is withdrawn there, and `kOther` has expired by now.
+  Backup old_backup(Duration expired_for) const {
+    bind(kOther, 1h);
+    bind(kStolen, 1h);
+    bind(kStolen, -9h);
+    Backup backup = back_up();
+    backup.began = read_clocks().wall - 2h;
+    make_ledger_old(read_clocks().wall - expired_for);
+    backup.ledger = InputFile(directory().ledger_path()).read_all(INT32_MAX);
+    return backup;
+  }
+  void extend_in_old_ledger() const {
+    node::Database(directory().ledger_path())
+        .execute(
+            fmt::format("UPDATE bindings SET expires_us = 2 * expires_us WHERE pseudonym = {}", raw(kOther))
+                .c_str());
+  }
+  void bind_expired(std::uint64_t first, std::uint64_t count) const {
+    binding::PseudonymList list{"list"};
+    list.rows.reserve(count);
+    for (std::uint64_t id = first; id < first + count; ++id)
+      list.rows.push_back({car, geonet::CertificateId{id}, read_clocks().wall - 1h});
+    binding::bind(directory(), list, path("keys"), Risk::kAccept);
   }
   bool is_named() const { return has_text(file(), kName); }
   // Gives the last file of the old cluster.
@@ -211,6 +245,63 @@ TEST_F(Restoring, ALedgerThatWasBegunAgainGainsNoPseudonymThatWasWithdrawnMeanwh
   restore(backup, {});
   EXPECT_EQ(bind(kStolen, 1h).kept_out, 1U);
   EXPECT_EQ(count_of_bindings(), 1U);
+}
+
+TEST_F(Restoring, AnOldReleasesBackupLeavesAPseudonymThatWasExtendedInTime) {
+  const Backup backup = old_backup(1h);
+  extend_in_old_ledger();
+  bind(kStolen, -10h);
+  restore(backup, {});
+  EXPECT_EQ(bind(kStolen, 1h).kept_out, 1U);
+  EXPECT_EQ(count_of_bindings(), 1U);
+}
+
+TEST_F(Restoring, AnOldReleasesBackupLeavesAPseudonymThatWasExtendedLate) {
+  const Backup backup = old_backup(3h);
+  extend_in_old_ledger();
+  restore(backup, {});
+  EXPECT_EQ(bind(kStolen, 1h).kept_out, 1U);
+  EXPECT_EQ(count_of_bindings(), 1U);
+}
+
+TEST_F(Restoring, AnOldReleasesBackupLetsALostExtensionBeRepeated) {
+  const Backup backup = old_backup(1h);
+  lose_all();
+  restore(backup, {});
+  EXPECT_EQ(bind(kOther, 1h).kept_out, 0U);
+  EXPECT_THAT(binding::Ledger(directory().ledger_path()).withdrawn(), testing::ElementsAre(kStolen));
+}
+
+TEST_F(Restoring, AnOldReleasesLedgerLeavesAPseudonymThatTheBackupHasExtended) {
+  const Backup earlier = old_backup(1h);
+  extend_in_old_ledger();
+  const Backup later = back_up();
+  replace_file(directory().ledger_path(), schema::bytes_in(earlier.ledger), Readers::kOwner);
+  restore(later, {});
+  EXPECT_EQ(count_of_bindings(), 1U);
+}
+
+TEST_F(Restoring, ALongListOfExpiredRowsStaysOutOfTheClusterFile) {
+  restore(back_up(), {});
+  const std::size_t before = file().bytes->size();
+  bind_expired(100, 5000);
+  EXPECT_LT(file().bytes->size(), before + 1000);
+  const Backup backup = back_up();
+  std::filesystem::remove(directory().ledger_path());
+  ASSERT_EQ(count_of_bindings(), 0U);
+  restore(backup, {});
+  EXPECT_EQ(bind(geonet::CertificateId{100}, 1h).kept_out, 1U);
+  bind(kStolen, -1h);
+  EXPECT_EQ(file().cluster->withdrawn.size(), 1U);
+  std::filesystem::remove(directory().ledger_path());
+  EXPECT_EQ(bind(kStolen, 1h).kept_out, 1U);
+}
+
+TEST_F(Restoring, ShortListsOfExpiredRowsDoNotAddUpInTheClusterFile) {
+  restore(back_up(), {});
+  const std::size_t before = file().bytes->size();
+  for (std::uint64_t list = 1; list <= 10; ++list) bind_expired(list * 500, 500);
+  EXPECT_LT(file().bytes->size(), before + 20'000);
 }
 
 TEST_F(Restoring, AnIndependentGatewaysSuccessorMakesNoGroupUnasked) {

@@ -5,13 +5,14 @@ import subprocess
 import time
 
 import convoy
+import pytest
 from open_bug import require, with_control
 from rig import PROGRAM, Cluster, eventually, harborline
 from test_after_operators import dossier
 from test_archive import archiving
 from test_backup import back_up, flags_of
 from test_binding import add, bind
-from test_open_operators_acts import with_clock
+from test_exports_and_samples import with_clock
 from test_open_operators_tools import restore_afresh
 from test_upgrade_steps import released
 from trial import end
@@ -63,7 +64,7 @@ def test_an_erasure_in_a_mixed_cluster_opens_no_cleared_flag(trio, tmp_path, tri
     assert [name for name, flag in flags_of(trio).items() if flag["open"]] == ["hider-1"]
 
 
-@with_control("OE3: a pseudonym that has expired in a backup of 0.6.0 is merged as withdrawn")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_restore_withdraws_no_pseudonym_that_was_extended(tmp_path, city, trigger):
     old = released("0.6.0")
     extended = "a,0000000000000001,2200-01-01\n"
@@ -85,7 +86,7 @@ def test_a_restore_withdraws_no_pseudonym_that_was_extended(tmp_path, city, trig
     assert "withdrawn" not in said
 
 
-@with_control("OE4: after a restore, each new row that has expired is listed as a withdrawal")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_expired_rows_do_not_swell_the_cluster_file(trio, trigger):
     add(trio, "depot", "a,sdsm\n")
     if trigger:

@@ -165,8 +165,8 @@ void restore_ledger(const std::filesystem::path& path, const Backup& backup) {
   if (backup.ledger_entries == 0) return;
   const std::filesystem::path copy = path.string() + (exists(path) ? ".restoring" : "");
   replace_file(copy, schema::bytes_in(backup.ledger), Readers::kOwner);
-  if (copy == path) return;
-  binding::Ledger(path).merge(copy);
+  if (copy == path) return binding::Ledger(path, backup.began).commit();
+  binding::Ledger(path).merge(copy, backup.began);
   std::filesystem::remove(copy);
 }
 

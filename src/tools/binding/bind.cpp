@@ -11,6 +11,7 @@ namespace harborline::binding {
 namespace {
 
 constexpr const char* kLedgerRestored = "ledger_restored";
+constexpr std::size_t kMaxDoubtfulHashes = 1024;
 
 // Returns how many vehicles it names. The rows of a vehicle with a `missed` withdrawal may have the stolen
 // pseudonym.
@@ -56,12 +57,33 @@ std::size_t drop_withdrawn(PseudonymList& list, const cluster::Cluster& cluster,
   });
 }
 
+// A row that arrives expired may withdraw a binding that the ledger has lost, or may just be old. The ledger
+// keeps all of those out, and the cluster file has room for a few.
+void list_pseudonyms(const Ledger& ledger, const wire::Seed& secret, cluster::Cluster& draft) {
+  const std::vector<geonet::CertificateId> certain = ledger.withdrawn();
+  for (const geonet::CertificateId pseudonym : certain) draft.withdrawn.insert(hash_of(pseudonym, secret));
+  std::set<std::uint64_t> doubtful;
+  for (const auto& [vehicle, number] : ledger.withdrawals()) {
+    if (!ledger.taken().contains(vehicle)) continue;
+    for (const geonet::CertificateId pseudonym : ledger.taken().at(vehicle).pseudonyms) {
+      if (const auto hash = hash_of(pseudonym, secret); !draft.withdrawn.contains(hash))
+        doubtful.insert(hash);
+      if (draft.withdrawn.size() + doubtful.size() > certain.size() + kMaxDoubtfulHashes) return;
+    }
+  }
+  draft.withdrawn.insert(doubtful.begin(), doubtful.end());
+}
+
 void list_withdrawals(const Ledger& ledger, const std::map<VehicleId, std::uint64_t>& missed,
                       const wire::Seed& secret, cluster::Cluster& draft) {
+  list_pseudonyms(ledger, secret, draft);
+  const auto is_listed = [&](geonet::CertificateId pseudonym) {
+    return draft.withdrawn.contains(hash_of(pseudonym, secret));
+  };
   for (const auto& [vehicle, number] : ledger.withdrawals()) {
     const auto taken = ledger.taken().find(vehicle);
     if (taken != ledger.taken().end() && !taken->second.has_shortened && !missed.contains(vehicle) &&
-        number > draft.withdrawals[vehicle]) {
+        number > draft.withdrawals[vehicle] && std::ranges::all_of(taken->second.pseudonyms, is_listed)) {
       cluster::WithdrawalRun& run = draft.withdrawal_runs[vehicle];
       if (run.last != draft.withdrawals[vehicle]) run = {.after = draft.withdrawals[vehicle]};
       run.last = number;
@@ -70,8 +92,6 @@ void list_withdrawals(const Ledger& ledger, const std::map<VehicleId, std::uint6
     }
     cluster::note_withdrawal(draft, vehicle, number);
   }
-  for (const geonet::CertificateId pseudonym : ledger.withdrawn())
-    draft.withdrawn.insert(hash_of(pseudonym, secret));
 }
 
 bool may_lack_entries(const Ledger& ledger, const cluster::Cluster& cluster) {

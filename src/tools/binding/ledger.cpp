@@ -34,18 +34,20 @@ void set_rules(node::Database& database) {
                   "BEGIN SELECT RAISE(IGNORE); END",
                   sql_to_number("new.vehicle"))
           .c_str());
-  for (const char* event : {"insert", "update"}) {
+  for (const auto& [event, takes_no_time] :
+       {std::pair{"insert", "true"}, std::pair{"update", "new.expires_us >= old.expires_us"}}) {
     database.execute(fmt::format("CREATE TRIGGER mark_on_{0} AFTER {0} ON bindings "
                                  "WHEN new.expires_us / 1000 <= {1} AND new.pseudonym NOT IN withdrawn "
-                                 "BEGIN INSERT INTO withdrawn VALUES (new.pseudonym); END",
-                                 event, kNowMs)
+                                 "BEGIN INSERT INTO withdrawn VALUES (new.pseudonym);"
+                                 "INSERT INTO lapsed SELECT new.pseudonym WHERE {2}; END",
+                                 event, kNowMs, takes_no_time)
                          .c_str());
   }
 }
 
 std::int64_t stored(auto id) { return static_cast<std::int64_t>(raw(id)); }
 
-node::Database opened(const std::filesystem::path& path) {
+node::Database opened(const std::filesystem::path& path, WallTime as_of) {
   // It links pseudonyms to vehicles.
   if (!std::filesystem::exists(path)) replace_file(path, {}, Readers::kOwner);
   node::Database database(path);
@@ -56,11 +58,13 @@ node::Database opened(const std::filesystem::path& path) {
                   kFormat)
           .c_str());
   database.execute("CREATE TABLE IF NOT EXISTS withdrawals (vehicle INTEGER PRIMARY KEY, number)");
+  // Of the withdrawn, those whose past expiry cut nothing short that this copy knew of.
+  database.execute("CREATE TABLE IF NOT EXISTS lapsed (pseudonym INTEGER PRIMARY KEY)");
   // A ledger of 0.6.0 knows only whose pseudonyms were withdrawn.
   database.execute(fmt::format("CREATE TABLE IF NOT EXISTS withdrawn AS SELECT pseudonym FROM bindings "
                                "WHERE expires_us <= {} AND vehicle IN (SELECT vehicle FROM withdrawals);"
                                "CREATE UNIQUE INDEX IF NOT EXISTS withdrawn_once ON withdrawn (pseudonym)",
-                               read_clocks().wall.time_since_epoch().count())
+                               as_of.time_since_epoch().count())
                        .c_str());
   set_rules(database);
   return database;
@@ -68,8 +72,8 @@ node::Database opened(const std::filesystem::path& path) {
 
 }  // namespace
 
-Ledger::Ledger(const std::filesystem::path& path) try
-    : database_(opened(path)),
+Ledger::Ledger(const std::filesystem::path& path, WallTime as_of) try
+    : database_(opened(path, as_of)),
       write_(database_,
              "INSERT INTO bindings VALUES (?1, ?2, ?3) "
              "ON CONFLICT DO UPDATE SET expires_us = ?3 WHERE vehicle = ?2 AND expires_us != ?3"),
@@ -114,15 +118,25 @@ void Ledger::withdraw_all(const roster::Withdrawal& missed) {
 
 // Of each vehicle, the copy with the higher number of withdrawal knows better. What only the other has may
 // have been withdrawn, so it stays bound but is not in force until a list gives it again.
-void Ledger::merge(const std::filesystem::path& copy) {
+// Under equal numbers neither has cut short a row of the other, so the later expiry is an extension, and a
+// mark on the earlier one was a wrong guess about a ledger of 0.6.0.
+void Ledger::merge(const std::filesystem::path& copy, WallTime as_of) {
   {
-    Ledger other(copy);
+    Ledger other(copy, as_of);
     other.commit();
     entries_ = std::max(entries_, other.entries());
   }
   const std::string name = absl::StrReplaceAll(absolute(copy).string(), {{"'", "''"}});
   database_.execute(fmt::format("ATTACH '{}' AS other", name).c_str());
   database_.execute(kDropRules);
+  for (const auto& [one, another] : {std::pair{"main", "other"}, std::pair{"other", "main"}}) {
+    constexpr const char* kDropGuesses = R"(
+      DELETE FROM {0}.withdrawn WHERE pseudonym NOT IN {0}.lapsed AND pseudonym IN
+        (SELECT pseudonym FROM {0}.bindings AS own JOIN {1}.bindings AS rival USING (pseudonym, vehicle)
+          WHERE own.expires_us > 0 AND own.expires_us < rival.expires_us AND vehicle IN
+            (SELECT vehicle FROM (SELECT * FROM {0}.withdrawals INTERSECT SELECT * FROM {1}.withdrawals))))";
+    database_.execute(fmt::format(kDropGuesses, one, another).c_str());
+  }
   database_.execute(R"(
     CREATE TEMP TABLE leads AS SELECT vehicle, sum(number) AS lead FROM
       (SELECT * FROM main.withdrawals UNION ALL SELECT vehicle, -number FROM other.withdrawals)
@@ -134,6 +148,8 @@ void Ledger::merge(const std::filesystem::path& copy) {
       FROM other.bindings WHERE true
       ON CONFLICT DO UPDATE SET expires_us = max(expires_us, excluded.expires_us)
       WHERE vehicle = excluded.vehicle;
+    DELETE FROM main.lapsed WHERE pseudonym IN other.withdrawn AND pseudonym NOT IN other.lapsed;
+    INSERT INTO main.lapsed SELECT * FROM other.lapsed WHERE pseudonym NOT IN main.withdrawn;
     INSERT OR IGNORE INTO main.withdrawn SELECT * FROM other.withdrawn;
     UPDATE main.bindings SET expires_us = min(expires_us, 0) WHERE pseudonym IN main.withdrawn;
     REPLACE INTO main.withdrawals SELECT vehicle, number FROM other.withdrawals JOIN leads USING (vehicle)
@@ -171,7 +187,8 @@ std::vector<roster::Withdrawal> Ledger::withdrawals() const {
 std::vector<geonet::CertificateId> Ledger::withdrawn() const {
   node::Statement rows(
       database_,
-      "SELECT pseudonym FROM withdrawn JOIN bindings USING (pseudonym) JOIN withdrawals USING (vehicle)");
+      "SELECT pseudonym FROM withdrawn JOIN bindings USING (pseudonym) JOIN withdrawals USING (vehicle) "
+      "WHERE pseudonym NOT IN lapsed");
   std::vector<geonet::CertificateId> all;
   while (rows.next_row()) all.push_back(static_cast<geonet::CertificateId>(rows.number(0)));
   return all;

@@ -11,7 +11,8 @@ namespace harborline::binding {
 // What is entered is lost unless it is committed. Every call may throw Error.
 class Ledger {
  public:
-  explicit Ledger(const std::filesystem::path& path);
+  // A copy is `as_of` the time when it was taken: what was in force then had not been withdrawn.
+  explicit Ledger(const std::filesystem::path& path, WallTime as_of = read_clocks().wall);
 
   // A gateway may then have a pseudonym that this copy lacks, so every withdrawal gets a number.
   void allow_for_lost_entries() { may_lack_entries_ = true; }
@@ -22,7 +23,7 @@ class Ledger {
   void withdraw_all(const roster::Withdrawal& missed);
   void commit();
   // Adds what another copy knows, and commits. Call it once at most.
-  void merge(const std::filesystem::path& copy);
+  void merge(const std::filesystem::path& copy, WallTime as_of);
 
   struct Taken {
     std::vector<geonet::CertificateId> pseudonyms;
@@ -37,7 +38,7 @@ class Ledger {
   std::uint64_t entries() const { return entries_; }
   std::vector<roster::Binding> in_force(WallTime now) const;
   std::vector<roster::Withdrawal> withdrawals() const;
-  // Of the vehicles that have had one of those.
+  // Of the vehicles that have had one of those, and without the rows that may simply have expired.
   std::vector<geonet::CertificateId> withdrawn() const;
 
  private:
