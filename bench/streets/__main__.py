@@ -63,7 +63,7 @@ def play(programs: list[str], seed: int, slips: bool = False) -> list[Outcome]:
 
 
 def summary(outcomes: list[Outcome]) -> str:
-    counts = sum((one.counts for one in outcomes), Counter())
+    counts: Counter[str] = sum((one.counts for one in outcomes), Counter())
     return (
         f"{sum(bool(one.refuted) for one in outcomes)} of {len(outcomes)} streets refute a real object, "
         f"{sum(len(one.accused) for one in outcomes)} vehicles are accused, "

@@ -7,7 +7,7 @@ from hashlib import blake2s
 from random import Random
 from typing import Any
 
-from .layout import Thing, draw
+from .layout import Sensor, Thing, draw
 
 START_S, LON, LAT, M_PER_LON, M_PER_LAT = 1_800_000_000, 9.98, 53.54, 66_296.0, 111_297.0
 SECONDS = 12
@@ -22,6 +22,11 @@ def _chance(key: str) -> float:
     return int.from_bytes(blake2s(key.encode(), digest_size=4).digest(), "big") / 2**32
 
 
+def _sensor_of(sender: Thing) -> Sensor:
+    assert sender.sensor is not None
+    return sender.sensor
+
+
 def _blocks(box: Thing, centre: complex, end: complex, eye_m: float, end_m: float) -> bool:
     """Places are from the sensor."""
     enters, leaves = 0.0, 1.0
@@ -34,7 +39,7 @@ def _blocks(box: Thing, centre: complex, end: complex, eye_m: float, end_m: floa
 
 
 def _in_sight(sender: Thing, things: list[Thing], second: float) -> Iterator[Thing]:
-    sensor, eye_m = sender.sensor, sender.size[2] + MAST_M
+    sensor, eye_m = _sensor_of(sender), sender.size[2] + MAST_M
     eye = sender.place(second) + sender.way * sensor.ahead_m
     around = [(thing, thing.place(second) - eye) for thing in things if thing is not sender]
     around.sort(key=lambda one: abs(one[1]) - one[0].size[0] / 2)
@@ -80,7 +85,7 @@ class Street:
     def reports(self) -> list[dict[str, Any]]:
         turns = []
         for sender in (thing for thing in self.things if thing.sensor):
-            phase, hz = self._dice.random(), sender.sensor.hz
+            phase, hz = self._dice.random(), _sensor_of(sender).hz
             turns += [((tick + phase) / hz, sender) for tick in range(SECONDS * hz)]
         return [self._report(sender, second) for second, sender in sorted(turns, key=lambda turn: turn[0])]
 
@@ -95,12 +100,12 @@ class Street:
     def _slip(self, sender: Thing, thing: Thing, second: float) -> str | None:
         if not self._slips:
             return None
-        pair = f"{self._seed} {sender.sensor.name} {thing.start}"
+        pair = f"{self._seed} {_sensor_of(sender).name} {thing.start}"
         spell = int(second / SLIP_S + _chance(pair))
         return {0: "lost", 1: "misnamed"}.get(int(_chance(f"{pair} {spell}") / SLIP_SHARE))
 
     def _report(self, sender: Thing, second: float) -> dict[str, Any]:
-        sensor, here = sender.sensor, sender.place(second)
+        sensor, here = _sensor_of(sender), sender.place(second)
 
         def entry(thing: Thing) -> dict[str, Any]:
             error = complex(self._dice.gauss(0, NOISE_M), self._dice.gauss(0, NOISE_M))
