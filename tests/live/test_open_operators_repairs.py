@@ -96,7 +96,7 @@ def test_expired_rows_do_not_swell_the_cluster_file(trio, trigger):
     assert (trio.dir / "cluster").stat().st_size < before + 20_000
 
 
-@with_control("OE5: a drained node keeps its seats for a node that does not answer")
+@pytest.mark.parametrize("trigger", [True, False])
 def test_a_running_node_is_replaced_while_a_fourth_is_down(trio, trigger):
     trio.run("nodes add", "n3")
     if not trigger:

@@ -238,6 +238,10 @@ void replace_node(Publication& next, const std::string& name, const std::string&
 
 bool needs_unseating(const Survey& survey, const std::string& name) {
   const NodeId node = survey.cluster->named(name).id;
+  // With more, a drained node would keep its seats until a successor had taken them.
+  auto others = survey.cluster->active_nodes();
+  std::erase(others, node);
+  if (others.size() >= cluster::kActivePerRegion) return false;
   return std::ranges::any_of(survey.regions, [node](const RegionView& view) {
     return view.replicas.size() == cluster::kActivePerRegion && contains(view.working, node);
   });
