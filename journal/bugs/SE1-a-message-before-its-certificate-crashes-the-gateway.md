@@ -1,6 +1,6 @@
 # SE1: a signed message that comes before its certificate crashes the gateway
 
-Found by a tester of GA24's fix. It is open, and a regression: the program from before that fix passes.
+Found by a tester of GA24's fix. It was a regression: the program from before that fix passes.
 
 **Promise.** A signed message goes as unbound until its certificate has come.
 
@@ -8,4 +8,6 @@ Found by a tester of GA24's fix. It is open, and a regression: the program from 
 
 **Cause, from reading.** `Shard::receive_as` looks a sender up by `key`, but stores it under `parcel.sender`. If that is taken, the new sender is freed while `by_run_` points to it. If not, a stranger takes the place of the bound vehicle.
 
-**Test.** `test_a_gateway_survives_messages_that_come_before_their_certificates` in tests/live/test_open_ground_and_marks.py, expected to fail.
+**Fix.** It is stored under `key`. The first unit test sent only one message, and so missed it.
+
+**Test.** `test_a_gateway_survives_messages_that_come_before_their_certificates` in tests/live/test_open_ground_and_marks.py.

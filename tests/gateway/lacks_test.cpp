@@ -108,6 +108,9 @@ TEST_F(AGateway, ShowsWhatASignedMessageListsBeforeItsCertificateHasCome) {
           .signed_packet(geonet::broadcast_of(messages().front(), 1, {}, now_.wall), now_.wall, false);
   EXPECT_EQ(shard_.take(sorter_.sort(packet, "a", now_), now_), Fate::kCertificateNotSeen);
   EXPECT_EQ(rumours_, 3);
+  marked_in(100ms);
+  hear("a");
+  EXPECT_EQ(shard_.tally().bound_senders, 1) << "it has not taken its vehicle's place";
 }
 
 TEST_F(AGateway, RefusesAMessageThatIsDatedAheadOfItsSeal) {

@@ -1,4 +1,4 @@
-"""Open bugs in a gateway's declared ground, and in what it does with messages that it can't pass on."""
+"""A gateway's declared ground, and what it does with messages that it can't pass on."""
 
 import json
 import socket
@@ -6,9 +6,10 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from dataclasses import replace
 
+import pytest
 from carried_street import PORT, carried, play
 from exchange import page
-from open_bug import require, with_control
+from open_bug import require
 from rig import ROOT, harborline
 from square import PERSON
 from standard_fleet import bind, town
@@ -17,7 +18,7 @@ from test_open_harm_to_the_honest import parked
 from test_translation import ITS_EPOCH, orange_object, sensor
 
 
-@with_control("SE1: an unproven sender is kept under the key of the sender that it names")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_gateway_survives_messages_that_come_before_their_certificates(tmp_path, trigger):
     with (town(tmp_path, "--duration", 3) as (cluster, _), socket.socket(type=socket.SOCK_DGRAM) as air,
           ThreadPoolExecutor() as pool):
@@ -37,7 +38,7 @@ def test_a_gateway_survives_messages_that_come_before_their_certificates(tmp_pat
         assert page(PORT).get("answered")
 
 
-@with_control("SE5: the segments of a stranger that has no room are never joined")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_stranger_with_no_room_leaves_a_mark_if_its_list_is_in_segments(tmp_path, trigger):
     crowd = [Box("pedestrian", (-60 + 3 * (n % 15), -30 - 3 * (n // 15))) for n in range(190 + 20 * trigger)]
     late = Car("late", (-20, 0), sends=lambda second: second > 1, tells=lambda second, seen: seen + crowd)
@@ -82,7 +83,7 @@ def point(east, north):
     return {"x_coordinate": round(100 * east), "y_coordinate": round(100 * north)}
 
 
-@with_control("SE7: declared ground is judged by lines of sight from the reference position")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_roadside_unit_is_not_flagged_for_what_is_hidden_from_its_far_pole(tmp_path, trigger):
     pole, reference = 27, -22 if trigger else 27
 
@@ -107,7 +108,7 @@ def test_a_roadside_unit_is_not_flagged_for_what_is_hidden_from_its_far_pole(tmp
     assert not accused(replay_declaring(tmp_path, street, [area], "roadside"))
 
 
-@with_control("SE7: declared ground is judged by lines of sight from the sender's centre")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_car_is_not_flagged_for_what_is_hidden_from_its_rear_bumper(tmp_path, trigger):
     rear = -2.2 * trigger
 

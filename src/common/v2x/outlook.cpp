@@ -261,6 +261,14 @@ Vista Outlook::vista_from(Vec2 apex, float length_m, std::optional<float> headin
   };
   Vista vista;
   const std::array<float, kRays> reaches = reaches_m(apex, length_m, heading_of_ray(0), vista);
+  // An area does not say where its sensor stands, which for a fixed one that lies apart may be anywhere.
+  const auto is_area = [](const Patch& one) { return !one.corners.empty() || one.along_m != one.across_m; };
+  if (!heading_deg && std::ranges::any_of(seen_, is_area)) {
+    for (std::uint64_t& ray : vista.metres) {
+      const bool adjoins = static_cast<float>(std::countr_zero(ray)) <= near_m(length_m);
+      ray = adjoins ? ray & ~(ray + (ray & -ray)) : 0;
+    }
+  }
   if (has_unsure_) vista.farthest_m.fill(kMaxOffsetM);
 
   const auto worth = [](Sector sector) {

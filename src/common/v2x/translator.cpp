@@ -3,6 +3,7 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "v2x/bits.h"
+#include "v2x/cpm_detection.h"
 #include "v2x/orange.h"
 #include "v2x/places.h"
 #include "v2x/sdsm_report.h"
@@ -32,6 +33,17 @@ void drop_shapes(cpm::Payload& payload) {
   for (cpm::Container& container : payload.containers) {
     if (auto* sensors = std::get_if<cpm::Sensors>(&container.content)) {
       for (cpm::Sensor& sensor : *sensors) sensor.shape.reset();
+    }
+  }
+}
+
+// A stranger for whom there is no room is forgotten before its list is joined.
+void locate(const cpm::Payload& segment, Translation& result) {
+  result.report.position = place_at(segment.management.position.lat, segment.management.position.lon);
+  for (const cpm::Container& container : segment.containers) {
+    if (const auto* objects = std::get_if<cpm::Objects>(&container.content)) {
+      for (const cpm::Object& object : objects->listed)
+        result.farthest_m = std::max(result.farthest_m, norm(detection_of(object).offset));
     }
   }
 }
@@ -125,6 +137,7 @@ void SenderTranslator::translate_cpm(const Envelope& envelope, IsTimely is_timel
   const bool may_continue = !payload.management.segment && time_of(payload) == parts_.date();
   if (!may_continue && !admits(time_of(payload), is_timely, result)) return;
   if (!is_enrolled_) drop_shapes(payload);
+  if (!is_enrolled_ && payload.management.segment) locate(payload, result);
   const std::size_t bytes =
       envelope.message.size() / (envelope.syntax == Syntax::kJson ? kJsonBytesForOne : 1);
   const auto whole = segments_.join(std::move(payload), bytes);

@@ -467,12 +467,14 @@ void Survey::look_for(const Examination& examination, std::size_t index, const M
   vote(look, index, seen);
 }
 
-// From an end of a long vehicle, other things are in the way. The shadows' margins allow for a car's.
+// From an end of a long vehicle, other things are in the way. The shadows' margins allow for a car's, unless
+// it has declared several sensors.
 void Survey::look_from(Vec2 end, const Examination& examination, const MakeModel& model, const Rates& rates) {
   const auto counts = [&](std::size_t index) {
     return misses_[index].nats > 0 || examination.looks[index].miss_nats > 0;
   };
-  if (norm(end) < kLongestCarM / 2 || std::ranges::none_of(chosen_, counts)) return;
+  const bool is_allowed_for = norm(end) < kLongestCarM / 2 && !examination.report.ground.is_given();
+  if (is_allowed_for || end == Vec2{} || std::ranges::none_of(chosen_, counts)) return;
   move_sensor(end);
   for (const std::size_t index : chosen_) {
     if (!counts(index)) continue;

@@ -279,7 +279,7 @@ Shard::Outcome Shard::receive_as(SenderKey key, const Parcel& parcel, std::size_
   Outcome outcome = translate(parcel, sender);
   if (newcomer && (sender.member != nullptr || sender.has_room)) {
     ++(sender.member != nullptr ? tally_.bound_senders : tally_.unbound_senders);
-    senders_.emplace(parcel.sender, std::move(newcomer));
+    senders_.emplace(key, std::move(newcomer));
   }
   if (!is_refusal(outcome.fate)) sender.digests[sender.messages++ % sender.digests.size()] = digest;
   sender.heard = now_.mono;
@@ -319,8 +319,7 @@ Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
   if (untimely) return *untimely;
   if (translation.outcome == Translation::kRefused) return {kFateOfFlaw[translation.flaw], translation.cause};
   const bool lacks_room = sender.member == nullptr && !sender.has_room;
-  if (translation.outcome == Translation::kReport &&
-      (lacks_room ? commons_.takes_unbound : translation.left_out > 0))
+  if (lacks_room ? commons_.takes_unbound : translation.left_out > 0)
     lacks_.note(translation.report.position, translation.farthest_m + kStrayM, now_.mono);
   if (lacks_room)
     return {Fate::kUnbound,
