@@ -1,6 +1,6 @@
 # OE1: one node's wrong date empties the archive
 
-Found by t3c, a tester of the fix of OC7. It is open, and a regression: the program from before that fix passes.
+Found by t3c, a tester of the fix of OC7. It was a regression: the program from before that fix passes.
 
 **Promise.** The archive drops only what is past `--max-size` or `--max-days`, and no promise depends on the time of day.
 
@@ -8,4 +8,6 @@ Found by t3c, a tester of the fix of OC7. It is open, and a regression: the prog
 
 **Cause, from reading.** `NodesClock::end_survey` takes the median of the nodes that answer, or of the busy ones, though that may be one node. `Archive::add` drops by that time. A date that is an hour behind makes the archive say that it began an hour earlier.
 
-**Test.** `test_one_node_with_a_wrong_date_empties_no_archive` in tests/live/test_open_operators_repairs.py, expected to fail.
+**Fix.** Only a majority of the cluster's nodes moves the archive's time, and nothing is dropped until it is old by the keeper's own clock too. So a keeper whose date is behind keeps more than `--max-days`.
+
+**Test.** `test_one_node_with_a_wrong_date_empties_no_archive` in tests/live/test_open_operators_repairs.py.

@@ -1,6 +1,6 @@
 # OE2: an erasure in a mixed cluster lists a cleared flag as open
 
-Found by t3c, a tester of the fix of OC9. It is open, and a regression: the program from before that fix passes.
+Found by t3c, a tester of the fix of OC9. It was a regression: the program from before that fix passes.
 
 **Promise.** A cleared flag stays cleared, and nodes of 0.6.0 may run beside later ones.
 
@@ -8,4 +8,6 @@ Found by t3c, a tester of the fix of OC9. It is open, and a regression: the prog
 
 **Cause, from reading.** The later leader keeps the raising as an outcome, and that of 0.6.0 deletes the clear. `join` in `console/ledger.cpp` makes a flag of the raising, and `checked_ledger` does not ask whether the dossier has closed it.
 
-**Test.** `test_an_erasure_in_a_mixed_cluster_opens_no_cleared_flag` in tests/live/test_open_operators_repairs.py, expected to fail.
+**Fix.** A flag that has neither a record nor an event is not listed if its dossier has closed it.
+
+**Test.** `test_an_erasure_in_a_mixed_cluster_opens_no_cleared_flag` in tests/live/test_open_operators_repairs.py.

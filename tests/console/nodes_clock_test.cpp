@@ -8,15 +8,15 @@ namespace {
 constexpr Instant kAsked{100s};
 constexpr WallTime kTrue{1'800'000'000s};
 
-// Each node reads its clock 2 ms after the question, and is heard 3 ms later. The first few have vehicles.
-Duration error_after_survey(Duration own_error, const std::vector<Duration>& errors, std::size_t busy = 0) {
+// Each node reads its clock 2 ms after the question, and is heard 3 ms later.
+Duration error_after_survey(Duration own_error, const std::vector<Duration>& errors, std::size_t silent = 0) {
   NodesClock clock({.mono = kAsked, .wall = kTrue + own_error});
   std::map<NodeId, host::StatusReply> answers;
   for (std::size_t index = 0; index < errors.size(); ++index) {
     clock.hear(static_cast<NodeId>(index), kTrue + 2ms + errors[index], kAsked + 5ms);
-    answers[static_cast<NodeId>(index)].recent_reports = index < busy ? 1 : 0;
+    answers[static_cast<NodeId>(index)] = {};
   }
-  clock.end_survey(answers, kAsked);
+  clock.end_survey(answers, errors.size() + silent, kAsked);
   return clock.at(kAsked + 1s) - (kTrue + 1s);
 }
 
@@ -27,10 +27,10 @@ TEST(NodesClock, MovesOnlyAsFarAsItIsProvedWrong) {
   EXPECT_EQ(error_after_survey(4s, {}), 4s);
 }
 
-TEST(NodesClock, FollowsNeitherOneWrongNodeNorThoseWithoutVehicles) {
+TEST(NodesClock, FollowsOnlyAMajority) {
   EXPECT_EQ(error_after_survey(0s, {720h, 0s}), 0s);
   EXPECT_EQ(error_after_survey(4s, {0s, 720h, 0s}), 2ms);
-  EXPECT_EQ(error_after_survey(0s, {0s, 1h, 1h}, 1), 0s);
+  EXPECT_EQ(error_after_survey(0s, {720h}, 2), 0s);
 }
 
 }  // namespace

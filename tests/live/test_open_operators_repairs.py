@@ -22,7 +22,7 @@ THREE_WATCHES_S = 17
 PARKED_AFTER_S = 14
 
 
-@with_control("OE1: the archive takes its date from the only node that answers")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_one_node_with_a_wrong_date_empties_no_archive(trio, tmp_path, trigger):
     def kept_from():
         said = harborline("archive", "holes", path, "--json", check=False).stdout
@@ -41,7 +41,7 @@ def test_one_node_with_a_wrong_date_empties_no_archive(trio, tmp_path, trigger):
     assert kept_from() == began
 
 
-@with_control("OE2: one leader keeps a flag's raising, and one of 0.6.0 deletes its clear")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_an_erasure_in_a_mixed_cluster_opens_no_cleared_flag(trio, tmp_path, trigger):
     def leaders():
         return {one["region"]: one["leader"] for one in trio.status()["regions"]}

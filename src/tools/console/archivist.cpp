@@ -63,8 +63,9 @@ class Intake {
     finder_.begin_survey(clock_.at(asked));
     lock.unlock();
     const auto answers = client.statuses(timeout);
+    const auto nodes = std::ranges::count(client.cluster()->nodes, false, &cluster::Node::is_revoked);
     lock.lock();
-    clock_.end_survey(answers, asked);
+    clock_.end_survey(answers, nodes, asked);
     finder_.redate_survey(clock_.at(asked));
     return finder_.end_survey(answers, city_.region_count(), clock_.at(read_clocks().mono));
   }
@@ -174,7 +175,9 @@ void keep_archive(const cluster::Directory& directory, const std::filesystem::pa
       blocks[index] = block_of(static_cast<RegionId>(index), std::move(gathered.regions[index]), registry);
     });
     std::erase_if(blocks, [](const incidents::Block& block) { return block.reports.empty(); });
-    archive.add(watched, blocks, gathered.holes, limits, gathered.withdrawn);
+    // Either clock may be wrong, so nothing is dropped until it is old by both.
+    const Duration ahead = std::max<Duration>(watched.from - read_clocks().wall, 0s);
+    archive.add(watched, blocks, gathered.holes, {limits.bytes, limits.age + ahead}, gathered.withdrawn);
   };
   std::future<void> storing = std::async([] {});
   const WallTime began = intake->time_at(read_clocks().mono);

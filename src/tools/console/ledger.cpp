@@ -101,6 +101,11 @@ void take_state_from(const trust::Dossier& dossier, LedgerFlag& flag) {
 }
 
 void add_unrecorded(VehicleId vehicle, const trust::Dossier& dossier, Ledger& ledger) {
+  // In an erasure, a leader of 0.6.0 deletes a clear, though another keeps the flag's other outcomes.
+  std::erase_if(ledger.flags, [&](const LedgerFlag& flag) {
+    return flag.record.vehicle == vehicle && !flag.has_record && flag.history.empty() && !dossier.behind &&
+           dossier.has_closed(flag.record.key());
+  });
   for (const trust::OpenFlag& open : dossier.open_flags) {
     const LedgerFlag* listed = ledger.find(vehicle, open.key());
     if (listed != nullptr && listed->has_record) continue;

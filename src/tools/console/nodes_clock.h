@@ -14,7 +14,7 @@ class NodesClock {
 
   // A node tells its time just before it answers a survey.
   void hear(NodeId node, WallTime time, Instant now) { readings_[node] = {now, time}; }
-  void end_survey(const std::map<NodeId, host::StatusReply>& answers, Instant asked);
+  void end_survey(const std::map<NodeId, host::StatusReply>& answers, std::size_t node_count, Instant asked);
 
  private:
   struct Reading {
