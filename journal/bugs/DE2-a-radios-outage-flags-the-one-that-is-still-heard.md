@@ -1,0 +1,9 @@
+# DE2: a radio's outage flags the honest vehicle that is still heard
+
+Found by a tester of 0.7.0. It breaks promise 5 (D3 and T38). It is no regression, and is NA2's mirror image.
+
+**How it showed.** No node fails. The radio of four standing vehicles goes out, and a walker comes 1.5 to 2 s later. A fifth lists her, and two others hide her. The fifth is flagged for a phantom after 2.2 s, and falls to 0.2.
+
+**Cause,** from reading. `Coverage::is_missing` needs a known fault of a node. Without one, a silent witness has only its last word, which says nothing of a new object. Four cars that park look the same.
+
+**Test.** `test_an_outage_of_its_seconders_radio_flags_no_honest_vehicle` in tests/live/test_open_doubt_fixes.py.
