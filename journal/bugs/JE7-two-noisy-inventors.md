@@ -1,0 +1,15 @@
+# JE7: two noisy inventors of a car go free
+
+Found by a tester of NA7's fix. It is no regression.
+
+**Promise.** Colluders can deceive only where they outnumber the honest witnesses.
+
+**How it showed.** Two invent a car before three witnesses at 28 m. With 0.25 m of noise on all sensors, neither is flagged in 8 s.
+
+**Control.** With 0.08 m, both are flagged in 2.4 s.
+
+**Cause.** From reading the code, `refusal_of` sums all misses only against an exact sensor.
+
+**Fix.** None yet.
+
+**Test.** `test_two_noisy_inventors_of_a_car_are_caught` in tests/live/test_open_mended_variants.py.
