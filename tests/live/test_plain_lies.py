@@ -5,7 +5,7 @@ import random
 from dataclasses import replace
 
 import pytest
-from open_bug import open_bug
+from open_bug import open_bug, with_control
 from sketch import START, lying
 from street import Box, Car, Shaped, Street, accused, cars
 
@@ -172,7 +172,7 @@ def test_the_one_car_that_faces_a_person_beside_a_bus_is_no_inventor(tmp_path):
     assert not accused(scene.replay(tmp_path))
 
 
-@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+@with_control("JA15: a long phantom is looked for only at its centre")
 def test_a_long_phantom_reaches_into_view(tmp_path, trigger):
     length = 120 if trigger else 12
     phantom = Box("bus", (4 + length / 2, 0), size=(length, 2.5, 3.2))

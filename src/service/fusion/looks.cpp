@@ -1,10 +1,8 @@
 #include "fusion/looks.h"
 
-#include "base/contains.h"
 #include "base/vectorised.h"
 #include "fusion/view_codec.h"
 #include "fusion/wholes.h"
-#include "model/footprint.h"
 #include "trust/parameters.h"
 
 namespace harborline::fusion {
@@ -223,19 +221,6 @@ bool may_be_there(const Track& track, Instant now) {
 // A slow witness can't answer a sighting that flashes, unless its vote is there when that comes back.
 bool may_flash(const Track& track, Instant lone_since) { return track.seen_by_two < lone_since; }
 
-// A box that only one vehicle lists may reach into view from far beyond it.
-void add_lone_trains(const tracker::Tracker& tracker, const tracker::View& view, std::vector<Slot>& slots) {
-  const tracker::Tracks& tracks = tracker.tracks();
-  for (const Slot slot : tracks.trains()) {
-    const Track& track = tracks[slot];
-    const Footprint ground{tracks.position(slot, view.instant()), track.axis(), track.size};
-    if (track.tally.reporters == 1 && track.measured && track.has_heading &&
-        ground.distance_to(view.standpoint) < trust::kJudgedRangeM && tracker.matches().claim_on(slot) < 0 &&
-        !contains(slots, slot))
-      slots.push_back(slot);
-  }
-}
-
 void choose_unlisted(const Onlooker& onlooker, const tracker::View& view, Instant lone_since,
                      std::vector<Slot>& slots) {
   const tracker::Associator& matches = onlooker.tracker.matches();
@@ -243,7 +228,6 @@ void choose_unlisted(const Onlooker& onlooker, const tracker::View& view, Instan
     const Track& track = onlooker.forecast.tracks[slot];
     return may_be_there(track, onlooker.now) | matches.was_listed(slot) | may_flash(track, lone_since);
   });
-  add_lone_trains(onlooker.tracker, view, slots);
 }
 
 }  // namespace

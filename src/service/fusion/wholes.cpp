@@ -337,9 +337,8 @@ void match_parts(Look& look, LookList& looks) {
 void cut_to_nearest_stretch(Look& look, Vec2 sensor, LookList& looks) {
   Figure& train = look.reference;
   const float play_m = (train.size.length - tracker::kLongestVehicleM) / 2;
-  const Vec2 axis = look.others.seen < 2 ? look.likeliest().axis : train.axis;
-  if (play_m <= 0 || axis == Vec2{}) return;
-  train.position += axis * std::clamp(dot(sensor - train.position, axis), -play_m, play_m);
+  if (play_m <= 0 || train.axis == Vec2{}) return;
+  train.position += train.axis * std::clamp(dot(sensor - train.position, train.axis), -play_m, play_m);
   train.size.length = tracker::kLongestVehicleM;
   looks.note(look);
 }
@@ -363,8 +362,7 @@ void match_bodies(LookList& looks, Vec2 sensor) {
     const bool shorter = claims(look) && look.claim.size.length < seen.size.length - kEmptyM &&
                          !is_small(family_of(apparent_class(seen.kind, seen.size.length)));
     if ((look.listing == Listing::kNone || shorter) && is_a_whole(seen)) match_parts(look, looks);
-    if (look.listing == Listing::kNone && (is_borne_out(look) || look.reporters == 1))
-      cut_to_nearest_stretch(look, sensor, looks);
+    if (look.listing == Listing::kNone && is_borne_out(look)) cut_to_nearest_stretch(look, sensor, looks);
   }
 }
 

@@ -291,7 +291,6 @@ HARBORLINE_VECTORISED void Tracks::end_round(Instant now, const RollCall& roll) 
   const float step_s = in_seconds(now - epoch_);
   epoch_ = now;
   for (Floats& motion : motions_) motion = carried(motion, step_s);
-  trains_.clear();
   std::size_t next = 8;  // Tracks are fetched this far ahead.
   std::erase_if(order_, [&](Slot slot) {
     hint(tracks_[order_[std::min(next++, order_.size() - 1)]]);
@@ -302,7 +301,6 @@ HARBORLINE_VECTORISED void Tracks::end_round(Instant now, const RollCall& roll) 
     });
     if (!has_ended(track, now)) {
       update_shape(slot, now);
-      if (track.size.length > kLongestVehicleM) trains_.push_back(slot);
       return false;
     }
     by_id_.erase(track.id);

@@ -200,8 +200,7 @@ bool may_share_a_cause(const Finding& miss, const Finding& other, Vec2 sensor) {
   const Vec2 way = miss.position - sensor;
   const Vec2 other_way = other.position - sensor;
   return miss.family != Family::kLarge || !is_small(other.family) ||
-         (dot(way, other_way) > kSameSideCosine * norm(way) * norm(other_way) &&
-          2 * norm(other_way) > norm(way));
+         dot(way, other_way) > kSameSideCosine * norm(way) * norm(other_way);
 }
 
 Finding finding_on(const Look& look, Lie lie, const Cues& cues) {
