@@ -8,7 +8,7 @@ Found by a tester of 0.6.0.
 
 **Fix.** A run with a strength under 0.8 gives way to a finding whose run would convict.
 
-**The hidden truck** had two more causes. Every other miss slowed its run, as a sign of a blocked view. A missed person now does so only within 30° of the truck and at over half its range, where one thing could hide both.
+**The hidden truck** had two more causes. Every other miss slowed its run, as a sign of a blocked view. A missed person now does so only within 30° of the truck, where one thing could hide both.
 And its young pair was always the cheapest to evict, so the next missed person took its place. A run that could convict now outlasts findings that could not.
 
 **What failed.** That holds only for a sensor that places things within 0.17 m. For all sensors, it caught up to 3 points more hidden trucks on the floors' seeds, but accused 5 of validation's 1,697 honest vehicles and not 4.

@@ -10,6 +10,6 @@ Found by a tester of JA15's fix. It is a regression: the program from before tha
 
 **Cause,** from reading the code. `Looks::fill` sizes `room_` before `add_lone_trains` lengthens `slots_`, so a look is written past its end.
 
-**Fix.** None yet.
+**Fix.** The fix of [JA15](JA15-a-long-phantom-is-never-looked-for.md) is undone.
 
 **Test.** `test_a_train_that_one_car_lists_crashes_nothing` in tests/live/test_open_trains_and_screens.py.

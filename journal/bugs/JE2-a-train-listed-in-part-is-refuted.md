@@ -10,6 +10,6 @@ Found by a tester of JA15's fix. It is a regression: the program from before tha
 
 **Cause,** from reading the code. `match_bodies` cuts a lone train to its nearest stretch, and a witness votes against that although it lists a box on the same ground.
 
-**Fix.** None yet.
+**Fix.** The fix of [JA15](JA15-a-long-phantom-is-never-looked-for.md) is undone.
 
 **Test.** `test_a_train_that_others_list_in_part_is_not_refuted` in tests/live/test_open_trains_and_screens.py.

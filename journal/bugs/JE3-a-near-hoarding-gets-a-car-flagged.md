@@ -10,6 +10,6 @@ Found by a tester of JA2's fix. It is a regression: the program from before that
 
 **Cause,** from reading the code. `may_share_a_cause` wants a person at over half the truck's range, but a near screen hides all ranges.
 
-**Fix.** None yet.
+**Fix.** The range no longer counts.
 
 **Test.** `test_a_car_behind_a_hoarding_is_not_flagged` in tests/live/test_open_trains_and_screens.py.

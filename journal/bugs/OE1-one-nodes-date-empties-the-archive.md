@@ -10,4 +10,4 @@ Found by t3c, a tester of the fix of OC7. It was a regression: the program from 
 
 **Fix.** Only a majority of the cluster's nodes moves the archive's time, and nothing is dropped until it is old by the keeper's own clock too. So a keeper whose date is behind keeps more than `--max-days`.
 
-**Test.** `test_one_node_with_a_wrong_date_empties_no_archive` in tests/live/test_open_operators_repairs.py.
+**Test.** `test_one_node_with_a_wrong_date_empties_no_archive` in tests/live/test_operators_repairs.py.

@@ -10,4 +10,4 @@ Found by t3c, a tester of the fix of OC9. It was a regression: the program from 
 
 **Fix.** A flag that has neither a record nor an event is not listed if its dossier has closed it.
 
-**Test.** `test_an_erasure_in_a_mixed_cluster_opens_no_cleared_flag` in tests/live/test_open_operators_repairs.py.
+**Test.** `test_an_erasure_in_a_mixed_cluster_opens_no_cleared_flag` in tests/live/test_operators_repairs.py.

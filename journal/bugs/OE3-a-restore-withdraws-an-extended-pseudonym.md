@@ -14,4 +14,4 @@ And where both copies have the same number of withdrawal for a vehicle, the late
 **Left,** from reading. The older copy's guess still holds if the vehicle had a further withdrawal between the two copies, and the pseudonym had expired before the backup (or the older copy is the directory's own).
 The ledgers then look like two that have diverged, where dropping the mark would revive a stolen pseudonym.
 
-**Test.** `test_a_restore_withdraws_no_pseudonym_that_was_extended` in tests/live/test_open_operators_repairs.py, and the four `Restoring.AnOldReleases...`. Each fails without the fix.
+**Test.** `test_a_restore_withdraws_no_pseudonym_that_was_extended` in tests/live/test_operators_repairs.py, and the four `Restoring.AnOldReleases...`. Each fails without the fix.

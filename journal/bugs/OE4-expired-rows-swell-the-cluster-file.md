@@ -14,4 +14,4 @@ The first kind has room for 1,024 hashes in all, 16 KB, and a list that does not
 **Left,** from reading. Each vehicle of such a list still gets a number of withdrawal, since its row is the very one that withdraws a lost binding (OC3).
 If a list did not fit and the ledger is lost again, the vehicle loses all its pseudonyms even if the list is repeated, and a later list can bind that list's pseudonyms anew.
 
-**Test.** `test_expired_rows_do_not_swell_the_cluster_file` in tests/live/test_open_operators_repairs.py, and the two `Restoring.*OfExpiredRows*`. Each fails without the fix.
+**Test.** `test_expired_rows_do_not_swell_the_cluster_file` in tests/live/test_operators_repairs.py, and the two `Restoring.*OfExpiredRows*`. Each fails without the fix.

@@ -10,4 +10,4 @@ Found by t3c, a tester of the fix of XO9. It was a regression: the program from 
 
 **Fix.** It drains first only if the cluster file has fewer than three other active nodes. With a fourth that is down, XO9's old window stays.
 
-**Test.** `test_a_running_node_is_replaced_while_a_fourth_is_down` in tests/live/test_open_operators_repairs.py. It failed before the fix.
+**Test.** `test_a_running_node_is_replaced_while_a_fourth_is_down` in tests/live/test_operators_repairs.py. It failed before the fix.

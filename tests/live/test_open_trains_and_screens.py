@@ -3,6 +3,7 @@
 import subprocess
 from dataclasses import replace
 
+import pytest
 from open_bug import with_control
 from rig import PROGRAM
 from street import Box, Car, Street, accused, cars, statuses
@@ -24,7 +25,7 @@ def beside_a_train(length, lists_part):
     return Street([Car("h", (length / 2, 35)), *map(short_sighted, WITNESSES)], [train, *PARKED], 10), train
 
 
-@with_control("JE1: a lone train's look is written past the end of the room for looks")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_train_that_one_car_lists_crashes_nothing(tmp_path, trigger):
     street, _ = beside_a_train(140 if trigger else 60, lists_part=False)
     street.write_with_a_region_for_each_road(tmp_path)
@@ -33,14 +34,14 @@ def test_a_train_that_one_car_lists_crashes_nothing(tmp_path, trigger):
     assert subprocess.run(command, capture_output=True).returncode == 0
 
 
-@with_control("JE2: those that list the near end of a train deny the whole of it")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_train_that_others_list_in_part_is_not_refuted(tmp_path, trigger):
     street, train = beside_a_train(140 if trigger else 60, lists_part=True)
     log = street.replay(tmp_path)
     assert not accused(log) and "refuted" not in statuses(log, train, 0)
 
 
-@with_control("JE3: near people are taken to share no screen with a far truck")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_car_behind_a_hoarding_is_not_flagged(tmp_path, trigger):
     hoarding = Box("unknown", (-16, 0), heading=0, size=(4, 0.2, 3))
     east, north = (-11.5, 3.1) if trigger else (-6.8, 4.8)

@@ -221,8 +221,7 @@ bool may_be_there(const Track& track, Instant now) {
 // A slow witness can't answer a sighting that flashes, unless its vote is there when that comes back.
 bool may_flash(const Track& track, Instant lone_since) { return track.seen_by_two < lone_since; }
 
-void choose_unlisted(const Onlooker& onlooker, const tracker::View& view, Instant lone_since,
-                     std::vector<Slot>& slots) {
+void choose_unlisted(const Onlooker& onlooker, Instant lone_since, std::vector<Slot>& slots) {
   const tracker::Associator& matches = onlooker.tracker.matches();
   tracker::keep_if(slots, [&](Slot slot) {
     const Track& track = onlooker.forecast.tracks[slot];
@@ -345,7 +344,7 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
 
   fetch(slots_.size());
   const Instant lone_since = view.interval > kSlowInterval ? now - tracker::kDeniedLifetime : Instant::min();
-  choose_unlisted(onlooker, view, lone_since, slots_);
+  choose_unlisted(onlooker, lone_since, slots_);
   begin_unlisted(end, tracks, view, now);
   for (const Slot slot : slots_) {
     Look& look = *end++;

@@ -1,4 +1,4 @@
-"""Open bugs beside the fixes of the archive's clock, erasures, the ledger and `nodes replace`."""
+"""Hard cases of the archive's clock, erasures, the ledger and `nodes replace`."""
 
 import json
 import subprocess
@@ -6,7 +6,7 @@ import time
 
 import convoy
 import pytest
-from open_bug import require, with_control
+from open_bug import require
 from rig import PROGRAM, Cluster, eventually, harborline
 from test_after_operators import dossier
 from test_archive import archiving
