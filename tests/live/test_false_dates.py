@@ -88,6 +88,14 @@ def test_a_late_inventor_is_held_and_its_phantom_stays_denied(tmp_path):
     assert log.denies(PHANTOM, 4, 13)
 
 
+def test_a_late_inventors_phantom_stays_refuted_by_those_that_detect_people(tmp_path):
+    sketch = gathering(14, hides=False)
+    sketch.things += [Thing("pedestrian", one.place) for one in ring(3, radius=32)]
+    log = sketch.replay(tmp_path, dated(sketch.reports(), lambda second, n: second - 0.4))
+    assert [event["hold"] for event in events(log, "held")] == ["duration"]
+    assert {verdict[0] for verdict in log.verdicts(PHANTOM, 4, 13)} == {"refuted"}
+
+
 def test_an_inventor_that_reports_once_a_second_is_held(tmp_path):
     sketch = gathering(30, hides=False)
     log = sketch.replay(tmp_path, thinned_out(sketch.reports(), lambda second: round(second * 10) % 10 == 0))

@@ -63,6 +63,10 @@ def test_a_phantom_pedestrian_is_caught(tmp_path, roads, tags, fields):
     log = play(tmp_path, roads, tags, (vehicles, [Box("car", (40, 3))]))
     assert_caught(log)
     assert log.denies(phantom, SINCE + 1)
+    # Witnesses that are seen to detect people refute her.
+    log = play(tmp_path, roads, tags, (vehicles, [Box("car", (40, 3)), Box("pedestrian", (14, -4))]))
+    assert_caught(log)
+    assert statuses(log, phantom, SINCE + 1) == {"refuted"}
 
 
 @pytest.mark.parametrize("tags", [BRIDGE, TUNNEL], ids=["bridge", "tunnel"])

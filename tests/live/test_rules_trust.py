@@ -71,6 +71,14 @@ def test_outnumbered_liars_are_caught_and_the_scene_stays_right(tmp_path, kind, 
         assert statuses(log, TRUCK, 2) == {status}
 
 
+def test_one_liars_phantom_is_refuted_by_those_that_detect_people(tmp_path):
+    sketch = gathering("phantom", seconds=8)
+    sketch.things += [Thing("pedestrian", one.place) for one in ring(3, radius=32)]
+    log = sketch.replay(tmp_path)
+    assert_caught(log, "v0")
+    assert statuses(log, TRUCK, 2) == {"refuted"}
+
+
 @both_lies
 def test_a_group_cannot_outvote_two_witnesses(tmp_path, kind):
     log = gathering(kind, liars=4, honest=2, fields={"group": "ring"}).replay(tmp_path)

@@ -121,6 +121,14 @@ def test_a_lone_phantom_in_an_empty_street_is_caught(tmp_path, kind):
         assert log.denies(phantom, SINCE + 2)
 
 
+def test_one_real_person_in_that_street_lets_its_witnesses_refute_a_phantom(tmp_path):
+    phantom = Box("pedestrian", (20, 0))
+    vehicles = [lying(Car("liar", (-4, 0)), adds=[phantom]), *cars((0, 4), (0, -4))]
+    log = Street(vehicles, [Box("pedestrian", (22, 10))], 7).replay(tmp_path)
+    assert_caught(log, "liar")
+    assert statuses(log, phantom, SINCE + 2) == {"refuted"}
+
+
 @pytest.mark.parametrize("lidars, cameras", [(2, 3), (3, 6), (4, 2)])
 def test_cameras_refute_nobody_at_night(tmp_path, lidars, cameras):
     walker, vehicles = Box("pedestrian", (1, 1)), cars(*circle(lidars + cameras, 21))
