@@ -46,3 +46,12 @@ That is every file that lost a line, and about half of those that only gained so
 | orange-json.jsonl | Angles were rewritten by hand to count from north, as its README says, and `meaning` is the same. For that field it is no independent evidence. |
 | ledger_test, cross_check_test, test_clear_views, test_open_rates, test_open_records, test_shared_errors_among_decks, test_visibility's Q3 | Expected failures became plain tests, in the same streets. |
 | promises.py, lateness.py, open_bug.py | They gain checks. |
+
+## After 27346c8a
+
+Only these two were judged. Both tests are new since 0.6.0.
+
+| test | verdict |
+| --- | --- |
+| test_plain_lies: `…long_phantom_reaches_into_view` | It is an expected failure again, in the same street. JA15's fix caused a crash and was undone. |
+| `NodesClock.FollowsOnlyAMajority` | Looser in one case, by a change of rule (4e3d19e0). Two idle nodes with wrong clocks used to lose to one with vehicles. That check is gone, and one that a lone answer is not followed has its place. |
