@@ -55,3 +55,5 @@ Only these two were judged. Both tests are new since 0.6.0.
 | --- | --- |
 | test_plain_lies: `…long_phantom_reaches_into_view` | It is an expected failure again, in the same street. JA15's fix caused a crash and was undone. |
 | `NodesClock.FollowsOnlyAMajority` | Looser in one case, by a change of rule (4e3d19e0). Two idle nodes with wrong clocks used to lose to one with vehicles. That check is gone, and one that a lone answer is not followed has its place. |
+
+After this reading, test_failing_radios.py and RB4's test got their controls back, and the lone leader's test checks that its lease ends even when the fault came late.

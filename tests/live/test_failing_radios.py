@@ -7,6 +7,7 @@ import threading
 import time
 from contextlib import ExitStack
 
+import pytest
 from client_kit import kit
 from network import VEHICLES, WiredCluster
 from sketch import Sketch
@@ -93,23 +94,27 @@ def play(folder, harm, seconds, boundary=False, thinned=WITNESSES):
     return deceived, {flag["vehicle"] for flag in flags if flag["vehicle"].startswith("w")}
 
 
-def test_short_outages_verify_no_phantom_and_accuse_no_witness(tmp_path):
-    deceived, accused = play(tmp_path, outages(0.2), seconds=18)
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+def test_short_outages_verify_no_phantom_and_accuse_no_witness(tmp_path, trigger):
+    deceived, accused = play(tmp_path, outages(0.2 * trigger), seconds=18)
     assert (deceived, accused) == (set(), set())
 
 
-def test_outages_beyond_a_boundary_verify_no_phantom(tmp_path):
-    deceived, _ = play(tmp_path, outages(0.5), seconds=8, boundary=True)
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+def test_outages_beyond_a_boundary_verify_no_phantom(tmp_path, trigger):
+    deceived, _ = play(tmp_path, outages(0.5 * trigger), seconds=8, boundary=True)
     assert not deceived
 
 
-def test_a_restart_during_a_radios_outage_verifies_no_phantom(tmp_path):
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+def test_a_restart_during_a_radios_outage_verifies_no_phantom(tmp_path, trigger):
     def harm(cluster, done):
         done.wait(LIE_FROM_TICK / 10 + 0.7)
         with radio_out(cluster):
             done.wait(2)
-            cluster.kill("n0")
-            done.wait(0.2)
+            if trigger:
+                cluster.kill("n0")
+                done.wait(0.2)
             while not done.wait(0.1):
                 cluster.start_missing()
 
@@ -117,6 +122,7 @@ def test_a_restart_during_a_radios_outage_verifies_no_phantom(tmp_path):
     assert not deceived
 
 
-def test_repeated_outages_of_whole_lists_verify_no_phantom(tmp_path):
-    deceived, _ = play(tmp_path, outages(3.5, every_s=4), seconds=14, thinned=())
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+def test_repeated_outages_of_whole_lists_verify_no_phantom(tmp_path, trigger):
+    deceived, _ = play(tmp_path, outages(3.5, every_s=4 if trigger else 60), seconds=14, thinned=())
     assert not deceived

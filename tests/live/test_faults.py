@@ -56,11 +56,12 @@ def test_a_leader_left_alone_gives_no_weight_and_answers_until_its_lease_ends(cl
         _, *followers = trial.replicas("loner0")
         began = trial.drive.elapsed()
         with paused(cluster, *followers) if fault == "paused" else nullcontext(cluster.kill(*followers)):
-            was_late = trial.drive.elapsed() > began + 0.05
+            struck = trial.drive.elapsed()
             trial.at(began + 3)
         cluster.run("up")
     trial.assert_promises_kept()
-    if was_late:
+    assert {one["latency_ms"] for one in loner(trial, struck + 1, began + 2.5)} <= {None}
+    if struck > began + 0.05:
         give_up("a busy machine made the fault late, so the lease's end is not known")
     assert {one["degraded"] for one in loner(trial, began + 0.3, began + 1) if one["latency_ms"]} == {True}
     assert {one["latency_ms"] for one in loner(trial, began + 1, began + 2.5)} == {None}

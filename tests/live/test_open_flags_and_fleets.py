@@ -85,9 +85,10 @@ def test_a_thinned_liars_flag_is_held_after_ten_seconds(tmp_path, trigger):
     play(tmp_path, Street([liar, *WITNESSES], seconds=SINCE + 16), after=is_held)
 
 
-def test_a_stopped_region_far_away_frees_no_liar(tmp_path):
-    """Two honest cars whose home is that region set out after it stopped."""
-    late = [from_second(2.5, Car(name, place))
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+def test_a_stopped_region_far_away_frees_no_liar(tmp_path, trigger):
+    """Two honest cars whose home is that region set out after it stopped, or in the control before."""
+    late = [from_second(2.5 * trigger, Car(name, place))
             for name, place in (("late0", (-18, -3)), ("late3", (0, 20)))]
     liar = lying(LIAR, adds=PERSON, when=lambda at: at >= 5)
     roads = {"main": [(-250, 0), (250, 0)], "far": [(3000, 0), (3500, 0)]}
