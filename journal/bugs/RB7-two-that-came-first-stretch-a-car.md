@@ -18,3 +18,5 @@ each honest newcomer had disagreed once with the old mean, its run was carried o
 **What failed.** Pulling five times as hard, to shorten those runs, changed nothing. Pulling where under two uphold the mean let a resizer's trust rise in an outage of the radio.
 
 **Tests.** `test_two_that_came_first_do_not_stretch_a_car_for_good` in `tests/live/test_open_flags_and_fleets.py`.
+
+**It is only partly mended.** That test's liars still went free in 3 of 12 live runs, so its trigger is an expected failure again, and can't be a strict one. JE6 shows the same lie going free every time, by replay.
