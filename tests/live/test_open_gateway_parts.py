@@ -1,0 +1,98 @@
+"""Open bugs in how a gateway joins unnumbered parts, remembers sensors and reads sizes."""
+
+from dataclasses import replace
+
+from carried_street import carried, play
+from open_bug import require, with_control
+from square import LIAR, PARKED, PERSON, TRUCK, WITNESSES, lying
+from street import Box, Car, Street, cars, statuses
+from test_open_gateway_lists import CAUGHT, ORANGE, OWN, RELAYING, as_orange, halves, tick_of
+from test_translation import others
+
+SDSM = {"format": "sdsm"}
+
+
+def split(street, name, when):
+    """That sender's lists of those ticks take two messages."""
+    return [part for one in street.reports()
+            for part in (halves(one) if one["vehicle"] == name and when(tick_of(one)) else [one])]
+
+
+@with_control("VF1: after one list in two messages, a slow sender's lists are all held until they are late")
+def test_a_slow_sender_whose_list_once_took_two_messages_loses_no_object(tmp_path, trigger):
+    person = Box("pedestrian", (-30, 8))
+
+    def tells(second, seen):
+        return [thing for thing in seen if thing not in PARKED or second < 1.9]
+
+    slow = Car("slow", (-20, 0), fields=SDSM, tells=tells, sends=lambda second: round(10 * second) % 10 == 0)
+    street = Street([slow, Car("far", (200, 0))], [person, *PARKED, Box("car", (220, 5))], seconds=6)
+    with carried(tmp_path, street) as exchange:
+        log = play(exchange, street, split(street, "slow", lambda tick: trigger and tick == 10))
+    require(log.between(3), "no whole scene came")
+    assert "unverified" in statuses(log, person, 3)
+
+
+@with_control("VF2: a list with one object fewer than the last denies nothing, for 5 s after a split list")
+def test_a_hider_whose_list_takes_two_messages_now_and_then_is_flagged(tmp_path, trigger):
+    def tells(second, seen):
+        return [thing for thing in seen if thing is not TRUCK or second < 3 or round(10 * second) % 5 == 0]
+
+    street = Street([replace(LIAR, tells=tells, fields=SDSM), *WITNESSES], [TRUCK, *PARKED], seconds=12)
+    with carried(tmp_path, street) as exchange:
+        log = play(exchange, street, split(street, "liar", lambda tick: trigger and tick % 40 == 20))
+    assert log.flagged >= CAUGHT
+
+
+@with_control("VF3: a relaying sensor that one description leaves out passes for the sender's own")
+def test_hearsay_of_a_sensor_that_comes_back_verifies_no_phantom(tmp_path, trigger):
+    def relays(second, seen):
+        return [thing.told(sensor=1) for thing in seen] + [PERSON.told(sensor=2)] * (second >= 3.1)
+
+    def containers(tick):
+        sensors = [OWN] if trigger and 20 <= tick <= 30 else [OWN, RELAYING]
+        return {} if tick % 10 else {"sensor_information_container": sensors}
+
+    honest = cars((14, 12), (12, -14), tells=relays, fields=ORANGE)
+    street = Street([lying(adds=[PERSON]), *honest], PARKED, seconds=5)
+    with carried(tmp_path, street) as exchange:
+        log = play(exchange, street, others(street), as_orange(exchange, street, containers))
+    require("unverified" in statuses(log, PERSON, 3), "the phantom is in no scene")
+    assert "verified" not in statuses(log, PERSON, 3)
+
+
+@with_control("VF4: a joined list has only its last part's perception regions")
+def test_a_blind_region_in_the_first_of_two_cpms_excuses_a_miss(tmp_path, trigger):
+    def circle(radius_m, east_m=0):
+        centre = {"x_coordinate": 100 * east_m, "y_coordinate": 0}
+        return {"perception_region_shape": {"circular": {"radius": 10 * radius_m,
+                                                         "shape_reference_point": centre}}}
+
+    described = {"sensor_information_container": [OWN | circle(80)],
+                 "perception_region_container": [{"perception_region_confidence": 10} | circle(9, 20)]}
+    seen_ticks = set()
+
+    def containers(tick):
+        is_first = tick not in seen_ticks
+        seen_ticks.add(tick)
+        return described if is_first or not trigger else {}
+
+    honest = replace(lying(lacks=[TRUCK]), name="honest", fields=ORANGE)
+    street = Street([honest, *WITNESSES], [TRUCK, *PARKED], seconds=9)
+    reports = split(street, "honest", lambda tick: True)
+    with carried(tmp_path, street) as exchange:
+        log = play(exchange, street, others(street), as_orange(exchange, street, containers, reports))
+    assert log.flagged == set()
+
+
+@with_control("VF5: a CPM's length of outOfRange is read as 25.5 m, so a longer tram casts a short shadow")
+def test_the_witness_of_a_person_behind_a_long_tram_is_not_flagged(tmp_path, trigger):
+    half_m = 22 if trigger else 12
+    tram = Box("bus", (0, 0), size=(2 * half_m, 2.5, 3.3))
+    person = Box("pedestrian", (half_m - 4, 6))
+    beyond = cars(*[(half_m - back, -12) for back in (11, 4, -3)])
+    near = [Box("pedestrian", (half_m - back, -20)) for back in (8, 0)]
+    street = Street([Car("honest", (half_m - 4, 18)), *beyond], [tram, person, *near], seconds=8)
+    with carried(tmp_path, street) as exchange:
+        log = play(exchange, street)
+    assert log.flagged == set()
