@@ -16,10 +16,10 @@ constexpr double kNoiseM = 0.15;
 Convoy::Convoy(World& world, const Plane& plane, double speed_mps)
     : world_(world),
       plane_(plane),
-      start_m_(world.between(0, 2 * std::numbers::pi * kRingRadiusM)),
+      start_m_(world.sensors.between(0, 2 * std::numbers::pi * kRingRadiusM)),
       speed_mps_(speed_mps),
-      hides_truck_(world.chance(0.5)),
-      lie_begins_(world.between(Duration{}, 2s)) {}
+      hides_truck_(world.sensors.chance(0.5)),
+      lie_begins_(world.sensors.between(Duration{}, 2s)) {}
 
 Convoy::Pose Convoy::pose_at(Vec2 station) const {
   const double radians = (start_m_ + speed_mps_ * seconds(world_.now()) + station.x) / kRingRadiusM;
@@ -34,8 +34,8 @@ Vec2 Convoy::truck_place(float ahead_m) const { return pose_at(kTruckStation + V
 
 Detection Convoy::detect(Vec2 station, ObjectClass kind, Vec2 from) {
   const Pose pose = pose_at(station);
-  const Vec2 noise{static_cast<float>(world_.between(-kNoiseM, kNoiseM)),
-                   static_cast<float>(world_.between(-kNoiseM, kNoiseM))};
+  const Vec2 noise{static_cast<float>(world_.sensors.between(-kNoiseM, kNoiseM)),
+                   static_cast<float>(world_.sensors.between(-kNoiseM, kNoiseM))};
   return {.kind = kind,
           .offset = pose.position + noise - from,
           .velocity = pose.velocity,

@@ -46,7 +46,7 @@ class Machine::Lane final : public host::Driver {
   }
   void write(replica::DiskWrite write) override { machine_.write(*this, std::move(write)); }
   void read(const replica::DiskRead& read) override { machine_.read(*this, read); }
-  std::uint64_t random() override { return ties_.world.random(); }
+  std::uint64_t random() override { return ties_.world.machines.random(); }
   std::size_t crowd_limit() const override { return ties_.world.crowd_limit; }
   std::size_t least_coded_round() const override {
     return ties_.world.coded ? 1 : Driver::least_coded_round();
@@ -74,8 +74,8 @@ Machine::Machine(Ties ties, std::shared_ptr<const cluster::Cluster> cluster)
     : ties_(ties),
       number_(ties.network.attach(*this)),
       cluster_(std::move(cluster)),
-      wake_delay_(ties.world.scattered(20us, 3ms)),
-      lanes_(ties.world.chance(0.25) ? 2 : 1) {
+      wake_delay_(ties.world.machines.scattered(20us, 3ms)),
+      lanes_(ties.world.machines.chance(0.25) ? 2 : 1) {
   for (const RegionId region : cluster_->regions_of(static_cast<NodeId>(number_))) {
     disk_[region] = replica::genesis(region, cluster_->members_of(region));
     disk_[region].state = ties.world.first_state;
@@ -117,8 +117,8 @@ void Machine::crash(Crash crash, std::optional<Duration> downtime) {
   paused_until_.reset();
   backlog_.clear();
   for (const auto& lane : lanes_) {
-    const bool keeps_some = !disk_failed_ && (crash == Crash::kKill || ties_.world.chance(0.3));
-    if (keeps_some) store(*lane, ties_.world.below(lane->unsynced.size() + 1));
+    const bool keeps_some = !disk_failed_ && (crash == Crash::kKill || ties_.world.machines.chance(0.3));
+    if (keeps_some) store(*lane, ties_.world.machines.below(lane->unsynced.size() + 1));
   }
   ties_.network.set_power(number_,
                           crash == Crash::kKill ? Network::Power::kRefusing : Network::Power::kSilent);
@@ -141,7 +141,7 @@ void Machine::pause(Duration span) {
 // A process that wakes may get to its timers before it reads what came meanwhile.
 void Machine::resume() {
   paused_until_.reset();
-  const bool timers_first = ties_.world.chance(0.5);
+  const bool timers_first = ties_.world.machines.chance(0.5);
   for (const auto& lane : lanes_) {
     if (timers_first && running_) call(*lane, [](host::Host& host, Now now) { host.work(now); });
     wake(*lane, {});
@@ -247,7 +247,7 @@ void Machine::call(Lane& lane, const Input& input) {
 void Machine::wake(Lane& lane, Duration wait) {
   ties_.world.note_wait(overload_);
   const Duration due = ties_.world.now() + std::max(wait, Duration{}) +
-                       ties_.world.between(Duration{}, wake_delay_) + overload_;
+                       ties_.world.machines.between(Duration{}, wake_delay_) + overload_;
   if (!running_ || (lane.wakes_at && *lane.wakes_at <= due)) return;
   lane.wakes_at = due;
   while_running(due - ties_.world.now(), [this, &lane, due] {
@@ -293,7 +293,7 @@ void Machine::read(Lane& lane, const replica::DiskRead& read) {
   for (const auto& [key, value] : entries_of(state, Table::kParked)) {
     if (read.key.value_or(key) == key) found.push_back({key, value});
   }
-  const Duration takes = ties_.world.between(disk_delay_, 2 * disk_delay_);
+  const Duration takes = ties_.world.machines.between(disk_delay_, 2 * disk_delay_);
   ties_.world.note_wait(takes);
   while_running(takes, [this, &lane, read, found] {
     give(lane, [read, found](host::Host& host, Now now) { host.on_read(read, found, now); });
@@ -301,7 +301,7 @@ void Machine::read(Lane& lane, const replica::DiskRead& read) {
 }
 
 void Machine::begin_sync(Lane& lane) {
-  const Duration takes = ties_.world.between(disk_delay_, 2 * disk_delay_);
+  const Duration takes = ties_.world.machines.between(disk_delay_, 2 * disk_delay_);
   ties_.world.note_wait(takes);
   while_running(takes, [this, &lane, writes = lane.unsynced.size()] {
     if (disk_failed_) return ties_.world.note_wait(World::kHoldUp);

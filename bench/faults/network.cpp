@@ -21,7 +21,7 @@ int station_at(const Endpoint& endpoint) { return endpoint.port - kFirstPort; }
 Network::Network(World& world, int machines)
     : world_(world),
       machines_(machines),
-      link_timeout_(world.scattered(300ms, 3s)),
+      link_timeout_(world.network.scattered(300ms, 3s)),
       links_(machines * machines),
       power_(machines, Power::kRefusing) {}
 
@@ -32,14 +32,15 @@ int Network::attach(Station& station) {
 }
 
 Duration Network::delay(Duration base) {
-  const Duration usual = world_.between(base, 2 * base);
-  return world_.chance(weather.stragglers) ? usual + world_.scattered(1ms, kLongestStraggle) : usual;
+  const Duration usual = world_.network.between(base, 2 * base);
+  return world_.network.chance(weather.stragglers) ? usual + world_.network.scattered(1ms, kLongestStraggle)
+                                                   : usual;
 }
 
 void Network::send_datagram(int from, int to, ByteView datagram) {
   require(to >= 0 && to < stations(), "wire: a datagram is addressed to nobody");
   fingerprint_ = mix(fingerprint_ + world_.now().count(), datagram);
-  if (blocks_[from][to] > 0 || world_.chance(weather.loss)) return;
+  if (blocks_[from][to] > 0 || world_.network.chance(weather.loss)) return;
   do {
     world_.after(
         delay(weather.radio_delay) + (from < machines_ ? 0us : weather.uplink_delay),
@@ -47,14 +48,14 @@ void Network::send_datagram(int from, int to, ByteView datagram) {
           delivered_was_sent_ = sent;
           stations_[to]->on_datagram(from, std::move(bytes));
         });
-  } while (world_.chance(weather.repeats));
+  } while (world_.network.chance(weather.repeats));
 }
 
 void Network::send_message(int from, int to, RegionId region, ByteView message, host::Delivery delivery) {
   require(to < machines_, "link: a message is addressed to n{}, which doesn't exist", to);
   fingerprint_ = mix(fingerprint_ + world_.now().count(), message);
   const bool local = from == to;
-  if (!local && delivery == host::Delivery::kFleeting && world_.chance(weather.loss))
+  if (!local && delivery == host::Delivery::kFleeting && world_.network.chance(weather.loss))
     return world_.note_wait(World::kHoldUp);
   if (backhaul_ && !local) return backhaul_->send(from, to, region, message, delivery);
   carry(from, to, region, message, {});
@@ -69,7 +70,7 @@ void Network::carry(int from, int to, RegionId region, ByteView message, Duratio
 
 void Network::unblock(int from, int to) {
   if (--blocks_[from][to] > 0 || from >= machines_ || to >= machines_) return;
-  const Duration wait = world_.between(0us, kRetransmit);
+  const Duration wait = world_.network.between(0us, kRetransmit);
   world_.note_wait(wait + World::kHoldUp);
   pump_after(from, to, wait);
 }
@@ -90,7 +91,7 @@ void Network::set_power(int machine, Power power) {
   for (int peer = 0; peer < machines_; ++peer) {
     if (peer == machine) continue;
     std::deque<Message>& sent = link(machine, peer).in_flight;
-    sent.resize(world_.below(sent.size() + 1));
+    sent.resize(world_.network.below(sent.size() + 1));
     if (backhaul_) backhaul_->reset(machine, peer);
     if (power == Power::kOn) break_link(machine, peer);
     if (power != Power::kRefusing || blocks_[machine][peer] > 0) continue;

@@ -21,10 +21,11 @@ constexpr double kWidestAngleDeg = 35;
 
 void Tracers::add_to(Report& report, VehicleId vehicle) {
   while (!recent_.empty() && world_.now() - recent_.front().sent > kOwedUntil) recent_.pop_front();
-  if (!world_.chance(kShareOfReports)) return;
+  if (!world_.sensors.chance(kShareOfReports)) return;
   const Vec2 own = city_.plane().to_plane(report.position);
-  const auto bearing_deg = heading_of(own) + static_cast<float>(world_.between(-1, 1) * kWidestAngleDeg);
-  const auto off_road_m = static_cast<float>(world_.between(kNearestOffRoadM, kFarthestOffRoadM));
+  const auto bearing_deg =
+      heading_of(own) + static_cast<float>(world_.sensors.between(-1, 1) * kWidestAngleDeg);
+  const auto off_road_m = static_cast<float>(world_.sensors.between(kNearestOffRoadM, kFarthestOffRoadM));
   const Vec2 place = direction_of(bearing_deg) * (kRingRadiusM + off_road_m);
   report.objects.push_back({.kind = ObjectClass::kCyclist, .offset = place - own, .velocity = Vec2{}});
   recent_.push_back({vehicle, report.measured, place, world_.now()});

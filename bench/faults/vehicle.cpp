@@ -12,7 +12,7 @@ Vehicle::Vehicle(Ties ties, int car, const wire::Credentials& credentials)
     : ties_(ties), car_(car), station_(ties.network.attach(*this)) {
   clocks_.reboot(ties_.world);
   become(credentials);
-  when_awake(ties_.world.between(Duration{}, kReportGap), [this] { report(); });
+  when_awake(ties_.world.sensors.between(Duration{}, kReportGap), [this] { report(); });
 }
 
 void Vehicle::become(const wire::Credentials& credentials) {
@@ -72,7 +72,7 @@ void Vehicle::deliver(const client::Delivered& scene) {
           "frame numbers: v{} was given {} of segment {} out of order", raw(id_), raw(frame.number),
           raw(frame.segment));
   ++(frame.truncated ? outcomes_.truncated : outcomes_.whole);
-  when_awake(ties_.world.between(Duration{}, kSlowestRead),
+  when_awake(ties_.world.sensors.between(Duration{}, kSlowestRead),
              [this, scene, sending = last_sending_] { read(scene, sending); });
 }
 

@@ -44,7 +44,7 @@ class Vehicle final : public Station, client::Driver {
  private:
   void on_datagram(int from, Bytes datagram) override;
   void send(const Endpoint& to, ByteView datagram) override;
-  std::uint64_t random() override { return ties_.world.random(); }
+  std::uint64_t random() override { return ties_.world.machines.random(); }
   void deliver(const client::Delivered& scene) override;
   void settle(const DeliveryRecord& record) override;
   void refused(Refusal cause) override { ties_.world.trace("v{} is refused: {}", raw(id_), name_of(cause)); }

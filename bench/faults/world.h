@@ -5,13 +5,13 @@
 
 #include <algorithm>
 #include <functional>
-#include <random>
 #include <stdexcept>
 #include <string_view>
 #include <utility>
 #include <vector>
 
 #include "base/state.h"
+#include "bench/faults/dice.h"
 #include "bench/faults/tally.h"
 
 namespace harborline::faults {
@@ -34,9 +34,12 @@ inline std::uint64_t mix(std::uint64_t hash, ByteView bytes) {
   return hash * 0x9E3779B97F4A7C15 + std::hash<std::string_view>{}(text);
 }
 
-class World {
+// Its own dice draw the story and the faults. What the product's behaviour draws on has dice apart, so that
+// one message more or less does not make a seed another story.
+class World : public Dice {
  public:
-  World(std::uint64_t seed, bool tracing) : random_(seed), tracing_(tracing) {}
+  World(std::uint64_t seed, bool tracing)
+      : Dice(seed), network(~seed), machines(~seed * 3), sensors(~seed * 5), tracing_(tracing) {}
 
   // Since the run began. No node or vehicle can read it.
   Duration now() const { return now_; }
@@ -58,21 +61,6 @@ class World {
     now_ = end;
   }
 
-  // The standard's distributions differ between libraries, and a seed must mean one run everywhere.
-  std::uint64_t random() { return random_(); }
-  int below(std::size_t bound) { return static_cast<int>(random_() % bound); }
-  double between(double low, double high) {
-    return low + (high - low) * static_cast<double>(random_() >> 11) * 0x1p-53;
-  }
-  bool chance(double probability) { return between(0, 1) < probability; }
-  Duration between(Duration low, Duration high) {
-    return low + Duration{random_() % ((high - low).count() + 1)};
-  }
-  // As likely to fall in one order of magnitude as in another.
-  Duration scattered(Duration low, Duration high) {
-    return from_seconds(seconds(low) * std::pow(seconds(high) / seconds(low), between(0, 1)));
-  }
-
   template <class... Args>
   void trace(fmt::format_string<Args...> format, Args&&... args) const {
     if (tracing_)
@@ -89,6 +77,9 @@ class World {
   // More than any sync or message takes with no fault. What fails counts as a wait of this length.
   static constexpr Duration kHoldUp = 10ms;
 
+  Dice network;
+  Dice machines;
+  Dice sensors;
   Tally tally;
   std::size_t crowd_limit = SIZE_MAX;  // Every machine's.
   State first_state;                   // Every region's.
@@ -109,7 +100,6 @@ class World {
     return std::tie(a.due, a.order) > std::tie(b.due, b.order);
   };
 
-  std::mt19937_64 random_;
   bool tracing_;
   Duration now_{};
   Duration overdue_until_{};
@@ -133,8 +123,8 @@ struct Clocks {
     return drift < 0 && span > 0s && span < 1h ? span + span / 1000 + 1us : span;
   }
   void reboot(World& world) {
-    booted = Instant{world.between(Duration{10s}, Duration{1000s})};
-    if (world.strained) drift = world.chance(0.5) ? kMostDrift : -kMostDrift;
+    booted = Instant{world.machines.between(Duration{10s}, Duration{1000s})};
+    if (world.strained) drift = world.machines.chance(0.5) ? kMostDrift : -kMostDrift;
   }
 
   Instant booted;
