@@ -6,3 +6,5 @@
 
 **An attempt that failed.** Where an echo shows the round trip exactly, the guess was moved towards its middle, and a guess from a loose echo was made again. That kept the error under 70 ms with either way slow. But it was 45 ms out in four tests of tests/host/fleet_clock_test.cpp, which demand an exact time from bounds 130 ms apart whose uplink takes 20 ms.
 A node sees the same bounds there as behind a slow uplink, so no guess is right for both. It was taken out in the next commit.
+
+**Test.** `FleetClockTest.AGuessBehindASlowUplinkIsNotConfirmedFarWrong` is expected to fail.

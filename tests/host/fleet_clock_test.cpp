@@ -1,5 +1,6 @@
 #include "host/fleet_clock.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace harborline::host {
@@ -198,6 +199,34 @@ TEST_F(FleetClockTest, ALooseEchoDoesNotReplaceOneThatRulesTheClockOut) {
   }
   run(200ms, {});
   EXPECT_TRUE(std::chrono::abs(read().wall - truth()) <= 30ms || clock.is_unconfirmed(mono));
+}
+
+// A challenge is given out for 100 ms, so its echo may be that much later than any round trip.
+TEST_F(FleetClockTest, AnEchoOfAnOldChallengeConfirmsNoClockThatMayBeFarAhead) {
+  for (const Duration error : {0ms, 100ms}) {
+    clock = {};
+    node_error = error;
+    read();
+    clock.observe({}, truth() - 2ms, mono - 102ms, mono, true);
+    EXPECT_EQ(clock.is_unconfirmed(mono), error != 0ms) << error / 1ms;
+  }
+}
+
+// Expected to fail: VX2. With a quick uplink the same round trip gives the right time.
+TEST_F(FleetClockTest, AGuessBehindASlowUplinkIsNotConfirmedFarWrong) {
+  const auto confirmed_error = [this](Duration uplink) {
+    clock = {};
+    node_error = 1h;
+    for (const Instant end = mono + 2s; mono < end; mono += 50ms) {
+      read();
+      for (std::size_t group = 0; group < honest.size(); ++group)
+        clock.observe({GroupId{group}}, truth() - uplink, mono - 120ms, mono);
+    }
+    return clock.is_unconfirmed(mono) ? 0 : std::chrono::abs(read().wall - truth()) / 1ms;
+  };
+  EXPECT_LE(confirmed_error(10ms), 70);
+  const auto error_ms = confirmed_error(110ms);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(error_ms, 70), "error_ms");
 }
 
 TEST_F(FleetClockTest, ALateFirstRequestIsNotBlamedOnAClockThatAFreshSaveBearsOut) {

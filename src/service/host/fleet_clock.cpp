@@ -57,7 +57,9 @@ bool FleetClock::Bounds::narrow() const { return most <= least + kNarrowWithin; 
 
 // A request that only looks prompt proves nothing, since it does so to a clock that is slow by its delay.
 bool FleetClock::confirms(const Bounds& bounds) const {
-  return bounds.narrow() && bounds.allow(offset_, kLeaveBeyond);
+  // A round trip shows that the radio can explain a late request. A loose echo leaves that to a fast clock.
+  return bounds.narrow() && bounds.allow(offset_, kLeaveBeyond) &&
+         (!bounds.loose || offset_ - bounds.least <= kHarmless);
 }
 
 Now FleetClock::correct(Now node) {
@@ -87,7 +89,8 @@ FleetClock::Bounds FleetClock::bounds_of(WallTime sent, std::optional<Instant> a
 
 Duration FleetClock::observe(const Stamper& by, WallTime sent, std::optional<Instant> after, Instant arrived,
                              bool waited_untold) {
-  const Bounds bounds = bounds_of(sent, after, arrived);
+  Bounds bounds = bounds_of(sent, after, arrived);
+  bounds.loose = waited_untold;
   if (std::exchange(requests_until_, next_decision_) != next_decision_)
     requests_ = prompt_requests_ = early_requests_ = slow_requests_ = 0;
   ++requests_;

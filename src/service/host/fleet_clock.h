@@ -80,6 +80,7 @@ class FleetClock {
   struct Bounds {
     Duration least{};
     Duration most{};
+    bool loose = false;  // The echo's wait is untold, so their width is no round trip's.
 
     bool allow(Duration offset, Duration slack) const {
       return offset + slack >= least && offset - slack <= most;
