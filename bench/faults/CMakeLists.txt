@@ -3,7 +3,7 @@ file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX /main.cpp$)
 add_library(fault-testbed STATIC ${sources})
 target_include_directories(fault-testbed PUBLIC ${PROJECT_SOURCE_DIR})
-target_link_libraries(fault-testbed PUBLIC hl_link hl_client)
+target_link_libraries(fault-testbed PUBLIC hl_link hl_client hl_sim)
 add_executable(fault-simulator main.cpp)
 target_link_libraries(fault-simulator PRIVATE fault-testbed CLI11::CLI11)
 add_dependencies(unit-tests fault-simulator)
@@ -19,6 +19,8 @@ add_test(NAME Faults.PromisesHoldWithClerksAndBids
          COMMAND fault-simulator --costly --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,10,150>)
 add_test(NAME Faults.PromisesHoldWithDriftOverloadNewMapsAndVouches
          COMMAND fault-simulator --strain --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,20,300>)
+add_test(NAME Faults.PromisesHoldAmongSlowAndThinnedSenders
+         COMMAND fault-simulator --sparse --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,10,200>)
 add_test(NAME Faults.CodedRoundsReadBackOnEveryDisk
          COMMAND fault-simulator --coded --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,4,40>)
 add_test(NAME Faults.ServiceReturnsOverANarrowBackhaul
@@ -30,6 +32,8 @@ add_test(NAME Faults.OneZoneOfThreeIsLost
          COMMAND fault-simulator --zones 3 --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,8,120>)
 add_test(NAME Faults.OneZoneOfThreeIsLostOverANarrowBackhaul
          COMMAND fault-simulator --zones 3 --narrow --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,2,20>)
+add_test(NAME Faults.OneZoneOfFourIsLostWhileSparesFront
+         COMMAND fault-simulator --zones 4 --crowd 2 --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,2,30>)
 add_test(NAME Faults.OneZoneOfTenIsLost
          COMMAND fault-simulator --zones 10 --seeds $<IF:$<BOOL:${HARBORLINE_SANITIZE}>,4,60>)
 add_test(NAME Faults.ASeedReplaysExactly

@@ -19,7 +19,10 @@ Convoy::Convoy(World& world, const Plane& plane, double speed_mps)
       start_m_(world.sensors.between(0, 2 * std::numbers::pi * kRingRadiusM)),
       speed_mps_(speed_mps),
       hides_truck_(world.sensors.chance(0.5)),
-      lie_begins_(world.sensors.between(Duration{}, 2s)) {}
+      lie_begins_(world.sensors.between(Duration{}, 2s)) {
+  world.trace("v{} will {} from {} ms", kLiar, hides_truck_ ? "hide the truck" : "invent a motorcycle",
+              lie_begins_ / 1ms);
+}
 
 Convoy::Pose Convoy::pose_at(Vec2 station) const {
   const double radians = (start_m_ + speed_mps_ * seconds(world_.now()) + station.x) / kRingRadiusM;
@@ -30,17 +33,22 @@ Convoy::Pose Convoy::pose_at(Vec2 station) const {
           forward * static_cast<float>(speed_mps_ * radius_m / kRingRadiusM), heading_of(forward)};
 }
 
+Vec2 Convoy::place_of(int car) const { return pose_at(kCarStations.at(car)).position; }
+
 Vec2 Convoy::truck_place(float ahead_m) const { return pose_at(kTruckStation + Vec2{ahead_m, 0}).position; }
 
-Detection Convoy::detect(Vec2 station, ObjectClass kind, Vec2 from) {
+Detection Convoy::detect(int id, Vec2 station, ObjectClass kind, Vec2 from) {
   const Pose pose = pose_at(station);
   const Vec2 noise{static_cast<float>(world_.sensors.between(-kNoiseM, kNoiseM)),
                    static_cast<float>(world_.sensors.between(-kNoiseM, kNoiseM))};
-  return {.kind = kind,
-          .offset = pose.position + noise - from,
-          .velocity = pose.velocity,
-          .heading_deg = pose.heading_deg,
-          .size = typical_size(kind)};
+  Detection detection{.kind = kind,
+                      .offset = pose.position + noise - from,
+                      .velocity = pose.velocity,
+                      .heading_deg = pose.heading_deg,
+                      .size = typical_size(kind)};
+  // Lists are thinned by their objects' ids.
+  if (world_.sparse) detection.id = id;
+  return detection;
 }
 
 Report Convoy::report(int car) {
@@ -50,12 +58,13 @@ Report Convoy::report(int car) {
                 .speed_mps = norm(own.velocity)};
   for (int other = 0; other < kCars; ++other) {
     if (other != car)
-      report.objects.push_back(detect(kCarStations.at(other), ObjectClass::kCar, own.position));
+      report.objects.push_back(detect(other, kCarStations.at(other), ObjectClass::kCar, own.position));
   }
   const bool lying = car == kLiar && world_.now() >= lie_begins_;
   if (!lying || !hides_truck_)
-    report.objects.push_back(detect(kTruckStation, ObjectClass::kTruck, own.position));
-  if (lying && !hides_truck_) report.objects.push_back(detect(kPhantomStation, kPhantomClass, own.position));
+    report.objects.push_back(detect(kCars, kTruckStation, ObjectClass::kTruck, own.position));
+  if (lying && !hides_truck_)
+    report.objects.push_back(detect(kCars + 1, kPhantomStation, kPhantomClass, own.position));
   return report;
 }
 

@@ -20,6 +20,7 @@ class Convoy {
 
   // What the car says now, undated.
   Report report(int car);
+  Vec2 place_of(int car) const;
   // Where the truck truly is, or will be once it has gone this far.
   Vec2 truck_place(float ahead_m) const;
   Duration lie_begins() const { return lie_begins_; }
@@ -33,7 +34,7 @@ class Convoy {
 
   // `station` is metres ahead of the truck, and outwards from the road's line.
   Pose pose_at(Vec2 station) const;
-  Detection detect(Vec2 station, ObjectClass kind, Vec2 from);
+  Detection detect(int id, Vec2 station, ObjectClass kind, Vec2 from);
 
   World& world_;
   Plane plane_;

@@ -29,6 +29,7 @@ struct Options {
   bool strain = false;
   bool narrow = false;
   bool coded = false;
+  bool sparse = false;
   bool trace = false;
 };
 
@@ -56,6 +57,7 @@ bool run_seed(std::uint64_t seed, const Options& options, const Town& town, Tall
   world.strained = options.strain;
   world.narrow = options.narrow;
   world.coded = options.coded;
+  world.sparse = options.sparse;
   try {
     const auto story = options.zones > 0 ? lose_a_zone : play;
     options.soak_minutes > 0 ? soak(world, town, options.soak_minutes * 1min) : story(world, town);
@@ -161,6 +163,7 @@ int run(int argc, char** argv) {
   app.add_flag("--narrow", options.narrow,
                "Leave the backhaul little spare bandwidth, and set off a rush on it");
   app.add_flag("--coded", options.coded, "Code even small rounds, and check what each disk would read back");
+  app.add_flag("--sparse", options.sparse, "Have some cars report less often, or thin their lists");
   app.add_flag("--trace", options.trace, "Print each fault, takeover, handoff and flag, and the nodes' logs");
   CLI11_PARSE(app, argc, argv);
 

@@ -28,6 +28,9 @@ constexpr float kEchoBeyondM = 1;
 // An object that has gone unseen for longer says by its age that it may be anywhere.
 constexpr float kShownForS = 0.7F;
 
+// A tracer can cost any car a tenth of its trust for a moment.
+constexpr float kTrustFalls = 0.15F;
+
 constexpr std::size_t kFramesKept = 200;
 
 // Returns the entry, and whether it is new. The oldest make room first, so that a long run stays small.
@@ -96,6 +99,7 @@ void Referee::on_scene(int machine, const SceneRecord& record) {
   for (const Contributor& contributor : record.vehicles) {
     if (!contributor.stamp) continue;
     check_stamp(contributor.vehicle, *contributor.stamp, scene, stream);
+    if (contributor.vehicle == liar_) check_liars_trust(*contributor.stamp);
     last_weighed_[contributor.vehicle] = world_.now();
   }
 }
@@ -209,6 +213,19 @@ void Referee::check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& sc
             "no old weight: segment {} gives v{} version {}, {} ms after its flag", segment, name,
             stamp.version, (world_.now() - flag.published) / 1ms);
   }
+}
+
+// It never stops lying, so only an operator may give back what it has lost.
+void Referee::check_liars_trust(const Stamp& stamp) {
+  if (stamp.version <= liars_version_ || world_.now() < convoy_.lie_begins() ||
+      world_.tally.faults.at(raw(Fault::kInquiry)) > 0)
+    return;
+  liars_version_ = stamp.version;
+  liars_peak_ = std::max(liars_peak_, stamp.trust);
+  if (!liars_low_ && stamp.trust > liars_peak_ - kTrustFalls) return;
+  liars_low_ = std::min(liars_low_.value_or(stamp.trust), stamp.trust);
+  require(stamp.trust <= *liars_low_, "no failure raises trust: the liar's rose from {} to {}", *liars_low_,
+          stamp.trust);
 }
 
 void Referee::on_read(const wire::FrameHead& frame, bool stale, Sending sending) {

@@ -71,6 +71,7 @@ class Referee {
   void check_objects(const Scene& scene, Stream& stream);
   void check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last);
   void check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& scene, Stream& stream) const;
+  void check_liars_trust(const Stamp& stamp);
 
   World& world_;
   const City& city_;
@@ -82,6 +83,9 @@ class Referee {
   std::map<std::uint32_t, Flagging> flags_;  // The liar's, by serial.
   std::map<VehicleId, Duration> last_weighed_;
   std::optional<Duration> caught_at_;
+  std::uint64_t liars_version_ = 0;  // The newest that a scene has shown.
+  float liars_peak_ = 0;
+  std::optional<float> liars_low_;  // Since its trust began to fall.
   Duration worst_misdating_{};
   Duration worst_fresh_misdating_{};
   float worst_misplacement_m_ = 0;

@@ -3,6 +3,7 @@
 #include <malloc.h>
 
 #include "bench/faults/nemesis.h"
+#include "model/truth.h"
 #include "region/rhythm.h"
 
 namespace harborline::faults {
@@ -23,6 +24,8 @@ constexpr Duration kStandbysWithin = 55ms;
 constexpr Duration kCatchWithin = 3s;
 constexpr Duration kOutageAdds = 500ms;
 constexpr Duration kLongestHunt = 8s;
+// Known issues (EC4, AC3) make some catches among slow senders late. Those are counted, and must still come.
+constexpr Duration kSparseLateness = 5s;
 constexpr Duration kLull = 7s;
 constexpr Duration kDatedWithin = 10ms;
 constexpr Duration kFreshDatedWithin = 75ms;
@@ -40,8 +43,8 @@ constexpr Duration kLongestRush = 30s;
 
 std::optional<std::string> lapse(Testbed& testbed) {
   if (auto flaw = testbed.flaw()) return flaw;
-  const Duration lately = testbed.world.now() - 2 * kGlance;
   for (const Vehicle& vehicle : testbed.vehicles) {
+    const Duration lately = testbed.world.now() - kGlance - vehicle.report_gap();
     if (vehicle.last_served() < lately)
       return fmt::format("v{} gets no fresh, trusted scene", raw(vehicle.id()));
     if (testbed.referee.last_weighed(vehicle.id()) < lately)
@@ -105,14 +108,18 @@ Duration demand_recovery(Testbed& testbed, const Nemesis& nemesis, Duration with
     good = lack ? 0 : good + 1;
   }
 
-  await(world, std::max(world.now(), testbed.convoy.lie_begins()) + kCatchWithin,
-        [&]() -> std::optional<std::string> {
-          if (!testbed.referee.caught_at()) return "liars are caught: not even in the calm";
-          for (const auto& transfer : testbed.ledger.transfers()) {
-            if (unfinished.contains(transfer)) return "recovery: a dossier is still in an outbox";
-          }
-          return std::nullopt;
-        });
+  // As `check` counts it, a thinned liar has twice the interval at which it must list a vehicle.
+  const Duration allowance =
+      testbed.vehicles[Convoy::kLiar].is_thinned() ? 2 * thinned_interval(ObjectClass::kTruck) : 0s;
+  const Duration due = std::max(world.now(), testbed.convoy.lie_begins()) + kCatchWithin + allowance;
+  await(world, due + (world.sparse ? kSparseLateness : 0s), [&]() -> std::optional<std::string> {
+    if (!testbed.referee.caught_at()) return "liars are caught: not even in the calm";
+    for (const auto& transfer : testbed.ledger.transfers()) {
+      if (unfinished.contains(transfer)) return "recovery: a dossier is still in an outbox";
+    }
+    return std::nullopt;
+  });
+  if (testbed.referee.caught_at() > due + kGlance) world.tally.count(Event::kLateCatch);
   return recovered - calm;
 }
 
@@ -301,6 +308,7 @@ constexpr std::array<int, kStoryNames.size()> kStoryPercent{51, 15, 2, 5, 10, 5,
 
 Story draw_story(World& world) {
   if (world.narrow) return Story::kRush;
+  if (world.sparse) return world.chance(0.8) ? Story::kStorm : Story::kParking;
   if (world.strained && world.chance(0.1)) return Story::kVouching;
   std::size_t story = 0;
   for (int left = world.below(100); left >= kStoryPercent.at(story); ++story) left -= kStoryPercent.at(story);

@@ -12,8 +12,14 @@ Testbed::Testbed(World& its_world, const Town& town, Map map, double speed_mps)
       referee(world, *cluster->city, ledger, convoy, liar) {
   for (std::size_t index = 0; index < cluster->nodes.size(); ++index)
     machines.emplace_back(Machine::Ties{world, network, ledger, referee}, cluster);
-  for (int car = 0; car < Convoy::kCars; ++car)
-    vehicles.emplace_back(Vehicle::Ties{world, network, convoy, referee}, car, town.credentials(car));
+  for (int car = 0; car < Convoy::kCars; ++car) {
+    const bool thinned = world.sparse && world.sensors.chance(0.6);
+    vehicles.emplace_back(Vehicle::Ties{world, network, convoy, referee}, car,
+                          town.credentials(car, thinned));
+    if (world.sparse)
+      world.trace("v{} reports every {} ms{}", car, vehicles.back().report_gap() / 1ms,
+                  thinned ? ", thinned" : "");
+  }
   for (Machine& machine : machines)
     world.after(world.between(Duration{}, 50ms), [&machine] { machine.start(); });
 }

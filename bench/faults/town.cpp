@@ -53,13 +53,15 @@ Town::Town(int zones) {
     clusters_.push_back(std::move(placed));
   }
 
-  for (int vehicle = 0; vehicle < kEnrolled; ++vehicle) {
+  for (int index = 0; index < 2 * kEnrolled; ++index) {
+    const int vehicle = index % kEnrolled;
     std::vector<wire::Contact> seeds;
     seeds.reserve(cluster::kActivePerRegion);
     for (std::size_t seed = 0; seed < cluster::kActivePerRegion; ++seed)
       seeds.push_back(cluster.nodes[(vehicle + seed) % machines].contact());
     // Small ids read well in a trace, and spread the homes evenly.
-    const Identity identity{static_cast<VehicleId>(vehicle), static_cast<GroupId>(vehicle)};
+    Identity identity{static_cast<VehicleId>(vehicle), static_cast<GroupId>(vehicle)};
+    identity.thinned = index >= kEnrolled;
     credentials_.push_back(
         wire::make_credentials(authority, identity, {seed_of('v', vehicle)}, std::move(seeds)));
   }

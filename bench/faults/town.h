@@ -26,7 +26,9 @@ class Town {
   explicit Town(int zones = 0);
 
   const std::shared_ptr<const cluster::Cluster>& cluster(Map map) const { return clusters_.at(raw(map)); }
-  const wire::Credentials& credentials(int vehicle) const { return credentials_.at(vehicle); }
+  const wire::Credentials& credentials(int vehicle, bool thinned = false) const {
+    return credentials_.at(thinned ? kEnrolled + vehicle : vehicle);
+  }
   static wire::SecretKey machine_key(int machine);
   static wire::SigningKey authority();
 

@@ -4,21 +4,27 @@ namespace harborline::faults {
 namespace {
 
 constexpr Duration kReportGap = 100ms;
+constexpr std::array<Duration, 6> kSparseGaps{100ms, 100ms, 100ms, 200ms, 500ms, 1s};
 constexpr Duration kSlowestRead = 30ms;
 
 }  // namespace
 
 Vehicle::Vehicle(Ties ties, int car, const wire::Credentials& credentials)
-    : ties_(ties), car_(car), station_(ties.network.attach(*this)) {
+    : ties_(ties),
+      car_(car),
+      station_(ties.network.attach(*this)),
+      report_gap_(ties.world.sparse ? kSparseGaps.at(ties.world.sensors.below(kSparseGaps.size()))
+                                    : kReportGap) {
   clocks_.reboot(ties_.world);
   become(credentials);
-  when_awake(ties_.world.sensors.between(Duration{}, kReportGap), [this] { report(); });
+  when_awake(ties_.world.sensors.between(Duration{}, report_gap_), [this] { report(); });
 }
 
 void Vehicle::become(const wire::Credentials& credentials) {
   id_ = credentials.certificate.identity.vehicle;
   core_ = std::make_unique<client::Core>(credentials, static_cast<client::Driver&>(*this));
   last_frames_.clear();
+  thinner_ = credentials.certificate.identity.thinned ? std::optional(sim::Thinner{}) : std::nullopt;
 }
 
 void Vehicle::when_awake(Duration wait, std::function<void()> action) {
@@ -30,11 +36,12 @@ void Vehicle::when_awake(Duration wait, std::function<void()> action) {
 }
 
 void Vehicle::report() {
-  when_awake(kReportGap, [this] { report(); });
+  when_awake(report_gap_, [this] { report(); });
   if (ties_.world.now() < silent_until_) return;
   const Now now = clocks_.read(ties_.world);
   Report report = ties_.convoy.report(car_);
   report.measured = now.wall;
+  if (thinner_) thinner_->thin(ties_.convoy.place_of(car_), report);
   ties_.referee.tracers.add_to(report, id_);
   const auto fault = core_->submit(report, now.mono, now);
   require(!fault, "client: it refused a good report: {}", fault.value_or(""));

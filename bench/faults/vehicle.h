@@ -4,11 +4,11 @@
 #include "bench/faults/network.h"
 #include "bench/faults/referee.h"
 #include "client/core.h"
+#include "sim/thinner.h"
 
 namespace harborline::faults {
 
-// One car of the convoy: the real client core, and an application that reports ten times a second and reads
-// scenes.
+// One car of the convoy: the real client core, and an application that reports and reads scenes.
 class Vehicle final : public Station, client::Driver {
  public:
   struct Ties {
@@ -36,6 +36,8 @@ class Vehicle final : public Station, client::Driver {
   void set_clock_error(Duration error) { clocks_.error = error; }
 
   VehicleId id() const { return id_; }
+  Duration report_gap() const { return report_gap_; }
+  bool is_thinned() const { return thinner_.has_value(); }
   // When its application last read a fresh scene that was not degraded.
   Duration last_served() const { return last_served_; }
   // Since the last call.
@@ -59,6 +61,8 @@ class Vehicle final : public Station, client::Driver {
   int car_;
   int station_;
   VehicleId id_{};
+  Duration report_gap_;
+  std::optional<sim::Thinner> thinner_;
   Clocks clocks_;
   std::unique_ptr<client::Core> core_;
   std::map<SegmentId, FrameNumber> last_frames_;

@@ -86,6 +86,7 @@ class World : public Dice {
   bool costly = false;                 // Machines believe that one vehicle takes much of a core.
   bool strained = false;               // Clocks drift, and there are more kinds of fault.
   bool narrow = false;                 // The backhaul has little more than the usual bandwidth.
+  bool sparse = false;                 // Some cars report less often, or thin their lists.
   bool coded = false;                  // Leaders code each round, as they do for more vehicles than these.
 
  private:

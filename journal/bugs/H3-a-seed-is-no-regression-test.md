@@ -1,8 +1,9 @@
 # H3: a simulator's seed is no regression test
 
-Found by an audit of the tests. It is open.
+Found by an audit of the tests.
 
-**Cause.** One generator draws the faults, each message's delay and the product's own numbers, so one message more makes each seed another story.
+**Cause.** One generator drew the faults, each message's delay and the product's own numbers, so one message more made each seed another story.
 
-**Tried.** The commit "Try dice of their own for the simulator's network, machines and sensors" gave each a stream. That redraws every run once. All of the simulator's seeds in CI passed, and so did 671 of the 672 scripted tests.
-`ARestartDuringADelayMisplacesNothingOnceTheDelayEnds/6` had the truck 1.002 m out during the delay, where 1 m is allowed. That was not traced, and neither the limit nor the draw may be changed to pass it, so the commit is reverted until it is.
+**Fix.** The story, the network, the machines and the sensors have dice of their own. A seed keeps its story and its first faults when the product changes. Later faults can still differ, where they are aimed by the product's state, such as at whoever leads.
+
+**A first try was reverted,** since `ARestartDuringADelayMisplacesNothingOnceTheDelayEnds/6` then had the truck 1.002 m out. That was a real bug: [VX9](VX9-an-old-challenge-confirms-a-fast-clock.md).

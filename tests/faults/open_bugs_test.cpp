@@ -33,5 +33,18 @@ TEST(OpenBugs, ALiarThatLosesItsLeaderEverySecondIsCaughtWithinThreeSeconds) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
 }
 
+// EC4 and AC3. With whole lists at 10 Hz, the same stories must have no late catch.
+TEST(OpenBugs, AfterFaultsALiarAmongSlowSendersIsCaughtWithinThreeSeconds) {
+  const Town town;
+  std::uint64_t late = 0;
+  for (std::uint64_t seed = 0; seed < 600 && late == 0; ++seed) {
+    World world(seed, false);
+    world.sparse = true;
+    play(world, town);
+    late += world.tally.events.at(raw(Event::kLateCatch));
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(late, 0), "late");
+}
+
 }  // namespace
 }  // namespace harborline::faults
