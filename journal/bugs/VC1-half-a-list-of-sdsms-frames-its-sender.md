@@ -12,6 +12,6 @@ Found by a tester of the clients and connectors, after 0.6.0.
 
 **Cost.** Such a list is one interval late. One is lost as those 5 s end.
 
-**Left.** A sender under 3 Hz that loses parts can still be judged by half a list.
+That fix caused VF1 and VF2, whose entries have today's rule.
 
 **Test.** `test_a_sender_whose_lists_take_one_or_two_sdsms_is_not_flagged` in tests/live/test_open_gateway_lists.py.

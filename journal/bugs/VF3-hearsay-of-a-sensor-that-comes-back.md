@@ -1,6 +1,6 @@
 # VF3: hearsay verifies a phantom, if its sensor was described before and then left out
 
-Found by a tester of the clients and connectors, after 0.6.0. It is open.
+Found by a tester of the clients and connectors, after 0.6.0.
 
 **Promise.** What only one vehicle sees is never verified, and what a sender only heard of is left out.
 
@@ -8,4 +8,6 @@ Found by a tester of the clients and connectors, after 0.6.0. It is open.
 
 **Cause, from reading.** `CpmReader::read_sensors` replaces `relaying_` with each description, but `settled_` only grows. So a sensor that the last description left out is neither hearsay nor new, and passes for the sender's own with no warm-up. It is what is left of VC3.
 
-**Test.** `test_hearsay_of_a_sensor_that_comes_back_verifies_no_phantom` in tests/live/test_open_gateway_parts.py, which is expected to fail.
+**Fix.** A sensor stays a relay until a description gives it another type.
+
+**Test.** `test_hearsay_of_a_sensor_that_comes_back_verifies_no_phantom` in tests/live/test_open_gateway_parts.py.

@@ -1,6 +1,6 @@
 # VF7: a hider that describes one unsure sensor is never flagged
 
-Found by a tester of the clients and connectors, after 0.6.0. It is open.
+Found by a tester of the clients and connectors, after 0.6.0.
 
 **Promise.** A single-object liar is down-weighted within 3 s. A sender answers for ground beyond its shapes if most of what it lists lies off them, and a shorter range counts only once it lists nothing beyond.
 
@@ -8,4 +8,8 @@ Found by a tester of the clients and connectors, after 0.6.0. It is open.
 
 **Cause, from reading.** `Outlook::vista_from` fills `farthest_m` with 600 m if any sensor is unsure, whatever its shape, so `Vista::explains` passes every object and `sector_is_partial` stays true. Blind regions never make an object unexplained either.
 
-**Test.** `test_a_hider_that_lists_far_beyond_its_shapes_is_flagged` in tests/live/test_open_gateway_senders.py, which is expected to fail.
+**Fix.** An unsure sensor explains only what lies on its own shape, and nothing explains an object that is 5 m deep in a blind region.
+
+**Left.** A sender whose only sensor is unsure, and has no shape or a large one, answers for no miss. An honest one sends the same.
+
+**Test.** `test_a_hider_that_lists_far_beyond_its_shapes_is_flagged` in tests/live/test_open_gateway_senders.py.

@@ -1,9 +1,10 @@
-"""Open bugs in how a gateway joins unnumbered parts, remembers sensors and reads sizes."""
+"""How a gateway joins unnumbered parts, remembers sensors and reads sizes."""
 
 from dataclasses import replace
 
+import pytest
 from carried_street import carried, play
-from open_bug import require, with_control
+from open_bug import require
 from square import LIAR, PARKED, PERSON, TRUCK, WITNESSES, lying
 from street import Box, Car, Street, cars, statuses
 from test_open_gateway_lists import CAUGHT, ORANGE, OWN, RELAYING, as_orange, halves, tick_of
@@ -18,7 +19,7 @@ def split(street, name, when):
             for part in (halves(one) if one["vehicle"] == name and when(tick_of(one)) else [one])]
 
 
-@with_control("VF1: after one list in two messages, a slow sender's lists are all held until they are late")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_slow_sender_whose_list_once_took_two_messages_loses_no_object(tmp_path, trigger):
     person = Box("pedestrian", (-30, 8))
 
@@ -33,7 +34,7 @@ def test_a_slow_sender_whose_list_once_took_two_messages_loses_no_object(tmp_pat
     assert "unverified" in statuses(log, person, 3)
 
 
-@with_control("VF2: a list with one object fewer than the last denies nothing, for 5 s after a split list")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_whose_list_takes_two_messages_now_and_then_is_flagged(tmp_path, trigger):
     def tells(second, seen):
         return [thing for thing in seen if thing is not TRUCK or second < 3 or round(10 * second) % 5 == 0]
@@ -44,7 +45,7 @@ def test_a_hider_whose_list_takes_two_messages_now_and_then_is_flagged(tmp_path,
     assert log.flagged >= CAUGHT
 
 
-@with_control("VF3: a relaying sensor that one description leaves out passes for the sender's own")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_hearsay_of_a_sensor_that_comes_back_verifies_no_phantom(tmp_path, trigger):
     def relays(second, seen):
         return [thing.told(sensor=1) for thing in seen] + [PERSON.told(sensor=2)] * (second >= 3.1)
@@ -61,7 +62,7 @@ def test_hearsay_of_a_sensor_that_comes_back_verifies_no_phantom(tmp_path, trigg
     assert "verified" not in statuses(log, PERSON, 3)
 
 
-@with_control("VF4: a joined list has only its last part's perception regions")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_blind_region_in_the_first_of_two_cpms_excuses_a_miss(tmp_path, trigger):
     def circle(radius_m, east_m=0):
         centre = {"x_coordinate": 100 * east_m, "y_coordinate": 0}
@@ -85,7 +86,7 @@ def test_a_blind_region_in_the_first_of_two_cpms_excuses_a_miss(tmp_path, trigge
     assert log.flagged == set()
 
 
-@with_control("VF5: a CPM's length of outOfRange is read as 25.5 m, so a longer tram casts a short shadow")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_the_witness_of_a_person_behind_a_long_tram_is_not_flagged(tmp_path, trigger):
     half_m = 22 if trigger else 12
     tram = Box("bus", (0, 0), size=(2 * half_m, 2.5, 3.3))

@@ -1,10 +1,11 @@
-"""Open bugs in what a gateway makes of terse, slow, unsure and doubly heard senders."""
+"""What a gateway makes of terse, slow, unsure and doubly heard senders."""
 
 import json
 import socket
 import time
 from dataclasses import replace
 
+import pytest
 from carried_street import PORT, carried, play
 from exchange import Exchange
 from open_bug import require, with_control
@@ -38,27 +39,39 @@ def bare_sdsm(station, at, report, has_details):
     return int(bits, 2).to_bytes(len(bits) // 8, "big")
 
 
-@with_control("VF6: an SDSM's vehicle with no details is taken for a car")
-def test_a_bus_in_sdsms_without_details_is_no_car_and_frames_nobody(tmp_path, trigger):
-    bus = Box("bus", (0, 0))
-    people = [Box("pedestrian", place) for place in [(3, 4), (-1, -20), (7, -20)]]
-    street = Street(cars((3, 18), (-3, -12), (3, -12), (9, -12), fields=SDSM), [bus, *people], seconds=8)
+def play_bare(tmp_path, street, has_details):
     stations = [car.name for car in street.vehicles]
     with carried(tmp_path, street) as exchange, socket.socket(type=socket.SOCK_DGRAM) as air:
         def send(report, at):
-            message = bare_sdsm(stations.index(report["vehicle"]), at, report, has_details=not trigger)
+            message = bare_sdsm(stations.index(report["vehicle"]), at, report, has_details)
             air.sendto(message, ("127.0.0.1", PORT))
 
         first, *rest = street.reports()
         events = [(one["t"] - START, lambda at, one=one: send(one, at)) for one in rest]
-        log = play(exchange, street, [first], events)
+        return play(exchange, street, [first], events)
+
+
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+def test_a_bus_in_sdsms_without_details_is_no_car_and_frames_nobody(tmp_path, trigger):
+    bus = Box("bus", (0, 0))
+    people = [Box("pedestrian", place) for place in [(3, 4), (-1, -20), (7, -20)]]
+    street = Street(cars((3, 18), (-3, -12), (3, -12), (9, -12), fields=SDSM), [bus, *people], seconds=8)
+    log = play_bare(tmp_path, street, has_details=not trigger)
     shown = [entry for scene in log.between(3) for entry in log.find(scene, bus)]
     require(shown, "the bus is in no scene")
     sure = {entry["class"] for entry in shown if "class" in entry.get("borne_out", ())}
     assert ("car" in sure, log.flagged) == (False, set())
 
 
-@with_control("VF7: one unsure sensor explains all that a sender lists off its shapes")
+@pytest.mark.parametrize("has_details", [True, False])
+def test_the_hider_of_a_bus_is_flagged_whether_or_not_sdsms_have_details(tmp_path, has_details):
+    bus = Box("bus", (0, 0))
+    vehicles = [replace(car, fields=SDSM) for car in (lying(lacks=[bus]), *WITNESSES)]
+    log = play_bare(tmp_path, Street(vehicles, [bus, *PARKED], seconds=9), has_details)
+    assert log.flagged == CAUGHT
+
+
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_that_lists_far_beyond_its_shapes_is_flagged(tmp_path, trigger):
     near = OWN | {"perception_region_shape": {"circular": {"radius": 90}}}
     unsure = near | {"sensor_id": 3, "perception_region_confidence": 40}

@@ -88,25 +88,27 @@ Outlook CpmReader::read_sensors(const cpm::Payload& payload, const Outfit& outfi
                                 const Report& report) {
   const bool is_fixed = outfit.station == Station::kRoadside;
   Outlook of_sensors(dictionary_of(outfit.format));
-  std::optional<std::bitset<256>> relaying;
+  bool is_described = false;
+  bool has_relay = false;
   bool has_own_sensor = false;
   for_each<cpm::Sensors>(payload, [&](const cpm::Sensors& sensors) {
-    if (!relaying) relaying.emplace();
+    is_described = true;
     for (const cpm::Sensor& sensor : sensors) {
       named_.set(sensor.id);
       has_own_sensor |= sensor.type != cpm::Sensor::kOthersMessagesFused;
-      if (sensor.type == cpm::Sensor::kOthersMessagesFused) {
-        relaying->set(sensor.id);
+      relaying_[sensor.id] = sensor.type == cpm::Sensor::kOthersMessagesFused;
+      if (relaying_[sensor.id]) {
+        has_relay = true;
       } else if (sensor.confidence.value_or(kLeastPercentSeen) < kLeastPercentSeen ||
                  (is_fixed && sensor.shape && is_mounted_elsewhere(*sensor.shape))) {
-        of_sensors.add_unsure();
+        of_sensors.add_unsure(sensor.shape);
       } else if (sensor.shape) {
         of_sensors.add(*sensor.shape);
       }
     }
   });
-  if (relaying) {
-    relaying_ = *relaying;
+  if (is_described) {
+    describes_a_relay_ = has_relay;
     only_relays_ = !has_own_sensor;
     settled_ = named_;
     // A sensor with no shape has recovered.
@@ -192,9 +194,9 @@ void CpmReader::note_crowd(const cpm::Object& object, const Report& report) {
 }
 
 bool CpmReader::is_hearsay(const cpm::Object& object) const {
-  if (relaying_.none()) return false;
-  if (!object.sensors) refuse("its list is fused from others' messages");
-  return std::ranges::all_of(*object.sensors, [&](cpm::Byte id) { return relaying_.test(id); });
+  if (!object.sensors && describes_a_relay_) refuse("its list is fused from others' messages");
+  return relaying_.any() && object.sensors &&
+         std::ranges::all_of(*object.sensors, [&](cpm::Byte id) { return relaying_.test(id); });
 }
 
 Report CpmReader::report_of(const cpm::Payload& payload, const Outfit& outfit,
@@ -219,7 +221,7 @@ Report CpmReader::report_of(const cpm::Payload& payload, const Outfit& outfit,
   std::erase_if(crowds_, [&](const Crowd& crowd) {
     return std::chrono::abs(report.measured - crowd.listed) > kCrowdLasts;
   });
-  names_a_new_sensor_ = false;
+  names_a_new_sensor_ &= std::exchange(listed_, report.measured) == report.measured;
   for_each<cpm::Objects>(payload, [&](const cpm::Objects& objects) {
     report.objects.reserve(objects.listed.size());
     for (const cpm::Object& object : objects.listed) {

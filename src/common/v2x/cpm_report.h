@@ -54,10 +54,13 @@ class CpmReader {
   std::optional<Vista> vista_;
   Outlook searched_{{}};  // For that, when its sender had this heading.
   std::optional<float> searched_heading_deg_;
-  std::bitset<256> relaying_;  // The ids of its sensors that are others' messages.
-  std::bitset<256> named_;     // By any object or description.
-  std::bitset<256> settled_;   // Those, as of its last description.
+  // The ids of its sensors that were others' messages when they were last described.
+  std::bitset<256> relaying_;
+  bool describes_a_relay_ = false;
+  std::bitset<256> named_;    // By any object or description.
+  std::bitset<256> settled_;  // Those, as of its last description.
   bool names_a_new_sensor_ = false;
+  WallTime listed_;
   float unexplained_ = 0;  // The share of its latest objects that lay off its ground.
   std::vector<Crowd> crowds_;
   bool only_relays_ = false;

@@ -53,7 +53,12 @@ Vec2 place_of(const std::optional<cpm::Point>& point) {
 
 bool Vista::explains(Vec2 offset, float heading_deg) const {
   const int ray = ray_before(offset, heading_deg);
-  return norm(offset) <= std::max(farthest_m[ray], farthest_m[(ray + 1) % kRays]) + kOverhangM;
+  const float range_m = norm(offset);
+  const std::uint64_t about = metres_between(range_m - kOverhangM, range_m + kOverhangM);
+  const bool is_deep_in_the_blind =
+      about != 0 && (blind_metres[ray] & blind_metres[(ray + 1) % kRays] & about) == about;
+  return !is_deep_in_the_blind &&
+         range_m <= std::max(farthest_m[ray], farthest_m[(ray + 1) % kRays]) + kOverhangM;
 }
 
 std::vector<Ground::Swath> Vista::swaths(int first_ray) const {
@@ -73,6 +78,14 @@ std::vector<Ground::Swath> Vista::swaths(int first_ray) const {
     }
   }
   return all;
+}
+
+void Vista::cover_only(std::span<const Ground::Swath> swaths) {
+  metres = {};
+  for (const Ground::Swath& swath : swaths) {
+    for (int ray = swath.first_ray; ray < swath.first_ray + swath.rays; ++ray)
+      metres.at(ray) |= metres_between(swath.from_m, swath.to_m);
+  }
 }
 
 void Outlook::Patch::cross_with(Vec2 start, Vec2 direction, std::vector<Stretch>& out) const {
@@ -128,6 +141,18 @@ Outlook::Patch Outlook::wedge(Vec2 apex, Sector sector) {
 }
 
 void Outlook::add(Vec2 apex, Sector sector) { seen_.push_back(wedge(apex, sector)); }
+
+void Outlook::add_unsure(const std::optional<cpm::Shape>& shape) {
+  const std::size_t before = unsure_.size();
+  if (shape) append(*shape, unsure_);
+  if (unsure_.size() == before) unsure_.push_back(wedge({}, {kMaxOffsetM, 360}));
+}
+
+void Outlook::take_away_beyond(Vec2 place, Vec2 away) {
+  const Vec2 far = away * (4 * kMaxOffsetM);
+  const Vec2 aside{far.y, -far.x};
+  unseen_.push_back({.origin = place, .corners = {aside, aside + far, far - aside, aside * -1}});
+}
 
 // The older dictionary counts clockwise from north, and the newer anticlockwise from east.
 float Outlook::heading_at(cpm::AngleValue angle) const {
@@ -191,6 +216,10 @@ std::array<float, kRays> Outlook::reaches_m(Vec2 apex, float length_m, float hea
       const float reached_m = std::max(reaches[ray], near_m(length_m));
       if (from_m <= reached_m + kSeamM && to_m >= reached_m) reaches[ray] = std::min(to_m, kMaxOffsetM);
     }
+    stretches.clear();
+    for (const Patch& patch : unsure_) patch.cross_with(apex, directions[ray], stretches);
+    for (const Stretch& stretch : stretches)
+      vista.farthest_m[ray] = std::max(vista.farthest_m[ray], stretch.to_m);
   }
   const auto take_away = [&](const Patch& patch, bool is_blind) {
     const auto blind = [&](int ray, float from_m, float to_m) {
@@ -252,7 +281,8 @@ bool Outlook::is_turned(const Outlook& other, float turn_deg) const {
                               [&](Vec2 one, Vec2 then) { return is_within(kRoundingM, one, then); });
   };
   return std::ranges::equal(seen_, other.seen_, is_same) &&
-         std::ranges::equal(unseen_, other.unseen_, is_same);
+         std::ranges::equal(unseen_, other.unseen_, is_same) &&
+         std::ranges::equal(unsure_, other.unsure_, is_same);
 }
 
 Vista Outlook::vista_from(Vec2 apex, float length_m, std::optional<float> heading_deg) const {
@@ -269,7 +299,6 @@ Vista Outlook::vista_from(Vec2 apex, float length_m, std::optional<float> headin
       ray = adjoins ? ray & ~(ray + (ray & -ray)) : 0;
     }
   }
-  if (has_unsure_) vista.farthest_m.fill(kMaxOffsetM);
 
   const auto worth = [](Sector sector) {
     const float judged_m = std::min(sector.range_m, kJudgedM);

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <span>
 
 #include "base/geometry.h"
 #include "model/ground.h"
@@ -30,6 +31,8 @@ struct Vista {
   bool explains(Vec2 offset, float heading_deg) const;
   // With their rays counted from this one.
   std::vector<Ground::Swath> swaths(int first_ray) const;
+  // Takes these, counted from its first ray, for all that its shapes cover.
+  void cover_only(std::span<const Ground::Swath> swaths);
 };
 
 // The ground that a sender perceives, in metres east and north of its reference position.
@@ -40,12 +43,14 @@ class Outlook {
   void add(const cpm::Shape& shape) { append(shape, seen_); }
   void add(Vec2 apex, Sector sector);
   void take_away(const cpm::Shape& shape) { append(shape, unseen_); }
-  // A sensor that may list objects, and can't be relied on to.
-  void add_unsure() { has_unsure_ = true; }
+  // All that lies beyond the line through `place`, whose normal is `away`.
+  void take_away_beyond(Vec2 place, Vec2 away);
+  // A sensor that may list objects, and can't be relied on to. With no shape, it may do so anywhere.
+  void add_unsure(const std::optional<cpm::Shape>& shape);
   // It is no part of the sector, and still of the ground.
   void add_crowd(Vec2 centre, float radius_m) { crowds_.push_back(wedge(centre, {radius_m, 360})); }
-  bool has_unsure() const { return has_unsure_; }
-  bool is_empty() const { return seen_.empty() && !has_unsure_; }
+  bool has_unsure() const { return !unsure_.empty(); }
+  bool is_empty() const { return seen_.empty() && unsure_.empty(); }
 
   // `apex` is the centre of a sender that is `length_m` long. The sector is centred on `heading_deg`, or on
   // whichever heading gives the most.
@@ -88,7 +93,7 @@ class Outlook {
   std::vector<Patch> seen_;
   std::vector<Patch> unseen_;
   std::vector<Patch> crowds_;
-  bool has_unsure_ = false;
+  std::vector<Patch> unsure_;
 };
 
 }  // namespace harborline::v2x

@@ -8,10 +8,20 @@ namespace harborline::v2x {
 namespace {
 
 constexpr int kMostParts = 8;  // As of a CPM.
-// Longer judges a first part alone more seldom, and holds back more lists that have only shrunk.
+// Longer judges a first part alone more seldom, and makes more lists wait.
 constexpr Duration kHabitLasts = 5s;
-// Since a whole list. Longer rides out more losses in a row, and lets a hider be judged more seldom.
+// More of any of these rides out more losses, and lets a hider be judged more seldom.
+constexpr int kExcusesForAPart = 2;
+constexpr int kMostExcuses = 8;
+// After a whole list, so many may be excused in a row, or all for this long.
+constexpr int kExcusesInARow = 2;
 constexpr Duration kLongestExcuse = 450ms;
+
+void deny_nothing(Report& list) {
+  list.range_m = 0;
+  list.sector_is_partial = true;
+  list.ground = {};
+}
 
 }  // namespace
 
@@ -26,38 +36,55 @@ bool Parts::is_continued_by(const Report& part) const {
          std::ranges::any_of(part.objects, [this](const Detection& one) { return is_new(one); });
 }
 
+bool Parts::may_lack_a_part(const Report& list, int parts) const {
+  return excuses_ > 0 && parts < split_parts_ && list.objects.size() < whole_objects_ &&
+         (excused_since_ < kExcusesInARow || std::chrono::abs(list.measured - whole_at_) < kLongestExcuse);
+}
+
+void Parts::conclude(Report& list, int parts) {
+  if (may_lack_a_part(list, parts)) {
+    --excuses_;
+    ++excused_since_;
+    deny_nothing(list);
+  } else {
+    std::tie(whole_objects_, whole_at_, excused_since_) = std::tuple(list.objects.size(), list.measured, 0);
+  }
+}
+
+std::optional<Report> Parts::stop_waiting() {
+  std::optional<Report> list = std::exchange(waiting_, std::nullopt);
+  if (list) {
+    conclude(*list, parts_);
+    list->measured += passed_on_++ * 1ms;
+  }
+  return list;
+}
+
 bool Parts::join(Report& part) {
   // A straggler can't be completed, and one stray date must not make stragglers of all that follow.
-  if (part.measured < date_ && date_ - part.measured < 1s) return most_parts_ == 1;
+  if (part.measured < date_ && date_ - part.measured < 1s) {
+    if (split_parts_ > 1) deny_nothing(part);
+    return true;
+  }
   std::optional<Report> earlier;
   if (std::exchange(date_, part.measured) != part.measured) {
-    earlier = std::exchange(waiting_, std::nullopt);
+    earlier = stop_waiting();
     parts_ = passed_on_ = 0;
     objects_.clear();
   }
   std::erase_if(part.objects, [this](const Detection& one) { return !is_new(one); });
   objects_.insert(objects_.end(), part.objects.begin(), part.objects.end());
-  if (++parts_ > 1) part.objects = objects_;
-  if (parts_ >= most_parts_ || std::chrono::abs(date_ - most_parts_at_) > kHabitLasts)
-    std::tie(most_parts_, most_parts_at_) = std::pair(parts_, date_);
-  if (parts_ == most_parts_ || (objects_.size() >= whole_objects_ && !earlier)) {
-    waiting_.reset();
-    part.measured += passed_on_++ * 1ms;
-  } else {
-    waiting_ = std::move(part);
-    if (!earlier) return false;
-    part = std::move(*earlier);
-    if (part.objects.size() < whole_objects_ &&
-        std::chrono::abs(part.measured - whole_at_) < kLongestExcuse) {
-      // It may have lost a part, so it shows its objects and denies none.
-      part.range_m = 0;
-      part.sector_is_partial = true;
-      part.ground = {};
-      return true;
-    }
+  if (++parts_ > 1) {
+    part.objects = objects_;
+    excuses_ = std::min(excuses_ + kExcusesForAPart, kMostExcuses);
   }
-  std::tie(whole_objects_, whole_at_) = std::pair(part.objects.size(), part.measured);
-  return true;
+  if (parts_ >= split_parts_ || std::chrono::abs(date_ - split_at_) > kHabitLasts)
+    std::tie(split_parts_, split_at_) = std::pair(parts_, date_);
+  const bool waits = earlier || parts_ < split_parts_;
+  waiting_ = std::move(part);
+  std::optional<Report> list = waits ? std::move(earlier) : stop_waiting();
+  if (list) part = std::move(*list);
+  return list.has_value();
 }
 
 }  // namespace harborline::v2x

@@ -48,6 +48,7 @@ ObjectClass class_of(int code, float length_m) {
   if (code >= 50 && code < 60) return kBus;
   if (code >= 82 && code <= 84) return kPedestrian;
   if (code == 85) return kCyclist;
+  if (length_m == 0) return kUnknown;  // It may be a bus as well as a car.
   return length_m > kLongestCarM ? kTruck : kCar;
 }
 
@@ -77,9 +78,7 @@ Detection detection_of(const sdsm::Object& object) {
   const sdsm::Common& common = object.common;
   Detection detection{
       .id = common.id,
-      .kind = common.type.value == sdsm::Common::kVehicle    ? kCar
-              : common.type.value == sdsm::Common::kRoadUser ? kPedestrian
-                                                             : kUnknown,
+      .kind = common.type.value == sdsm::Common::kRoadUser ? kPedestrian : kUnknown,
       .offset =
           Vec2{static_cast<float>(common.position.east), static_cast<float>(common.position.north)} * 0.1F};
   if (common.heading != kNoHeading)

@@ -4,6 +4,7 @@
 #include "base/error.h"
 #include "v2x/bits.h"
 #include "v2x/cpm_detection.h"
+#include "v2x/long_objects.h"
 #include "v2x/orange.h"
 #include "v2x/places.h"
 #include "v2x/sdsm_report.h"
@@ -53,6 +54,20 @@ bool has(const cpm::Payload& payload) {
   return std::ranges::any_of(payload.containers, [](const cpm::Container& container) {
     return std::holds_alternative<Content>(container.content);
   });
+}
+
+// The last container of each kind that describes ground, so that no run of parts makes them pile up.
+cpm::Containers latest_heads(cpm::Containers all) {
+  cpm::Containers heads;
+  for (cpm::Container& one : all) {
+    if (!std::holds_alternative<cpm::Sensors>(one.content) &&
+        !std::holds_alternative<cpm::Regions>(one.content))
+      continue;
+    std::erase_if(heads,
+                  [&](const cpm::Container& kept) { return kept.content.index() == one.content.index(); });
+    heads.push_back(std::move(one));
+  }
+  return heads;
 }
 
 // A roadside unit that wraps a message anew gives its own fix.
@@ -131,6 +146,14 @@ cpm::Payload SenderTranslator::decode_cpm(const Envelope& envelope, Translation&
   return std::move(*payload);
 }
 
+std::optional<Translation> SenderTranslator::stop_waiting() {
+  auto list = parts_.stop_waiting();
+  if (!list) return std::nullopt;
+  Translation result;
+  finish(std::move(*list), result);
+  return result;
+}
+
 void SenderTranslator::translate_cpm(const Envelope& envelope, IsTimely is_timely, Translation& result) {
   cpm::Payload payload = decode_cpm(envelope, result);
   result.flaw = Translation::kUnusable;
@@ -140,17 +163,20 @@ void SenderTranslator::translate_cpm(const Envelope& envelope, IsTimely is_timel
   if (!is_enrolled_ && payload.management.segment) locate(payload, result);
   const std::size_t bytes =
       envelope.message.size() / (envelope.syntax == Syntax::kJson ? kJsonBytesForOne : 1);
-  const auto whole = segments_.join(std::move(payload), bytes);
+  auto whole = segments_.join(std::move(payload), bytes);
   if (!whole) return;
   if (!is_enrolled_) outfit_.station = has<cpm::FromVehicle>(*whole) ? Station::kVehicle : Station::kRoadside;
   knows_sensors_ |= has<cpm::Sensors>(*whole);
+  if (may_continue) whole->containers.insert(whole->containers.begin(), heads_.begin(), heads_.end());
   Report report = cpms_.report_of(*whole, outfit_, [&](Report& read) { add_motion(envelope, read); });
   if (may_continue) {
     if (parts_.is_continued_by(report)) std::erase(passed_on_, report.measured);
     if (!admits(report.measured, is_timely, result)) return;
   }
   note_passed_on(report.measured);
-  if (parts_.join(report)) finish(std::move(report), result);
+  const bool joins = parts_.join(report);
+  if (time_of(*whole) == parts_.date()) heads_ = latest_heads(std::move(whole->containers));
+  if (joins) finish(std::move(report), result);
 }
 
 void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives, IsTimely is_timely,
@@ -165,9 +191,8 @@ void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives
   if (parts_.is_continued_by(report)) std::erase(passed_on_, report.measured);
   if (!admits(report.measured, is_timely, result)) return;
   note_passed_on(report.measured);
-  if (!parts_.join(report)) return;
   add_motion(envelope, report);
-  finish(std::move(report), result);
+  if (parts_.join(report)) finish(std::move(report), result);
 }
 
 bool SenderTranslator::admits(WallTime date, IsTimely is_timely, Translation& result) const {
@@ -190,6 +215,7 @@ void SenderTranslator::add_motion(const Envelope& envelope, Report& report) {
 
 void SenderTranslator::finish(Report report, Translation& result) const {
   motion_.allow_for_a_turn(report);
+  if (is_enrolled_) allow_for_longer_objects(outfit_.format, report);
   // An unbound sender is itself an object only if it has a size.
   if (outfit_.station == Station::kVehicle && !is_enrolled_)
     report.size = size_or_typical({}, ObjectClass::kCar);
@@ -215,12 +241,27 @@ Translation Translator::translate(ByteView message, WallTime arrives) {
         if (found == by_id_.end()) return std::nullopt;
         return KnownSender{found->second, senders_[found->second].outfit().format};
       });
-  if (envelope.sender)
-    return senders_[*envelope.sender].translate(envelope, arrives, [](WallTime) { return true; });
+  if (const auto index = envelope.sender) {
+    Translation result = senders_[*index].translate(envelope, arrives, [](WallTime) { return true; });
+    if (senders_[*index].is_waiting()) waits_.emplace_back(arrives + Parts::kLongestWait, *index);
+    return result;
+  }
   if (envelope.syntax == Syntax::kOtherService) return {Translation::kOtherService};
   return {.cause = envelope.doubt.empty()
                        ? fmt::format("no sender has the station id {}", envelope.station_id)
                        : envelope.doubt};
+}
+
+std::optional<std::pair<Translation, WallTime>> Translator::take_overdue(WallTime now) {
+  while (!waits_.empty() && waits_.front().first <= now) {
+    const auto [due, index] = waits_.front();
+    waits_.pop_front();
+    if (auto result = senders_[index].stop_waiting()) {
+      result->sender = index;
+      return std::pair(std::move(*result), due);
+    }
+  }
+  return std::nullopt;
 }
 
 std::vector<Bytes> messages_of(const Report& report, const Outfit& outfit, std::uint32_t station_id) {

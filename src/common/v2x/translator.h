@@ -34,6 +34,9 @@ class SenderTranslator {
   explicit SenderTranslator(const std::optional<Outfit>& outfit);
 
   Translation translate(const Envelope& envelope, WallTime arrives, IsTimely is_timely);
+  // Whether a list waits for a part that may never come. Call stop_waiting within Parts::kLongestWait.
+  bool is_waiting() const { return parts_.is_waiting(); }
+  std::optional<Translation> stop_waiting();
 
   const Outfit& outfit() const { return outfit_; }
   std::size_t incomplete_lists() const { return segments_.incomplete(); }
@@ -55,6 +58,7 @@ class SenderTranslator {
   bool knows_sensors_ = false;
   Segments segments_;
   Parts parts_;
+  cpm::Containers heads_;  // Sensors and regions, from the unnumbered CPMs of the latest date.
   CpmReader cpms_;
   Motion motion_;
   std::deque<WallTime> passed_on_;  // The dates of its latest reports.
@@ -67,12 +71,15 @@ class Translator {
   void add_sender(const Outfit& outfit, std::span<const std::uint32_t> station_ids);
 
   Translation translate(ByteView message, WallTime arrives);
+  // A list that has waited for its next part for as long as it may, by then, and when that time was up.
+  std::optional<std::pair<Translation, WallTime>> take_overdue(WallTime now);
   const SenderTranslator& sender(std::size_t index) const { return senders_[index]; }
   std::size_t incomplete_lists(std::size_t index) const { return senders_[index].incomplete_lists(); }
 
  private:
   std::vector<SenderTranslator> senders_;
   absl::flat_hash_map<std::uint32_t, std::size_t> by_id_;
+  std::deque<std::pair<WallTime, std::size_t>> waits_;
 };
 
 // The messages in which such a sender would send the report. Throws Error for Orange's format, which is only

@@ -70,6 +70,19 @@ CaptureSummary read_capture(std::span<const Sender> senders, records::LineReader
   std::vector<Losses> losses(senders.size());
   std::size_t reports = 0;
   std::size_t repeats = 0;
+  const auto pass_on = [&](v2x::Translation& result, WallTime arrives) {
+    Losses& lost = losses[result.sender.value()];
+    lost.objects += result.left_out;
+    lost.omissions.note(result);
+    RecordedReport recorded = senders[result.sender.value()].identity;
+    recorded.arrives = arrives;
+    recorded.report = std::move(result.report);
+    on_report(recorded);
+    ++reports;
+  };
+  const auto pass_on_overdue = [&](WallTime now) {
+    while (auto overdue = translator.take_overdue(now)) pass_on(overdue->first, overdue->second);
+  };
   while (const auto line = lines.next()) {
     Captured captured;
     try {
@@ -78,24 +91,19 @@ CaptureSummary read_capture(std::span<const Sender> senders, records::LineReader
       broken.add(line->broken(fault.what()).what());
       continue;
     }
+    pass_on_overdue(captured.arrives);
     v2x::Translation result = translator.translate(captured.message, captured.arrives);
     repeats += result.outcome == v2x::Translation::kRepeat ? 1 : 0;
     if (result.outcome == v2x::Translation::kRefused) broken.add(line->broken(result.cause).what());
     if (!result.sender) continue;
-    Losses& lost = losses[*result.sender];
-    lost.objects += result.left_out;
     if (result.outcome == v2x::Translation::kRefused) {
-      ++lost.refused;
-      lost.last_cause = std::move(result.cause);
+      ++losses[*result.sender].refused;
+      losses[*result.sender].last_cause = std::move(result.cause);
     } else if (result.outcome == v2x::Translation::kReport) {
-      lost.omissions.note(result);
-      RecordedReport recorded = senders[*result.sender].identity;
-      recorded.arrives = captured.arrives;
-      recorded.report = std::move(result.report);
-      on_report(recorded);
-      ++reports;
+      pass_on(result, captured.arrives);
     }
   }
+  pass_on_overdue(WallTime::max());
   CaptureSummary summary{reports, repeats, broken.count()};
   for (std::size_t index = 0; index < senders.size(); ++index)
     summary.senders.push_back(faults_of(losses[index], translator.sender(index)));

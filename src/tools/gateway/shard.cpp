@@ -325,6 +325,10 @@ Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
     return {Fate::kUnbound,
             fmt::format("station {} is bound to no vehicle, and there is no room for more such",
                         parcel.envelope.station_id)};
+  if (sender.translator.is_waiting()) {
+    waits_.emplace_back(parcel.arrived, sender.key);
+    sender.trail.keep(dated);
+  }
   if (translation.outcome == Translation::kReport) {
     sender.trail.keep(std::min(dated, translation.report.measured));
     return report(translation, parcel.arrived, sender);
@@ -391,6 +395,15 @@ Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sen
   sender.date = std::max(sender.date, report.measured);
   sender.came_late.reset();
   return {is_doubted ? Fate::kWarmingUp : Fate::kReported};
+}
+
+void Shard::end_waits() {
+  for (; !waits_.empty() && now_.mono - waits_.front().first >= v2x::Parts::kLongestWait;
+       waits_.pop_front()) {
+    const auto known = senders_.find(waits_.front().second);
+    auto translation = known != senders_.end() ? known->second->translator.stop_waiting() : std::nullopt;
+    if (translation) report(*translation, waits_.front().first, *known->second);
+  }
 }
 
 Instant Shard::last_loss(const Sender& sender) const {
@@ -528,6 +541,7 @@ void Shard::tick(Now now) {
     known->second->core->tick(now.mono);
     set_alarm(*known->second);
   }
+  end_waits();
   couriers_.tick(corrected_now());
   if (now.mono >= find_lacks_at_) find_lacks();
   tell_of_lacks();
@@ -536,6 +550,7 @@ void Shard::tick(Now now) {
 
 Instant Shard::next_deadline() const {
   return std::min({sweep_at_, couriers_.next_deadline(), lacks_.next_due(),
+                   waits_.empty() ? sweep_at_ : waits_.front().first + v2x::Parts::kLongestWait,
                    alarms_.empty() ? sweep_at_ : alarms_.top().first});
 }
 

@@ -57,6 +57,7 @@ class Shard {
   Outcome translate(const Parcel& parcel, Sender& sender);
   std::optional<Outcome> check_date(WallTime date, Sender& sender);
   Outcome report(v2x::Translation& translation, Instant arrived, Sender& sender);
+  void end_waits();
   Instant last_loss(const Sender& sender) const;
   bool follows_loss(const Sender& sender) const;
   std::optional<std::string_view> submit(const Report& report, Instant due, Sender& sender);
@@ -90,7 +91,8 @@ class Shard {
   absl::flat_hash_map<std::size_t, std::unique_ptr<Sender>> at_roads_;  // Listeners that tell of those.
   absl::flat_hash_map<wire::RunId, Sender*> by_run_;
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
-  std::vector<wire::PublicKey> revoked_keys_;  // The most that any sender has learnt of.
+  std::deque<std::pair<Instant, SenderKey>> waits_;  // When lists began to wait for a part.
+  std::vector<wire::PublicKey> revoked_keys_;        // The most that any sender has learnt of.
   Couriers couriers_{outlet_};
   Complaints complaints_;
   Tally tally_;

@@ -1,0 +1,46 @@
+#include "v2x/long_objects.h"
+
+#include "base/compass.h"
+#include "v2x/outlook.h"
+
+namespace harborline::v2x {
+namespace {
+
+bool may_be_longer(Format format, const Detection& object) {
+  const auto is_about = [&](float length_m) { return std::abs(object.size.length - length_m) < 0.005F; };
+  if (format != Format::kSdsm) return is_about(25.5F);
+  return is_about(40.95F) || is_about(102.3F);  // A vehicle's, and an obstacle's.
+}
+
+// From the sender, square to the object's side.
+Vec2 away_by(const Detection& object) {
+  const Vec2 moves = object.velocity.value_or(Vec2{});
+  if (!object.heading_deg && norm(moves) < 1) return direction_of(heading_of(object.offset));
+  const Vec2 across = direction_of(object.heading_deg.value_or(heading_of(moves)) + 90);
+  return dot(across, object.offset) < 0 ? across * -1 : across;
+}
+
+}  // namespace
+
+void allow_for_longer_objects(Format format, Report& report) {
+  const auto is_cut = [format](const Detection& object) { return may_be_longer(format, object); };
+  if (std::ranges::none_of(report.objects, is_cut)) return;
+  const float heading_deg = report.heading().value_or(0);
+  Outlook outlook({});
+  outlook.add({}, {report.range_m, report.fov_deg, heading_deg});
+  for (const Detection& object : report.objects) {
+    // One that follows in its lane sees past it on both sides, and its box hides what its length would.
+    const Vec2 away = away_by(object);
+    if (is_cut(object) && dot(away, object.offset) > object.size.width / 2)
+      outlook.take_away_beyond(object.offset + away * (object.size.width / 2), away);
+  }
+  Vista vista = outlook.vista_from({}, report.size.length, heading_deg);
+  if (report.ground.is_given()) vista.cover_only(report.ground.swaths);
+  report.range_m = vista.sector.range_m;
+  report.fov_deg = std::min(report.fov_deg, vista.sector.fov_deg);
+  report.sector_is_partial = true;
+  report.ground.swaths = vista.swaths(0);
+  if (!report.ground.is_given()) report.ground = {};
+}
+
+}  // namespace harborline::v2x
