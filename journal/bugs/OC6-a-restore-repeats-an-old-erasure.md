@@ -16,3 +16,9 @@ The flag's record is gone, with its witnesses. The dossier keeps the flag. It sh
 **Left.** The mark is inferred, since a backup does not have the regions' own. If `erase` has not finished, the vehicle is rekeyed, and a backup reads a region in the seconds before its leader erases by itself, a restore keeps those records. This is from reading.
 
 **Test.** `test_a_restore_keeps_the_evidence_from_after_an_erasure` in `tests/live/test_acts_after_a_restore.py`.
+
+## The rest of it
+
+A leader gives a backup no page while it has yet to finish the erasure of a vehicle that has a key again, and the backup first waits for the nodes to have its cluster file. So the inferred mark is true.
+
+**Test.** `test_a_backup_waits_for_the_erasure_of_a_vehicle_that_has_a_key_again` in `tests/live/test_whole_erasures.py`.

@@ -18,3 +18,13 @@ Refusing under the alarm was weighed and left: a silent home raises no alarm, an
 **Cost.** About seven bytes stay for each flag and decision. `erase` first reads the ledger. A leader of 0.6.0 still deletes the outcomes.
 
 **Test.** `test_a_liar_that_is_erased_under_the_alarm_comes_back_flagged` and `test_an_erasure_that_cannot_reach_the_dossier_leaves_its_flag_to_be_put_back` in `tests/live/test_after_a_loss.py`.
+
+## What the outcomes cost in privacy
+
+They were said to have no place, but each lies in the region that raised or decided the flag, which is a stretch of road. `erase` now sends the stripped dossier to each leader, which drops the outcomes of the flags that it shows closed.
+So a vehicle with no open flag leaves what it left in 0.6.0. An open flag's outcomes stay, since without them a loss after the erasure would clear that flag, which promise 2 forbids.
+An erasure also missed the vehicle's place among a saved round's silent witnesses, which was found by reading.
+
+**Test.** `test_no_region_keeps_a_trace_of_an_erased_vehicles_closed_flag` in `tests/live/test_whole_erasures.py`.
+
+**Left.** A leader of 0.6.0 deletes the outcomes, which only `erase` in the middle of a rolling upgrade meets.

@@ -11,3 +11,9 @@ It was a known issue of 0.6.0, found by reading.
 **Cost.** That note is 8 bytes for each erased vehicle, where it was 8 in all. A leader of either release that finds the other's does the work once more.
 
 **Test.** `test_a_late_erasure_takes_the_evidence_of_a_vehicle_that_was_rekeyed_since` in `tests/live/test_after_a_restore.py`.
+
+## Its last place
+
+A dossier that has not been judged since the erasure can have no later pair, so it is now stripped too. Its home waits 13 s for one that is away, after which it is in use.
+
+**Test.** `test_a_vehicle_that_was_rekeyed_since_a_late_erasure_loses_its_places` in `tests/live/test_whole_erasures.py`.

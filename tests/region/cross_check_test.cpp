@@ -296,13 +296,19 @@ class OldCopyTest : public CrossCheckTest {
     gather(away_m, 2 * kParkAfter);
     return away.stamp_of("liar").value().flags;
   }
-  std::uint32_t flags_after_a_clear_without_the_holder() {
-    away.cut_off = true;
-    wait(3s);
+  void clear_at_home() {
     const trust::Seen seen = trust::seen_in(home.region->holdings().all().at(liar).dossier);
     home.region->receive(RegionId{},
                          inquiry(liar, {}, FlagEvent{liar, 1, now.wall, "ada", "a false flag"}, seen), now);
     wait(1s);
+  }
+  // A leader that has not restarted asks no other region first. Nor does one of 0.6.0.
+  std::uint32_t flags_after_a_clear_without_the_holder() {
+    away.cut_off = true;
+    home.committed[kCrossCheckedKey] = encode(home.restart.epoch);
+    fail_over(home_site);
+    wait(3s);
+    clear_at_home();
     EXPECT_TRUE(std::ranges::any_of(home.events, &FlagEvent::closes));
     away.cut_off = false;
     gather(away_m, 2 * kParkAfter);
@@ -334,6 +340,20 @@ TEST_F(OldCopyTest, SuchAClearDoesNotUndoAConfirmationThatItsOperatorNeverSaw) {
   order(FlagEventKind::kConfirmed);
   restore_home(backup);
   EXPECT_EQ(flags_after_a_clear_without_the_holder(), 1U);
+}
+
+TEST_F(OldCopyTest, AfterARestartAClearIsRefusedAndNotAuditedWhileTheRealHolderIsCutOff) {
+  const State backup = home.committed;
+  order(FlagEventKind::kConfirmed);
+  restore_home(backup);
+  away.cut_off = true;
+  wait(3s);
+  clear_at_home();
+  EXPECT_TRUE(std::ranges::none_of(home.events, &FlagEvent::closes));
+  ASSERT_FALSE(home.findings.empty());
+  EXPECT_NE(home.findings.back().refusal.find("has not answered"), std::string::npos);
+  away.cut_off = false;
+  EXPECT_EQ(flags_long_after_a_clear(), 0U) << "with no wait for the home's next question";
 }
 
 TEST_F(OldCopyTest, AfterAVouchNoClearIsConfirmedWhileTheRealHolderIsCutOff) {

@@ -1,6 +1,7 @@
 #include "base/contains.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
+#include "console/earlier_export.h"
 #include "console/sure_states.h"
 #include "region/archive.h"
 
@@ -54,8 +55,11 @@ Action declare(CLI::App& app) {
       fmt::print(stderr, "harborline: records were lost, so flags may be missing. See `harborline status`\n");
     const bool is_complete = ledger.silent.empty() && !has_loss;
     const std::string clips = evidence ? place_for_export(arguments->evidence, is_complete) : "";
-    if (evidence) evidence->write_whole(clips);
     console::Json audit = console::Presenter(desk).audit(ledger);
+    for (const std::string& file : {arguments->out, arguments->evidence}) {
+      if (is_complete) console::keep_if_last_copy(file, audit, *desk.client().cluster());
+    }
+    if (evidence) evidence->write_whole(clips);
     std::erase_if(audit["events"].get_ref<console::Json::array_t&>(),
                   [&](const console::Json& row) { return !arguments->period.has(row); });
     const int status = arguments->print(audit, console::audit_csv, arguments->out, is_complete);

@@ -54,6 +54,7 @@ int back_up(BackupOptions& options) {
   if (options.out == "-" || (exists(options.out) && !is_regular_file(options.out)))
     throw Error("--out needs a plain file, since the backup is read back");
   const backup::Backup backup = backup::take_backup(directory, options.patience);
+  backup::keep_if_last_copy(options.out, backup, *directory.cluster_file().cluster);
   backup::write_backup(options.out, backup);
   describe(backup, options.outcome);
   if (backup.ledger_entries >= directory.cluster_file().cluster->ledger_entries)

@@ -17,16 +17,19 @@ class Eraser {
 
   // Does a little of it. Call it about once a second.
   void go_on(const std::shared_ptr<const cluster::Cluster>& cluster, Now now);
+  // Whether a region that is led here may still have what was erased of a vehicle that has a key again.
+  bool is_behind_a_readmission(RegionId region, const std::shared_ptr<const cluster::Cluster>& cluster);
 
  private:
   struct Task {
     Epoch epoch{};
+    Instant began;
     std::vector<cluster::Erasure> dossiers_left;
     std::vector<cluster::Erasure> records_left;
   };
 
-  void follow(const cluster::Cluster& cluster);
-  Task task_for(Epoch epoch, ByteView done) const;
+  void follow(const std::shared_ptr<const cluster::Cluster>& cluster);
+  std::vector<cluster::Erasure> left_in(const State& state) const;
 
   const AccessLog::Leaderships& leaderships_;
   const replica::Registers& registers_;

@@ -4,11 +4,11 @@
 
 #include "base/codec.h"
 #include "region/archive.h"
+#include "region/erasure.h"
 #include "region/keys.h"
 #include "region/region.pb.h"
 #include "schema/message.h"
 #include "schema/stored_flags.h"
-#include "trust/dossier.h"
 
 namespace harborline::host {
 namespace {
@@ -22,23 +22,26 @@ bool is_from_before(WallTime before, const Key& key, const Bytes& value) {
   return decode<Original>(value).value_or(Original{}).date < before;
 }
 
-// Its dossier may have lost a flag, and then these are all that can give it back.
-void keep_outcomes(VehicleId vehicle, State erased, const State& state, Changes& out) {
+// Of these records, with those that are kept already.
+std::vector<FlagOutcome> outcomes_of(VehicleId vehicle, State records, const State& state) {
   const Key key{Table::kOutcomes, raw(vehicle)};
-  if (const auto kept = state.find(key); kept != state.end()) erased.insert(*kept);
-  const FlagOutcomes histories = region::Archive(erased).histories([](VehicleId) { return true; });
-  if (!histories.contains(vehicle)) return;
+  if (const auto kept = state.find(key); kept != state.end()) records.insert(*kept);
+  return region::Archive(records).histories([](VehicleId) { return true; })[vehicle];
+}
+
+Change storing(VehicleId vehicle, const std::vector<FlagOutcome>& outcomes) {
   region::pb::Outcomes saved;
-  saved.set_outcomes(schema::field_of(encode(histories.at(vehicle))));
-  out.push_back({key, schema::serialize(saved)});
+  saved.set_outcomes(schema::field_of(encode(outcomes)));
+  return {{Table::kOutcomes, raw(vehicle)},
+          outcomes.empty() ? std::nullopt : std::optional(schema::serialize(saved))};
 }
 
 }  // namespace
 
-bool has_unstripped(VehicleId vehicle, const State& state) {
-  const auto has_places = [](ByteView stored) {
+bool has_unstripped(VehicleId vehicle, const State& state, WallTime before) {
+  const auto has_places = [=](ByteView stored) {
     const auto dossier = trust::read_dossier(stored);
-    return dossier && (dossier->bearings.position || !dossier->pairs.empty());
+    return dossier && region::has_places_from_before(before, *dossier);
   };
   return has_places(region::value_of(state, region::synced_dossier_key(vehicle))) ||
          std::ranges::any_of(entries_of(state, Table::kOutbox), [&](const auto& entry) {
@@ -59,7 +62,8 @@ Changes erasure_of(VehicleId vehicle, const State& state, WallTime before) {
       erased.insert(*own);
     }
   }
-  if (!erased.empty()) keep_outcomes(vehicle, std::move(erased), state, changes);
+  // Its dossier may have lost a flag, and then these are all that can give it back.
+  if (!erased.empty()) changes.push_back(storing(vehicle, outcomes_of(vehicle, std::move(erased), state)));
   // Reading every clip would hold up the region's scenes. An id is stored as these bytes.
   const Bytes id = encode(vehicle);
   for (const auto& [key, value] : entries_of(state, Table::kFlag)) {
@@ -73,13 +77,25 @@ Changes erasure_of(VehicleId vehicle, const State& state, WallTime before) {
   }
   if (before != WallTime::max()) return changes;
   if (auto round = schema::parse<region::pb::SavedTracks>(region::value_of(state, region::kTracksKey))) {
-    auto& members = *round->mutable_absentees()->mutable_members();
-    const auto own = std::ranges::find(members, raw(vehicle), &region::pb::SavedAbsentees::Member::vehicle);
-    if (own == members.end()) return changes;
-    members.erase(own);
-    changes.push_back({region::kTracksKey, schema::serialize(*round)});
+    bool was_there = false;
+    for (auto* members :
+         {round->mutable_absentees()->mutable_members(), round->mutable_absentees()->mutable_silent()}) {
+      const auto own =
+          std::ranges::find(*members, raw(vehicle), &region::pb::SavedAbsentees::Member::vehicle);
+      if (own == members->end()) continue;
+      members->erase(own);
+      was_there = true;
+    }
+    if (was_there) changes.push_back({region::kTracksKey, schema::serialize(*round)});
   }
   return changes;
+}
+
+Changes erasure_of_outcomes(VehicleId vehicle, const State& state, const trust::Dossier& dossier) {
+  std::vector<FlagOutcome> outcomes = outcomes_of(vehicle, {}, state);
+  const auto is_closed = [&](const FlagOutcome& outcome) { return dossier.has_closed(outcome.key()); };
+  if (dossier.behind || std::erase_if(outcomes, is_closed) == 0) return {};
+  return {storing(vehicle, outcomes)};
 }
 
 }  // namespace harborline::host

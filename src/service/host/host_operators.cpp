@@ -93,8 +93,12 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                                   : question.part == kOriginals ? Access::Kind::kEvidence
                                                                 : Access::Kind::kBackup,
                                   now);
-                   if (context_.lane.has(question.region))
-                     feed_.reply(asker, read_page(registers_, question, now.mono));
+                   if (!context_.lane.has(question.region)) return;
+                   // A restore does not repeat the erasure of a vehicle that had been admitted again.
+                   if (question.part != kAccesses && question.part != kOriginals &&
+                       eraser_.is_behind_a_readmission(question.region, context_.cluster))
+                     return feed_.reply(asker, Failed{"it has yet to finish erasing a vehicle"});
+                   feed_.reply(asker, read_page(registers_, question, now.mono));
                  },
                  [&](const AskDossier& question) { inquire(asker, question.vehicle, std::nullopt, {}, now); },
                  [&](const ClearFlags& order) {
@@ -230,6 +234,8 @@ void Host::erase(const Asker& asker, const Erase& order, Now now) {
   if (leadership == nullptr) return feed_.reply(asker, Failed{"this node does not lead the region"});
   const State& state = registers_.state(order.region);
   Changes changes = erasure_of(order.vehicle, state);
+  if (const auto dossier = trust::read_dossier(order.dossier); dossier && changes.empty())
+    changes = erasure_of_outcomes(order.vehicle, state, *dossier);
   if (changes.empty() && !has_unstripped(order.vehicle, state)) return feed_.reply(asker, Done{});
   region::Archive& archive = leadership->region().amend_archive(now.mono);
   archive.carry(std::move(changes));

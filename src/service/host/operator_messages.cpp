@@ -295,7 +295,8 @@ std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request&
     case operators::Request::kRestartNode:
       return RestartNode{};
     case operators::Request::kErase:
-      return Erase{VehicleId{message.erase().vehicle()}, region_in(message.erase())};
+      return Erase{VehicleId{message.erase().vehicle()}, region_in(message.erase()),
+                   Bytes(message.erase().dossier().begin(), message.erase().dossier().end())};
     case operators::Request::kScrubFiles:
       return ScrubFiles{};
     case operators::Request::kAskFlags:
@@ -373,6 +374,7 @@ Bytes serialize_request(const OperatorRequest& request) {
                  },
                  [&](const Erase& order) {
                    put({order.region, order.vehicle}, out.mutable_erase());
+                   out.mutable_erase()->set_dossier(field_of(order.dossier));
                  },
                  [&](const ScrubFiles&) { out.mutable_scrub_files(); },
                  [&](const AskFlags& question) { put(question, out.mutable_ask_flags()); },

@@ -101,6 +101,7 @@ struct AskRecords {
 struct Erase {
   VehicleId vehicle{};
   RegionId region = kNoRegion;
+  Bytes dossier;  // That answer, by which a leader knows which flags are closed.
 };
 
 // Answered once the node's files have nothing that its replicas no longer have.

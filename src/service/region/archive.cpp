@@ -11,8 +11,6 @@
 namespace harborline::region {
 namespace {
 
-// More keeps a longer history, and makes a new replica's catching up longer.
-constexpr std::size_t kMostRecords = 8192;
 // A flag may have been closed elsewhere, which only its dossier shows. At ten syncs a second, this finds it
 // within any visit of its vehicle but the briefest.
 constexpr int kSyncsBetweenSweeps = 20;
@@ -187,7 +185,9 @@ void Archive::drop_forgotten() {
 
 void Archive::prepare_sync(const IsClosed& shows_closed, Changes& out) {
   for (const auto& [key, value] : carried_) {
-    if (key.table == Table::kOutcomes && value) read_outcomes(key, *value, outcomes_);
+    if (key.table != Table::kOutcomes) continue;
+    outcomes_.erase(VehicleId{key.id});
+    if (value) read_outcomes(key, *value, outcomes_);
   }
   std::ranges::move(std::exchange(carried_, {}), std::back_inserter(out));
   drop_forgotten();

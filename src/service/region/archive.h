@@ -29,6 +29,8 @@ class Archive {
  public:
   // The latest flags, whose evidence is kept even if they are closed. A clip is up to 8 KB.
   static constexpr std::size_t kMostClips = 256;
+  // Of flags, and of events. More keeps a longer history, and makes a new replica's catching up longer.
+  static constexpr std::size_t kMostRecords = 8192;
 
   Archive() = default;
   explicit Archive(const State& synced);

@@ -81,8 +81,15 @@ bool CrossCheck::withholds(VehicleId vehicle) const {
          (!has_stopped_waiting_ || unsettled_.contains(vehicle));
 }
 
-bool CrossCheck::awaits_holders() const {
-  return !awaited_.empty() && (loss_is_accepted_ || !unchecked_loss_.empty() || !are_all_silent());
+std::optional<RegionId> CrossCheck::silent_holder() const {
+  return awaits_holders() && are_all_silent() ? std::optional(awaited_.begin()->first) : std::nullopt;
+}
+
+// Until they count as silent they are asked often enough, and more would end the wait for them too soon.
+void CrossCheck::hurry(Instant now) {
+  for (auto& [region, retry] : awaited_) {
+    if (retry.tries >= kTriesOfSilence) retry.at = std::min(retry.at, now);
+  }
 }
 
 bool CrossCheck::are_all_silent() const {

@@ -31,9 +31,12 @@ class CrossCheck {
   // Whether the home must keep weight from a dossier of its own state, because an accepted loss may have left
   // it without a flag. It ends once the regions that are up have answered.
   bool withholds(VehicleId vehicle) const;
-  // Whether a region that has yet to answer may hold a later copy of a dossier of the home's own state. One
-  // that is silent counts only after an accepted loss.
-  bool awaits_holders() const;
+  // Whether a region that has yet to answer may hold a later copy of a dossier of the home's own state.
+  bool awaits_holders() const { return !awaited_.empty(); }
+  // One of those, once every one of them is silent.
+  std::optional<RegionId> silent_holder() const;
+  // Asks them again at once.
+  void hurry(Instant now);
 
   // In a large city, a region that has just been founded begins only at a sign that it had a past.
   void begin_if_due();

@@ -6,6 +6,10 @@
 
 namespace harborline::region {
 
+inline bool has_places_from_before(WallTime time, const trust::Dossier& dossier) {
+  return (dossier.bearings.position || !dossier.pairs.empty()) && dossier.judged_at() < time;
+}
+
 // Its flags stay, and are held, since their evidence goes.
 inline void strip(trust::Dossier& dossier) {
   dossier.hold_flags(1, UINT32_MAX);

@@ -18,7 +18,8 @@ enum class MessageKind : std::uint8_t {
 // An operator's question about a dossier, or order for its flags. It may start out at any region.
 Bytes inquiry(VehicleId vehicle, ByteView return_address, const std::optional<FlagEvent>& order,
               const trust::Seen& seen = {});
-// The same, for the dossier of a vehicle that is erased.
-Bytes order_to_strip(VehicleId vehicle, ByteView return_address);
+// The same, for the dossier of a vehicle that is erased. One that has been judged from that time on is
+// spared.
+Bytes order_to_strip(VehicleId vehicle, ByteView return_address, WallTime before = WallTime::max());
 
 }  // namespace harborline::region

@@ -17,6 +17,9 @@ constexpr std::size_t kMostOpenInquiries = 1024;
 // So many messages wait so long for parked dossiers to be read. The senders of the rest try again.
 constexpr std::size_t kMostUnfetched = 256;
 constexpr Duration kLongestFetch = 2s;
+// A clear is refused once silent regions have had this long to answer again. Longer outlasts its sender's
+// wait.
+constexpr Duration kLastCall = 400ms;
 // A vehicle that has sent a report from here this lately is still here. Longer keeps the dossier of one that
 // tells two stories through more lost reports, and leaves one whose position has jumped longer without
 // weight.
@@ -44,9 +47,11 @@ Bytes inquiry(VehicleId vehicle, ByteView return_address, const std::optional<Fl
   return schema::serialize(envelope);
 }
 
-Bytes order_to_strip(VehicleId vehicle, ByteView return_address) {
+Bytes order_to_strip(VehicleId vehicle, ByteView return_address, WallTime before) {
   pb::Envelope envelope;
-  inquiry_in(envelope, vehicle, return_address).set_strips(true);
+  pb::Inquiry& inquiry = inquiry_in(envelope, vehicle, return_address);
+  inquiry.set_strips(true);
+  if (before != WallTime::max()) inquiry.set_strips_before_us(schema::microseconds_of(before));
   return schema::serialize(envelope);
 }
 
@@ -104,6 +109,7 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
     }
   }
   if (resident != nullptr && awaits_holders(message)) {
+    cross_check_.hurry(now.mono);
     if (unfetched_.size() < kMostUnfetched) unfetched_.emplace_back(envelope, now.mono);
     return;
   }
@@ -115,7 +121,7 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
     fall_behind(*resident, message.later_stamp().version());
 }
 
-// A home's copy may be an old one. Merging it into the real holder's keeps a hold, but would lose a clear.
+// A home's copy may be an old one. Merging it into the real holder's keeps a hold, but may lose a clear.
 bool Region::awaits_holders(const pb::ForHolder& message) const {
   return message.inquiry().has_order() && schema::from_message(message.inquiry().order()).closes() &&
          custody::home_of(VehicleId{message.vehicle()}, setup_.city.region_count()) == setup_.id &&
@@ -138,6 +144,15 @@ void Region::retry_unfetched(Now now) {
       wake(now.mono);
       add_travel(envelope, now.mono - since);
       pass_to_holder(envelope, std::nullopt, now);
+    } else if (const auto silent = now.mono - since >= kLastCall && awaits_holders(envelope.for_holder())
+                                       ? cross_check_.silent_holder()
+                                       : std::nullopt) {
+      const ByteView address = schema::bytes_in(envelope.for_holder().inquiry().return_address());
+      outlet_.settle(
+          {.return_address = {address.begin(), address.end()},
+           .refusal = fmt::format("its home has restarted, and region {}, which may have a later copy of its "
+                                  "dossier, has not answered since. See `harborline status`",
+                                  region_name(*silent))});
     } else if (now.mono - since < kLongestFetch) {
       unfetched_.emplace_back(std::move(envelope), since);
     }
@@ -201,7 +216,9 @@ void Region::open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Residen
   const ByteView address = schema::bytes_in(inquiry.return_address());
   Finding finding{.return_address = {address.begin(), address.end()}};
   if (resident != nullptr) resident->last_report = now;
-  if (resident != nullptr && inquiry.strips()) {
+  if (resident != nullptr && inquiry.strips() &&
+      (!inquiry.has_strips_before_us() ||
+       has_places_from_before(schema::time_of(inquiry.strips_before_us()), resident->dossier))) {
     strip(resident->amend());
     panel_.close(vehicle);
   }

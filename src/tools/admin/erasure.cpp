@@ -39,16 +39,19 @@ void for_each_copy(const Survey& survey, const auto& visit) {
 // from before that, so it must all happen in one epoch.
 Survey erase_from_states(link::OperatorClient& client, std::span<const VehicleId> vehicles) {
   const Survey before = take_survey(client);
+  std::map<VehicleId, Bytes> dossiers;
   for (const VehicleId vehicle : vehicles) {
     const auto reply = client.ask_any(host::Erase{vehicle}, kReplyTimeout);
     if (const auto failure = failure_in(reply ? std::vector{*reply} : std::vector<link::Reply>{}))
       throw Error("the dossier's holder: {}", *failure);
+    const auto* stripped = std::get_if<host::DossierReply>(&*reply);
+    dossiers[vehicle] = stripped != nullptr ? stripped->dossier : Bytes{};
   }
   std::vector<std::optional<std::string>> failures(before.regions.size());
   side_by_side(failures.size(), kAtOnce, [&](std::size_t index) {
     const std::optional<NodeId> leader = before.regions[index].leader;
     for (const VehicleId vehicle : vehicles) {
-      const host::Erase order{vehicle, static_cast<RegionId>(index)};
+      const host::Erase order{vehicle, static_cast<RegionId>(index), dossiers.at(vehicle)};
       if (auto failure = leader ? failure_in(client.ask(*leader, order, kReplyTimeout)) : "it is not served")
         failures[index] = std::move(failure);
     }

@@ -1,8 +1,11 @@
 #include "backup/losses.h"
 
+#include "admin/last_copy.h"
+#include "base/error.h"
 #include "custody/custody.h"
 #include "region/cross_check.h"
 #include "schema/message.h"
+#include "schema/stored_flags.h"
 
 namespace harborline::backup {
 namespace {
@@ -15,7 +18,34 @@ bool lacks_any(const std::vector<FlagOutcome>& outcomes, trust::Dossier dossier)
   return region::has_lost(dossier, on_record);
 }
 
+std::vector<admin::RecordMark> marks_in(const Backup& backup) {
+  using enum admin::RecordMark::Kind;
+  std::vector<admin::RecordMark> marks;
+  for (std::size_t index = 0; index < backup.archives.size(); ++index) {
+    const auto region = static_cast<RegionId>(index);
+    for (const auto& [key, value] : backup.archives[index]) {
+      if (const auto clip = key.table == Table::kFlag ? schema::read_flag(key, value) : std::nullopt)
+        marks.push_back({kFlag, region, clip->flag.time, {clip->flag.vehicle}});
+      if (const auto event =
+              key.table == Table::kClearance ? schema::read_flag_event(key, value) : std::nullopt)
+        marks.push_back({kDecision, region, event->time, {event->vehicle}});
+    }
+  }
+  return marks;
+}
+
 }  // namespace
+
+void keep_if_last_copy(const std::filesystem::path& file, const Backup& backup,
+                       const cluster::Cluster& cluster) {
+  std::vector<admin::RecordMark> earlier;
+  try {
+    earlier = marks_in(read_backup(file));
+  } catch (const Error&) {
+    return;  // No restore could use it.
+  }
+  if (admin::has_lost_any(earlier, marks_in(backup), cluster)) admin::keep_aside(file);
+}
 
 Losses losses_in(const Backup& backup) {
   std::map<VehicleId, std::vector<FlagOutcome>> on_record;

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "backup/backup_file.h"
+#include "cluster/cluster.h"
 
 namespace harborline::backup {
 
@@ -13,5 +14,9 @@ struct Losses {
   std::vector<VehicleId> unmended;
 };
 Losses losses_in(const Backup& backup);
+
+// Keeps a copy of the file if it is a backup that has flags or decisions which this one has lost.
+void keep_if_last_copy(const std::filesystem::path& file, const Backup& backup,
+                       const cluster::Cluster& cluster);
 
 }  // namespace harborline::backup

@@ -1,5 +1,7 @@
 #include "backup/taking.h"
 
+#include <thread>
+
 #include "admin/survey_text.h"
 #include "backup/losses.h"
 #include "backup/region_reader.h"
@@ -18,6 +20,16 @@ std::vector<cluster::Erasure> readmissions_in(const cluster::Cluster& cluster) {
   std::vector<cluster::Erasure> erasures = cluster::erasures_in(cluster);
   std::erase_if(erasures, [](const cluster::Erasure& each) { return each.before == WallTime::max(); });
   return erasures;
+}
+
+// A node that has the file gives no records until it has carried out its erasures.
+void await_file(link::OperatorClient& client, Duration patience) {
+  constexpr Duration kPollGap = 20ms;
+  const auto has_it = [&](const auto& entry) { return entry.second.edition == client.file().edition; };
+  for (const Instant deadline = read_clocks().mono + patience;
+       !std::ranges::all_of(client.announcements(), has_it); std::this_thread::sleep_for(kPollGap)) {
+    if (read_clocks().mono >= deadline) return;
+  }
 }
 
 void require_no_loss(const Backup& backup, const cluster::Directory& directory,
@@ -47,6 +59,7 @@ Backup take_backup(const cluster::Directory& directory, Duration patience) {
   RegionReader reader(client, patience);
   // A restore does not repeat the erasure of a vehicle that the backup's cluster file has admitted again.
   for (auto known = readmissions_in(*client.cluster());; backup = {.began = backup.began}) {
+    if (!known.empty()) await_file(client, patience);
     gather(reader, client.cluster()->city->region_count(), backup);
     const cluster::ClusterFile file = client.file();
     backup.cluster_file = *file.bytes;
