@@ -54,8 +54,10 @@ Only refusing every clear after a power cut, until each region of the city has a
 A home can't tell a power cut from disks that were put back, so after either it takes no clear until each region has answered it once. The rule for a silent region is gone.
 An order makes the home ask the silent ones again, and after 0.4 s it is refused with a region's name, where it used to time out as "may or may not be on the record".
 
+Flags that the home's leader has raised meanwhile are in no other copy, so a clear of those alone does not wait. Making it wait too failed the tests of a reused serial.
+
 Clearing only the flag that the operator saw was weighed. It mends a later flag, but not a confirmation that she never saw.
 
-**Cost.** After a power cut, while one region stays stuck, no dossier that is at its home can be cleared. Holds and confirmations work, and a `vouch` for that region ends it.
+**Cost.** After a power cut, while one region stays stuck, no earlier flag of a dossier that is at its home can be cleared. Holds and confirmations work, and a `vouch` for that region ends it.
 
 **Test.** `OldCopyTest.AfterARestartAClearIsRefusedAndNotAuditedWhileTheRealHolderIsCutOff`. The two tests of a clear that reaches an old copy stay, for leaders of 0.6.0, and now stage a home that has not restarted.

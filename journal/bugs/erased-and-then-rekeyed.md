@@ -16,4 +16,7 @@ It was a known issue of 0.6.0, found by reading.
 
 A dossier that has not been judged since the erasure can have no later pair, so it is now stripped too. Its home waits 13 s for one that is away, after which it is in use.
 
+The first version went by the erasure's own time alone. With the operator's clock an hour ahead, it stripped a driving liar every second, and `test_a_restore_keeps_the_evidence_from_after_an_erasure` failed.
+A leader now takes no later time than that at which it begins.
+
 **Test.** `test_a_vehicle_that_was_rekeyed_since_a_late_erasure_loses_its_places` in `tests/live/test_whole_erasures.py`.

@@ -101,7 +101,11 @@ void Eraser::go_on(const std::shared_ptr<const cluster::Cluster>& cluster, Now n
     if (std::ranges::equal(marks_, region::value_of(state, region::kErasedKey))) continue;
     auto found = tasks_.find(id);
     if (found == tasks_.end() || found->second.epoch != led.second->epoch()) {
-      const std::vector<cluster::Erasure> left = left_in(state);
+      std::vector<cluster::Erasure> left = left_in(state);
+      // An operator's clock may be ahead, and nothing from now on is from before an erasure.
+      for (cluster::Erasure& each : left) {
+        if (is_readmitted(each)) each.before = std::min(each.before, now.wall);
+      }
       found = tasks_.insert_or_assign(id, Task{led.second->epoch(), now.mono, left, left}).first;
     }
     Task& task = found->second;

@@ -81,6 +81,17 @@ bool CrossCheck::withholds(VehicleId vehicle) const {
          (!has_stopped_waiting_ || unsettled_.contains(vehicle));
 }
 
+void CrossCheck::note_raised(const FlagRecord& flag) {
+  if (awaits_holders() && custody::home_of(flag.vehicle, region_count_) == self_)
+    raised_.emplace(flag.vehicle, flag.key());
+}
+
+bool CrossCheck::were_raised_meanwhile(VehicleId vehicle, std::span<const trust::SeenFlag> flags) const {
+  return !flags.empty() && std::ranges::all_of(flags, [&](const trust::SeenFlag& flag) {
+    return raised_.contains({vehicle, flag.key});
+  });
+}
+
 std::optional<RegionId> CrossCheck::silent_holder() const {
   return awaits_holders() && are_all_silent() ? std::optional(awaited_.begin()->first) : std::nullopt;
 }

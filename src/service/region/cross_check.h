@@ -9,6 +9,7 @@
 #include "region/archive.h"
 #include "region/region.pb.h"
 #include "trust/dossier.h"
+#include "trust/seen.h"
 
 namespace harborline::region {
 
@@ -33,7 +34,10 @@ class CrossCheck {
   bool withholds(VehicleId vehicle) const;
   // Whether a region that has yet to answer may hold a later copy of a dossier of the home's own state.
   bool awaits_holders() const { return !awaited_.empty(); }
-  // One of those, once every one of them is silent.
+  // No such copy has a flag that this leader has raised.
+  void note_raised(const FlagRecord& flag);
+  bool were_raised_meanwhile(VehicleId vehicle, std::span<const trust::SeenFlag> flags) const;
+  // One of those regions, once every one of them is silent.
   std::optional<RegionId> silent_holder() const;
   // Asks them again at once.
   void hurry(Instant now);
@@ -75,6 +79,7 @@ class CrossCheck {
   Bytes unchecked_loss_;  // When it was accepted, if no check has finished since.
   bool has_stopped_waiting_ = false;
   absl::btree_map<RegionId, Retry> awaited_;
+  std::set<std::pair<VehicleId, FlagKey>> raised_;
   FlagOutcomes known_;
   absl::btree_map<VehicleId, Retry> unsettled_;
 };

@@ -412,6 +412,7 @@ void Region::use_record(Now now) {
   holdings_.synced();
   for (const Record& record : archive_.synced()) {
     counters_.flags += std::holds_alternative<FlagRecord>(record) ? 1 : 0;
+    if (const auto* flag = std::get_if<FlagRecord>(&record)) cross_check_.note_raised(*flag);
     outlet_.publish(record);
   }
   for (Finding& finding : std::exchange(proposal_.findings, {})) outlet_.settle(std::move(finding));

@@ -125,7 +125,10 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
 bool Region::awaits_holders(const pb::ForHolder& message) const {
   return message.inquiry().has_order() && schema::from_message(message.inquiry().order()).closes() &&
          custody::home_of(VehicleId{message.vehicle()}, setup_.city.region_count()) == setup_.id &&
-         cross_check_.awaits_holders();
+         cross_check_.awaits_holders() &&
+         !cross_check_.were_raised_meanwhile(
+             VehicleId{message.vehicle()},
+             decode<trust::Seen>(schema::bytes_in(message.inquiry().seen())).value_or(trust::Seen{}).flags);
 }
 
 void Region::add_travel(pb::Envelope& envelope, Duration leg) {
