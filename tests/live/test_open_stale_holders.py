@@ -1,12 +1,13 @@
-"""An open bug of the runbook's steps for records that were lost."""
+"""Open bugs of the runbook's steps for records that were lost."""
 
 import time
 
 import convoy
 from open_bug import with_control
-from rig import Cluster
+from rig import Cluster, eventually
 from test_after_a_loss import PARKED_AFTER_S
-from test_lost_dossiers import members_of
+from test_after_operators import dossier
+from test_lost_dossiers import lose_every_disk_of, members_of, stand
 from trial import copy_disk, end, swap_disk
 
 
@@ -40,3 +41,23 @@ def test_the_runbook_mends_a_region_that_forgot_that_its_vehicles_left(tmp_path,
         for name in convoy.CONNECTED:
             cluster.run("dossier", name, "--restore", "checked", check=False)
         assert with_weight(cluster) >= set(convoy.CONNECTED)
+
+
+@with_control("OF5: a home's cross-check does not see the clear that it has on record itself")
+def test_a_restart_does_not_undo_the_restoring_of_a_vehicle_that_was_once_cleared(tmp_path, city, trigger):
+    with Cluster(tmp_path, city, nodes=10) as cluster:
+        cluster.settle()
+        convoy.catch_liars(cluster)
+        time.sleep(PARKED_AFTER_S if trigger else 0)
+        cluster.run("flags clear", "hider-1", "--reason", "a false flag")
+        stand(cluster, 2750, 2)
+        lose_every_disk_of(cluster, "r5")
+        cluster.settle()
+        eventually(lambda: dossier(cluster, "hider")["behind"])
+        cluster.run("dossier", "hider", "--restore", "checked")
+
+        cluster.run("down")
+        cluster.run("up")
+        cluster.settle()
+        time.sleep(3)
+        assert not dossier(cluster, "hider")["behind"]
