@@ -79,6 +79,7 @@ void BusyNode::Car::send(const Endpoint& /*to*/, ByteView datagram) {
 }
 
 void BusyNode::Car::deliver(const client::Delivered& scene) {
+  last_served = node.now();
   ++(scene.held->frame.head.truncated ? truncated : whole);
 }
 
@@ -180,12 +181,20 @@ void BusyNode::take_input() {
   while (unsynced_) host_.on_synced(*std::exchange(unsynced_, std::nullopt), now_);
 }
 
+Duration BusyNode::with_upkeep(Duration work) const {
+  if (upkeep == 0) return work;
+  const auto served =
+      std::ranges::count_if(cars, [this](const Car& car) { return now() - car.last_served < 3s; });
+  return from_seconds(seconds(work) / std::max(1 - upkeep * static_cast<double>(served), 0.1));
+}
+
 void BusyNode::run(Duration span) {
   for (const Instant end = now() + span; now() < end;) {
     take_input();
     const Duration before = processor_time();
     host_.work(now_);
-    pass(std::max((processor_time() - before) / static_cast<int>(std::exchange(cores_used_, 1)), kTick / 2));
+    pass(std::max(with_upkeep(processor_time() - before) / static_cast<int>(std::exchange(cores_used_, 1)),
+                  kTick / 2));
     for (const Datagram& answer : std::exchange(answers_, {}))
       cars.at(answer.car).core.on_datagram(answer.bytes, now());
   }

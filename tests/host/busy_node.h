@@ -35,6 +35,7 @@ class BusyNode : Driver {
     client::Core core;
     Duration interval = 100ms;
     Instant next_report;
+    Instant last_served{-1h};
     bool silent = false;
     Lie lie = Lie::kNone;
     std::optional<Instant> flagged;
@@ -57,6 +58,8 @@ class BusyNode : Driver {
   Instant now() const { return now_.mono; }
 
   std::deque<Car> cars;
+  // The share of its time that rounds, frames and commits take for each vehicle that it has lately served.
+  double upkeep = 0;
   std::size_t bytes_saved = 0;  // Of tracks, before they are coded.
   bool uses_threads = false;  // That changes nothing but the time that a test takes, unless there is a race.
 
@@ -79,6 +82,7 @@ class BusyNode : Driver {
 
   Report report_of(const Car& car) const;
   void take_input();
+  Duration with_upkeep(Duration work) const;
   void pass(Duration span);
 
   std::size_t cores_;
