@@ -22,8 +22,19 @@ One core had 2,800 vehicles in 13 regions. It gives 6,750 fresh scenes a second 
 **Why it was taken out.** It gives about twice the scenes, but the gaps are longer and most liars stay free. It also fails `Overload.AtTenTimesItsCapacityNoVehicleWaitsTwoSeconds`.
 That node has no cost for a lapsed vote, and does well with turns 1.2 s apart. A real one has collapsed at the same wait. So the wait can't say when to begin, and no limit on it served both.
 
-**What to try next.** Begin shifts when serving takes under half of the lane's time, which does tell the two apart. Each shift's first second is lost to a cold start. Tell resting vehicles when to send again, since refusing their datagrams takes a seventh of the core.
+**Tried again,** in the commit "Try shifts again". Shifts begin only if serving takes under half of the lane's time, which keeps that test passing, and they aim at a wait of 100 ms in place of 250.
+Each pair ran side by side, at a load of 40 to 70, on seeds 60221 to 60223 twice.
+
+| form | fresh a second | longest gap, s | liars caught |
+| --- | --- | --- | --- |
+| even turns | 1,888, 1,566, 2,844, 2,131, 3,334, 1,649 | 1.8 to 5.6 | 36 of 58 |
+| shifts | 4,851, 3,744, 3,460, 5,512, 3,077, 3,516 | 8.8 to 14.4, and 2.1 where none began | 28 of 58 |
+
+Alone on the machine's spare cores it gave 5,200 and 6,500, of a peak of 6,900. So shifts do give most of the peak, but they catch fewer liars and leave every vehicle without scenes for three times as long. They were taken out again.
+Serving took only a third of the core even in shifts. A resting region still ends rounds, cuts frames and commits, and its silent vehicles are set against each of its neighbours' objects.
+
+**What is left to try** is speed work: do less in each round while vehicles miss turns, and tell clients to send less.
 
 **A wrong guess.** The first form swung wildly. The cause was not its control of the room: overload ended whenever a long round left the queue empty, and all vehicles came back at once.
 
-**Test.** `Overload.ANodeThatServesNoMoreReportsSavesNoMoreInItsRounds` is expected to fail. It shows one fixed cost, and not the collapse.
+**Tests.** `OverloadWithUpkeep.AndSoItDoesAtFourTimes` is expected to fail. Its node pays for each vehicle that it serves, as a real one does, which the audit's C1 asked for. `Overload.ANodeThatServesNoMoreReportsSavesNoMoreInItsRounds` shows one such cost.

@@ -139,7 +139,6 @@ void Host::serve_queue(const Pace& pace, Now now) {
   const bool is_behind = context_.spare_cores > 0 && queue_.is_behind(now.mono);
   const std::size_t slice =
       pace.slice * (1 + std::max<std::size_t>(context_.counters.clerks, is_behind ? 1 : 0));
-  const auto began = queue_.is_overloaded() ? std::optional(context_.driver.stopwatch()) : std::nullopt;
   for (std::size_t served = 0; served < slice && !queue_.empty();) {
     auto [report, dropped] = queue_.take(now.mono);
     if (dropped) {
@@ -151,7 +150,6 @@ void Host::serve_queue(const Pace& pace, Now now) {
     }
   }
   if (!deferring_.empty()) conclude_deferred();
-  if (began) queue_.note_serving(context_.driver.stopwatch() - *began);
 }
 
 void Host::serve_or_relay(PendingReport report, bool is_behind, Now now) {

@@ -85,7 +85,7 @@ bool ReportQueue::hurries(const PendingReport& report, const Pace& pace, Instant
 }
 
 void ReportQueue::end_overload_if_calm(Instant now) {
-  overloaded_ &= has_others() || turns_.are_in_shifts() || now - last_shed_ < kCalmAfter;
+  overloaded_ &= has_others() || now - last_shed_ < kCalmAfter;
 }
 
 void ReportQueue::expire(Instant now, const std::function<void(const PendingReport&)>& on_drop) {

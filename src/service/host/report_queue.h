@@ -50,7 +50,6 @@ class ReportQueue {
   // The report will be answered by the next frame.
   void note_served(const wire::Request& request, Instant now);
   void set_suspect(VehicleId vehicle, bool is_suspect) { turns_.set_suspect(vehicle, is_suspect); }
-  void note_serving(Duration took) { turns_.note_serving(took); }
   void sweep(Instant now);
 
  private:

@@ -63,8 +63,8 @@ bool Turns::has_chance(VehicleId vehicle, RegionId region, Instant arrived, Inst
   if (found == vehicles_.end()) return true;
   const Vehicle& known = found->second;
   const bool has_moved_on = known.sequence && !known.is_located(region, now);
-  if (has_moved_on || !shifts_.admits(region)) return has_moved_on;
-  return is_due_an_extra_turn(known, arrived) || !is_outranked(region, rank_of(known.answered, arrived), now);
+  return has_moved_on || is_due_an_extra_turn(known, arrived) ||
+         !is_outranked(region, rank_of(known.answered, arrived), now);
 }
 
 bool Turns::is_located(VehicleId vehicle, RegionId region, Instant now) const {
@@ -81,7 +81,6 @@ std::optional<Refusal> Turns::add(PendingReport report, Instant now) {
   const std::uint32_t sequence = report.request.sequence;
   if (std::exchange(vehicle.sequence, sequence) == sequence && report.request.resent)
     return Refusal::kRepeated;
-  if (!shifts_.admits(report.region)) return Refusal::kOverloaded;
   const Instant arrived = report.caller.arrived;
   const int rank =
       std::max(rank_of(vehicle.answered, arrived) - (report.request.resent ? kRanksLostByACopy : 0), 0);
@@ -138,13 +137,9 @@ PendingReport Turns::take() {
 
 void Turns::expire(Instant now, const std::function<void(const PendingReport&)>& on_drop) {
   const auto drop_old = [&](std::deque<PendingReport>& waiting) {
-    for (; !waiting.empty() && wait_of(waiting.front(), now) > kLongestWait; waiting.pop_front(), --size_) {
-      const PendingReport& report = waiting.front();
-      shifts_.note_miss(report.region, vehicle_of(report).answered, report.caller.arrived);
-      on_drop(report);
-    }
+    for (; !waiting.empty() && wait_of(waiting.front(), now) > kLongestWait; waiting.pop_front(), --size_)
+      on_drop(waiting.front());
   };
-  if (shifts_.is_due(now)) plan_shifts(now);
   drop_old(extra_turns_);
   for (auto& [region, line] : lines_) {
     for (int rank = line.top(); rank >= 0; --rank) {
@@ -161,14 +156,6 @@ bool Turns::spend(const PendingReport& report) {
   vehicle.judged = std::max(vehicle.judged, arrived);
   if (!report.caller.unanswered) vehicle.answered = arrived;
   return true;
-}
-
-void Turns::plan_shifts(Instant now) {
-  Shifts::Vehicles located;
-  for (const auto& [id, vehicle] : vehicles_) {
-    if (vehicle.is_located(vehicle.region, now)) ++located[vehicle.region];
-  }
-  shifts_.plan(located, now);
 }
 
 void Turns::set_suspect(VehicleId vehicle, bool is_suspect) {

@@ -10,7 +10,6 @@
 #include <map>
 
 #include "host/peer_messages.h"
-#include "host/shifts.h"
 
 namespace harborline::host {
 
@@ -35,8 +34,6 @@ class Turns {
   // Returns why not, if it has none.
   std::optional<Refusal> add(PendingReport report, Instant now);
   std::size_t size() const { return size_; }
-  void note_serving(Duration took) { shifts_.note_serving(took); }
-  bool are_in_shifts() const { return shifts_.are_on(); }
   // There must be one.
   PendingReport take();
   // Removes those that have waited too long.
@@ -76,12 +73,10 @@ class Turns {
   Vehicle& vehicle_of(const PendingReport& report);
   bool is_outranked(RegionId region, int rank, Instant now) const;
   Line& next_line();
-  void plan_shifts(Instant now);
 
   absl::flat_hash_map<VehicleId, Vehicle> vehicles_;
   std::map<RegionId, Line> lines_;
   std::deque<PendingReport> extra_turns_;
-  Shifts shifts_;
   std::size_t size_ = 0;
   RegionId serving_{};
   int run_left_ = 0;
