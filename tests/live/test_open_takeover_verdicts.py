@@ -1,12 +1,14 @@
 """A change of leader must accuse nobody whom one leader would have spared."""
 
 import signal
+from dataclasses import replace
 
 from lateness import give_up
 from open_bug import with_control
 from rig import Cluster, read_log
 from sketch import Log
 from street import Box, Car, Street, cars
+from test_excuses import BOOTH
 from test_visibility import PARKED, beside
 
 ARRIVES_S, HANDOVER_S, SECONDS = 2, 4.7, 7
@@ -52,4 +54,22 @@ def test_a_handover_flags_no_car_that_has_just_started_behind_an_unmapped_wall(t
     vehicles = [*cars((-13, 1), (-3, -3), (7, 2), (15, -4)), Car("behind", (6, 17), sends=has_arrived)]
     things = [Box("pedestrian", (-3, 14)), Box("truck", (-12, 20)), *PARKED]
     caught = caught_in(tmp_path, Street(beside(wall, vehicles), things, SECONDS), trigger)
+    assert not caught
+
+
+def at_a_booth(index):
+    """A person walks behind a booth that only one of four cars lists. Each is later than the last."""
+    east = 130 * index
+    booth = replace(BOOTH, place=(BOOTH.place[0] + east, BOOTH.place[1]))
+    walker = Box("pedestrian", (east - 8.3 - 0.13 * index, 22), (1.3, 0))
+    others = cars((east - 12, 2), (east + 14, 3), (east + 8, 14), prefix=f"other{index}-",
+                  tells=lambda second, seen: [box for box in seen if box is not booth])
+    return [*others, Car(f"honest{index}", (east, 0))], [booth, walker]
+
+
+@with_control("RF4: a new leader has no memory of a vehicle's clutter")
+def test_a_handover_flags_no_car_for_a_person_who_is_just_going_behind_a_booth(tmp_path, trigger):
+    vehicles, things = (sum(lists, []) for lists in zip(*map(at_a_booth, range(12))))
+    street = Street(vehicles, things, seconds=8.5, roads={"main": [(-100, 0), (1600, 0)]})
+    caught = caught_in(tmp_path, street, trigger)
     assert not caught
