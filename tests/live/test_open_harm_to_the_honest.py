@@ -110,7 +110,7 @@ def test_the_one_car_that_sees_a_person_along_a_bus_is_not_accused(tmp_path, tri
     assert not accused(Street(vehicles, [Box("bus", (0, -2.05)), *things], seconds=18).replay(tmp_path))
 
 
-@with_control("NA5: people whom no one report lists together share a track")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_two_people_whom_different_vehicles_list_are_two_objects(tmp_path, trigger):
     pair = [Box("pedestrian", (east, 0)) for east in (0, 1 if trigger else 3)]
 

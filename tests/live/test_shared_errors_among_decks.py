@@ -57,7 +57,7 @@ def test_a_car_that_keeps_right_above_a_truck_is_shown_too(tmp_path, trigger):
         assert all(thing.kind in {one["class"] for one in log.find(scene, thing)} for scene in log.between(1))
 
 
-@with_control("J15: reports have no altitude, and tracks have no level")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_car_that_keeps_right_above_another_is_shown_too(tmp_path, trigger):
     east = (5, 0)
     upper, lower = Box("car", (0 if trigger else 7, 2), east), Box("car", (0, 2), east)

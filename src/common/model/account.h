@@ -8,12 +8,15 @@ namespace harborline {
 
 struct Account {
   GroupId group{};
-  Vec2 offset;    // From the place that the witnesses give together.
-  Vec2 velocity;  // As it was given, or else as its sender's places show it.
-  Vec2 axis;      // Zero if no heading was given.
-  Size size;      // Each side is zero if it was not given.
+  std::uint32_t voter = 0;  // Its index among the voters, in the round in which this was gathered.
+  Vec2 offset;              // From the place that the witnesses give together.
+  Vec2 velocity;            // As it was given, or else as its sender's places show it.
+  Vec2 axis;                // Zero if no heading was given.
+  Size size;                // Each side is zero if it was not given.
   ObjectClass kind{};
-  bool own_body = false;  // Its class is then a guess from its length.
+  bool own_body = false;    // Its class is then a guess from its length.
+  bool is_like_it = false;  // In kind or in size, so that its match is no guess.
+  bool stacked = false;     // The map has more than one level at its place.
   bool on_trial = false;
   bool outvoted = false;  // Its sender lists several vehicles that as many deny as see.
   bool has_velocity = false;

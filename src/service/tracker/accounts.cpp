@@ -104,6 +104,7 @@ void Accounts::gather(const Voters& voters, const Tracks& tracks, Instant now) {
     Shelf& shelf = shelves_[vote.slot];
     Account& account = accounts_[shelf.first + shelf.count++];
     account.group = voter.sender.group;
+    account.voter = &voter - voters.all().data();
     account.offset =
         claim.position - low_of(carried(present.motion(vote.slot), -in_seconds(now - voter.instant)));
     account.velocity = vote.is_told ? vote.course.told : claim.velocity;
@@ -111,6 +112,9 @@ void Accounts::gather(const Voters& voters, const Tracks& tracks, Instant now) {
     account.size = {claim.size.length, claim.size.width, claim.has_height ? claim.size.height : 0};
     account.kind = claim.kind;
     account.own_body = claim.own_body;
+    account.is_like_it =
+        (vote.counts >> (offsetof(Ballot, agreeing) / sizeof(std::int16_t) + kPlace) & 1) != 0;
+    account.stacked = claim.stacked;
     account.on_trial = vote.standing == Standing::kOnTrial;
     account.outvoted = wanted[at].outvoted;
     account.has_velocity = vote.is_told || vote.course.watched_s > kGivenAfterS;

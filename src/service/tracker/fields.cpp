@@ -15,16 +15,6 @@ constexpr float kSameVelocityShare = 0.125F;  // Of the speed, in addition.
 // One vehicle may pull a mean's side by this share. Less shows medians more often.
 constexpr float kSlightShare = 0.005F;
 
-// Sightings of one person lie within so many times their usual error of each other, and always within the
-// second. Fewer leaves more real people unverified, and more takes more neighbours for one.
-constexpr float kOnePersonErrors = 6;
-constexpr float kOnePersonM = 0.6F;
-// The usual error is the median of at least so many.
-constexpr std::size_t kLeastErrors = 9;
-// More sightings than this would have three of one person among them.
-constexpr std::size_t kMostSplitSightings = 6;
-constexpr int kMostRoundsSplit = 5;
-
 using Witnesses = std::span<const Account>;
 
 struct Poll {
@@ -149,48 +139,17 @@ bool is_one_vehicles_road_user(Witnesses witnesses, Vec2 velocity, const Track& 
          !(track.tally.ballot.bears_out(kVelocity) && norm(velocity) > 2 * kUnprovedMps);
 }
 
-// How far the sightings here now lie from their objects.
-float usual_error_m(const Accounts& accounts, const Tracks& tracks) {
-  thread_local std::vector<float> errors_m2;
-  errors_m2.clear();
-  for (const Slot slot : tracks.in_id_order()) {
-    const Witnesses witnesses = accounts.of(slot, tracks[slot]);
-    for (const Account& one : witnesses.first(witnesses.size() < 3 ? 0 : 3))
-      errors_m2.push_back(norm_squared(one.offset));
-  }
-  if (errors_m2.size() < kLeastErrors) return INFINITY;
-  const auto middle = errors_m2.begin() + std::ssize(errors_m2) / 2;
-  std::ranges::nth_element(errors_m2, middle);
-  return std::sqrt(*middle);
-}
-
-// People who hide each other are in no one list, so they share a track. No three of its sightings then lie
-// together.
-bool may_be_several(Witnesses witnesses, float within_m, const Track& track) {
-  if (!is_small(track.family) || witnesses.size() < 3 || witnesses.size() > kMostSplitSightings) return false;
-  return std::ranges::none_of(witnesses, [&](const Account& one) {
-    return is_group(one.kind, one.size) ||
-           3 <= std::ranges::count_if(witnesses, [&](const Account& other) {
-             return norm_squared(one.offset - other.offset) <= square(within_m);
-           });
-  });
-}
-
 }  // namespace
 
 HARBORLINE_VECTORISED void settle_fields(const Accounts& accounts, Tracks& tracks) {
-  const float one_person_m = std::max(kOnePersonErrors * usual_error_m(accounts, tracks), kOnePersonM);
   for (const Slot slot : tracks.in_id_order()) {
     if (!accounts.are_new(slot)) continue;
     Track& track = tracks[slot];
     const Witnesses witnesses = accounts.of(slot, track);
     settle_size(witnesses, track);
     settle_the_rest(witnesses, tracks.velocity(slot), track);
-    const int step = may_be_several(witnesses, one_person_m, track) ? 1 : -1;
-    track.rounds_split =
-        static_cast<std::uint8_t>(std::clamp(track.rounds_split + step, 0, kMostRoundsSplit));
-    track.shown_by_several = track.rounds_split == 0 && track.tally.ballot.seen >= 2 &&
-                             !is_one_vehicles_road_user(witnesses, tracks.velocity(slot), track);
+    track.shown_by_several =
+        track.tally.ballot.seen >= 2 && !is_one_vehicles_road_user(witnesses, tracks.velocity(slot), track);
   }
 }
 

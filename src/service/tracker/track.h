@@ -93,7 +93,7 @@ struct alignas(kCacheLineBytes) Track {
   Belief belief;
   Size shown_size;  // For scenes, as of the last round, as the next three are.
   BorneOut borne_out;
-  bool shown_by_several = false;        // Two witnesses saw such a thing as scenes show.
+  bool shown_by_several = false;        // A party of three lately saw such a thing as scenes show.
   bool rests_on_outvoted = false;       // It is missed, and no two see it but those who lost other counts.
   std::uint8_t rounds_unrefutable = 0;  // Counts down from when three saw it, or a miss of it was in doubt.
   std::uint8_t rounds_unwitnessed = 0;
@@ -109,7 +109,8 @@ struct alignas(kCacheLineBytes) Track {
   Instant owned_until = kLongAgo;
   Size agreed_size;  // The last box that witnesses bore out, if any.
   std::uint8_t rounds_split =
-      0;  // Counts up while its sightings seem to be of several people, and then down.
+      0;  // Counts up while its witnesses are in parties of under three, and then down.
+  std::uint8_t rounds_backed = 0;  // Counts down from when it had a party of three.
 
   // A look or a scene reads the first three cache lines, and a vote six.
   static constexpr std::size_t kStandingBytes = 3 * kCacheLineBytes;

@@ -376,7 +376,8 @@ void Tracker::show_strays(Instant now) {
 bool Tracker::cut(const Area& area, Instant now, bool degraded, std::vector<SceneObject>& objects) {
   voters_.expire(now);
   if (std::exchange(strays_shown_, now) != now) show_strays(now);
-  return cut_scene(tracks_, area, now, degraded, objects) && !overflows(now);
+  const bool whole = cut_scene(tracks_, area, now, degraded, objects);
+  return parties_.add_seconds(objects) && whole && !overflows(now);
 }
 
 void Tracker::end_round(Instant now) {
@@ -397,6 +398,7 @@ void Tracker::end_round(Instant now) {
   tracks_.end_round(now, roll_);
   accounts_.gather(voters_, tracks_, now);
   settle_fields(accounts_, tracks_);
+  parties_.settle(accounts_, voters_, tracks_);
   carry_disputes_over(accounts_, tracks_);
 }
 
@@ -419,6 +421,7 @@ bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   if (!restore_tracks(saved, age, now, tracks)) return false;
   tracks.ids().skip_leaders(unsaved_leaders_);
   voters_.clear();
+  parties_.clear();
   duplicates_.clear();
   watched_.clear();
   pools_.clear();

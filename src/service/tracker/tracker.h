@@ -5,6 +5,7 @@
 #include "base/bytes.h"
 #include "tracker/accounts.h"
 #include "tracker/align.h"
+#include "tracker/parties.h"
 
 namespace harborline::tracker {
 
@@ -96,6 +97,7 @@ class Tracker {
   RollCall& roll_;
   Voters voters_{tracks_, roll_};
   Accounts accounts_;
+  Parties parties_;
   Associator associator_{tracks_};
   Aligner aligner_{tracks_, associator_};
   Voter* voter_ = nullptr;

@@ -1,0 +1,204 @@
+#include "tracker/parties.h"
+
+namespace harborline::tracker {
+namespace {
+
+constexpr int kHeadsToVerify = 3;
+// One witness apart from the rest is far more often in error than the only one to see a second object.
+constexpr int kHeadsToShow = 2;
+constexpr std::uint8_t kRoundsBacked = kThirdMayLapse / kShortestInterval;
+// A split counts for as many rounds as it has lasted, up to this, and then shows as two objects. Fewer lets
+// noise verify two people, and show one twice.
+constexpr int kMostRoundsSplit = 5;
+
+// Sightings of one person lie within so many times their usual error of each other, and always within the
+// second. Fewer leaves more real people unverified, and more takes more neighbours for one.
+constexpr float kOnePersonErrors = 6;
+constexpr float kOnePersonM = 0.6F;
+// The usual error is the median of at least so many.
+constexpr std::size_t kLeastErrors = 9;
+// The share of each round in a witness's mean offset. Noise averages out of that, and a neighbour doesn't.
+constexpr float kOffsetGain = 0.2F;
+// A long vehicle's sighting may be this far outside its box. More counts what is in the next lane.
+constexpr float kBesideTheBoxM = 0.8F;
+
+// Two witnesses are on one level if they share one in so many of the shorter list's other objects. More lets
+// chance join two levels, and fewer parts those who see little of the same.
+constexpr std::size_t kObjectsPerShared = 5;
+// The work grows with the square of the witnesses, and so many are taken for one party.
+constexpr std::size_t kMostParted = 24;
+
+// How far the sightings here now lie from their objects.
+float usual_error_m(const Accounts& accounts, const Tracks& tracks) {
+  thread_local std::vector<float> errors_m2;
+  errors_m2.clear();
+  for (const Slot slot : tracks.in_id_order()) {
+    const std::span<const Account> witnesses = accounts.of(slot, tracks[slot]);
+    for (const Account& one : witnesses.first(witnesses.size() < 3 ? 0 : 3))
+      errors_m2.push_back(norm_squared(one.offset));
+  }
+  if (errors_m2.size() < kLeastErrors) return INFINITY;
+  const auto middle = errors_m2.begin() + std::ssize(errors_m2) / 2;
+  std::ranges::nth_element(errors_m2, middle);
+  return std::sqrt(*middle);
+}
+
+// Whether a track of this sighting alone would be taken for the same object. People are compared with each
+// other instead, since the mean of two is on neither.
+bool is_of(const Account& one, const Track& track) {
+  if (one.on_trial || !one.is_like_it || (!one.own_body && kSorts[raw(one.kind)] == track.other_sort))
+    return false;
+  if (is_small(track.family) || norm_squared(one.offset) < square(track.parameters().merge_m)) return true;
+  const Size size{std::max(track.shown_size.length, one.size.length), track.shown_size.width};
+  return (one.own_body || size.length >= kLongestCarM) &&
+         Footprint{{}, track.has_heading ? track.axis() : Vec2{}, size}.distance_to(one.offset) <
+             kBesideTheBoxM;
+}
+
+std::span<const Subject> sighted_by(const Voter& voter) {
+  return std::span(voter.subjects).first(voter.sightings.size());
+}
+
+}  // namespace
+
+void Parties::smooth(std::vector<Member>& members, std::span<const Member> before) {
+  for (Member& member : members) {
+    const auto last = std::ranges::find(before, member.group, &Member::group);
+    if (last != before.end()) member.offset = last->offset + (member.offset - last->offset) * kOffsetGain;
+  }
+}
+
+// Takes out the most that lie round one of them.
+Parties::Party Parties::take_neighbours(std::vector<Member>& members, float within_m) {
+  const auto near = [within_m](Vec2 place) {
+    return [=](const Member& other) { return norm_squared(other.offset - place) <= square(within_m); };
+  };
+  Party party;
+  Vec2 middle;
+  for (const Member& one : members) {
+    const auto heads = static_cast<int>(std::ranges::count_if(members, near(one.offset)));
+    if (heads > party.heads) std::tie(party.heads, middle) = std::pair(heads, one.offset);
+    if (heads == std::ssize(members)) break;
+  }
+  for (const Member& one : members) {
+    if (near(middle)(one)) party.offset += one.offset * (1 / static_cast<float>(party.heads));
+  }
+  std::erase_if(members, near(middle));
+  return party;
+}
+
+// Takes out the last, and all that are linked to it by the other things that they list, themselves included.
+Parties::Party Parties::take_company(std::vector<Member>& members, Slot slot, const Voters& voters,
+                                     const Tracks& tracks) {
+  Party party;
+  for (std::size_t left = members.size() - !members.empty(); left < members.size(); ++party.heads) {
+    const std::span<const Subject> own = sighted_by(voters.all()[members.back().voter]);
+    party.offset += (members.back().offset - party.offset) * (1 / static_cast<float>(party.heads + 1));
+    members.pop_back();
+    if (left == 0) continue;
+    listed_.assign(tracks.slots(), false);
+    for (const Subject one : own)
+      listed_[one.slot] = one.slot != slot && tracks.holds(one.slot, one.generation);
+    for (std::size_t index = left; index-- > 0;) {
+      const std::span<const Subject> theirs = sighted_by(voters.all()[members[index].voter]);
+      const std::size_t shared = std::ranges::count_if(
+          theirs, [&](Subject one) { return listed_[one.slot] && tracks.holds(one.slot, one.generation); });
+      if (shared > 0 && shared * kObjectsPerShared >= std::min(own.size(), theirs.size()) - 1)
+        std::swap(members[index], members[--left]);
+    }
+  }
+  return party;
+}
+
+// The larger comes first.
+std::array<Parties::Party, 2> Parties::parties_of(std::span<const Account> accounts, Slot slot,
+                                                  float one_person_m, Split& split, const Voters& voters,
+                                                  const Tracks& tracks) {
+  const Track& track = tracks[slot];
+  members_.clear();
+  bool stacked = false;
+  bool may_be_neighbours = is_small(track.family);
+  for (const Account& one : accounts) {
+    if (!is_of(one, track)) continue;
+    members_.push_back({one.group, one.voter, one.offset});
+    stacked |= one.stacked;
+    may_be_neighbours &= !is_group(one.kind, one.size);
+  }
+  const auto all = static_cast<int>(members_.size());
+  std::array<Party, 2> parties{Party{all}};
+  if (all < kHeadsToVerify || members_.size() > kMostParted) return parties;
+  if (may_be_neighbours) {
+    smooth(members_, split.members);
+    split.members = members_;
+    parties = {take_neighbours(members_, one_person_m), take_neighbours(members_, one_person_m)};
+    // The tail of one scattered party is no second.
+    if (norm(parties[0].offset - parties[1].offset) < one_person_m) parties[1] = {};
+    members_ = split.members;
+  }
+  if (!stacked || parties[0].heads < kHeadsToVerify || parties[1].heads >= kHeadsToShow) return parties;
+  const int most = std::exchange(parties, {})[0].heads;
+  while (!members_.empty()) {
+    const Party party = take_company(members_, slot, voters, tracks);
+    if (party.heads > parties[1].heads) parties[1] = party;
+    if (parties[1].heads > parties[0].heads) std::swap(parties[0], parties[1]);
+  }
+  parties[0].heads = std::min(parties[0].heads, most);
+  return parties;
+}
+
+void Parties::settle(const Accounts& accounts, const Voters& voters, Tracks& tracks) {
+  const float one_person_m = std::max(kOnePersonErrors * usual_error_m(accounts, tracks), kOnePersonM);
+  absl::erase_if(splits_, [&](const auto& entry) { return tracks.find(entry.first) == kNoSlot; });
+  thread_local Split none;
+  for (const Slot slot : tracks.in_id_order()) {
+    if (!accounts.are_new(slot)) continue;
+    Track& track = tracks[slot];
+    const auto found = splits_.find(track.id);
+    none.members.clear();
+    Split* split = found != splits_.end() ? &found->second : &none;
+    const std::span<const Account> witnesses = accounts.of(slot, track);
+    const auto parties = parties_of(witnesses, slot, one_person_m, *split, voters, tracks);
+    const bool is_backed = parties[0].heads >= kHeadsToVerify;
+    const bool is_split = !is_backed && parties[1].heads > 0;
+    track.rounds_backed = is_backed ? kRoundsBacked : std::max(track.rounds_backed - 1, 0);
+    track.rounds_split = std::clamp(track.rounds_split + (is_split ? 1 : -1), 0, kMostRoundsSplit);
+    track.shown_by_several &= track.rounds_backed > 0 && track.rounds_split == 0;
+    if (split == &none) {
+      if (parties[1].heads == 0) continue;
+      split = &(splits_[track.id] = none);
+    }
+    const bool has_second = parties[1].heads >= kHeadsToShow;
+    split->rounds = std::clamp(split->rounds + (has_second ? 1 : -1), 0, kMostRoundsSplit);
+    if (has_second) split->parties = parties;
+    if (split->rounds == kMostRoundsSplit && split->second_id == ObjectId{})
+      split->second_id = tracks.ids().next();
+    if (split->rounds == 0) split->second_id = {};
+  }
+}
+
+bool Parties::add_seconds(std::vector<SceneObject>& objects) const {
+  const auto tracked = std::ssize(objects);
+  for (const auto& [id, split] : splits_) {
+    if (split.second_id == ObjectId{}) continue;
+    const auto end = objects.begin() + tracked;
+    const auto first = std::ranges::lower_bound(objects.begin(), end, id, {}, &SceneObject::id);
+    if (first == end || first->id != id) continue;
+    SceneObject second = *first;
+    first->position += split.parties[0].offset;
+    second.position += split.parties[1].offset;
+    second.id = split.second_id;
+    std::tie(second.status, second.borne_out) = std::pair(Status::kUnverified, BorneOut{});
+    second.witnesses = std::min<int>(second.witnesses, split.parties[1].heads - 1);
+    objects.push_back(second);
+  }
+  if (std::ssize(objects) == tracked) return true;
+  std::ranges::sort(objects.begin() + tracked, objects.end(), {}, &SceneObject::id);
+  const bool has_room = objects.size() <= kMaxSceneObjects;
+  objects.resize(std::min(objects.size(), kMaxSceneObjects));
+  std::ranges::inplace_merge(objects, objects.begin() + tracked, {}, &SceneObject::id);
+  return has_room;
+}
+
+void Parties::clear() { splits_.clear(); }
+
+}  // namespace harborline::tracker
