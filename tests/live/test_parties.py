@@ -4,9 +4,10 @@ import random
 from dataclasses import replace
 
 import pytest
-from street import SIZE, Box, Car, Street, accused, cars, statuses
-from test_guessed_matches import PARKED
+from street import SIZE, VELOCITY, Box, Car, Street, accused, cars, statuses
+from test_guessed_matches import MOTORCYCLE, PARKED
 from test_levels import STACKED, TUNNEL, play
+from test_matching import LORRY, ROUND_THE_LORRY, TRACTOR, TRAILER
 
 PERSON = Box("pedestrian", (0, 0))
 
@@ -65,3 +66,29 @@ def test_a_car_that_one_level_sees_along_a_tunnel_is_one_verified_object(tmp_pat
     assert {tuple(one["status"] for one in log.find(scene, car, 4)) for scene in log.between(1)} == {
         ("verified",)
     }
+
+
+@pytest.mark.parametrize("parts", [[], [TRACTOR], [TRACTOR, TRAILER]], ids=["whole", "one end", "two parts"])
+def test_a_lorry_is_shown_where_it_is_if_its_first_witnesses_list_a_part(tmp_path, parts):
+    def in_part(second, seen):
+        return [one for one in seen if one is not LORRY] + (parts or [LORRY])
+
+    vehicles = cars(*ROUND_THE_LORRY[:2], tells=in_part) + cars(*ROUND_THE_LORRY[2:], prefix="w")
+    log = Street(vehicles, [LORRY, *PARKED], 5).replay(tmp_path)
+    for scene in log.between(2):
+        whole = [one for one in log.find(scene, LORRY, 9) if one["length"] > 17]
+        assert all(one in log.find(scene, LORRY, 1.5) for one in whole)
+        assert "verified" in {one["status"] for one in log.find(scene, LORRY, 2.5)}
+
+
+@pytest.mark.parametrize("omits", [(), VELOCITY])
+def test_neighbours_in_thinned_lists_with_no_ids_are_two_objects(tmp_path, omits):
+    pair = [Box("motorcycle", (0, 1.5 * at), size=MOTORCYCLE) for at in (0, 1)]
+
+    def thinly(second, seen):
+        tick = int(second * 10 + 0.01)
+        return [one for one in seen if (tick > 20 and tick % 10 == 5 if one is pair[1] else tick % 10 == 0)]
+
+    vehicles = cars((-25, 1), (25, 1), (-30, 8), fields={"thinned": True}, tells=thinly, omits=omits)
+    log = Street(vehicles, [*pair, *PARKED]).replay(tmp_path)
+    assert all(len(log.find(scene, one, 0.6)) == 1 for scene in log.between(3.5) for one in pair)

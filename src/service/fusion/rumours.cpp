@@ -11,11 +11,11 @@ using tracker::in_seconds;
 // Nobody aligns an unbound sender, so two sightings this near are of one object. More hides a rumour behind a
 // neighbour of its kind, and less shows more objects twice.
 constexpr float kSameWithinM = 2.5F;
-// How fast an object may stray from its course, and change its velocity. More lets a liar take another's
-// object further, and less leaves more copies behind one that turns.
-constexpr float kStrayMps = 1;
-constexpr float kStrayMps2 = 2;
-constexpr float kTrafficMps = 30;
+// Two rumours with no sender in common join again once they are this near. More makes them flicker.
+constexpr float kRejoinedWithinM = 1.2F;
+// Of one rumour. More bridges more senders, and costs each of their sightings more.
+constexpr std::size_t kMostWords = 64;
+constexpr std::uint64_t kNoList = UINT64_MAX;  // Of a word that has left its rumour.
 // Two senders whose velocities differ by more don't mean one object.
 constexpr float kSameWithinMps = 5;
 // Any sender may be thinned, and then lists an object again after so long or so far.
@@ -30,36 +30,13 @@ bool is_in(const Area& area, tracker::Claim claim, Vec2 place) {
 
 }  // namespace
 
-Vec2 Rumours::Rumour::place_at(Instant time) const {
+Vec2 Rumours::Word::place_at(Instant time) const {
   return claim.position + claim.velocity * in_seconds(time - seen);
 }
 
-bool Rumours::Rumour::has_lapsed(Instant now) const {
+bool Rumours::Word::has_lapsed(Instant now) const {
   const float silent_s = in_seconds(now - seen) - kGraceS;
   return silent_s > kRelistedAfterS || silent_s * norm(claim.velocity) > kRelistedAfterM;
-}
-
-bool Rumours::Rumour::is_shared(const tracker::View& view) const {
-  return view.sender.vehicle != sender || view.measured < shared_until;
-}
-
-// Either of two senders may be lying, so neither moves it further than such an object could have strayed.
-void Rumours::Rumour::follow(const tracker::Claim& next, const tracker::View& view) {
-  if (is_shared(view)) {
-    const float step_s = std::max(in_seconds(view.measured - seen), 0.0F);
-    const auto towards = [=](Vec2 from, Vec2 to, float rate) {
-      return from + (to - from) * std::min(1.0F, rate * step_s / std::max(norm(to - from), 1e-3F));
-    };
-    const bool may_be_fast = !claim.has_velocity && claim.kind != ObjectClass::kPedestrian;
-    claim.position = towards(claim.position + claim.velocity * step_s, next.position,
-                             may_be_fast ? kTrafficMps : kStrayMps);
-    claim.velocity = towards(claim.velocity, next.velocity, kStrayMps2);
-    seen = std::max(seen, view.measured);
-  } else {
-    claim = next;
-    seen = view.measured;
-  }
-  if (std::exchange(sender, view.sender.vehicle) != view.sender.vehicle) shared_until = seen + kLongestLife;
 }
 
 void Rumours::find_tracks(ObjectClass kind, Vec2 place, Instant time, tracker::Tracks& tracks, Instant now) {
@@ -94,23 +71,71 @@ std::vector<std::optional<std::size_t>> Rumours::neighbours_of(const tracker::Vi
 }
 
 // Two claims of one list are two objects.
-Rumours::Rumour* Rumours::match(const tracker::Claim& claim, const tracker::View& view) {
+Rumours::Rumour* Rumours::match(const Word& word, std::uint64_t list, Instant now) {
   Rumour* nearest = nullptr;
+  Rumour* older = nullptr;  // That is as good, and that only others list.
   float least_m2 = square(kSameWithinM);
+  Rumour* joinable = nullptr;
+  const Instant time = list == kNoList ? now : word.seen;
   for (Rumour& rumour : rumours_) {
-    const float apart_m2 = norm_squared(rumour.place_at(view.measured) - claim.position);
-    if (apart_m2 >= least_m2 || !confusable(claim.kind, rumour.claim.kind) || rumour.list == lists_) continue;
-    if (rumour.is_shared(view) &&
-        norm_squared(claim.velocity - rumour.claim.velocity) > square(kSameWithinMps))
+    const Word& first = rumour.words.front();
+    const float apart_m2 = norm_squared(first.place_at(time) - word.place_at(time));
+    if (apart_m2 >= square(kSameWithinM) || !confusable(word.claim.kind, first.claim.kind) ||
+        rumour.list == list)
       continue;
-    least_m2 = apart_m2;
-    nearest = &rumour;
+    const bool is_own = contains(rumour.words, word.sender, &Word::sender);
+    if (is_own ? list == kNoList
+               : norm_squared(word.claim.velocity - first.claim.velocity) > square(kSameWithinMps))
+      continue;
+    if (apart_m2 < least_m2) std::tie(least_m2, nearest, older) = std::tuple(apart_m2, &rumour, joinable);
+    if (!is_own && joinable == nullptr && apart_m2 < square(kRejoinedWithinM)) joinable = &rumour;
   }
-  return nearest;
+  if (older == nullptr || nearest->words.size() > 1 || nearest->words.front().sender != word.sender)
+    return nearest;
+  rumours_.erase(rumours_.begin() + (nearest - rumours_.data()));
+  return older;
+}
+
+Rumours::Rumour* Rumours::file(const Word& word, std::uint64_t list, bool may_begin, Instant now) {
+  Rumour* rumour = match(word, list, now);
+  if (rumour == nullptr && may_begin && rumours_.size() < kMost)
+    return &rumours_.emplace_back(Rumour{{word}, word.sender});
+  if (rumour != nullptr) {
+    std::vector<Word>& words = rumour->words;
+    if (const auto own = std::ranges::find(words, word.sender, &Word::sender); own != words.end()) {
+      *own = word;
+      return rumour;
+    }
+    if (words.size() < kMostWords) {
+      words.push_back(word);
+      return rumour;
+    }
+  }
+  lacks_until_ = now + kLongestLife;
+  return nullptr;
+}
+
+void Rumours::regroup(Instant now) {
+  std::vector<std::pair<Word, std::size_t>> strays;
+  for (Rumour& rumour : rumours_) {
+    std::erase_if(rumour.words, [now](const Word& word) { return word.has_lapsed(now); });
+    if (rumour.words.size() < 2) continue;
+    std::erase_if(rumour.words, [&, shown = rumour.words.front().place_at(now)](const Word& word) {
+      const bool has_left = norm_squared(word.place_at(now) - shown) >= square(kSameWithinM);
+      if (has_left) strays.emplace_back(word, rumour.neighbours);
+      return has_left;
+    });
+  }
+  std::erase_if(rumours_, [](const Rumour& rumour) { return rumour.words.empty(); });
+  for (const auto& [word, neighbours] : strays) {
+    if (Rumour* rumour = file(word, kNoList, true, now)) rumour->neighbours = neighbours;
+  }
 }
 
 bool Rumours::hear(tracker::View& view, const Area& area, tracker::Tracks& tracks, Instant now) {
-  std::erase_if(rumours_, [now](const Rumour& rumour) { return rumour.has_lapsed(now); });
+  std::erase_if(rumours_, [now](const Rumour& rumour) {
+    return std::ranges::all_of(rumour.words, [now](const Word& word) { return word.has_lapsed(now); });
+  });
   bool whole = 0 == std::erase_if(view.claims, [&](const tracker::Claim& claim) {
                  return norm_squared(claim.position - view.standpoint) > square(kFarthestM);
                });
@@ -125,16 +150,11 @@ bool Rumours::hear(tracker::View& view, const Area& area, tracker::Tracks& track
       claim.heading =
           norm_squared(claim.velocity) > 1 ? heading_from_degrees(heading_of(claim.velocity)) : view.ahead;
     }
-    Rumour* rumour = match(claim, view);
-    if (rumour != nullptr) {
-      rumour->follow(claim, view);
-    } else if (rumours_.size() < kMost && begun++ < kMostOfOneSender) {
-      rumour = &rumours_.emplace_back(Rumour{claim, view.measured, sender, sender});
-    } else {
-      whole = false;
-      lacks_until_ = now + kLongestLife;
-      continue;
-    }
+    const std::size_t before = rumours_.size();
+    Rumour* rumour = file({claim, view.measured, sender}, lists_, begun < kMostOfOneSender, now);
+    begun += rumours_.size() > before ? 1 : 0;
+    whole &= rumour != nullptr;
+    if (rumour == nullptr) continue;
     rumour->neighbours = *neighbours;
     rumour->list = lists_;
   }
@@ -143,11 +163,13 @@ bool Rumours::hear(tracker::View& view, const Area& area, tracker::Tracks& track
 
 bool Rumours::add_to(std::vector<SceneObject>& objects, const Area& area, tracker::Tracks& tracks,
                      Instant now) {
+  regroup(now);
   const auto tracked = std::ssize(objects);
   for (Rumour& rumour : rumours_) {
-    const tracker::Claim& claim = rumour.claim;
-    const Vec2 place = rumour.place_at(now);
-    if (objects.size() == kMaxSceneObjects || rumour.has_lapsed(now) || !is_in(area, claim, place)) continue;
+    const Word& word = rumour.words.front();
+    const tracker::Claim& claim = word.claim;
+    const Vec2 place = word.place_at(now);
+    if (objects.size() == kMaxSceneObjects || !is_in(area, claim, place)) continue;
     find_tracks(claim.kind, place, now, tracks, now);
     if (near_.size() > rumour.neighbours) continue;
     if (!rumour.id) rumour.id = tracks.ids().next();
@@ -157,7 +179,7 @@ bool Rumours::add_to(std::vector<SceneObject>& objects, const Area& area, tracke
                        .velocity = claim.velocity,
                        .heading_deg = degrees_of(claim.heading),
                        .size = size_or_typical(claim.size, claim.kind),
-                       .age_s = std::max(in_seconds(now - rumour.seen), 0.0F),
+                       .age_s = std::max(in_seconds(now - word.seen), 0.0F),
                        .sigma_m = kSameWithinM});
   }
   const auto first = objects.begin() + tracked;

@@ -24,26 +24,32 @@ class Rumours {
   bool add_to(std::vector<SceneObject>& objects, const Area& area, tracker::Tracks& tracks, Instant now);
 
  private:
-  struct Rumour {
+  // What one sender last said of an object.
+  struct Word {
     tracker::Claim claim;
     Instant seen;
-    VehicleId sender{};  // The last to list it.
-    VehicleId begun_by{};
-    std::optional<ObjectId> id;  // From when a scene first shows it.
-    std::uint64_t list = 0;      // The last that had it.
-    Instant shared_until;        // Two senders list it.
-    std::size_t neighbours = 0;  // Tracks that are near it, and that its list has too.
+    VehicleId sender{};
 
     Vec2 place_at(Instant time) const;
     bool has_lapsed(Instant now) const;
-    bool is_shared(const tracker::View& view) const;
-    void follow(const tracker::Claim& next, const tracker::View& view);
+  };
+  // Scenes show its first word. Any sender may be lying, so no word changes another, and one that the first
+  // no longer stands for leaves.
+  struct Rumour {
+    std::vector<Word> words;
+    VehicleId begun_by{};
+    std::optional<ObjectId> id;  // From when a scene first shows it.
+    std::uint64_t list = 0;      // The last that had it.
+    std::size_t neighbours = 0;  // Tracks that are near it, and that its list has too.
   };
 
   // For each claim, nothing if a track shows it, or else how many are near it.
   std::vector<std::optional<std::size_t>> neighbours_of(const tracker::View& view, tracker::Tracks& tracks,
                                                         Instant now);
-  Rumour* match(const tracker::Claim& claim, const tracker::View& view);
+  Rumour* match(const Word& word, std::uint64_t list, Instant now);
+  // Null if there is no room for it.
+  Rumour* file(const Word& word, std::uint64_t list, bool may_begin, Instant now);
+  void regroup(Instant now);
   // Leaves in `near_` the shown tracks that may be such an object.
   void find_tracks(ObjectClass kind, Vec2 place, Instant time, tracker::Tracks& tracks, Instant now);
 

@@ -134,8 +134,8 @@ bool could_be_due(const Claim& claim, const Claim& last, float since_s) {
   constexpr float kDueS = 0.9F;
   constexpr float kDueM = 3.5F;
   constexpr float kDueMps = 0.4F;
-  return claim.kind == ObjectClass::kPedestrian || !claim.has_velocity || since_s > kDueS ||
-         norm(last.velocity) * since_s > kDueM || norm(claim.velocity - last.velocity) > kDueMps;
+  return claim.kind == ObjectClass::kPedestrian || since_s > kDueS || norm(last.velocity) * since_s > kDueM ||
+         (claim.has_velocity && norm(claim.velocity - last.velocity) > kDueMps);
 }
 
 }  // namespace
@@ -252,6 +252,9 @@ Associator::Option Associator::price(const View& view, std::int16_t index, Slot 
     option.by_extent = overhang && *overhang < square(kExtentGateM) && *overhang + kExtentCost < cost;
     // A box that holds two tracks keeps to one.
     if (option.by_extent) cost = *overhang + kExtentCost + (was_listed(slot) ? 0 : kContinuityCost);
+    // Of a tractor and its trailer, it keeps to the one that fills more of it.
+    if (option.by_extent && track.measured && !claim.own_body && claim.size.length > track.size.length)
+      cost += kExtentCost * (1 - track.size.length / claim.size.length);
     // A long box that is a lane out holds the cars there.
     if (option.by_extent && claim.size.length > track.size.length && is_unlike(claim, track))
       cost += kUnlikeCost;

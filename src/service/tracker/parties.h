@@ -13,8 +13,8 @@ class Parties {
  public:
   // Once a round, after the fields are settled.
   void settle(const Accounts& accounts, const Voters& voters, Tracks& tracks);
-  // The objects stay in order of id. False if there was no room for one.
-  bool add_seconds(std::vector<SceneObject>& objects) const;
+  // Puts each party's object in its place. They stay in order of id. False if there was no room for one.
+  bool amend(std::vector<SceneObject>& objects) const;
   void clear();
 
  private:
@@ -33,6 +33,7 @@ class Parties {
     std::array<Party, 2> parties{};
     int rounds = 0;        // Counts up while it has a second party, and then down.
     ObjectId second_id{};  // While scenes show that.
+    Vec2 centring;         // From the track to the middle of the long box that scenes show.
   };
 
   static void smooth(std::vector<Member>& members, std::span<const Member> before);

@@ -377,7 +377,7 @@ bool Tracker::cut(const Area& area, Instant now, bool degraded, std::vector<Scen
   voters_.expire(now);
   if (std::exchange(strays_shown_, now) != now) show_strays(now);
   const bool whole = cut_scene(tracks_, area, now, degraded, objects);
-  return parties_.add_seconds(objects) && whole && !overflows(now);
+  return parties_.amend(objects) && whole && !overflows(now);
 }
 
 void Tracker::end_round(Instant now) {
