@@ -55,23 +55,6 @@ bool is_of(const Account& one, const Track& track) {
              kBesideTheBoxM;
 }
 
-// A track stays with its first witnesses, who may see only one end of a long vehicle. The box that the rest
-// bear out belongs where they put it.
-Vec2 centring_of(std::span<const Account> accounts, const Track& track) {
-  if (!is_extensive(track.shown_size) || !track.borne_out.size || !track.has_heading) return {};
-  thread_local std::vector<float> ahead_m;
-  ahead_m.clear();
-  for (const Account& one : accounts) {
-    if (!one.own_body && one.size.length >= kPartShare * track.shown_size.length && is_of(one, track))
-      ahead_m.push_back(dot(one.offset, track.axis()));
-  }
-  if (ahead_m.size() < 2) return {};
-  // Most of them must be on one side, so no one vehicle moves it.
-  std::ranges::sort(ahead_m);
-  const float least_m = std::clamp(0.0F, ahead_m[(ahead_m.size() - 1) / 2], ahead_m[ahead_m.size() / 2]);
-  return std::abs(least_m) > kExtentGateM ? track.axis() * least_m : Vec2{};
-}
-
 std::span<const Subject> sighted_by(const Voter& voter) {
   return std::span(voter.subjects).first(voter.sightings.size());
 }
@@ -180,12 +163,10 @@ void Parties::settle(const Accounts& accounts, const Voters& voters, Tracks& tra
     track.rounds_backed = is_backed ? kRoundsBacked : std::max(track.rounds_backed - 1, 0);
     track.rounds_split = std::clamp(track.rounds_split + (is_split ? 1 : -1), 0, kMostRoundsSplit);
     track.shown_by_several &= track.rounds_backed > 0 && track.rounds_split == 0;
-    const Vec2 centring = centring_of(witnesses, track);
     if (split == &none) {
-      if (parties[1].heads == 0 && centring == Vec2{}) continue;
+      if (parties[1].heads == 0) continue;
       split = &(splits_[track.id] = none);
     }
-    split->centring = centring;
     const bool has_second = parties[1].heads >= kHeadsToShow;
     split->rounds = std::clamp(split->rounds + (has_second ? 1 : -1), 0, kMostRoundsSplit);
     if (has_second) split->parties = parties;
@@ -198,14 +179,10 @@ void Parties::settle(const Accounts& accounts, const Voters& voters, Tracks& tra
 bool Parties::amend(std::vector<SceneObject>& objects) const {
   const auto tracked = std::ssize(objects);
   for (const auto& [id, split] : splits_) {
-    if (split.second_id == ObjectId{} && split.centring == Vec2{}) continue;
+    if (split.second_id == ObjectId{}) continue;
     const auto end = objects.begin() + tracked;
     const auto first = std::ranges::lower_bound(objects.begin(), end, id, {}, &SceneObject::id);
     if (first == end || first->id != id) continue;
-    if (split.second_id == ObjectId{}) {
-      first->position += split.centring;
-      continue;
-    }
     SceneObject second = *first;
     first->position += split.parties[0].offset;
     second.position += split.parties[1].offset;

@@ -33,7 +33,6 @@ class Parties {
     std::array<Party, 2> parties{};
     int rounds = 0;        // Counts up while it has a second party, and then down.
     ObjectId second_id{};  // While scenes show that.
-    Vec2 centring;         // From the track to the middle of the long box that scenes show.
   };
 
   static void smooth(std::vector<Member>& members, std::span<const Member> before);

@@ -24,6 +24,14 @@ void fade(Voter& voter) {
   }
 }
 
+// The middle of a part is not the middle of the vehicle. Its witnesses would keep the track at their end if
+// they came first, since those who see the whole then seem far off.
+bool is_one_end(const Claim& claim, const Track& track) {
+  const float whole_m = track.shown_size.length;
+  return whole_m >= kLongestCarM && whole_m <= kLongestVehicleM && track.borne_out.size &&
+         claim.size.length > 0 && claim.size.length < kPartShare * whole_m;
+}
+
 // Two members of a group give one account of an object within these. Less moves seats for honest errors.
 constexpr float kSameLengthTimes = 1.3F;
 constexpr float kSamePlaceM = 1.5F;
@@ -167,6 +175,7 @@ HARBORLINE_VECTORISED void Voters::cast(Voter& voter) {
     if (holds) track.tally.count(vote, trust, instant, 1);
   };
   for (SeenVote& vote : voter.sightings) {
+    if (is_one_end(vote.claim, tracks[vote.slot])) vote.weights[kPlace] = std::min(vote.weights[kPlace], 1);
     count(vote);
     tracks_.update_motion(vote.slot, tracks[vote.slot]);
   }
