@@ -5,18 +5,19 @@ import math
 import time
 from contextlib import ExitStack, nullcontext
 
+import pytest
 from client_kit import kit
 from lateness import give_up
 from network import WiredCluster
-from open_bug import require, with_control
+from open_bug import require
 from rig import Cluster
 from sketch import Log, Sketch, Thing, Vehicle
 
 COLUMNS = 7
 
 
-@with_control("RF1: a region does not listen as far as a long box reaches")
-def test_a_train_that_is_reported_beyond_a_cut_link_is_shown_or_its_scenes_are_marked(tmp_path, trigger):
+@pytest.mark.parametrize("trigger", [False, True])
+def test_a_train_that_is_reported_beyond_a_cut_link_is_shown_marked_or_refused(tmp_path, trigger):
     """Its centre is 280 m from its lister, and its nose lies across a street 600 m off."""
     train = Thing("truck", (280, 0), fields={"heading": 90, "length": 740, "width": 3, "height": 4})
     mast = Vehicle("mast", (0, 20), tells=lambda second, seen: [train] * (second >= 4))
@@ -32,7 +33,7 @@ def test_a_train_that_is_reported_beyond_a_cut_link_is_shown_or_its_scenes_are_m
         with cluster.split([near], [far]) if trigger else nullcontext():
             if drive.elapsed() > 3.5:
                 give_up("a busy machine made the fault late")
-            log = Log(drive.finish()["scene"], sketch.ground)
+            log = Log(sum(drive.finish().values(), []), sketch.ground)
 
     def has_train(scene):
         return any(one["length"] > 100 for one in scene["objects"])
@@ -40,7 +41,8 @@ def test_a_train_that_is_reported_beyond_a_cut_link_is_shown_or_its_scenes_are_m
     require(any(map(has_train, log.between(5, 7.5, "street-0"))), "its lister's own scenes lack the train")
     whole = [scene for scene in log.between(5, 7.5, "street-3") if not scene.get("truncated")]
     require(trigger or whole, "every scene is marked with no fault")
-    assert all(map(has_train, whole))
+    # Nothing crosses the cut, so the far region can't know of the train. No answer may say that it does.
+    assert all(map(has_train, whole)) or (trigger and log.refused >= 35)
 
 
 def lacking_in_turn(cluster, folder, sketch, period_s, turn):
@@ -88,7 +90,7 @@ def lacking_in_turn(cluster, folder, sketch, period_s, turn):
     return lacking
 
 
-@with_control("RF2: a report that comes again, and now has weight, ends its thinned list's sightings")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_report_that_is_sent_again_in_a_handoff_drops_no_object(tmp_path, trigger):
     """A turn meets it about four times. In the control each list is whole."""
     roads = {f"road-{lane}-{column}": [(30 * column, 130 * lane), (30 * column + 30, 130 * lane)]

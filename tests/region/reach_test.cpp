@@ -60,6 +60,7 @@ class Roads {
   bool cut = false;
   bool far_accepted = false;
   std::optional<Vec2> far_sighting;  // From the far vehicle.
+  Size far_size;
 
  private:
   RegionId id_of(std::size_t site) const { return city_.segment(static_cast<SegmentId>(site)).region; }
@@ -69,7 +70,8 @@ class Roads {
     const Vec2 place{250, city_.segment(static_cast<SegmentId>(index)).line[0].y};
     Report report{.measured = now_.wall, .position = city_.plane().to_lat_lon(place), .range_m = range_m};
     if (index == 1 && far_sighting)
-      report.objects.push_back({.kind = ObjectClass::kTruck, .offset = *far_sighting});
+      report.objects.push_back(
+          {.kind = ObjectClass::kTruck, .offset = *far_sighting, .heading_deg = 0, .size = far_size});
     const Reception reception =
         region.accept({static_cast<VehicleId>(index)}, report, Waiter{{}, now_.mono}, now_);
     if (index == 1) far_accepted = std::holds_alternative<Accepted>(reception);
@@ -111,6 +113,18 @@ TEST(Reach, ASensorOfOver300MThatSetsOutBeyondACutIsAnsweredOnceItHeals) {
   roads.cut = false;
   roads.far_answers_in(200ms, 550);
   EXPECT_EQ(roads.far_answers_in(20s, 550), 1000);
+}
+
+TEST(Reach, SoIsOneThatListsATrainWhoseEndIsOver300MOff) {
+  Roads roads(700, kRoadBetween);
+  roads.far_answers_in(1s, 80);
+  roads.cut = true;
+  roads.far_sighting = {0, -280};
+  roads.far_size = {740, 3, 4};
+  EXPECT_EQ(roads.far_answers_in(2s, 80), 0);
+  roads.cut = false;
+  roads.far_answers_in(200ms, 80);
+  EXPECT_EQ(roads.far_answers_in(2s, 80), 100);
 }
 
 TEST(Reach, NorIsItAnsweredWhenTheRegionThatKnewOfItChangesLeaderBeyondTheCut) {

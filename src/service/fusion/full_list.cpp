@@ -79,8 +79,8 @@ bool is_superseded(const Claim& last, float step_s, std::span<const Claim> liste
 
 void add_standing_sightings(View& view, tracker::Tracker& tracker) {
   tracker::Associator& matches = tracker.matches();
+  // It is below zero if a report that came again was dated a little earlier, or a clock's lead has grown.
   const float step_s = in_seconds(view.instant() - tracker.voter().instant);
-  if (step_s < 0) return;
   const std::size_t listed = view.claims.size();
   for (const SeenVote& vote : tracker.voter().sightings) {
     if (!is_omitted(vote, tracker) || vote.claim.own_body ||

@@ -129,19 +129,27 @@ void Neighbours::note_range(float range_m, Vec2 standpoint, Instant now) {
 bool Neighbours::would_be_lost_unseen(const fusion::Arrival& arrival, Instant now) const {
   std::vector<RegionId> near;
   const auto is_unheeded = [&](const Detection& object) {
-    if (norm_squared(object.offset) <= listened_to_m_ * listened_to_m_) return false;
+    const Size size = size_or_typical(object.size, object.kind);
+    const float extent_m = is_extensive(size) ? norm({size.length, size.width}) / 2 : 0;
+    if (extent_m < listened_to_m_ && norm_squared(object.offset) <= square(listened_to_m_ - extent_m))
+      return false;
     const float north_deg = city_.plane().north_heading_deg(arrival.position);
     const Vec2 place =
         arrival.position + direction_of(north_deg + heading_of(object.offset)) * norm(object.offset);
+    const Footprint box{place, object.heading_deg ? direction_of(north_deg + *object.heading_deg) : Vec2{},
+                        size};
     near.clear();
-    city_.regions_near(place, 0, near);
+    city_.regions_near(place, extent_m, near);
     return std::ranges::any_of(near, [&](RegionId region) {
-      if (region == self_ || !city_.tracked_area(region).contains(place)) return false;
+      const Area& area = city_.tracked_area(region);
+      if (region == self_ || !(area.contains(place) || (extent_m > 0 && area.meets(box)))) return false;
       const Neighbour* found = find(region);
       return found == nullptr || now >= found->heeds_until;
     });
   };
-  return std::ranges::any_of(arrival.report.objects, is_unheeded);
+  const Detection body{.heading_deg = arrival.report.heading(), .size = arrival.report.size};
+  return std::ranges::any_of(arrival.report.objects, is_unheeded) ||
+         (arrival.sender.station == Station::kVehicle && is_unheeded(body));
 }
 
 void Neighbours::expect_views(Neighbour& neighbour, Instant until) {
