@@ -10,6 +10,6 @@ Its reports are answered. For as long as the cut lasts, the fourth street's scen
 **Cause,** from reading. A region listens to those within 300 m, and to any other only once that has told it of a longer reach. `Neighbours::would_be_lost_unseen` refuses a report until such a region has heeded that, but goes by each object's centre alone.
 Since FA4 a scene owes every box that touches its ground.
 
-**Fix.** None yet.
+**Fix.** It goes by the ground that each box covers, the sender's own too. So such a report is refused until the far region has heeded its reach, as in [G2](G2-a-far-sighting-across-a-cut.md).
 
-**Test.** The first of tests/live/test_open_core_faults.py.
+**Tests.** `Reach.SoIsOneThatListsATrainWhoseEndIsOver300MOff`, and the first of tests/live/test_open_core_faults.py. That asked for a mark that no node beyond the cut could know to give, and now also accepts that the reports are refused.

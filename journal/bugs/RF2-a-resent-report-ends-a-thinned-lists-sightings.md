@@ -13,6 +13,6 @@ It takes a report that first has no weight, and has weight when the library send
 **Cause,** from reading. `Visitor::admit` lets such a report in twice. Its age is worked out afresh each time, so the second's instant is as often a little before the first's as after it.
 `add_standing_sightings` (fusion/full_list.cpp) returns at once if `step_s < 0`, and `Tracker::update` then replaces the voter's sightings with the few that this report lists.
 
-**Fix.** None yet.
+**Fix.** Standing sightings are carried back by such a step, as they are carried on by any other. The same step comes when alignment finds that a clock's lead has grown.
 
-**Test.** The second of tests/live/test_open_core_faults.py.
+**Tests.** tests/fusion/resent_test.cpp, and the second of tests/live/test_open_core_faults.py.

@@ -12,3 +12,5 @@ that was counted, 47 of 48 did. The table of unbound objects was nearly empty. I
 **Fix.** While two senders list an object, neither moves it from its course by more than 1 m/s, or its velocity by more than 2 m/s². A sighting with a very different velocity is another object.
 
 **Test.** `test_an_unbound_sender_cannot_move_what_another_lists` in tests/live/test_unbound.py.
+
+That limit held a braking car back, and was replaced by a word for each sender ([VC10](VC10-two-gateways-make-two-of-an-unbound-sender.md)).

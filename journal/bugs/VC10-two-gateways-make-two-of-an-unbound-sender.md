@@ -10,6 +10,7 @@ Found by a tester of the clients and connectors, after 0.6.0.
 
 **Fix.** A stranger's id is a hash of its station id or pseudonym, so every gateway gives it the same.
 
-**Left.** Two different unbound senders still hold a braking car back. That limit is what keeps one from moving the other's object (VB8).
+**Two different senders** still held a braking car back, through the limit that kept one from moving the other's object (VB8). That limit is gone. A rumour now keeps each sender's last word, and scenes show the first.
+No word changes another, and one that is 2.5 m from the first leaves for a rumour of its own. tests/fusion/rumours_test.cpp has both cases.
 
 **Test.** `test_a_braking_car_of_an_unbound_sender_is_shown_once` in tests/live/test_open_gateway_sites.py.
