@@ -54,6 +54,13 @@ TEST_F(UnboundSenders, OneThatCameFirstCannotTakeAnothersObjectAway) {
   }
 }
 
+TEST_F(UnboundSenders, AMovingCarStaysUntilASlowSendersNextList) {
+  for (int step = 0; step < 40; ++step, now += 100ms) {
+    if (step % 10 == 0) list(1, {1.4F * static_cast<float>(step), 0}, {14, 0});
+    EXPECT_EQ(scene().size(), 1) << step;
+  }
+}
+
 TEST_F(UnboundSenders, TwoThatAgreeAgainAreShownOnce) {
   list(1, {}, {});
   for (const float east_m : {4.0F, 3.0F, 2.0F, 1.5F, 1.0F}) list(2, {east_m, 0}, {});

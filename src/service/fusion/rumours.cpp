@@ -18,7 +18,7 @@ constexpr std::size_t kMostWords = 64;
 constexpr std::uint64_t kNoList = UINT64_MAX;  // Of a word that has left its rumour.
 // Two senders whose velocities differ by more don't mean one object.
 constexpr float kSameWithinMps = 5;
-// Any sender may be thinned, and then lists an object again after so long or so far.
+// Any sender may be thinned, and then gives an object again in its first list after so long or so far.
 constexpr float kRelistedAfterS = 1;
 constexpr float kRelistedAfterM = 4;
 constexpr float kGraceS = std::chrono::duration<float>(Rumours::kLongestLife).count() - kRelistedAfterS;
@@ -35,8 +35,7 @@ Vec2 Rumours::Word::place_at(Instant time) const {
 }
 
 bool Rumours::Word::has_lapsed(Instant now) const {
-  const float silent_s = in_seconds(now - seen) - kGraceS;
-  return silent_s > kRelistedAfterS || silent_s * norm(claim.velocity) > kRelistedAfterM;
+  return now - seen > kLongestLife || (in_seconds(heard - seen) - kGraceS) * norm(claim.velocity) > kRelistedAfterM;
 }
 
 void Rumours::find_tracks(ObjectClass kind, Vec2 place, Instant time, tracker::Tracks& tracks, Instant now) {
@@ -142,6 +141,10 @@ bool Rumours::hear(tracker::View& view, const Area& area, tracker::Tracks& track
   const VehicleId sender = view.sender.vehicle;
   auto begun = std::ranges::count(rumours_, sender, &Rumour::begun_by);
   ++lists_;
+  for (Rumour& rumour : rumours_) {
+    const auto own = std::ranges::find(rumour.words, sender, &Word::sender);
+    if (own != rumour.words.end()) own->heard = view.measured;
+  }
   const auto all_neighbours = neighbours_of(view, tracks, now);
   for (std::size_t index = 0; tracker::Claim claim : view.claims) {
     const std::optional<std::size_t> neighbours = all_neighbours[index++];

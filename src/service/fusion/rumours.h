@@ -29,6 +29,7 @@ class Rumours {
     tracker::Claim claim;
     Instant seen;
     VehicleId sender{};
+    Instant heard = seen;  // When its sender last gave any list.
 
     Vec2 place_at(Instant time) const;
     bool has_lapsed(Instant now) const;
