@@ -1,6 +1,6 @@
 # VF9: a slow unbound sender's moving car is missing from four scenes in ten
 
-Found by a tester of the clients and connectors, after 0.6.0. It is open.
+Found by a tester of the clients and connectors, after 0.6.0.
 
 **Promise.** What an unbound sender lists is shown, or scenes are marked truncated.
 
@@ -8,4 +8,6 @@ Found by a tester of the clients and connectors, after 0.6.0. It is open.
 
 **Cause, from reading.** `Rumours::Rumour::has_lapsed` ends a rumour 0.3 s after it has gone 4 m, as a thinned list at 10 Hz would have given it again by then. It does not ask whether the sender has sent anything since.
 
-**Test.** `test_a_moving_car_of_a_slow_unbound_sender_stays_in_the_scene` in tests/live/test_open_gateway_senders.py, which is expected to fail.
+**Fix.** The 4 m count only up to its sender's latest list. With no later list, it lasts 1.3 s as a standing object does.
+
+**Test.** `test_a_moving_car_of_a_slow_unbound_sender_stays_in_the_scene` in tests/live/test_open_gateway_senders.py, and `UnboundSenders.AMovingCarStaysUntilASlowSendersNextList`.

@@ -8,6 +8,7 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 using testing::IsEmpty;
+using testing::Not;
 
 constexpr std::size_t kLiar = CleanRun::kLiar;
 
@@ -298,6 +299,20 @@ TEST_F(Promises, TwoColludersVerifiedPhantomIsABreach) {
     frame.lies.back().liar = vehicle_id("c");
   }
   EXPECT_THAT(run.breaches(), Contains("phantom_verified"));
+}
+
+TEST_F(Promises, AGhostThatTwoHonestVehiclesListOnAPhantomsSpotIsNotThatPhantom) {
+  show_phantom(Status::kVerified);
+  const auto lists_spray = [&](std::string_view vehicle) {
+    for (RecordedReport& report : run.reports) {
+      const Vec2 offset = Vec2{5, -6} - run.city.plane().to_plane(report.report.position);
+      if (report.vehicle == vehicle) report.report.objects.push_back({.offset = offset});
+    }
+  };
+  lists_spray("a");
+  EXPECT_THAT(run.breaches(), Contains("phantom_verified"));
+  lists_spray("b");
+  EXPECT_THAT(run.breaches(), Not(Contains("phantom_verified")));
 }
 
 TEST_F(Promises, ARefutedPhantomIsNoBreach) {

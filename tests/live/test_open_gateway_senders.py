@@ -104,7 +104,7 @@ def test_a_gateway_that_misses_what_the_other_passes_on_frees_no_hider(tmp_path,
     assert {(flag["vehicle"], flag["kind"]) for flag in flags} >= CAUGHT
 
 
-@with_control("VF9: an unbound sender's moving object lapses after 4 m, however seldom the sender sends")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_moving_car_of_a_slow_unbound_sender_stays_in_the_scene(tmp_path, trigger):
     car = Box("car", (-40, 8), (14, 0))
     slow = Car("slow", (0, 0), fields=SDSM, sends=lambda second: round(10 * second) % 10 == 0)

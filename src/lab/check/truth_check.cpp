@@ -257,6 +257,27 @@ void TruthCheck::score_lie(const SceneRecord& record, const SceneObjects& shown,
     summary.error_once_caught.add(norm_squared(object->position - place));
 }
 
+// The groups that have just listed such a thing on that very spot, and tell no lie.
+int TruthCheck::honest_listers(const SceneObject& object, WallTime time) const {
+  absl::InlinedVector<GroupId, kWellCoveredBy> groups;
+  for (const Recent& recent : recent_) {
+    const Claims& claims = *recent.claims;
+    if (claims.arrives + claims.unrepeated < time - kBearsOutFor || contains(groups, claims.group) ||
+        contains(current_lies_, claims.vehicle, &Lie::liar))
+      continue;
+    const Vec2 then = object.position + object.velocity * static_cast<float>(seconds(claims.measured - time));
+    for (std::size_t index = 0; index < claims.objects.size(); ++index) {
+      const ObjectClass kind = claims.classes[index];
+      if ((kind != object.kind && kind != ObjectClass::kUnknown) ||
+          norm(claims.objects[index] - then) > kMatchGateM / 2)
+        continue;
+      groups.push_back(claims.group);
+      break;
+    }
+  }
+  return static_cast<int>(groups.size());
+}
+
 void TruthCheck::check_phantom(const Scene& scene, const SceneObjects& shown, const Lie& lie) {
   const SceneObject* object = shown.nearest(
       lie.place, time_, kPhantomGateM,
@@ -267,6 +288,8 @@ void TruthCheck::check_phantom(const Scene& scene, const SceneObjects& shown, co
   const auto tellers = std::ranges::count_if(current_lies_, [&](const Lie& other) {
     return other.kind == LieKind::kPhantom && norm(other.place - lie.place) <= kMatchGateM;
   });
+  // Honest sensors share ghosts, such as spray, and one of those may pass over the phantom.
+  if (tellers <= 2 && tellers + honest_listers(*object, scene.time) >= std::int64_t{kWellCoveredBy}) return;
   // Three may outnumber the honest witnesses, whom the truth doesn't count at a phantom's place.
   if (tellers > 2) {
     ++summary_.accuracy.colluders_phantoms_verified;

@@ -70,6 +70,7 @@ class TruthCheck {
   void check_borne_out(const Scene& scene, const SceneObject& object, const TrueObject* real);
   void check_trust(const SceneRecord& record);
   void score_lie(const SceneRecord& record, const SceneObjects& shown, const Lie& lie);
+  int honest_listers(const SceneObject& object, WallTime time) const;
   void check_phantom(const Scene& scene, const SceneObjects& shown, const Lie& lie);
 
   const City& city_;

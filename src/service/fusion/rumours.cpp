@@ -35,7 +35,8 @@ Vec2 Rumours::Word::place_at(Instant time) const {
 }
 
 bool Rumours::Word::has_lapsed(Instant now) const {
-  return now - seen > kLongestLife || (in_seconds(heard - seen) - kGraceS) * norm(claim.velocity) > kRelistedAfterM;
+  return now - seen > kLongestLife ||
+         (in_seconds(heard - seen) - kGraceS) * norm(claim.velocity) > kRelistedAfterM;
 }
 
 void Rumours::find_tracks(ObjectClass kind, Vec2 place, Instant time, tracker::Tracks& tracks, Instant now) {
