@@ -27,10 +27,9 @@ A lone vehicle with a deaf radio, or a liar, can give this sign in an empty regi
 A region that has no vehicle counts as served, and so does one in which a single vehicle takes scenes. That a restore of every disk brings back a flagged
 liar's trust, and raises the alarm only where another region knows better, is not changed.
 
-## Receipts, which are built and not in the product
+## Receipts
 
-The commit "Raise the alarm when every disk has gone back behind an operator's receipt (Z7)" has each leader's answer name its lineage and last commit. An operator's directory keeps the newest, and shows it to a leader that lacks it.
-On real nodes the alarm then came up when every disk had gone back. What was committed after an operator last looked is still lost with no alarm.
+A leader's answer to `status` or a list of flags now has a receipt: its lineage and its last commit. The operator's directory keeps the newest for each region. If a later leader lacks that commit, an administrator's command shows it the receipt,
+and it raises the alarm as it does for a member that returns. A vouch or a restore raises none. What was committed after an operator last looked is still lost with no alarm, since nothing that is left differs from a plain restart.
 
-It was taken out because three live tests failed with it: two in test_alarms.py, and `test_a_vehicle_is_restored_without_clearing_its_confirmed_flag`, where `dossier` never succeeded.
-In one log the alarm came at the first command after the restart, in every region. Those tests expect a later one, which is the likely cause and was not confirmed. About 45 other tests that put disks back were not run with it. It is the design to take up.
+**Tests.** `tests/replica/receipts_test.cpp`, and the control of `test_flags_that_were_lost_with_every_disk_raise_the_alarm`.

@@ -9,7 +9,7 @@ from liars import states
 from rig import Cluster, eventually
 from test_after_operators import dossier
 from test_lost_dossiers import members_of, stand
-from trial import copy_disk, end, swap_disk
+from trial import copy_disk, end, forget_receipts, swap_disk
 
 HIDERS_HOME = "r1"
 PARKED_AFTER_S = 14
@@ -40,6 +40,7 @@ def staged(tmp_path_factory):
         cluster.run("flags confirm", "hider-1", "--reason", "on camera")
         time.sleep(PARKED_AFTER_S)
         end(cluster, *cluster.names)
+        forget_receipts(cluster)
         for node, copy in copies.items():
             swap_disk(cluster, node, copy)
             shutil.rmtree(copy)

@@ -10,6 +10,7 @@ from contextlib import ExitStack
 
 import convoy
 from rig import DIRECT, PROGRAM, Cluster, eventually
+from trial import forget_receipts
 
 
 def test_a_node_with_a_full_disk_is_not_up_once_its_replicas_have_moved(tmp_path, city):
@@ -34,6 +35,7 @@ def test_disks_restored_from_old_copies_raise_an_alarm_until_their_vehicles_are_
         assert "ALARM" not in cluster.run("status").stdout
 
         cluster.run("down")
+        forget_receipts(cluster)
         for node in members:
             shutil.rmtree(cluster.folder(node) / "data")
             shutil.copytree(tmp_path / node, cluster.folder(node) / "data")
@@ -68,6 +70,7 @@ def test_a_member_that_returns_with_later_commits_raises_an_alarm_until_an_opera
         convoy.catch_liars(cluster)
         convoy.assert_liars_remembered(cluster)
         cluster.run("down")
+        forget_receipts(cluster)
         with ExitStack() as running:
             for node in rolled_back:
                 shutil.rmtree(cluster.folder(node) / "data")

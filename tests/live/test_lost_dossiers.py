@@ -10,7 +10,7 @@ from liars import catch, states
 from recordings import write
 from rig import Cluster, eventually
 from test_after_operators import dossier, is_alarmed
-from trial import copy_disk, end, paused, swap_disk
+from trial import copy_disk, end, forget_receipts, paused, swap_disk
 from zones import ZonedCluster
 
 
@@ -85,6 +85,7 @@ def test_a_home_whose_disks_all_go_back_frees_no_liar(tmp_path, city):
         time.sleep(14)
         assert not is_alarmed(cluster)
         end(cluster, *members)
+        forget_receipts(cluster)
         for node, backup in backups.items():
             swap_disk(cluster, node, backup)
         cluster.run("up")

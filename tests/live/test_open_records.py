@@ -9,7 +9,7 @@ from liars import catch
 from rig import Cluster, eventually
 from test_after_operators import dossier
 from test_lost_dossiers import lose_every_disk_of, members_of, stand
-from trial import copy_disk, end, paused, swap_disk
+from trial import copy_disk, end, forget_receipts, paused, swap_disk
 
 
 def test_a_vehicle_is_restored_without_clearing_its_confirmed_flag(tmp_path):
@@ -23,6 +23,7 @@ def test_a_vehicle_is_restored_without_clearing_its_confirmed_flag(tmp_path):
         cluster.run("flags confirm", "bus35-1", "--reason", "on camera")
         catch(cluster, ["bus35"], east=2250, witnesses=7)
         end(cluster, *home)
+        forget_receipts(cluster)
         for node, backup in backups.items():
             swap_disk(cluster, node, backup)
         cluster.run("up")

@@ -213,3 +213,8 @@ def swap_disk(cluster, node, copy=None):
     shutil.rmtree(cluster.folder(node) / "data")
     if copy:
         shutil.copytree(copy, cluster.folder(node) / "data")
+
+
+def forget_receipts(cluster):
+    """As if no operator had looked since the disks were copied, so only nodes can notice a loss."""
+    (cluster.dir / "receipts").unlink()

@@ -66,7 +66,7 @@ Directory::Directory(const std::filesystem::path& root) : root_(std::filesystem:
 
 Paths Directory::own_files() const {
   Paths files{cluster_path(),        authority_path(), operator_key_path(), registry_path(),
-              postponed_acts_path(), frames_path(),    ledger_path()};
+              postponed_acts_path(), frames_path(),    ledger_path(),       receipts_path()};
   std::error_code
       unreadable;  // An operator's directory has no nodes, and a running node's files come and go.
   for (std::filesystem::recursive_directory_iterator entry(nodes_path(), unreadable), end; entry != end;

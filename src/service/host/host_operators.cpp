@@ -118,6 +118,10 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                  [&](const Erase& order) { erase(asker, order, now); },
                  [](const ScrubFiles&) {},
                  [](const ClaimRestarts&) {},
+                 [&](const ShowReceipts& shown) {
+                   for (const auto& [region, receipt] : shown.kept)
+                     registers_.check_against(region, receipt, operator_name, now.mono);
+                 },
                  [&](const Vouch& order) { vouch(asker, operator_name, order, now); },
              },
              request.body);
@@ -151,6 +155,7 @@ void Host::report_status(const Asker& asker, Now now) {
   status.rollbacks = rollbacks(now.wall);
   for (const auto& [region, leadership] : leaderships_) {
     if (leadership->region().has_majority(now.mono)) status.serving.push_back(region);
+    status.receipts[region] = registers_.receipt(region);
   }
   for (replica::ReplicaStatus& replica : status.replicas) {
     if (const auto cause = unservable_.find(replica.route.region); cause != unservable_.end())
@@ -181,6 +186,7 @@ void Host::report_flags(const Asker& asker, const AskFlags& question, Instant no
       if (held->synced && held->synced->flags > 0) flags.in_force[vehicle] = held->synced->flags;
     }
     for (const VehicleId vehicle : archive.erased()) flags.in_force.erase(vehicle);
+    reply.receipts[region] = registers_.receipt(region);
     flags.lacks_quorum = !leadership->region().has_majority(now);
     const State& state = registers_.state(region);
     for (auto item = state.lower_bound({Table::kVouch});

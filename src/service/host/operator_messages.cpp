@@ -26,6 +26,8 @@ std::vector<Id> ids_in(const auto& numbers) {
 
 RegionId region_in(const auto& message) { return static_cast<RegionId>(message.region()); }
 
+Receipts receipts_in(const auto& message) { return unpack_receipts(bytes_in(message.receipts())); }
+
 void put(const Subscribe& wanted, operators::Subscribe* out) {
   put_ids(wanted.regions, out->mutable_regions());
   out->set_scenes(wanted.scenes);
@@ -109,6 +111,7 @@ void put(const StatusReply& status, operators::Status* out) {
   for (const replica::ReplicaStatus& replica : status.replicas) put(replica, out->add_replicas());
   put_ids(status.serving, out->mutable_serving());
   out->set_clock_offset_us(status.clock_offset.count());
+  out->set_receipts(field_of(pack(status.receipts)));
   out->set_software(status.software);
   out->set_oldest_format(raw(status.formats.oldest));
   out->set_newest_format(raw(status.formats.newest));
@@ -146,6 +149,7 @@ StatusReply status_in(const operators::Status& message) {
                      .uptime = schema::duration_of(message.uptime_us()),
                      .recent_reports = message.recent_reports(),
                      .recent_null_trust = message.recent_null_trust()};
+  status.receipts = receipts_in(message);
   status.formats = {static_cast<Format>(message.oldest_format()),
                     static_cast<Format>(message.newest_format())};
   for (const operators::Replica& replica : message.replicas()) status.replicas.push_back(replica_in(replica));
@@ -174,6 +178,7 @@ AskFlags question_in(const operators::AskFlags& message) {
 }
 
 void put(const FlagsReply& reply, operators::Flags* out) {
+  out->set_receipts(field_of(pack(reply.receipts)));
   for (const RegionFlags& stored : reply.regions) {
     operators::RegionFlags* region = out->add_regions();
     region->set_region(raw(stored.region));
@@ -193,7 +198,7 @@ void put(const FlagsReply& reply, operators::Flags* out) {
 }
 
 std::optional<FlagsReply> flags_in(const operators::Flags& message) {
-  FlagsReply reply;
+  FlagsReply reply{.receipts = receipts_in(message)};
   for (const operators::RegionFlags& region : message.regions()) {
     RegionFlags& stored = reply.regions.emplace_back(RegionFlags{.region = region_in(region),
                                                                  .lacks_quorum = region.lacks_quorum(),
@@ -291,6 +296,7 @@ std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request&
       return subscription_in(message.subscribe());
     case operators::Request::kAskStatus:
       if (message.has_claim_restarts()) return ClaimRestarts{message.claim_restarts()};
+      if (!message.receipts().empty()) return ShowReceipts{receipts_in(message)};
       return AskStatus{};
     case operators::Request::kRestartNode:
       return RestartNode{};
@@ -361,6 +367,15 @@ std::optional<std::string> fault_in_reason(const std::string& reason) {
   return fmt::format("the reason has {} bytes, and the limit is {}", reason.size(), kLongestReason);
 }
 
+Bytes pack(const Receipts& receipts) {
+  return encode(std::vector<std::pair<RegionId, Bytes>>(receipts.begin(), receipts.end()));
+}
+
+Receipts unpack_receipts(ByteView packed) {
+  const auto listed = decode<std::vector<std::pair<RegionId, Bytes>>>(packed);
+  return listed ? Receipts(listed->begin(), listed->end()) : Receipts{};
+}
+
 Bytes serialize_request(const OperatorRequest& request) {
   operators::Request out;
   out.set_id(request.id);
@@ -371,6 +386,10 @@ Bytes serialize_request(const OperatorRequest& request) {
                  [&](const ClaimRestarts& claim) {
                    out.mutable_ask_status();
                    out.set_claim_restarts(claim.wanted);
+                 },
+                 [&](const ShowReceipts& shown) {
+                   out.mutable_ask_status();
+                   out.set_receipts(field_of(pack(shown.kept)));
                  },
                  [&](const Erase& order) {
                    put({order.region, order.vehicle}, out.mutable_erase());

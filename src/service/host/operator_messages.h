@@ -79,6 +79,17 @@ struct ClaimRestarts {
   bool wanted = true;
 };
 
+// By region, as in replica/receipt.h.
+using Receipts = std::map<RegionId, Bytes>;
+
+Bytes pack(const Receipts& receipts);
+Receipts unpack_receipts(ByteView packed);  // None if they are damaged.
+
+// For a leader that seems to lack what the operator has seen. It has no answer.
+struct ShowReceipts {
+  Receipts kept;
+};
+
 // For a page of a region's record, from its leader. Nearly all ids are vehicles'.
 struct AskRecords {
   enum class Part : std::uint8_t {
@@ -110,8 +121,9 @@ struct ScrubFiles {};
 // Why an order may not give this reason, if it may not.
 std::optional<std::string> fault_in_reason(const std::string& reason);
 
-using RequestBody = std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags,
-                                 HoldFlag, Vouch, RestartNode, AskRecords, Erase, ScrubFiles, ClaimRestarts>;
+using RequestBody =
+    std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags, HoldFlag, Vouch,
+                 RestartNode, AskRecords, Erase, ScrubFiles, ClaimRestarts, ShowReceipts>;
 
 struct OperatorRequest {
   std::uint64_t id = 0;
@@ -152,6 +164,7 @@ struct StatusReply {
   std::vector<Instant> starts;  // Of each lane, by its own clock. They tell this run of the node from others.
   Formats formats;              // Those that its program speaks.
   region::DrivingByMake recent_driving;  // Of about the last hour.
+  Receipts receipts{};
 };
 
 struct RegionFlags {
@@ -163,11 +176,12 @@ struct RegionFlags {
   FlagOutcomes outcomes;                        // Of the events that are no longer kept.
   std::uint64_t revision = 0;                   // Of the flags, events and outcomes.
   bool unchanged = false;                       // The asker has that revision, so those three are left out.
-  std::map<VehicleId, std::uint32_t> in_force;  // The open flags of each dossier that it holds, if any.
+  std::map<VehicleId, std::uint32_t> in_force;  // The open flags of each dossier that it has, if any.
 };
 
 struct FlagsReply {
   std::vector<RegionFlags> regions;
+  Receipts receipts{};
 };
 
 struct DossierReply {

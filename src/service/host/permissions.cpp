@@ -23,6 +23,7 @@ cluster::Role role_for(const RequestBody& request) {
                         [](const Subscribe& wanted) { return wanted.reports ? kReviewer : kViewer; },
                         [](const ClearFlags&) { return kReviewer; },
                         [](const HoldFlag&) { return kReviewer; },
+                        [](const ShowReceipts&) { return kAdministrator; },
                         [](const AskRecords& ask) {
                           // They link a pseudonym to its vehicle.
                           if (ask.part == AskRecords::Part::kOriginals) return kReviewer;

@@ -14,6 +14,7 @@
 #include "link/dial.h"
 #include "link/host_lookups.h"
 #include "link/mesh.h"
+#include "link/receipt_book.h"
 
 namespace harborline::link {
 namespace {
@@ -154,8 +155,17 @@ class OperatorClient::Worker final : public Mesh::Events {
     });
   }
 
+  // Links are ordered, so a leader's second answer comes after it has seen the receipts.
   Answers ask(const std::vector<NodeId>& nodes, const Question& question, Duration timeout,
               Stall stall = Stall::kWaitOut) {
+    Answers answers = ask_once(nodes, question, timeout, stall);
+    if (show_receipts_to(answers)) answers = ask_once(nodes, question, timeout, stall);
+    return answers;
+  }
+
+ private:
+  Answers ask_once(const std::vector<NodeId>& nodes, const Question& question, Duration timeout,
+                   Stall stall) {
     if (revoked_) return {};
     const auto inquiry = std::make_shared<Inquiry>(io_);
     auto result = inquiry->result.get_future();
@@ -177,7 +187,24 @@ class OperatorClient::Worker final : public Mesh::Events {
     return answers;
   }
 
- private:
+  // Returns whether any node had to see some.
+  bool show_receipts_to(const Answers& answers) {
+    bool has_shown = false;
+    for (const auto& answer : answers) {
+      host::ShowReceipts shown;
+      for (const Reply& reply : answer.second) {
+        if (const auto* status = std::get_if<host::StatusReply>(&reply))
+          shown.kept.merge(receipts_.take(status->receipts));
+        if (const auto* flags = std::get_if<host::FlagsReply>(&reply))
+          shown.kept.merge(receipts_.take(flags->receipts));
+      }
+      if (shown.kept.empty() || host::objection_to(shown, key_.public_key(), *cluster())) continue;
+      ask_once({answer.first}, shown, 0s, Stall::kWaitOut);
+      has_shown = true;
+    }
+    return has_shown;
+  }
+
   void await_briefly(const std::function<bool()>& condition) {
     const Instant deadline = read_clocks().mono + kGreetingTimeout;
     while (!on_own_thread(condition) && read_clocks().mono < deadline) std::this_thread::sleep_for(kPoll);
@@ -300,6 +327,7 @@ class OperatorClient::Worker final : public Mesh::Events {
   const cluster::Directory directory_;
   const wire::SecretKey key_;
   const std::vector<NodeId> only_;
+  ReceiptBook receipts_{directory_};
   asio::io_context io_{1};
   Mesh mesh_;
   HostLookups hosts_{io_, mesh_.cluster_file(), [this](cluster::ClusterFile file) { use(std::move(file)); }};

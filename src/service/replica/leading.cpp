@@ -283,7 +283,7 @@ void Replica::on_ack(Leading& leading, const Sender& sender, const pb::Ack& ack)
   if (peer == leading.peers.end() || ack.epoch() != raw(promise_) || ack.beat() > leading.beat) return;
   const std::optional<Version> held = version_in(ack);
   if (held > version()) return lose_leader();
-  if (ack.knows_lost_commit() && !state().contains({Table::kLoss})) return own_to_loss(sender.node);
+  if (ack.knows_lost_commit() && !state().contains({Table::kLoss})) return own_to_loss(name(sender.node));
   if (ack.serial() != peer->serial) return;
   if (ack.downloading()) {
     peer->downloading_at = context_.now;

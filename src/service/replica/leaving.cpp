@@ -65,15 +65,15 @@ void Replica::on_farewell(const Sender& sender, const pb::Header& left) {
   if (!serving_epoch() || contains(membership_.voters(), sender.node)) return;
   const Loss loss =
       loss_in(lineage_, {left.lineage(), left.committed(), version_in(left), unchanged_since(left)});
-  if (loss == Loss::kAlarming && !state().contains({Table::kLoss})) return own_to_loss(sender.node);
+  if (loss == Loss::kAlarming && !state().contains({Table::kLoss})) return own_to_loss(name(sender.node));
   pb::Message reply;
   reply.mutable_release()->set_life(sender.life);
   reply.mutable_release()->set_had_more(loss != Loss::kNone);
   send(sender.node, std::move(reply));
 }
 
-void Replica::own_to_loss(NodeId witness) {
-  stand(promise_, name(witness) + " knows of commits that are lost", {{{Table::kLoss}, Bytes{}}});
+void Replica::own_to_loss(const std::string& witness) {
+  stand(promise_, witness + " knows of commits that are lost", {{{Table::kLoss}, Bytes{}}});
 }
 
 // The header stays, to send a member that returns even later on to the newer roster.

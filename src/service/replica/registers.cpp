@@ -150,6 +150,12 @@ std::string Registers::vouch(RegionId region, const std::string& by, const std::
   return outcome;
 }
 
+Bytes Registers::receipt(RegionId region) const { return slots_.at(region)->replica.receipt(); }
+
+void Registers::check_against(RegionId region, ByteView receipt, const std::string& keeper, Instant now) {
+  act(region, now, [&](Replica& replica) { replica.check_against(receipt, keeper); });
+}
+
 void Registers::tick(Instant now) {
   // A tick may leave its replica due at once in a new role, but never in the same one.
   while (!deadlines_.empty() && deadlines_.begin()->first <= now)

@@ -56,6 +56,10 @@ class Registers {
   // An operator's word that the disks within reach may stand in for those that are gone. Returns what was
   // done, or throws Error saying why not.
   std::string vouch(RegionId region, const std::string& by, const std::string& reason, Now now);
+  // As in replica/receipt.h. It is empty unless this node leads.
+  Bytes receipt(RegionId region) const;
+  // A leader whose state lacks what an operator has a receipt for raises the alarm.
+  void check_against(RegionId region, ByteView receipt, const std::string& keeper, Instant now);
   void tick(Instant now);
   Instant next_deadline() const;
 

@@ -47,6 +47,8 @@ class Replica {
   void started_from_old_placement();
   void retire();
   std::string vouch(VouchRecord record);
+  Bytes receipt() const;
+  void check_against(ByteView kept, const std::string& keeper);
   void tick();
   Instant deadline() const;
   const Download& download() const { return download_; }
@@ -173,7 +175,7 @@ class Replica {
   bool is_leaving() const;
   void tick(Out& out);
   void on_farewell(const Sender& sender, const pb::Header& left);
-  void own_to_loss(NodeId witness);
+  void own_to_loss(const std::string& witness);
   void on_release(const pb::Release& release);
 
   // following.cpp

@@ -136,8 +136,8 @@ void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& statu
                     names(status.waiting_on));
   } else if (status.lacks_commits) {
     status.trouble =
-        "a member knew of commits that are lost, as two disks were old at once. Flags may be missing, so its "
-        "vehicles have no weight until you vouch";
+        "a member or an operator knew of commits that are lost, as two disks were old at once. Flags may be "
+        "missing, so its vehicles have no weight until you vouch";
   } else if (!unleased.empty()) {
     status.trouble = fmt::format(
         "{} has not heard of the vouch and may be answering vehicles, so scenes are marked truncated: start "

@@ -1,0 +1,62 @@
+#include <gtest/gtest.h>
+
+#include "replica/receipt.h"
+#include "tests/replica/rig.h"
+
+namespace harborline::replica {
+namespace {
+
+class Receipts : public testing::TestWithParam<int> {
+ protected:
+  Registers& leader() {
+    for (const int node : {1, 2}) {
+      if (rig.at(node).leading(kRegion)) return rig.at(node);
+    }
+    return rig.at(0);
+  }
+  Bytes receipt() { return leader().receipt(kRegion); }
+  void restart(bool from_copies) {
+    for (int node = 0; node < 3; ++node) {
+      rig.kill(node);
+      if (from_copies) rig.disk(node) = copies.at(node);
+    }
+    for (int node = 0; node < 3; ++node) rig.start(node);
+    rig.run(6s);
+  }
+  bool raises_the_alarm(const Bytes& kept) {
+    leader().check_against(kRegion, kept, "ada", rig.now());
+    rig.run(1s);
+    return leader().state(kRegion).contains({Table::kLoss});
+  }
+
+  Rig rig{3};
+  std::array<std::optional<StoredReplica>, 3> copies{rig.disk(0), rig.disk(1), rig.disk(2)};
+};
+
+TEST_P(Receipts, ShowNoLossAfterRestartsOrAtADeposedLeader) {
+  const Bytes first = receipt();
+  for (int count = 0; count <= GetParam(); ++count) restart(false);
+  EXPECT_EQ(news_in(receipt(), first), ReceiptNews::kReplaces);
+  EXPECT_EQ(news_in(first, receipt()), ReceiptNews::kNone);
+  EXPECT_FALSE(raises_the_alarm(first));
+}
+
+// The lost history has reached a lower epoch than the new one, the same or a higher.
+TEST_P(Receipts, ShowThatEveryDiskHasGoneBackUntilAnOperatorVouches) {
+  rig.expects_loss = true;
+  rig.run(1s);
+  for (int count = 0; count < GetParam(); ++count) restart(false);
+  const Bytes kept = receipt();
+  restart(true);
+  EXPECT_EQ(news_in(receipt(), kept), ReceiptNews::kShowsLoss);
+  EXPECT_TRUE(raises_the_alarm(kept));
+  EXPECT_EQ(news_in(receipt(), kept), ReceiptNews::kReplaces);
+  leader().vouch(kRegion, "ada", "accepted", {rig.now(), {}});
+  rig.run(1s);
+  EXPECT_FALSE(raises_the_alarm(kept));
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarts, Receipts, testing::Range(0, 4));
+
+}  // namespace
+}  // namespace harborline::replica
