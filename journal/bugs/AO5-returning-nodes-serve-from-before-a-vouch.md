@@ -39,3 +39,18 @@ with the fifth dead, and those must serve. If they changed any record meanwhile,
 **Cost.** A restart that lacks both a member and a spare takes 100 ms more, or 1 s if the spare is silent.
 
 **Tests.** The two tests of nodes that return after a vouch in `tests/live/test_after_operators.py`, of which the second is expected to fail. `AQuorumThatAVouchLeftBehind...` and `SuchAQuorum...` in `tests/replica/old_copies_test.cpp`.
+
+## Fourth fix: messengers
+
+The nodes that the region went on with were running in the open case, and only the link kept them out. Each node now has a *warrant* in the cluster file, which is the authority's signature on its key. One that is refused calls again with it, as a messenger.
+The old node takes a signed file over that link, and gives nothing. A key that it knows to be revoked is refused, and no messenger speaks to an heir, which may be of a restored cluster.
+
+The nodes of a fenced region call, every 200 ms, each node that has yet to show them the fence. Restarted nodes that lack a member leave 1 s for that call, but only if their disks had not been written for 3 s, which any vouch takes. That is why the tests of recovery,
+which a wait of 400 ms for all had failed, are not touched.
+
+Revoking the nodes was weighed again. It needs the same messenger, and a revoked node can never show the newer copy that raises the alarm. A signed notice in one datagram would stop them too, but not bring the file by which they rejoin.
+
+**Cost.** Such a restart takes 1 s more. A node that is off is dialled five times a second by five others, in a cluster that has had a vouch, until it is replaced or revoked. Each node takes 66 bytes more of the cluster file.
+
+**Left.** No node that knows of the vouch can reach them within that second, or the nodes that do were added by 0.6.0 and nothing has been published since. The proof above stands for the first, and
+`test_nodes_that_return_after_a_vouch_lead_nothing_though_no_other_runs` is expected to fail. The former expected failure now passes.

@@ -20,3 +20,25 @@ Left over from [H3](H3-E2-last-copy-erased-unseen.md).
 - **Third fix:** a decision now gets its second commit however slow the disks are, unless it shares the first with a change to a flag. `TheLossOfADecisionIsNoticedOnSlowDisksToo` shows it.
 - **Tried again and dropped:** the same for every flag. With syncs of 40 to 80 ms, one seed of eight in `SlowDisksMarkNoSceneAndOnlyDelayACatch` had 15 degraded scenes, where 10 are allowed. Those come just as a liar is caught.
   `OpenBugs.TheLossOfAFlagIsNoticedOnSlowDisksToo` is expected to fail.
+
+## Salvage
+
+No alarm can mend this, since the witness's disk is the same as after an ordinary power cut. But the write need not be committed to be true: it is a leader's judgement of real reports, as a draft is. So it is taken in, in both cases.
+
+A member whose last write a takeover of disks in doubt has passed over keeps that write's *salvage* in its header: each dossier's trust and flags, and the records of flags just raised. It catches up as before, and offers the salvage to the leader each second
+until every dossier's holder has stored its part. It does so after it has lost its seat too. A holder adds the flags that it has never known, as held. It lowers the trust to what it could have risen to since, unless an operator has decided meanwhile.
+Taking the same part twice changes nothing.
+
+| option | verdict |
+| --- | --- |
+| the alarm, for any such write with a flag | Not built. An ordinary power cut would need an operator, and a step of trust would still be lost |
+| the member withholds its vote until the leader has the write | Not built. The leader may need that vote to commit, and 0.6.0 would never answer |
+| the lower trust, if the dossier's version has not moved on | Not built. One honest report would hide the step. The bound on the rise needs no version |
+| **salvage in the header** | Chosen. 0.6.0 ignores it, and the member goes on offering it |
+
+**Cost.** After a power cut in the few milliseconds of a flag's commit, a liar that is caught again before that member returns has two flags for one lie.
+
+**Left.** A write that no returning disk has is [Z7](Z7-status-calls-a-silent-region-served.md). A decision is not salvaged: it has its second commit, and its operator's receipt.
+
+**Tests.** The two expected failures asked for an alarm, which would be false after a power cut. `AFlagOrAStepOfTrustThatNoDiskKnowsToBeCommittedComesBackWithItsMember` stages the same losses, and demands the write itself.
+`tests/region/salvage_test.cpp` has the holder's part, and `tests/faults/last_write_test.cpp` whole nodes.

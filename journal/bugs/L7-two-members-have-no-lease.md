@@ -18,3 +18,5 @@ Left over from [E1](E1-a-cut-off-node-answers-for-ever.md).
   and the command never looked. It now refuses such a vouch, and names the three nodes. That needs the member to have been heard in the last 250 ms, so an idle cluster may not show it.
   `AVouchIsAcrossACutIf...` in tests/admin/survey_test.cpp tests the rule. It was not tried on real nodes.
 - **The fence** of [AO5](AO5-returning-nodes-serve-from-before-a-vouch.md) ends the fork once any operator's tool has reached both sides, though the cut lasts. Until then the proof above stands.
+- **[Messengers](AO5-returning-nodes-serve-from-before-a-vouch.md#fourth-fix-messengers)** end it too, as soon as one of the region's new nodes reaches one node beyond the cut, even if it was added since. While nothing crosses the cut, the quorum's input is that of a
+  cluster with one dead node, whatever the vouch does on its own side. So revoking there would change nothing.

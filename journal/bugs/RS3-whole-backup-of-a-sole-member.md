@@ -65,3 +65,11 @@ and a cluster of three that has revoked one can be made whole.
 An operator who says so untruly, or who keeps an image from before an earlier release's growth, can still bring the fault about. docs/promises.md lists that among its assumptions, and the changelog has the step.
 `test_a_cluster_of_one_or_two_stays_that_size` shows the refusal. At first it replaced the test that was expected to fail, but a second reader pointed out that such clusters still have the fault.
 So `test_a_restored_first_machine_serves_no_vehicle_that_knows_only_of_it` stays, with its line in the README.
+
+## Peers that call
+
+The table above says that the case needs every peer down or cut off. That was wrong: on machines of their own, the restored node refused its running peers, whose keys its file lacks, and led until an operator came.
+They now reach it as [messengers](AO5-returning-nodes-serve-from-before-a-vouch.md#fourth-fix-messengers), and a sole member whose disk had not been written for 3 s leaves them 1 s to do so.
+`test_a_restored_first_machine_leads_nothing_while_a_node_that_it_never_knew_runs` shows it. Such a start of a cluster of one takes 1 s more.
+
+What is left is now what the proof covers: no peer, no operator and no vehicle that knows of the growth can reach the node.

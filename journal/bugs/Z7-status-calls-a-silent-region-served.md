@@ -29,7 +29,16 @@ liar's trust, and raises the alarm only where another region knows better, is no
 
 ## Receipts
 
-A leader's answer to `status` or a list of flags now has a receipt: its lineage and its last commit. The operator's directory keeps the newest for each region. If a later leader lacks that commit, an administrator's command shows it the receipt,
-and it raises the alarm as it does for a member that returns. A vouch or a restore raises none. What was committed after an operator last looked is still lost with no alarm, since nothing that is left differs from a plain restart.
+A leader's answer to `status`, to a list of flags or about a dossier has a receipt: its lineage and its last commit. The operator's directory keeps the newest for each region, and a console or an archive renews them all the time. If a later leader lacks that commit,
+an administrator's command shows it the receipt, and it raises the alarm as it does for a member that returns. A vouch or a restore raises none. A viewer's receipt is not taken, since a forged one would take a region's weight.
 
-**Tests.** `tests/replica/receipts_test.cpp`, and the control of `test_flags_that_were_lost_with_every_disk_raise_the_alarm`.
+The first version was taken out when three live tests failed with it. Run against all the tests that put disks back, six did. Each stages a loss to test another witness, a member or another region, and the receipt now spoke first:
+the whole region then waits for `vouch`, where those tests expect one vehicle to be named, or no alarm yet. They now delete the receipts, and `test_receipts.py` has the same losses with them.
+That file also showed a gap in the first version: a decision had no receipt until the next command, so a confirmation could be lost with no alarm.
+
+**What is left.** What was committed after an administrator's tool last looked is lost with no alarm. Every disk and every directory is then just as after a plain restart at the time of the copies. Vehicles know better, but
+one liar could then take any region's weight, so their word goes only to `status`.
+
+**Cost.** Each answer has up to 800 bytes more for each region that the node leads. A command that has seen a new commit writes one file, and one that goes on running does so every 5 s.
+
+**Tests.** `tests/replica/receipts_test.cpp`, `tests/live/test_receipts.py`, and the control of `test_flags_that_were_lost_with_every_disk_raise_the_alarm`, whose other case shows what is left.

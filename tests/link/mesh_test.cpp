@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "cluster/change.h"
+#include "cluster/warrant.h"
 #include "link/cluster_exchange.h"
 #include "link/listener.h"
 #include "tests/cluster/sample.h"
@@ -19,10 +20,14 @@ struct End : Mesh::Events {
         listener(io, {asio::ip::address_v4::loopback(), port}, key,
                  {[this](const wire::PublicKey& caller) { return node_with(caller) != nullptr; },
                   [this](Admitted caller) {
+                    if (caller.hello.is_messengers()) return messengers.push_back(caller.hello.caller);
                     mesh->admit(node_with(caller.hello.caller)->id, 0, std::move(caller.socket),
                                 caller.agreement);
                   },
-                  [] {}, [](const Hello&) {}, [this] { return succession; }}) {}
+                  [] {}, [](const Hello&) {}, [this] { return succession; },
+                  [this](const wire::PublicKey& caller, const wire::Signature& warrant) {
+                    return cluster::is_warrant(warrant, caller, authority);
+                  }}) {}
 
   void start(const cluster::Cluster& cluster) {
     mesh.emplace(io, Caller{key}, kBetweenNodes, file_of(cluster), *this);
@@ -47,6 +52,8 @@ struct End : Mesh::Events {
   asio::io_context io;
   wire::SecretKey key;
   wire::Succession succession;
+  wire::PublicKey authority{};
+  std::vector<wire::PublicKey> messengers;
   Listener listener;
   std::optional<Mesh> mesh;
   std::vector<Bytes> heard;
@@ -114,6 +121,20 @@ TEST_F(MeshTest, PassesOnlyTheClusterFileToAPeerThatCannotSpeakItsFormat) {
   EXPECT_FALSE(a->send(1, {2}));
   ASSERT_TRUE(run_until([&] { return !b->files.empty(); }));
   EXPECT_TRUE(a->heard.empty() && b->heard.empty());
+}
+
+TEST_F(MeshTest, ANodeThatIsRefusedCallsAgainAsAMessengerWhichTakesTheAuthoritysWarrant) {
+  cluster::Cluster older = listing;
+  older.nodes[0].key = cluster::sample_key(7).public_key();
+  b->start(older);
+  const auto call = [&] { return a->mesh->call_those_before(listing.version + 1, NodeId{0}), true; };
+  b->authority = wire::SigningKey(wire::random_seed()).public_key();
+  ASSERT_TRUE(run_until([&] { return call() && a->losses.size() >= 4; }));
+  EXPECT_TRUE(b->messengers.empty());
+  b->authority = b->mesh->cluster_file().cluster->authority;
+  ASSERT_TRUE(run_until([&] { return call() && !b->messengers.empty(); }));
+  EXPECT_EQ(b->messengers.front(), a->key.public_key());
+  EXPECT_EQ(a->mesh->link_count(), 0);
 }
 
 TEST_F(MeshTest, ReportsADeadPeerAndReachesItOnceRestarted) {

@@ -16,7 +16,7 @@ from test_backup import back_up, burn, flags_of, keep_only_the_authority, restor
 from test_erasure import files_that_name, witnesses_against_the_inventor
 from test_lost_dossiers import members_of, stand
 from test_upgrade_steps import released, upgrade
-from trial import copy_disk, swap_disk
+from trial import copy_disk, forget_receipts, swap_disk
 
 
 @pytest.fixture
@@ -41,6 +41,7 @@ def test_no_backup_is_taken_while_a_dossier_lacks_its_flag(tmp_path):
         stand(cluster, 500 * home + 250, seconds=3)
         members = members_of(cluster, dossier(cluster, "hider")["holder"])
         cluster.kill(*cluster.names)
+        forget_receipts(cluster)
         for node in members:
             swap_disk(cluster, node, copies[node])
         cluster.run("up")

@@ -162,7 +162,7 @@ def test_nodes_that_return_after_a_vouch_lead_nothing_if_any_node_can_tell_them(
         assert (takeovers(cluster, lost), is_alarmed(cluster)) == (before, False)
 
 
-@with_control("AO5: their cluster file lists no running node that knows of the vouch")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_nodes_that_return_after_a_vouch_lead_nothing_though_the_vouched_one_is_off(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=5) as cluster:
         lost = vouch_and_move_on(cluster, ["x", "y", "z"])
@@ -171,4 +171,15 @@ def test_nodes_that_return_after_a_vouch_lead_nothing_though_the_vouched_one_is_
         before = takeovers(cluster, lost)
         cluster.start(*lost)
         time.sleep(3)
+        assert takeovers(cluster, lost) == before
+
+
+@with_control("AO5: no running node knows of the vouch, so they can't tell it from a power cut")
+def test_nodes_that_return_after_a_vouch_lead_nothing_though_no_other_runs(tmp_path, city, trigger):
+    with Machines(tmp_path, city, nodes=5) as cluster:
+        lost = vouch_and_move_on(cluster, ["x", "y", "z"])
+        cluster.stop("n0", "x", "y", *["z"] * trigger)
+        before = takeovers(cluster, lost)
+        cluster.start(*lost)
+        time.sleep(4)
         assert takeovers(cluster, lost) == before

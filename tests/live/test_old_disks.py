@@ -145,6 +145,24 @@ def test_a_restored_first_machine_serves_no_vehicle_that_has_heard_of_the_others
         assert alarmed(cluster) == []
 
 
+def test_a_restored_first_machine_leads_nothing_while_a_node_that_it_never_knew_runs(tmp_path, city):
+    with Machines(tmp_path, city, nodes=1) as cluster:
+        image = grow_after_an_image(cluster)
+        cluster.settle()
+        eventually(lambda: time.time() - max(file.stat().st_mtime for file in image.rglob("*")) > 3)
+        cluster.stop("n0", "n1")
+        shutil.rmtree(cluster.machine("n0"))
+        (image / "log").unlink()
+        image.rename(cluster.machine("n0"))
+        cluster.start("n0")
+        log = cluster.machine("n0") / "log"
+        eventually(lambda: "now on version" in log.read_text(), timeout=10)
+        assert "leads, in epoch" not in log.read_text()
+        cluster.start("n1")
+        cluster.settle()
+        assert alarmed(cluster) == []
+
+
 @with_control("RS3: nothing that reaches the node shows that the cluster has grown")
 def test_a_restored_first_machine_serves_no_vehicle_that_knows_only_of_it(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=1) as cluster:

@@ -3,6 +3,7 @@
 #include <gtest/gtest-spi.h>
 
 #include "base/error.h"
+#include "replica/messages.h"
 #include "replica/timing.h"
 #include "tests/replica/rig.h"
 
@@ -374,16 +375,18 @@ TEST(OldCopies, LosingOnlyTheLastCommitOfARegionAtRestRaisesTheAlarm) {
     EXPECT_TRUE(loss_raises_the_alarm(witness, commit_flag_and_rest)) << witness;
 }
 
-// Every node dies the moment that the leader counts the change as committed.
+// It returns the moment that the leader counts the change as committed.
+void commit_and_no_more(Rig& rig, Key key, Duration sync_time) {
+  for (int node = 0; node < 5; ++node) rig.set_sync_time(node, sync_time);
+  rig.put(key, Bytes{1});
+  rig.idle = false;
+  EXPECT_LT(rig.run_until([&] { return served(rig).contains(key) && !rig.at(0).has_pending(kRegion); }, 1s),
+            1s);
+  rig.idle = true;
+}
+
 bool loss_raises_the_alarm(Key key, int witness, Duration sync_time = 2ms) {
-  return loss_raises_the_alarm(witness, [=](Rig& rig) {
-    for (int node = 0; node < 5; ++node) rig.set_sync_time(node, sync_time);
-    rig.put(key, Bytes{1});
-    rig.idle = false;
-    EXPECT_LT(rig.run_until([&] { return served(rig).contains(key) && !rig.at(0).has_pending(kRegion); }, 1s),
-              1s);
-    rig.idle = true;
-  });
+  return loss_raises_the_alarm(witness, [=](Rig& rig) { commit_and_no_more(rig, key, sync_time); });
 }
 
 TEST(OldCopies, EachMemberThatCommittedAChangeNoticesItsLossHoweverSoonThatComes) {
@@ -397,16 +400,75 @@ TEST(OldCopies, TheLossOfADecisionIsNoticedOnSlowDisksToo) {
     EXPECT_TRUE(loss_raises_the_alarm({Table::kClearance, 1}, witness, 50ms)) << witness;
 }
 
-// L5, of the known issues. It passes only for as long as its inner check fails.
-TEST(OpenBugs, TheLossOfAFlagIsNoticedOnSlowDisksToo) {
-  const bool noticed = loss_raises_the_alarm(kFlag, 1, 50ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "noticed");
+// The same, and the four go on without it.
+void lose_last_commit(Rig& rig, Key key, int witness, Duration sync_time = 2ms) {
+  rig.idle = true;
+  rig.run(4s);
+  restore_all_but(witness, rig, [&] { commit_and_no_more(rig, key, sync_time); });
+  rig.idle = false;
+  rig.run(5s);
+  ASSERT_FALSE(served(rig).contains(key));
 }
 
-// L5, of the known issues. It passes only for as long as its inner check fails.
-TEST(OpenBugs, AMemberNoticesTheLossOfALastStepOfTrustHoweverSoonThatComes) {
-  const bool noticed = loss_raises_the_alarm({Table::kDossier, 1}, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(noticed), "noticed");
+TEST(OldCopies, AFlagOrAStepOfTrustThatNoDiskKnowsToBeCommittedComesBackWithItsMember) {
+  for (const auto& [key, sync_time] : {std::pair(kFlag, 50ms), std::pair(Key{Table::kDossier, 1}, 2ms)}) {
+    for (const int witness : {0, 1, 2}) {
+      // After the longer, it has lost its seat.
+      for (const Duration absence : {0s, 40s}) {
+        SCOPED_TRACE(testing::Message() << sync_time / 1ms << " " << witness << " " << absence / 1s);
+        Rig rig(6);
+        lose_last_commit(rig, key, witness, sync_time);
+        rig.run(absence);
+        rig.start(witness);
+        rig.run(8s);
+        EXPECT_TRUE(served(rig).contains(key));
+        EXPECT_FALSE(has_alarm(rig));
+      }
+    }
+  }
+}
+
+TEST(OldCopies, AMemberKeepsItsSalvageThroughRestartsUntilALeaderHasStoredIt) {
+  const auto has_salvage = [](Rig& rig) {
+    return read_header(rig.disk(1).value().header).value().has_salvage();
+  };
+  Rig rig(5);
+  lose_last_commit(rig, kFlag, 1, 50ms);
+  rig.absorbs = false;
+  rig.start(1);
+  rig.run(5s);
+  EXPECT_EQ(rig.status(1).role, Role::kFollower);
+  EXPECT_TRUE(has_salvage(rig));
+  rig.cut_power(1);
+  rig.start(1);
+  rig.absorbs = true;
+  rig.run(5s);
+  EXPECT_TRUE(served(rig).contains(kFlag));
+  EXPECT_FALSE(has_salvage(rig));
+}
+
+TEST(OldCopies, AMemberThatHasNoMoreThanTheRestartedOnesSalvagesNothing) {
+  Rig rig(5);
+  rig.absorbs = false;
+  commit_flag_and_rest(rig);
+  for (int node = 0; node < 5; ++node) rig.cut_power(node);
+  for (const int node : {1, 2, 3, 4, 0}) {
+    rig.start(node);
+    rig.run(2s);
+  }
+  EXPECT_FALSE(read_header(rig.disk(0).value().header).value().has_salvage());
+}
+
+TEST(OldCopies, NodesThatWereLongAwayLeaveTimeForACallUnlessEveryMemberIsThere) {
+  for (const auto& [members, returning] : {std::pair(5, 5), std::pair(5, 4), std::pair(1, 1)}) {
+    Rig rig(members);
+    rig.long_away = true;
+    for (int node = 0; node < members; ++node) rig.kill(node);
+    for (int node = 0; node < returning; ++node) rig.start(node);
+    const Duration took = rig.run_until_led_by(0);
+    EXPECT_EQ(took >= kConsultFor, returning < 5) << returning;
+    EXPECT_LT(took, kConsultFor + kPatience + kRetry);  // An absent member is deferred to as well.
+  }
 }
 
 TEST(OldCopies, EachMemberWritesTheLastCommitDownOnce) {

@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "replica/messages.h"
 #include "replica/timing.h"
 
 namespace harborline::replica {
@@ -63,6 +64,21 @@ class Rig::Node final : public Environment {
   const Layout& layout() override { return rig_.layout; }
   Epoch fence(RegionId /*region*/) override { return rig_.fence; }
   bool is_revoked(NodeId node) override { return rig_.revoked.contains(raw(node)); }
+  bool was_long_away() override { return rig_.long_away; }
+  Bytes salvage_from(const State& state) override {
+    std::string packed;
+    for (const Table table : {Table::kFlag, Table::kDossier}) {
+      for (const auto& [key, value] : entries_of(state, table)) pack_change(key, &value, packed);
+    }
+    return {packed.begin(), packed.end()};
+  }
+  bool absorb(RegionId /*region*/, ByteView salvage, Instant /*now*/) override {
+    if (!rig_.absorbs) return false;
+    Changes lacking = unpack_changes(schema::field_of(salvage)).value_or(Changes{});
+    std::erase_if(lacking, [this](const Change& change) { return disk->state.contains(change.key); });
+    std::ranges::copy(lacking, std::back_inserter(rig_.extra_));
+    return lacking.empty();
+  }
   void note(RegionId /*region*/, std::string_view event) override {
     if (std::getenv("HARBORLINE_TRACE") == nullptr) return;
     std::cerr << seconds(rig_.now_ - Instant{1h}) << " node " << index << ": " << event << '\n';

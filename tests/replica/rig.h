@@ -82,7 +82,9 @@ class Rig {
   std::set<int> revoked;
   Epoch fence{};
   std::map<int, std::vector<NodeId>>
-      old_files;                   // The preferred nodes, for those that have an old cluster file.
+      old_files;        // The preferred nodes, for those that have an old cluster file.
+  bool absorbs = true;  // Leaders take salvage, which is every flag and dossier of a state.
+  bool long_away = false;
   std::map<int, State> set_aside;  // By node, the copies that it has kept aside.
   Duration longest_leaderless{};
   std::function<void(int from, int to, const Bytes& message)> on_send;

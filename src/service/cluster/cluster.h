@@ -41,6 +41,7 @@ struct Node {
   std::string zone;    // Nodes of one zone may all fail together. Empty if it has none.
   std::string heir{};  // The name that a restore gave its place to.
   std::vector<wire::Signature> wide_successions{};
+  std::optional<wire::Signature> warrant{};  // See warrant.h. 0.6.0 gives none.
 
   const std::string& heirs_name() const { return heir.empty() ? name : heir; }
   bool is_revoked() const { return standing == Standing::kRevoked; }

@@ -39,6 +39,7 @@ void write(const Node& node, pb::Node& entry) {
   entry.set_heir(node.heir);
   for (const wire::Signature& signature : node.wide_successions)
     entry.add_wide_successions(field_of(signature));
+  if (node.warrant) entry.set_warrant(field_of(*node.warrant));
 }
 
 Node read(const pb::Node& entry) {
@@ -55,6 +56,7 @@ Node read(const pb::Node& entry) {
     node.successions.push_back(key_in<wire::Signature>(each));
   for (const std::string& each : entry.wide_successions())
     node.wide_successions.push_back(key_in<wire::Signature>(each));
+  if (!entry.warrant().empty()) node.warrant = key_in<wire::Signature>(entry.warrant());
   return node;
 }
 

@@ -12,6 +12,7 @@
 #include "cluster/cluster_codec.h"
 #include "cluster/revocations.h"
 #include "cluster/succession.h"
+#include "cluster/warrant.h"
 #include "released/cluster_file.h"
 #include "trust/sensor_model_file.h"
 #include "wire/dismissal.h"
@@ -148,6 +149,7 @@ Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority) {
   for (Node& node : cluster.nodes) {
     if (node.is_revoked() && !node.is_skipped()) cluster.dismissals.try_emplace(node.key);
     sign_successions(cluster, node, authority);
+    node.warrant = node.is_revoked() ? std::nullopt : std::optional(warrant_for(node.key, authority));
   }
   for (auto& [key, signature] : cluster.dismissals) signature = wire::dismiss(authority, key).signature;
   Envelope origin = cluster.origin ? parts_of(*cluster.origin).front() : Envelope{};

@@ -17,4 +17,15 @@ std::map<std::string, Epoch> fences_in(const Cluster& cluster) {
   return fences;
 }
 
+std::uint64_t version_of_last_fence(const Cluster& cluster, NodeId node) {
+  std::set<std::string> seats;
+  for (const RegionId region : cluster.regions_of(node)) seats.insert(region_name(region));
+  std::uint64_t version = 0;
+  for (const Act& act : cluster.history) {
+    if (act.kind == kClusterRestored) version = 0;
+    if (act.kind == kRegionFenced && seats.contains(act.subject)) version = std::max(version, act.version);
+  }
+  return version;
+}
+
 }  // namespace harborline::cluster

@@ -11,5 +11,7 @@ inline constexpr const char* kRegionFenced = "region_fenced";
 
 // By the regions' names.
 std::map<std::string, Epoch> fences_in(const Cluster& cluster);
+// Of the file that last fenced a region in which the node should have a seat. 0 if none has.
+std::uint64_t version_of_last_fence(const Cluster& cluster, NodeId node);
 
 }  // namespace harborline::cluster

@@ -54,6 +54,8 @@ class Driver {
   virtual bool awaits_cluster_file() const { return false; }
   // False while a region would have to wait for its areas to be drawn.
   virtual bool is_ready_to_lead() const { return true; }
+  // As in replica/environment.h.
+  virtual bool was_long_away() const { return false; }
   // How many vehicles in one region are too many for this machine to exchange datagrams with.
   virtual std::size_t crowd_limit() const { return SIZE_MAX; }
   // In bytes. A leader leaves a smaller round to each member's store.

@@ -77,6 +77,11 @@ bool Host::is_revoked(NodeId node) {
   return known != nullptr && known->is_revoked();
 }
 
+bool Host::absorb(RegionId region, ByteView salvage, Instant now) {
+  Leadership* leadership = leadership_of(region);
+  return leadership != nullptr && leadership->region().take_salvage(salvage, now);
+}
+
 // An heir has its predecessor's name.
 std::string Host::node_name(NodeId node) {
   const cluster::Node* known = context_.cluster->find(node);

@@ -65,6 +65,9 @@ class Host : private replica::Environment {
   bool is_revoked(NodeId node) override;
   Epoch fence(RegionId region) override { return fences_[region_name(region)]; }
   bool is_ready_to_lead() override { return context_.driver.is_ready_to_lead(); }
+  bool was_long_away() override { return context_.driver.was_long_away(); }
+  Bytes salvage_from(const State& state) override { return region::salvage_from(state); }
+  bool absorb(RegionId region, ByteView salvage, Instant now) override;
   std::string node_name(NodeId node) override;
   void note(RegionId region, std::string_view event) override;
   void follow_registers(Now now);

@@ -108,9 +108,10 @@ bool Leadership::may_send_stray(VehicleId vehicle, Instant now) {
 void Leadership::settle(region::Finding finding) {
   const auto asker = decode<Asker>(finding.return_address);
   if (!asker) return;
-  services_.feed.reply(*asker, finding.refusal.empty()
-                                   ? ReplyBody{DossierReply{id_, std::move(finding.dossier)}}
-                                   : ReplyBody{Failed{std::move(finding.refusal)}});
+  services_.feed.reply(
+      *asker, finding.refusal.empty()
+                  ? ReplyBody{DossierReply{id_, std::move(finding.dossier), services_.registers.receipt(id_)}}
+                  : ReplyBody{Failed{std::move(finding.refusal)}});
 }
 
 // One that the others can do without may have been replaced, and they stop marking their scenes for it.

@@ -220,10 +220,12 @@ std::optional<FlagsReply> flags_in(const operators::Flags& message) {
 void put(const DossierReply& reply, operators::Dossier* out) {
   out->set_holder(raw(reply.holder));
   out->set_dossier(field_of(reply.dossier));
+  out->set_receipt(field_of(reply.receipt));
 }
 
 DossierReply dossier_in(const operators::Dossier& message) {
-  return {static_cast<RegionId>(message.holder()), Bytes(message.dossier().begin(), message.dossier().end())};
+  return {static_cast<RegionId>(message.holder()), Bytes(message.dossier().begin(), message.dossier().end()),
+          Bytes(message.receipt().begin(), message.receipt().end())};
 }
 
 void put(const ArrivedReport& arrival, operators::ArrivedReport* out) {

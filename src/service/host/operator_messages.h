@@ -186,7 +186,8 @@ struct FlagsReply {
 
 struct DossierReply {
   RegionId holder{};
-  Bytes dossier;  // An encoded trust::Dossier. Empty if the vehicle has never reported.
+  Bytes dossier;    // An encoded trust::Dossier. Empty if the vehicle has never reported.
+  Bytes receipt{};  // The holder's, which covers any decision that this answers.
 };
 
 // A vehicle's report as it reached its region.

@@ -51,16 +51,20 @@ void Dial::connect_again() {
 void Dial::greet() {
   after(kWelcomeTimeout, [this] { fail("it is paused or overloaded"); });
   ephemeral_ = {wire::random_seed()};
-  hello_ = {.caller = caller_.key.public_key(),
+  hello_ = {.magic = caller_.warrant ? Hello::kMessengersMagic : Hello::kMagic,
+            .caller = caller_.key.public_key(),
             .lane = static_cast<std::uint8_t>(caller_.lane),
             .ephemeral = ephemeral_.public_key()};
+  Bytes greeting = encode(hello_);
+  if (caller_.warrant) Writer{greeting}(*caller_.warrant);
   asio::error_code write_error;  // A new socket has room for the whole handshake, so no write blocks.
-  asio::write(socket_, asio::buffer(encode(hello_)), write_error);
+  asio::write(socket_, asio::buffer(greeting), write_error);
   if (write_error) return fail(write_error.message());
   asio::async_read(socket_, asio::buffer(welcome_),
                    [this, self = shared_from_this()](asio::error_code error, std::size_t) {
                      if (finished_) return;
-                     if (error == asio::error::eof) return fail(kKeyRefused);
+                     // 0.6.0 leaves a warrant unread, which resets the connection.
+                     if (error == asio::error::eof || (error && caller_.warrant)) return fail(kKeyRefused);
                      if (error) return fail(error.message());
                      prove();
                    });

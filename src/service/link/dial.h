@@ -15,6 +15,7 @@ inline constexpr const char* kKeyRefused = "it does not accept this key, or it r
 struct Caller {
   wire::SecretKey key;
   std::uint16_t lane = 0;
+  std::optional<wire::Signature> warrant{};  // With one, it calls only to bring a cluster file.
 };
 
 // One try at a link to a node: connects, and shakes hands. It links or fails, unless cancelled.

@@ -1,6 +1,7 @@
 // How two holders of listed keys prove them to each other and agree on fresh session keys. No I/O.
 //
-//   caller -> Hello    its listed key, a new key e, and the formats that it speaks
+//   caller -> Hello    its listed key, a new key e, and the formats that it speaks. A node that has been
+//                      refused tries again as a messenger, and adds its warrant
 //   node   -> Welcome  a new key f, a proof, its formats, and its succession if it replaced another node
 //   caller -> Proof
 //
@@ -22,6 +23,7 @@ using Proof = std::array<std::uint8_t, 32>;
 
 struct Hello {
   static constexpr std::array<std::uint8_t, 3> kMagic{'H', 'B', 'L'};
+  static constexpr std::array<std::uint8_t, 3> kMessengersMagic{'H', 'B', 'M'};
   static constexpr std::size_t kBytes = 70;
 
   std::array<std::uint8_t, 3> magic = kMagic;
@@ -30,6 +32,7 @@ struct Hello {
   std::uint8_t lane = 0;
   wire::PublicKey ephemeral{};
 
+  bool is_messengers() const { return magic == kMessengersMagic; }
   void fields(auto& io) { io(magic, formats.newest, caller, lane, formats.oldest, ephemeral); }
 };
 

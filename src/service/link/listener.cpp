@@ -22,6 +22,7 @@ struct Listener::Visitor {
   asio::steady_timer timeout;
   Admitted admitted;
   std::array<std::uint8_t, Hello::kBytes> hello{};
+  wire::Signature warrant{};
   Proof proof{};
 };
 
@@ -54,20 +55,30 @@ void Listener::receive(Socket socket) {
   });
   asio::async_read(
       visitor->admitted.socket, asio::buffer(visitor->hello),
-      [this, visitor](asio::error_code error, std::size_t) { error ? dismiss(visitor) : welcome(visitor); });
+      [this, visitor](asio::error_code error, std::size_t) { error ? dismiss(visitor) : identify(visitor); });
 }
 
-void Listener::welcome(const std::shared_ptr<Visitor>& visitor) {
-  const Hello hello = *decode<Hello>(visitor->hello);
+void Listener::identify(const std::shared_ptr<Visitor>& visitor) {
+  const Hello& hello = visitor->admitted.hello = *decode<Hello>(visitor->hello);
+  if (!hello.is_messengers())
+    return welcome(visitor, hello.magic == Hello::kMagic && handlers_.is_listed(hello.caller));
+  asio::async_read(visitor->admitted.socket, asio::buffer(visitor->warrant),
+                   [this, visitor](asio::error_code error, std::size_t) {
+                     if (error) return dismiss(visitor);
+                     welcome(visitor,
+                             handlers_.is_warranted(visitor->admitted.hello.caller, visitor->warrant));
+                   });
+}
+
+void Listener::welcome(const std::shared_ptr<Visitor>& visitor, bool listed) {
+  const Hello& hello = visitor->admitted.hello;
   const wire::SecretKey ephemeral{wire::random_seed()};
-  const bool listed = hello.magic == Hello::kMagic && handlers_.is_listed(hello.caller);
   const auto agreement = listed ? agree_as_node(key_, ephemeral, hello) : std::nullopt;
   if (!agreement) {
     if (listed && hello.formats != spoken_formats()) handlers_.on_other_release(hello);
     handlers_.on_refused();
     return dismiss(visitor);
   }
-  visitor->admitted.hello = hello;
   visitor->admitted.agreement = *agreement;
   Bytes greeting =
       encode(Welcome{ephemeral.public_key(), agreement->own_proof, spoken_formats(), handlers_.succession()});

@@ -26,6 +26,9 @@ class Listener {
     std::function<void(const Hello&)> on_other_release = [](const Hello&) {};
     // Blank for a node that replaced none.
     std::function<wire::Succession()> succession = [] { return wire::Succession{}; };
+    // For a messenger, whose key need not be listed.
+    std::function<bool(const wire::PublicKey&, const wire::Signature&)> is_warranted =
+        [](const wire::PublicKey&, const wire::Signature&) { return false; };
   };
 
   // Throws asio::system_error if the port is taken.
@@ -39,7 +42,8 @@ class Listener {
 
   void accept();
   void receive(Socket socket);
-  void welcome(const std::shared_ptr<Visitor>& visitor);
+  void identify(const std::shared_ptr<Visitor>& visitor);
+  void welcome(const std::shared_ptr<Visitor>& visitor, bool listed);
   void dismiss(const std::shared_ptr<Visitor>& visitor);
 
   asio::ip::tcp::acceptor acceptor_;

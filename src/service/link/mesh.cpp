@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/contains.h"
+#include "cluster/fences.h"
 
 namespace harborline::link {
 namespace {
@@ -74,6 +75,12 @@ void Mesh::stay_in_touch(NodeId self) {
   if (!callees.empty()) link(callees[calls_unanswered_++ % callees.size()]);
 }
 
+void Mesh::call_those_before(std::uint64_t version, NodeId self) {
+  for (const cluster::Node& node : file_.cluster->nodes) {
+    if (node.id != self && !node.is_revoked() && peers_[node.id].version < version) link(node.id);
+  }
+}
+
 void Mesh::flush() {
   std::erase_if(to_flush_, [this](Peer* peer) {
     Connection* sender = peer->sender();
@@ -93,15 +100,27 @@ bool Mesh::may_link(NodeId id) const {
 
 void Mesh::dial(NodeId id, Peer& peer) {
   const auto callee = may_link(id) ? std::optional(file_.cluster->find(id)->contact()) : std::nullopt;
-  const auto on_linked = [this, id, callee](Socket socket, const Agreement& agreement) {
-    if (agreement.peer != callee->key) return link_to_heir(id, std::move(socket), agreement);
+  Caller caller = self_;
+  if (std::exchange(peer.has_refused, false) && !peer.for_files) {
+    if (const cluster::Node* own = file_.cluster->node_with(self_.key.public_key()))
+      caller.warrant = own->warrant;
+  }
+  const bool is_messenger = caller.warrant.has_value();
+  const auto on_linked = [this, id, callee, is_messenger](Socket socket, const Agreement& agreement) {
+    if (is_messenger) return link_for_files(id, std::move(socket), agreement, "its cluster file is old");
+    if (agreement.peer != callee->key)
+      return link_for_files(id, std::move(socket), agreement, "it has been replaced");
     add_link(id, std::nullopt, std::move(socket), agreement);
   };
-  const auto on_failed = [this, id](const std::string& cause) { fail_dial(id, cause); };
-  const auto takes_heir = [this, &peer](const wire::Succession& succession) {
-    return !peer.heir && is_unknown_heir(succession);
+  const auto on_failed = [this, id, &peer, is_messenger](const std::string& cause) {
+    peer.has_refused = cause == kKeyRefused && !is_messenger;
+    fail_dial(id, cause);
   };
-  peer.dial = std::make_shared<Dial>(io_, self_, callee, Dial::Handlers{on_linked, on_failed, takes_heir});
+  // An heir may be of a restored cluster, to which this end's file is no news.
+  const auto takes_heir = [this, &peer, is_messenger](const wire::Succession& succession) {
+    return !is_messenger && !peer.for_files && is_unknown_heir(succession);
+  };
+  peer.dial = std::make_shared<Dial>(io_, caller, callee, Dial::Handlers{on_linked, on_failed, takes_heir});
   peer.dial->start(peer.failed_at ? *peer.failed_at + kRedialInterval - read_clocks().mono : 0us);
 }
 
@@ -120,25 +139,25 @@ bool Mesh::is_unknown_heir(const wire::Succession& succession) const {
          !cluster.dismissals.contains(succession.key) && succession.is_signed_by(cluster.authority);
 }
 
-// The dial fails only once the heir has said which file it has, so that whoever hears of the failure can tell
-// that news is on its way.
-void Mesh::link_to_heir(NodeId id, Socket socket, const Agreement& agreement) {
+// The dial fails only once the other has said which file it has, so that whoever hears of the failure can
+// tell that news is on its way.
+void Mesh::link_for_files(NodeId id, Socket socket, const Agreement& agreement, const char* why) {
   Peer& peer = peers_.at(id);
-  const auto end_dial = [this, id, &peer, dial = peer.dial] {
-    if (peer.dial == dial) fail_dial(id, "it has been replaced");
+  const auto end_dial = [this, id, &peer, why, dial = peer.dial] {
+    if (peer.dial == dial) fail_dial(id, why);
   };
   const auto on_message = [this, end_dial](Connection& connection, const Message& message) {
     if (message.kind != MessageKind::kPayload) exchange_.hear(connection, message);
     end_dial();
   };
   const auto on_end = [&peer, end_dial](Connection&, const std::string&) {
-    peer.heir.reset();
+    peer.for_files.reset();
     end_dial();
   };
-  peer.heir = std::make_shared<Connection>(std::move(socket), agreement, tolerance_,
-                                           Connection::Handlers{on_message, on_end});
-  peer.heir->start();
-  exchange_.announce(*peer.heir);
+  peer.for_files = std::make_shared<Connection>(std::move(socket), agreement, tolerance_,
+                                                Connection::Handlers{on_message, on_end});
+  peer.for_files->start();
+  exchange_.announce(*peer.for_files);
 }
 
 void Mesh::admit(NodeId from, std::uint16_t lane, Socket socket, const Agreement& agreement) {
@@ -155,7 +174,10 @@ void Mesh::add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket
     if (message.kind == MessageKind::kPayload) return events_.on_message(id, message.region, message.body);
     exchange_.hear(connection, message);
     if (message.kind != MessageKind::kHaveCluster) return;
-    if (const auto announced = decode<Announcement>(message.body)) events_.on_announcement(id, *announced);
+    const auto announced = decode<Announcement>(message.body);
+    if (!announced) return;
+    peers_.at(id).version = announced->edition.version;
+    events_.on_announcement(id, *announced);
   };
   const auto on_end = [this, id](Connection& connection, const std::string& cause) {
     on_closed(id, connection, cause);
@@ -194,7 +216,7 @@ void Mesh::set_cluster(cluster::ClusterFile file) {
   exchange_.own_changed();
   for (const auto& [id, peer] : peers_) {
     for (const Link& link : peer.links) announce_or_dismiss(id, link);
-    if (peer.heir) peer.heir->abort("the cluster file has changed");
+    if (peer.for_files) peer.for_files->abort("the cluster file has changed");
   }
 }
 
@@ -207,7 +229,7 @@ void Mesh::announce_or_dismiss(NodeId id, const Link& link) {
 void Mesh::close_idle(std::size_t turn, std::size_t turns) {
   for (const auto& [id, peer] : peers_) {
     if ((raw(id) + turn) % turns != 0) continue;
-    if (peer.heir && !peer.heir->take_used()) peer.heir->abort("it is idle");
+    if (peer.for_files && !peer.for_files->take_used()) peer.for_files->abort("it is idle");
     for (const Link& link : peer.links) {
       if (link.connection->take_used()) continue;
       link.connection->can_send() ? link.connection->say_goodbye()

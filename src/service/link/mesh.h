@@ -39,6 +39,8 @@ class Mesh {
   void link(NodeId to);
   // Links to one more node, unless there is a link to a member of one region, whom any revocation reaches.
   void stay_in_touch(NodeId self);
+  // Links to every node that has yet to show that version of the cluster file, or a later one.
+  void call_those_before(std::uint64_t version, NodeId self);
   // One write for each link that has something queued.
   void flush();
   // Takes a connection that one of the peer's lanes dialled. The socket must be of this Mesh's io_context.
@@ -76,8 +78,11 @@ class Mesh {
   struct Peer {
     std::vector<Link> links;
     std::shared_ptr<Dial> dial;
-    // To a node that has taken its place, and that this end's file is too old to list. Only files cross it.
-    std::shared_ptr<Connection> heir;
+    // Only files cross it. It is to a node that has taken the peer's place, and that this end's file is too
+    // old to list, or to the peer, whose file is too old to list this end.
+    std::shared_ptr<Connection> for_files;
+    bool has_refused = false;      // The last dial, so the next is a messenger's.
+    std::uint64_t version = 0;     // Of the cluster file that it last announced.
     std::vector<Waiting> waiting;  // For the dial.
     std::size_t waiting_bytes = 0;
     BacklogLimit waiting_limit;
@@ -90,7 +95,7 @@ class Mesh {
   void dial(NodeId id, Peer& peer);
   void fail_dial(NodeId id, const std::string& cause);
   bool is_unknown_heir(const wire::Succession& succession) const;
-  void link_to_heir(NodeId id, Socket socket, const Agreement& agreement);
+  void link_for_files(NodeId id, Socket socket, const Agreement& agreement, const char* why);
   void add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket socket,
                 const Agreement& agreement);
   void on_closed(NodeId id, const Connection& connection, const std::string& cause);

@@ -197,6 +197,9 @@ class OperatorClient::Worker final : public Mesh::Events {
           shown.kept.merge(receipts_.take(status->receipts));
         if (const auto* flags = std::get_if<host::FlagsReply>(&reply))
           shown.kept.merge(receipts_.take(flags->receipts));
+        // It may come through a node that does not lead, so a loss is left for the next survey to show.
+        if (const auto* dossier = std::get_if<host::DossierReply>(&reply))
+          receipts_.take({{dossier->holder, dossier->receipt}});
       }
       if (shown.kept.empty() || host::objection_to(shown, key_.public_key(), *cluster())) continue;
       ask_once({answer.first}, shown, 0s, Stall::kWaitOut);

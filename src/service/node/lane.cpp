@@ -204,6 +204,10 @@ void Lane::stay_in_touch() {
   asio::post(io_, [this] { mesh_.stay_in_touch(shared_.self); });
 }
 
+void Lane::call_those_before(std::uint64_t version) {
+  asio::post(io_, [this, version] { mesh_.call_those_before(version, shared_.self); });
+}
+
 std::future<LaneSnapshot> Lane::snapshot() {
   return asio::post(io_, asio::use_future([this] {
                       return LaneSnapshot{host_->counters(), socket_.counters(), counters_,

@@ -33,6 +33,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
     std::function<void(NodeId)> on_unreachable;
     const std::atomic<bool>& has_drawn;
     std::size_t crowd_limit = SIZE_MAX;
+    bool was_long_away = false;
   };
 
   Lane(const Shared& shared, host::Lane lane, cluster::ClusterFile file,
@@ -50,6 +51,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   void set_cluster(cluster::ClusterFile file);
   void close_idle_links(std::size_t turn, std::size_t turns);
   void stay_in_touch();
+  void call_those_before(std::uint64_t version);
   std::future<LaneSnapshot> snapshot();
   bool leads_any() const { return leads_any_; }
 
@@ -88,6 +90,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   void log(std::string_view event) override;
   bool has_link(NodeId node) const override { return node == shared_.self || mesh_.has_link(node); }
   bool is_ready_to_lead() const override { return shared_.has_drawn; }
+  bool was_long_away() const override { return shared_.was_long_away; }
   bool awaits_cluster_file() const override { return mesh_.is_behind(); }
   std::size_t crowd_limit() const override { return shared_.crowd_limit; }
   void expect_crowd() override { SpareMemory::expect_crowd(); }

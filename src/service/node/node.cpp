@@ -8,7 +8,9 @@
 #include "base/cores.h"
 #include "base/replace_file.h"
 #include "cluster/change.h"
+#include "cluster/fences.h"
 #include "cluster/succession.h"
+#include "cluster/warrant.h"
 #include "link/host_lookups.h"
 #include "node/background_log.h"
 #include "node/keeper.h"
@@ -38,6 +40,10 @@ constexpr int kIdleLinkTurns = 60;
 constexpr Duration kResolveInterval = 5s;  // For names that have no address, and the next few of the rest.
 // A node with no link to a member could miss a revocation, so it calls another node this often.
 constexpr Duration kStayInTouchInterval = 1s;
+// Nodes that may have missed a vouch are called this often. Two calls must fit in replica::kConsultFor.
+constexpr Duration kFenceCallInterval = 200ms;
+// No vouch and no growth takes less than this. Less makes more restarts wait for a call.
+constexpr Duration kLongAway = 3s;
 // The longest that a stopping node waits for others to take its regions.
 constexpr Duration kHandoverTimeout = 2s;
 // It then relays for this long, so that every vehicle is answered and steered to the new leader.
@@ -63,6 +69,16 @@ asio::ip::address listening_address(const cluster::Node& self) {
   if (own.is_loopback())
     spdlog::warn("{} resolves to {} here, where vehicles can't reach it", self.host, own.to_string());
   return own.is_v4() ? asio::ip::address(asio::ip::address_v4::any()) : asio::ip::address_v6::any();
+}
+
+// Before the store is opened. Files' dates only decide a wait, so a wrong clock does no harm.
+bool was_long_away(const std::filesystem::path& data) {
+  std::error_code unreadable;
+  const auto now = std::filesystem::file_time_type::clock::now();
+  return std::ranges::none_of(std::filesystem::directory_iterator(data, unreadable), [&](const auto& entry) {
+    const auto written = entry.last_write_time(unreadable);
+    return written <= now && written > now - kLongAway;
+  });
 }
 
 // A city draws each area when it is first asked for. At a millisecond or more each, that would hold up a
@@ -95,6 +111,7 @@ class Node {
         key_(folder_.key().secret),
         file_(keeper.newest()),
         self_(listing_of(*file_.cluster, key_)),
+        was_long_away_(was_long_away(folder_.data_path())),
         disk_(std::in_place, folder_.data_path(), self_.key, file_.cluster->city.get()),
         sessions_(io_, file_, session_handlers()) {
     listen(options.threads > 0 ? options.threads
@@ -122,6 +139,9 @@ class Node {
     every(1s, [memory = SpareMemory()]() mutable { memory.trim(); });
     every(1s, [this] { watchdog_->watch(); });
     every(kStayInTouchInterval, [this] { lanes_.front()->stay_in_touch(); });
+    every(kFenceCallInterval, [this] {
+      if (fenced_in_ > 0) lanes_.front()->call_those_before(fenced_in_);
+    });
     // Counting from its own id keeps the nodes from all calling on the same peers at once.
     every(kIdleLinkInterval / kIdleLinkTurns, [this, turn = std::size_t{raw(self_.id)}]() mutable {
       for (const auto& lane : lanes_) lane->close_idle_links(turn, kIdleLinkTurns);
@@ -160,7 +180,8 @@ class Node {
                               {on_cluster_file, on_dismissal},
                               on_unreachable,
                               has_drawn_,
-                              available_cores() == 1 ? kCrowdOnOneCore : SIZE_MAX};
+                              available_cores() == 1 ? kCrowdOnOneCore : SIZE_MAX,
+                              was_long_away_};
     std::vector<std::vector<replica::StoredReplica>> replicas(lane_count);
     for (replica::StoredReplica& replica : disk_->take_replicas())
       replicas[raw(replica.region) % lane_count].push_back(std::move(replica));
@@ -178,7 +199,9 @@ class Node {
              file_.cluster->dismissals.contains(key);
     };
     const auto on_admitted = [this](link::Admitted caller) {
-      if (const cluster::Node* node = file_.cluster->node_with(caller.hello.caller)) {
+      if (caller.hello.is_messengers()) {
+        sessions_.admit_messenger(std::move(caller));
+      } else if (const cluster::Node* node = file_.cluster->node_with(caller.hello.caller)) {
         Lane& lane = *lanes_[caller.hello.lane % lanes_.size()];
         lane.admit(node->id, std::move(caller));
       } else if (const cluster::Operator* person = file_.cluster->operator_with(caller.hello.caller)) {
@@ -193,8 +216,15 @@ class Node {
       return cluster::succession_for_link(cluster, *cluster.node_with(self_.key))
           .value_or(wire::Succession{});
     };
-    return {is_listed, on_admitted, [this] { ++links_refused_; },
-            [this](const link::Hello& hello) { complain_of_release(hello); }, succession};
+    const auto is_warranted = [this, is_listed](const wire::PublicKey& key, const wire::Signature& warrant) {
+      return !is_listed(key) && cluster::is_warrant(warrant, key, file_.cluster->authority);
+    };
+    return {is_listed,
+            on_admitted,
+            [this] { ++links_refused_; },
+            [this](const link::Hello& hello) { complain_of_release(hello); },
+            succession,
+            is_warranted};
   }
 
   void complain_of_release(const link::Hello& hello) {
@@ -294,6 +324,7 @@ class Node {
     file_ = std::move(file);
     keeper_.keep(file_);
     monitored_cluster_ = file_.cluster;
+    fenced_in_ = cluster::version_of_last_fence(*file_.cluster, self_.id);
     drawing_ = draw_areas(file_.cluster, self_.id, has_drawn_);
     for (const auto& lane : lanes_) lane->set_cluster(file_);
     sessions_.cluster_changed();
@@ -366,10 +397,13 @@ class Node {
   cluster::ClusterFile file_;
   const cluster::Node self_;
   const std::size_t region_count_ = file_.cluster->city->region_count();
+  // The nodes that its vouch gave up may return, and know of no running node to ask.
+  std::uint64_t fenced_in_ = cluster::version_of_last_fence(*file_.cluster, self_.id);
   std::atomic<std::shared_ptr<const cluster::Cluster>> monitored_cluster_{file_.cluster};
   std::atomic<bool> has_drawn_ = false;  // The areas of any cluster file, since it started.
   std::jthread drawing_ = draw_areas(file_.cluster, self_.id, has_drawn_);
   std::atomic<std::uint64_t> links_refused_ = 0;
+  const bool was_long_away_;
   std::optional<DiskThread> disk_;
   Sessions sessions_;
   std::optional<link::Listener> listener_;

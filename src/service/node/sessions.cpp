@@ -7,6 +7,8 @@ namespace {
 
 // Each may have a backlog, and each subscriber costs the lanes an encoding of every scene.
 constexpr std::size_t kMaxSessions = 512;
+// One is enough, and each may be part of the way through sending a whole file.
+constexpr std::size_t kMaxMessengers = 8;
 
 }  // namespace
 
@@ -73,7 +75,26 @@ void Sessions::dismiss(link::Admitted caller) {
   link::dismiss(*connection, caller.hello.caller, *file_.cluster);
 }
 
+void Sessions::admit_messenger(link::Admitted caller) {
+  if (messengers_.size() == kMaxMessengers) return;
+  const auto on_message = [this](link::Connection& connection, const link::Message& message) {
+    if (message.kind == link::MessageKind::kHaveCluster || message.kind == link::MessageKind::kCluster)
+      exchange_.hear(connection, message);
+  };
+  const auto on_closed = [this](link::Connection& connection, const std::string&) {
+    messengers_.erase(connection.shared_from_this());
+  };
+  const auto connection =
+      std::make_shared<link::Connection>(std::move(caller.socket), caller.agreement, link::kWithOperators,
+                                         link::Connection::Handlers{on_message, on_closed});
+  messengers_.insert(connection);
+  connection->start();
+  exchange_.announce(*connection);
+}
+
 void Sessions::cluster_changed() {
+  for (const auto& messenger : std::exchange(messengers_, {}))
+    messenger->abort("the cluster file has changed");
   for (const auto& [id, session] : sessions_) {
     if (const cluster::Operator* person = file_.cluster->operator_with(session.key); person == nullptr) {
       link::dismiss(*session.connection, session.key, *file_.cluster);

@@ -33,6 +33,8 @@ class Sessions {
   void admit(const std::string& operator_name, link::Admitted caller);
   // For a node or an operator whose key is revoked.
   void dismiss(link::Admitted caller);
+  // For a node that this one's file is too old to list. It may give a signed file, and is given nothing.
+  void admit_messenger(link::Admitted caller);
   // Dismisses operators that the file no longer lists, and tells the rest of it.
   void cluster_changed();
   // Tells operators which file is in use, and whether it is stored.
@@ -67,6 +69,7 @@ class Sessions {
   host::SessionId restarter_{};  // It counts only while it is one of those.
   std::string restarter_name_;
   std::size_t dismissing_ = 0;
+  std::set<std::shared_ptr<link::Connection>> messengers_;
   bool flush_posted_ = false;
   std::atomic<std::uint64_t> replies_dropped_ = 0;
 };

@@ -254,6 +254,7 @@ Departure Region::receive(RegionId from, ByteView message, Now now) {
   if (envelope->has_stray_receipt()) coverage_.settle(VehicleId{envelope->stray_receipt()});
   if (envelope->has_custody()) take_letter(from, envelope->custody(), now);
   take_cross_check_mail(from, *envelope, now);
+  if (envelope->has_absorbed()) salvages_.settle(envelope->absorbed());
   add_travel(*envelope, now.mono - departure.likeliest);
   if (envelope->has_for_holder()) pass_to_holder(*envelope, std::nullopt, now);
   return departure;
@@ -284,7 +285,9 @@ Instant Region::work(Now now) {
   }
   next = std::min(next, neighbours_.flush(own, now));
   const auto round_due = [&] {
-    return is_idle(now.mono) && custody_.idle() && !cross_check_.is_open() ? next_load_record_ : next_round_;
+    return is_idle(now.mono) && custody_.idle() && !cross_check_.is_open() && !salvages_.has_due()
+               ? next_load_record_
+               : next_round_;
   };
   if (now.mono >= round_due()) end_round(now);
   return std::min(next, round_due());
@@ -296,6 +299,7 @@ void Region::end_round(Now now) {
   admission_.forget_absent(now.mono);
   custody_.tick(now.mono);
   continue_cross_check(now);
+  pass_on_salvage(now);
   send_letters(now);
   if (now.mono >= next_load_record_) publish_load(now);
 }

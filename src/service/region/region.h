@@ -7,6 +7,7 @@
 #include "region/holdings.h"
 #include "region/neighbours.h"
 #include "region/rhythm.h"
+#include "region/salvage.h"
 #include "region/shedding.h"
 #include "region/stamp_book.h"
 #include "region/time_line.h"
@@ -113,6 +114,8 @@ class Region {
     wake(now);
     return archive_.keep(vehicle, originals);
   }
+  // As in region/salvage.h. True once every holder has stored its part. It sends nothing before `work`.
+  bool take_salvage(ByteView salvage, Instant now);
   void set_erased(const std::set<VehicleId>& erased) { archive_.set_erased(erased); }
   const Holdings& holdings() const { return holdings_; }
   const fusion::Load& load() const { return load_; }
@@ -213,6 +216,11 @@ class Region {
   bool parked_has_lost(VehicleId vehicle, const pb::OnRecord& on_record) const;
   void compare_with_record(const pb::ForHolder& message, Resident* resident, Now now);
 
+  // region_salvage.cpp
+  void pass_on_salvage(Now now);
+  bool parked_lacks(const pb::Salvage::Part& part) const;
+  void absorb_salvaged(const pb::Salvaged& salvaged, Resident* resident, Now now);
+
   // region.cpp
   void restore(const State& committed, Now now);
   void restore_tracks(const pb::SavedTracks& saved, Now now);
@@ -241,6 +249,7 @@ class Region {
   Archive archive_;
   CrossCheck cross_check_;
   std::vector<VehicleId> withheld_;  // Their dossiers are doubted for as long as the cross-check says.
+  Salvages salvages_;
   Admission admission_;
   Post post_;
   Neighbours neighbours_;

@@ -97,7 +97,9 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
     }
     // A home that lacks commits may have an old copy, or have forgotten the vehicle.
     const bool creates = (message.has_stray() && !lacks_commits_) || message.inquiry().brings_flag() ||
-                         message.has_on_record();
+                         message.has_on_record() || message.has_salvaged();
+    if (message.has_salvaged() && !parked_lacks(message.salvaged().part()))
+      return absorb_salvaged(message.salvaged(), nullptr, now);
     if (message.has_on_record() && !parked_has_lost(vehicle, message.on_record()))
       return compare_with_record(message, nullptr, now);
     if (const auto woken = custody_.wake(vehicle, creates)) {
@@ -117,6 +119,7 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
   if (resident == nullptr) return;
   if (message.has_stray()) take_stray(message.stray(), vehicle, *resident, now);
   if (message.has_on_record()) compare_with_record(message, resident, now);
+  if (message.has_salvaged()) absorb_salvaged(message.salvaged(), resident, now);
   if (message.has_later_stamp() && resident->lacks(schema::from_message(message.later_stamp())))
     fall_behind(*resident, message.later_stamp().version());
 }

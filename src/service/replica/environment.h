@@ -35,6 +35,13 @@ class Environment {
   virtual Epoch fence(RegionId /*region*/) { return {}; }
   // Until it is, a leader here would fall silent and be deposed. So it takes over only when it is asked to.
   virtual bool is_ready_to_lead() { return true; }
+  // Its disk had not been written for some seconds when it started, so a vouch or a growth may have passed it
+  // by.
+  virtual bool was_long_away() { return false; }
+  // What must not be lost of a state whose last write may have been committed. Two results may be joined.
+  virtual Bytes salvage_from(const State& /*state*/) { return {}; }
+  // At the leader, which is given it again and again until it returns true, since all of it is stored.
+  virtual bool absorb(RegionId /*region*/, ByteView /*salvage*/, Instant /*now*/) { return true; }
   // Something that an operator would want in the node's log.
   virtual void note(RegionId region, std::string_view event) = 0;
   // What notes and statuses call a node.

@@ -283,9 +283,12 @@ void Replica::consider_standing(Following& following) {
   const Instant agreed_at = following.agreed_at.value_or(context_.now);
   following.agreed_at = agreed_at;
   if (!roster_.is_quorum(alike)) return;
-  const Instant stand_at =
-      std::max(following.stand_after,
-               end_of_backoff(following, agreed_at) + deference(following, own) + wait_for(to_consult));
+  // Nodes that their cluster file is too old to list can't be asked, but those call within this time.
+  const bool awaits_call = (may_be_left_behind || (is_sole_member() && recovery_ != Recovery::kRecovered)) &&
+                           context_.environment.was_long_away();
+  const Instant has_heard_at = std::max(end_of_backoff(following, agreed_at) + wait_for(to_consult),
+                                        awaits_call ? context_.started + kConsultFor : Instant::min());
+  const Instant stand_at = std::max(following.stand_after, has_heard_at + deference(following, own));
   if (context_.now < stand_at) {
     following.wake_at = std::min(following.wake_at, stand_at);
   } else if (!context_.environment.is_ready_to_lead()) {

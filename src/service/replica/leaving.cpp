@@ -63,12 +63,13 @@ void Replica::tick(Out& out) {
 
 void Replica::on_farewell(const Sender& sender, const pb::Header& left) {
   if (!serving_epoch() || contains(membership_.voters(), sender.node)) return;
-  const Loss loss =
-      loss_in(lineage_, {left.lineage(), left.committed(), version_in(left), unchanged_since(left)});
+  const Knowledge known{left.lineage(), left.committed(), version_in(left), unchanged_since(left)};
+  const Loss loss = loss_in(lineage_, known);
   if (loss == Loss::kAlarming && !state().contains({Table::kLoss})) return own_to_loss(name(sender.node));
   pb::Message reply;
   reply.mutable_release()->set_life(sender.life);
   reply.mutable_release()->set_had_more(loss != Loss::kNone);
+  reply.mutable_release()->set_may_have_had_more(loss == Loss::kNone && may_have_lost(lineage_, known));
   send(sender.node, std::move(reply));
 }
 
@@ -82,6 +83,7 @@ void Replica::on_release(const pb::Release& release) {
   role_ = Out{};
   if (context_.disk.failure()) return;
   if (!release.had_more()) note(fmt::format("has moved to {}, so this copy is erased", names(roster_.nodes)));
+  if (release.may_have_had_more()) salvage_copy();
   give_up_copy(release.had_more() ? Loss::kForgiven : Loss::kNone);
   lineage_.Clear();
   committed_.Clear();

@@ -73,4 +73,11 @@ Loss loss_in(const pb::Lineage& lineage, const Knowledge& known) {
   return known.held && epoch + 1 < complete_from(lineage) ? Loss::kForgiven : Loss::kNone;
 }
 
+bool may_have_lost(const pb::Lineage& lineage, const Knowledge& known) {
+  return known.held && std::ranges::any_of(lineage.takeovers(), [&](const Takeover& takeover) {
+           return takeover.ground() == pb::Lineage::RESTARTED && takeover.epoch() > raw(known.held->epoch) &&
+                  read(takeover.adopted()) < known.unchanged_since;
+         });
+}
+
 }  // namespace harborline::replica

@@ -29,5 +29,7 @@ void add_takeover(Epoch epoch, std::uint64_t nonce, Version adopted, pb::Lineage
 Restart latest_restart(const pb::Lineage& lineage);
 
 Loss loss_in(const pb::Lineage& lineage, const Knowledge& known);
+// Whether disks in doubt have gone on without a change that the replica holds, committed or not.
+bool may_have_lost(const pb::Lineage& lineage, const Knowledge& known);
 
 }  // namespace harborline::replica

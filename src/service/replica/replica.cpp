@@ -28,6 +28,8 @@ Replica::Replica(Context& context, StoredReplica stored)
     roster_ = membership_.roster;
     lineage_ = header->lineage();
     committed_ = header->committed();
+    salvage_ = header->salvage();
+    if (header->has_salvage()) offer_salvage_at_ = context_.now;
     if (header->has_left_for()) {
       roster_ = read(header->left_for());
       role_ = Out{.wake_at = context_.now};
@@ -106,6 +108,8 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
     return progress(*leading);
   }
   if (message.has_farewell()) return on_farewell(sender, message.farewell());
+  if (message.has_salvage()) return on_salvage(from, message.salvage());
+  if (message.has_absorbed()) return on_absorbed(message.absorbed());
   if (message.has_doubt() && std::holds_alternative<Out>(role_)) return send_roster(from);
   if (!roster_.has(from)) return;
 
@@ -211,6 +215,7 @@ void Replica::started_from_old_placement() {
 
 void Replica::tick() {
   if (context_.now >= shelve_at_) return shelve();
+  if (context_.now >= offer_salvage_at_) return offer_salvage();
   if (context_.now >= copies_deadline()) return expire_copies();
   if (vouching_ && context_.now >= vouching_->decide_at) {
     VouchRecord record = std::move(vouching_->record);
@@ -228,8 +233,8 @@ Instant Replica::deadline() const {
   const Instant of_role = std::visit(Overloaded{[this](const Leading& leading) { return deadline(leading); },
                                                 [](const auto& role) { return role.wake_at; }},
                                      role_);
-  return std::min(
-      {of_role, shelve_at_, copies_deadline(), vouching_ ? vouching_->decide_at : Instant::max()});
+  return std::min({of_role, shelve_at_, offer_salvage_at_, copies_deadline(),
+                   vouching_ ? vouching_->decide_at : Instant::max()});
 }
 
 std::optional<Version> Replica::version() const {
@@ -300,6 +305,7 @@ bool Replica::adopt(const pb::Patch& patch) {
   if (!unpacked) return false;
   if (const Loss loss = loss_under(patch.lineage()); loss != Loss::kNone && !patch.has_base())
     give_up_copy(loss);
+  if (!patch.has_base() && may_have_lost(patch.lineage(), knowledge())) salvage_copy();
   Changes changes = std::move(*unpacked);
   if (patch.has_base()) {
     copy_.advance(to, changes);
@@ -326,6 +332,7 @@ pb::Header Replica::header() const {
   *header.mutable_lineage() = lineage_;
   *header.mutable_committed() = committed_;
   if (has_copy_) write(unchanged_since_, *header.mutable_unchanged_since());
+  if (!salvage_.content().empty()) *header.mutable_salvage() = salvage_;
   if (is_leaving()) write(roster_, *header.mutable_left_for());
   return header;
 }

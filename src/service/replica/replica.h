@@ -165,9 +165,8 @@ class Replica {
   void shelve();
 
   // leaving.cpp
-  Loss loss_under(const pb::Lineage& lineage) const {
-    return loss_in(lineage, {lineage_, committed_, version(), unchanged_since_});
-  }
+  Knowledge knowledge() const { return {lineage_, committed_, version(), unchanged_since_}; }
+  Loss loss_under(const pb::Lineage& lineage) const { return loss_in(lineage, knowledge()); }
   void give_up_copy(Loss loss);
   void disown_lone_history();
   void disown_history();
@@ -177,6 +176,13 @@ class Replica {
   void on_farewell(const Sender& sender, const pb::Header& left);
   void own_to_loss(const std::string& witness);
   void on_release(const pb::Release& release);
+
+  // salvaging.cpp
+  void salvage_copy();
+  void offer_salvage();
+  bool is_absorbed(const pb::Salvage& salvage);
+  void on_salvage(NodeId from, const pb::Salvage& salvage);
+  void on_absorbed(std::uint64_t id);
 
   // following.cpp
   Following& follow(NodeId leader, Epoch epoch);
@@ -288,12 +294,14 @@ class Replica {
   pb::Committed committed_;
   Copy copy_;
   Version unchanged_since_;  // Takeovers and changes of membership since have left the record as it was.
+  pb::Salvage salvage_;
   WriteId last_write_{};
   std::optional<Version> unmarked_;  // The disk has it, and should say that it is committed once it is.
   std::shared_ptr<const DiskWrite> superseded_;  // For the next write.
   std::vector<Deferred> deferred_;               // At most one of each kind for each node.
   std::set<std::optional<Key>> reads_;           // That the disk has yet to answer.
   Instant shelve_at_ = Instant::max();
+  Instant offer_salvage_at_ = Instant::max();
   bool owes_rescue_ = false;
   std::optional<pb::Patch> partial_rescue_;  // It waits for this replica's parked dossiers.
 
