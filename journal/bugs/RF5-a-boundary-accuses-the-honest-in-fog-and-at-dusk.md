@@ -3,7 +3,7 @@
 Found by a tester of 0.7.0, who drew a boundary through each street of the live tests. It takes no fault and no liar, and breaks D24 and D25. Three real nodes and `replay` agree.
 
 **How it showed.** Two cameras 22 m apart lose a person at dusk, whom three lidars see. With a boundary between the cameras, both are flagged 2.4 s later.
-In fog, two cars that can't see a truck over 30 m off are both flagged if a boundary runs between them.
+In fog, two cars that can't see a truck over 30 m off are both flagged if a boundary runs between them. A boundary also takes away the excuse of a low sun, in `replay`.
 
 **Control.** On the same roads in one region, nobody is.
 
