@@ -12,11 +12,6 @@ inline float strength_of(Lie lie, const Cues& look) {
   return look[kEvidence] / (lie == Lie::kHidden ? kClearNats : 1);
 }
 
-// The share of a missed object that shows, with no margins round what is in the way.
-inline float bare_share(const Cues& cues) {
-  return std::min({cues[kShown], cues[kShownAtCentre], 2 * cues[kShownPlainly]});
-}
-
 inline float opening_nats(Family family, bool vanished) {
   return kOpeningNats[vanished ? 1 : 0][raw(family)];
 }

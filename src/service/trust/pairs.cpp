@@ -39,12 +39,6 @@ bool was_first_to_see(const Pair& pair, const Look& look) {
          look.tracked_s <= pair.length_s + kSecondedWithinS;
 }
 
-// A sharp sensor's record is of views that could count as plain. To lose what is half hidden is no slip.
-bool is_a_slip(const Finding& finding, const Tallies& own) {
-  const bool half_hidden = finding.lie == Lie::kHidden && bare_share(finding.cues) <= kBarePlainShare[0];
-  return finding.pace > 0 && !(half_hidden && is_sharp(own));
-}
-
 // The run then leaves no evidence behind when it ends.
 void annul(Pair& pair) { pair.strength = pair.piece = pair.length_s = 0; }
 
@@ -225,7 +219,7 @@ class Update {
     const float nats = finding.cues[kEvidence];  // With none, a vanishing is only being noted.
     if (finding.lie == Lie::kHidden && nats > 0 && nats < opening_nats(finding.family, finding.sudden))
       return -1;
-    slips_ += is_a_slip(finding, dossier_.tallies) ? 1 : 0;
+    slips_ += finding.pace > 0 ? 1 : 0;
     if (pairs_.size() < kMaxPairs) {
       pairs_.push_back({.lie = finding.lie});
       return static_cast<int>(pairs_.size()) - 1;

@@ -21,7 +21,8 @@ float plainness_of(const Pair& pair, const Rates& learnt) {
   const Cues& cues = pair.cues;
   if (learnt[kMissInPart] == 0 ||
       (pair.family == Family::kLarge && learnt[kSlips] > 0 && learnt[kSlips] < kFlawlessSlips))
-    return ramp(bare_share(cues), kBarePlainShare[0], kBarePlainShare[1]);
+    return ramp(std::min({cues[kShown], cues[kShownAtCentre], 2 * cues[kShownPlainly]}), kBarePlainShare[0],
+                kBarePlainShare[1]);
   // With no vanishing to show that the view worked, a long vehicle nearby is doubt enough.
   const float shown = std::min(cues[kShownPlainly], pair.sudden ? 1 : cues[kShownPastDiscs]);
   return ramp(shown, kPlainShare[0], kPlainShare[1]);
