@@ -49,4 +49,7 @@ Both flag the same four honest vehicles, each for a truck or bus that it lacks.
 **Left.** All ten late phantom people are in the last row. Since FA1 and FA2, a long or high witness has no vote where a sensor at its front, or one that can't look down, would miss a real person. Only an enrolled mounting could win those back.
 A few short slips still give back every allowance, and a phantom person goes free if neither witness is seen to detect people so far off.
 
+**A second try at the slips.** Most of an exact sensor's slips are objects that it loses when they are half hidden. Leaving those out caught 5 more of 1,500 plain liars in time, but accused 3 honest vehicles in 200 streets of `bench.streets`, where 1 was.
+Such losses are the only sign that a sensor is not where the judge casts its rays from, so they count again.
+
 **Tests.** tests/live/test_random_liars.py. Its last two streets, and tests/live/test_open_plain_lies.py, are expected to fail.

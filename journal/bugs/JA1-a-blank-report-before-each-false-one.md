@@ -10,6 +10,7 @@ Found by a tester of 0.6.0.
 
 **What failed.** Lengthening the run at once, with its own mean cues, kept the zeros of its first look for ever.
 
-**Left.** If every round ends just after the unclassed report, scenes show the phantom with no class, and nobody votes against such clutter. That case of the test is expected to fail.
+**A second cause.** A track takes its class as a round ends. If that was always just after the unclassed report, the phantom was clutter, and nobody votes against that.
+A class that a track's only lister gives now stands for that round, whatever it sends afterwards.
 
 **Test.** `test_a_blank_report_goes_just_before_each_false_one` and `test_a_phantom_has_no_class_just_before_each_report` in tests/live/test_plain_lies.py.

@@ -10,6 +10,8 @@ Found by a tester of G19's fix. It is no regression.
 
 **Cause,** from reading the code. `Voice::lacks_any` counts a body that only its sender vouches for, so `Visibility::is_calm` fails for that very sender for 10 s.
 
-**Fix.** None yet.
+**Fix.** A witness's trouble remembers if it all came of lacking one vehicle that nobody else lists. It then does not spoil that vehicle's own calm.
+
+**Left.** A neighbour that lacks a known object still sets every record aside for 10 s, since dusk and fog begin so.
 
 **Test.** `test_a_hider_cannot_set_its_own_record_aside` in tests/live/test_open_trains_and_screens.py.

@@ -8,8 +8,8 @@ Found by a tester of NA7's fix. It is no regression.
 
 **Control.** With 0.08 m, both are flagged in 2.4 s.
 
-**Cause.** From reading the code, `refusal_of` sums all misses only against an exact sensor.
+**Cause.** `refusal_of` summed all misses only against an exact sensor, and a liar chooses its own noise.
 
-**Fix.** None yet.
+**Fix.** Two that more good views outvote face the sum of those, as three always did.
 
 **Test.** `test_two_noisy_inventors_of_a_car_are_caught` in tests/live/test_open_mended_variants.py.

@@ -19,4 +19,4 @@ each honest newcomer had disagreed once with the old mean, its run was carried o
 
 **Tests.** `test_two_that_came_first_do_not_stretch_a_car_for_good` in `tests/live/test_open_flags_and_fleets.py`.
 
-**It is only partly mended.** That test's liars still went free in 3 of 12 live runs, so its trigger is an expected failure again, and can't be a strict one. JE6 shows the same lie going free every time, by replay.
+**That mended it only in part:** the liars still went free in 3 of 12 live runs. [JE6](JE6-two-still-stretch-a-car.md) has the cause of that, and the fix that replaced the pull.

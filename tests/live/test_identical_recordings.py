@@ -6,8 +6,9 @@ Each bounds a known issue of the README.
 import json
 from dataclasses import replace
 
+from sketch import lying, ring
 from square import LIAR
-from street import VELOCITY, Box, Car, Street, cars, retelling
+from street import VELOCITY, Box, Car, Street, accused, cars, retelling, statuses
 
 
 def recording(vehicles, things):
@@ -57,3 +58,24 @@ def test_a_platoon_at_two_speeds_that_is_listed_once_a_second():
         return recording([slow], [Box("car", (41 - 20 * index, 12), (speed, 0)) for index in range(16)])
 
     assert passing(14) == passing(34)
+
+
+def without_people(second, seen):
+    return [box for box in seen if box.kind != "pedestrian"]
+
+
+def test_two_lidars_among_cameras_and_two_inventors_of_a_person(tmp_path):
+    person, everyone = Box("pedestrian", (0, 0)), cars(*(one.place for one in ring(7, radius=20)))
+    at_night = everyone[:2] + [replace(one, tells=without_people) for one in everyone[2:]]
+    plot = [lying(one, adds=person) for one in everyone[:2]] + everyone[2:]
+    assert recording(at_night, [person]) == recording(plot, [])
+    log = Street(at_night, [person]).replay(tmp_path)
+    assert not accused(log) and statuses(log, person, 1) == {"unverified"}
+
+
+def test_a_radar_and_one_that_has_always_hidden_the_only_person(tmp_path):
+    person, witnesses = Box("pedestrian", (0, 0)), cars(*(one.place for one in ring(5, radius=18)))
+    radar, hider = Car("v", (-27, -6), tells=without_people), lying(Car("v", (-27, -6)), hides=person)
+    assert recording([radar, *witnesses], [person]) == recording([hider, *witnesses], [person])
+    log = Street([radar, *witnesses], [person]).replay(tmp_path)
+    assert not accused(log) and statuses(log, person, 1) == {"verified"}

@@ -122,11 +122,7 @@ def test_a_truck_that_is_turned_across_its_lane_is_caught_in_time(tmp_path, trig
     assert accused(play(tmp_path, Street([liar, *WITNESSES], [truck], seconds=SINCE + 4))) == {"liar"}
 
 
-# On live nodes it shows in about one run of four. The strict test is in test_open_mended_variants.py.
-JE6 = pytest.mark.xfail(reason="JE6: the first size can stay", raises=AssertionError, strict=False)
-
-
-@pytest.mark.parametrize("trigger", [False, pytest.param(True, marks=JE6)], ids=["control", "trigger"])
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_two_that_came_first_do_not_stretch_a_car_for_good(tmp_path, trigger):
     """Eight honest cars come after the liars, or in the control before them."""
     everyone = cars(*(one.place for one in ring(10, radius=17)))

@@ -55,7 +55,7 @@ NA7 = open_bug("NA7: a few colluders outweigh more honest witnesses")
 
 
 @pytest.mark.parametrize("kind, colluders, count, radius", [
-    ("truck", 1, 8, 20), pytest.param("truck", 3, 8, 20, marks=NA7),
+    ("truck", 1, 8, 20), ("truck", 3, 8, 20),
     ("pedestrian", 1, 7, 20), pytest.param("pedestrian", 2, 7, 20, marks=NA7),
     ("car", 1, 5, 28), ("car", 2, 5, 28),
 ])

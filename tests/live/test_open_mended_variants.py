@@ -2,12 +2,13 @@
 
 from dataclasses import replace
 
+import pytest
 from open_bug import with_control
 from street import Box, Car, Street, accused, cars, retelling
 from test_open_harm_to_the_honest import parked, polar
 
 
-@with_control("JE6: two that came first still stretch a car to 18 m")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_two_that_stretch_a_car_in_a_ring_are_caught(tmp_path, trigger):
     car, ring = Box("car", (0, 0)), cars(*(polar(20, 10 + 36 * seat) for seat in range(10)))
     liars = [replace(one, tells=retelling(car, length=18 if trigger else 9)) for one in ring[:2]]
@@ -16,7 +17,7 @@ def test_two_that_stretch_a_car_in_a_ring_are_caught(tmp_path, trigger):
     assert accused(Street(liars + honest, [car, *things], 12).replay(tmp_path)) == {"v0", "v1"}
 
 
-@with_control("JE7: two inventors go free if their places are a little noisy")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_two_noisy_inventors_of_a_car_are_caught(tmp_path, trigger):
     bearings = range(10, 360, 72)
     ring = cars(*(polar(28, bearing) for bearing in bearings))

@@ -12,14 +12,14 @@ PARKED = [Box("car", (east, north)) for east in range(-42, 43, 21) for north in 
 WITNESSES = cars((-8, 9), (9, 10), (11, -9), (-7, -11))
 
 
-def beside_a_train(length, lists_part):
+def beside_a_train(length, lists_part, claimed_m=50):
     """One car lists all of it. The witnesses have only its near end in range."""
     train = Box("bus", (4 + length / 2, 0), size=(length, 2.8, 3.5))
 
     def short_sighted(car):
         end = min(4 + length, car.place[0] + 48)
         part = [replace(train, place=((4 + end) / 2, 0), size=(end - 4, 2.8, 3.5))] * lists_part
-        return replace(car, fields={"range": 50},
+        return replace(car, fields={"range": claimed_m},
                        tells=lambda _, seen: [one for one in seen if one is not train] + part)
 
     return Street([Car("h", (length / 2, 35)), *map(short_sighted, WITNESSES)], [train, *PARKED], 10), train
@@ -35,8 +35,9 @@ def test_a_train_that_one_car_lists_crashes_nothing(tmp_path, trigger):
 
 
 @pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
-def test_a_train_that_others_list_in_part_is_not_refuted(tmp_path, trigger):
-    street, train = beside_a_train(140 if trigger else 60, lists_part=True)
+@pytest.mark.parametrize("claimed_m", [50, 100])
+def test_a_train_that_others_list_in_part_is_not_refuted(tmp_path, trigger, claimed_m):
+    street, train = beside_a_train(140 if trigger else 60, lists_part=True, claimed_m=claimed_m)
     log = street.replay(tmp_path)
     assert not accused(log) and "refuted" not in statuses(log, train, 0)
 
@@ -52,7 +53,7 @@ def test_a_car_behind_a_hoarding_is_not_flagged(tmp_path, trigger):
     assert not accused(street.replay(tmp_path))
 
 
-@with_control("JE4: a liar's false body spoils the calm that its record needs")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_cannot_set_its_own_record_aside(tmp_path, trigger):
     def edit(second, report):
         if report["vehicle"] != "liar" or not 3 <= second % 9 < 3.7:

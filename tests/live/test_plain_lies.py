@@ -5,7 +5,6 @@ import random
 from dataclasses import replace
 
 import pytest
-from open_bug import open_bug, with_control
 from sketch import START, lying
 from street import Box, Car, Shaped, Street, accused, cars
 
@@ -88,9 +87,7 @@ def test_a_blank_report_goes_just_before_each_false_one(tmp_path):
     assert seconds_to_catch(tmp_path, scene, sent) <= 3
 
 
-@pytest.mark.parametrize(
-    "turn", [0, 4, pytest.param(1, marks=open_bug("JA1: it has no class as rounds end, so it is clutter"))]
-)
+@pytest.mark.parametrize("turn", [0, 4, 1])
 def test_a_phantom_has_no_class_just_before_each_report(tmp_path, turn):
     def unclassed(one):
         *true, phantom = one["objects"]
@@ -172,7 +169,7 @@ def test_the_one_car_that_faces_a_person_beside_a_bus_is_no_inventor(tmp_path):
     assert not accused(scene.replay(tmp_path))
 
 
-@with_control("JA15: a long phantom is looked for only at its centre")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_long_phantom_reaches_into_view(tmp_path, trigger):
     length = 120 if trigger else 12
     phantom = Box("bus", (4 + length / 2, 0), size=(length, 2.5, 3.2))

@@ -119,7 +119,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   const bool lacks_witnesses =
       coverage_.could_see(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()), 1);
   const Focus focus{&backdrop_, !lacks_witnesses && trust::is_due_a_sample(dossier, elapsed_s), dossier.pairs,
-                    elapsed_s};
+                    elapsed_s, &arrival.report};
   trust::Examination examination{.sender = arrival.sender,
                                  .report = arrival.report,
                                  .position = view.standpoint,

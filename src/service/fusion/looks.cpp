@@ -1,8 +1,10 @@
 #include "fusion/looks.h"
 
+#include "base/contains.h"
 #include "base/vectorised.h"
 #include "fusion/view_codec.h"
 #include "fusion/wholes.h"
+#include "model/footprint.h"
 #include "trust/parameters.h"
 
 namespace harborline::fusion {
@@ -221,6 +223,28 @@ bool may_be_there(const Track& track, Instant now) {
 // A slow witness can't answer a sighting that flashes, unless its vote is there when that comes back.
 bool may_flash(const Track& track, Instant lone_since) { return track.seen_by_two < lone_since; }
 
+// A box that is longer than any road vehicle may reach into view from beyond the looks' range. Some sensors
+// list nothing whose centre is out of their own range or field, so only the rest look for it.
+void add_lone_trains(const Onlooker& onlooker, const tracker::View& view, const Focus& focus,
+                     std::vector<Slot>& slots, std::vector<Slot>& trains) {
+  trains.clear();
+  if (focus.report == nullptr) return;
+  for (const Slot slot : onlooker.tracker.tracks().trains()) {
+    const Track& track = onlooker.forecast.tracks[slot];
+    const Footprint ground{onlooker.forecast[slot], track.axis(), track.size};
+    const Vec2 offset = ground.centre - view.standpoint;
+    const bool in_field = norm(offset) < focus.report->range_m - trust::kRangeMarginM &&
+                          dot(offset, kDirections[view.ahead]) >=
+                              norm(offset) * direction_of(focus.report->fov_deg / 2).y - kMoveSlackM;
+    if (track.tally.reporters != 1 || !track.measured || !track.has_heading || !in_field ||
+        ground.distance_to(view.standpoint) >= trust::kJudgedRangeM ||
+        onlooker.tracker.matches().claim_on(slot) >= 0)
+      continue;
+    trains.push_back(slot);
+    if (!contains(slots, slot)) slots.push_back(slot);
+  }
+}
+
 void choose_unlisted(const Onlooker& onlooker, Instant lone_since, std::vector<Slot>& slots) {
   const tracker::Associator& matches = onlooker.tracker.matches();
   tracker::keep_if(slots, [&](Slot slot) {
@@ -302,11 +326,12 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
                          [&](const Claim& claim) { return area.contains(claim.position); });
   tracks.within(view.standpoint, trust::kLookRangeM, onlooker.instant, slots_, view.claims);
   const tracker::Associator& matches = tracker.matches();
-  room_.resize(std::max(room_.size(), view.claims.size() + slots_.size()));
-  Look* end = room_.data();
   const bool crowded = focus.backdrop != nullptr && focus.backdrop->has_props();
   scenery_.clear();
   if (crowded) set_scenery_apart(tracker, view, focus);
+  add_lone_trains(onlooker, view, focus, slots_, trains_);
+  room_.resize(std::max(room_.size(), view.claims.size() + slots_.size()));
+  Look* end = room_.data();
   const bool plain = !voter.grouped && !voter.sender.on_trial;
   const auto settle = [&](Slot slot, Look& look) {
     const Track& track = onlooker.forecast.tracks[slot];
@@ -364,7 +389,7 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
   looks.accounts = [&tracker](const Look& look) {
     return tracker.accounts().of(look.slot, tracker.tracks()[look.slot]);
   };
-  match_bodies(looks, view.standpoint);
+  match_bodies(looks, view.standpoint, trains_);
   return looks;
 }
 

@@ -17,12 +17,13 @@ inline trust::Figure figure_of(const tracker::Claim& claim) {
 // The look of a vehicle that has never listed the track.
 trust::Look look_from_afar(const tracker::Tracker& tracker, tracker::Slot slot, Instant now);
 
-// What decides which of a crowd are scenery for one report.
+// What decides which tracks get a look from one report, and which of a crowd are scenery.
 struct Focus {
   const Backdrop* backdrop = nullptr;
   bool sampled = false;
   std::span<const trust::Pair> pairs;
   float elapsed_s = 0;  // Since those were placed.
+  const Report* report = nullptr;
 };
 
 class Looks {
@@ -45,8 +46,9 @@ class Looks {
   std::vector<Mask> in_focus_;
   std::vector<trust::Look> room_;  // It never shrinks, which saves clearing each look.
   std::span<trust::Look> unlisted_;
-  std::vector<tracker::Slot> slots_;  // Of those.
-  std::vector<bool> are_senders_;     // Likewise, unless the view lists another sender.
+  std::vector<tracker::Slot> slots_;   // Of those.
+  std::vector<bool> are_senders_;      // Likewise, unless the view lists another sender.
+  std::vector<tracker::Slot> trains_;  // Those of `slots_` that are very long, and that one vehicle lists.
 };
 
 }  // namespace harborline::fusion

@@ -2,6 +2,7 @@
 
 #include <absl/container/inlined_vector.h>
 
+#include "base/contains.h"
 #include "model/footprint.h"
 #include "tracker/track.h"
 
@@ -334,13 +335,28 @@ void match_parts(Look& look, LookList& looks) {
 }
 
 // Most of a train is far off or behind something, so one that is missed is looked for where it is nearest.
-void cut_to_nearest_stretch(Look& look, Vec2 sensor, LookList& looks) {
+void cut_to_nearest_stretch(Look& look, Vec2 axis, Vec2 sensor, LookList& looks) {
   Figure& train = look.reference;
   const float play_m = (train.size.length - tracker::kLongestVehicleM) / 2;
-  if (play_m <= 0 || train.axis == Vec2{}) return;
-  train.position += train.axis * std::clamp(dot(sensor - train.position, train.axis), -play_m, play_m);
+  if (play_m <= 0 || axis == Vec2{}) return;
+  train.position += axis * std::clamp(dot(sensor - train.position, axis), -play_m, play_m);
   train.size.length = tracker::kLongestVehicleM;
   looks.note(look);
+}
+
+// Any vehicle's box on a train's ground may be all that this sensor makes of it.
+void look_for_lone_train(Look& look, Vec2 sensor, LookList& looks) {
+  const Part train(look, look.likeliest(), {});
+  const auto may_be_of_it = [&](const Look& other) {
+    const Part part(look, other.claim, train.ground.axis);
+    return is_listed(other) && (part.is_vehicle() || other.claim.kind == ObjectClass::kUnknown) &&
+           train.ground.distance_to(part.ground.centre) < kPartMarginM;
+  };
+  const std::span<Look> claimed = looks.claimed();
+  const auto piece = std::ranges::find_if(claimed, may_be_of_it);
+  if (piece == claimed.end()) return cut_to_nearest_stretch(look, train.ground.axis, sensor, looks);
+  // One that lists a stretch of it still answers for its middle, if that is in view.
+  if (piece->claim.size.length < kLongestCarM) excuse(look);
 }
 
 bool is_a_whole(const Figure& figure) {
@@ -351,7 +367,7 @@ bool is_a_whole(const Figure& figure) {
 
 }  // namespace
 
-void match_bodies(LookList& looks, Vec2 sensor) {
+void match_bodies(LookList& looks, Vec2 sensor, std::span<const std::uint16_t> lone_trains) {
   for (Look& look : looks.claimed()) {
     if (is_listed(look) && (look.listing == Listing::kOwnBody || is_a_whole(look.claim)))
       match_whole(look, looks);
@@ -362,7 +378,9 @@ void match_bodies(LookList& looks, Vec2 sensor) {
     const bool shorter = claims(look) && look.claim.size.length < seen.size.length - kEmptyM &&
                          !is_small(family_of(apparent_class(seen.kind, seen.size.length)));
     if ((look.listing == Listing::kNone || shorter) && is_a_whole(seen)) match_parts(look, looks);
-    if (look.listing == Listing::kNone && is_borne_out(look)) cut_to_nearest_stretch(look, sensor, looks);
+    if (look.listing != Listing::kNone) continue;
+    if (is_borne_out(look)) cut_to_nearest_stretch(look, look.reference.axis, sensor, looks);
+    if (contains(lone_trains, look.slot)) look_for_lone_train(look, sensor, looks);
   }
 }
 

@@ -11,7 +11,8 @@ namespace harborline::fusion {
 inline constexpr float kHighestCarM = 2.2F;
 
 // Excuses the misses of what the report lists in another way, or what its vehicle carries or tows. Where a
-// box covers the same ground as the witnesses' boxes, it is not held against the vehicle.
-void match_bodies(trust::LookList& looks, Vec2 sensor);
+// box covers the same ground as the witnesses' boxes, it is not held against the vehicle. A train
+// that witnesses see, or that is among the tracks in `lone_trains`, is looked for where it is nearest.
+void match_bodies(trust::LookList& looks, Vec2 sensor, std::span<const std::uint16_t> lone_trains = {});
 
 }  // namespace harborline::fusion

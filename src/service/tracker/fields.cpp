@@ -104,6 +104,7 @@ void settle_size(Witnesses witnesses, Track& track) {
   }
   track.shown_size = size_of(shown);
   track.borne_out.size = sizes.carries(track);
+  track.firm_size = track.borne_out.size && sizes.agreeing >= 3;
   if (track.borne_out.size) track.agreed_size = track.shown_size;
 }
 

@@ -107,7 +107,9 @@ struct alignas(kCacheLineBytes) Track {
   VehicleId owner{};     // The one that was first, which has it back if it returns by the second time.
   Instant occupied_until = kLongAgo;
   Instant owned_until = kLongAgo;
-  Size agreed_size;  // The last box that witnesses bore out, if any.
+  bool firm_size = false;      // Three witnesses, and most, bear out `shown_size`.
+  ObjectClass named_lately{};  // In this round, while only one vehicle listed it.
+  Size agreed_size;            // The last box that witnesses bore out, if any.
   std::uint8_t rounds_split =
       0;  // Counts up while its witnesses are in parties of under three, and then down.
   std::uint8_t rounds_backed = 0;  // Counts down from when it had a party of three.

@@ -230,6 +230,8 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
                                 : Instant(Duration(std::max(seen.time_since_epoch().count(),
                                                             track.seen.time_since_epoch().count())));
     track.restored = track.denied = false;
+    if (claim.kind != ObjectClass::kUnknown && track.tally.reporters == 0 && !claim.own_body)
+      track.named_lately = claim.kind;
     if (track.rumoured_axis && casting.witness) {
       track.heading = claim.has_heading ? claim.heading : view.ahead;
       track.has_heading = claim.has_heading;

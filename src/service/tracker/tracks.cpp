@@ -151,8 +151,10 @@ void Tracks::update_shape(Slot slot, Instant now) {
   Track& track = tracks_[slot];
   const Tally& tally = track.tally;
   if (tally.reporters > 0) {
-    const ObjectClass kind =
+    ObjectClass kind =
         tally.names.namers > 0 || !track.named ? tally.names.likeliest(track.kind) : track.kind;
+    // Nobody looks for clutter, so a lone sighting's class stands for its round, whatever is sent after it.
+    if (kind == ObjectClass::kUnknown && tally.reporters == 1) kind = track.named_lately;
     track.named |= tally.names.namers > 0;
     track.stated_sigma = quantise<std::uint8_t>(
         std::sqrt(kStatedSteps / static_cast<float>(tally.stated_precision)), kStatedSigmaStepsPerM);
@@ -291,6 +293,7 @@ HARBORLINE_VECTORISED void Tracks::end_round(Instant now, const RollCall& roll) 
   const float step_s = in_seconds(now - epoch_);
   epoch_ = now;
   for (Floats& motion : motions_) motion = carried(motion, step_s);
+  trains_.clear();
   std::size_t next = 8;  // Tracks are fetched this far ahead.
   std::erase_if(order_, [&](Slot slot) {
     hint(tracks_[order_[std::min(next++, order_.size() - 1)]]);
@@ -301,6 +304,8 @@ HARBORLINE_VECTORISED void Tracks::end_round(Instant now, const RollCall& roll) 
     });
     if (!has_ended(track, now)) {
       update_shape(slot, now);
+      track.named_lately = ObjectClass::kUnknown;
+      if (track.size.length > kLongestVehicleM) trains_.push_back(slot);
       return false;
     }
     by_id_.erase(track.id);

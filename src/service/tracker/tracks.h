@@ -81,6 +81,9 @@ class Tracks {
   void within(Vec2 centre, float radius_m, Instant time, std::vector<Slot>& out,
               std::span<const Claim> but = {}) const;
 
+  // Those that were longer than any road vehicle as the last round ended. Some may have ended since.
+  std::span<const Slot> trains() const { return trains_; }
+
   void place(Slot slot, Vec2 position, Vec2 velocity, Instant time) {
     motions_[slot] = carried(lanes_of(position, velocity), in_seconds(epoch_ - time));
   }
@@ -124,6 +127,7 @@ class Tracks {
   absl::flat_hash_map<ObjectId, Slot> by_id_;
   std::vector<Slot> order_;
   std::vector<Slot> free_;
+  std::vector<Slot> trains_;
 };
 
 inline void Tracks::update_motion(Slot slot, Track& track) {

@@ -42,7 +42,6 @@ struct Others {
   std::int16_t agreeing_on_heading;
   std::array<std::int16_t, 8> counts;  // The first of its ballot's.
   bool is_like_it;
-  std::int16_t agreeing_on_size;
 };
 
 constexpr const Others& kOthers = kAny<Others>;
@@ -250,10 +249,6 @@ void find_weights(Sightings& sightings, float time_s) {
                           stretch(box.height, others[kOthers.sizes[2]]);
   const Reals size =
       agreement(compared & (size_weight > 0) & ((sized > 0) | outsider), stretched, square(kSizeScale));
-  // One that came first can't keep the mean, since it is compared with the others.
-  const Counts keeping = others[kOthers.agreeing_on_size];
-  const Reals size_among =
-      weight_among(sized & ~outsider & (keeping >= 2), keeping, size, stretched / square(kSizeScale));
   const Reals turn = norm_squared(others[kOthers.claimed_axis] - others[kOthers.axes] * per(heading_weight));
   const Reals heading =
       agreement(compared & (heading_weight > 0) & ((headed > 0) | outsider), turn, square(kHeadingScale));
@@ -262,7 +257,7 @@ void find_weights(Sightings& sightings, float time_s) {
   const Masks has_girth = given.width + given.height > 0;
   vote.set(kVote.weights, {steps_of(min(precision, most) * place * casting.view.weight),
                            steps_of(velocity / max(velocity_variance, 1 / kMostWeight)),
-                           steps_of(given.length > 0 ? size_among : size * kLengthlessShare) & has_girth,
+                           steps_of(given.length > 0 ? size : size * kLengthlessShare) & has_girth,
                            steps_of(among) & vote[kClaim.has_heading]});
   vote.set(kVote.correction, bounded_correction(casting.view, vote[kClaim.position], track_velocity));
   vote.set(kVote.precision, counts(256 * precision + 1));
@@ -272,7 +267,10 @@ void find_weights(Sightings& sightings, float time_s) {
 void take_others(const Claim& claim, const SeenVote* last, const Track& track, Floats motion,
                  Others& others) {
   const Tally& tally = track.tally;
-  const Floats sizes = __builtin_convertvector(tally.sizes, Floats);
+  // A mean stays with those who came first. So a box is compared with the one that most witnesses bear out.
+  const Floats sizes = track.firm_size ? lanes_of(track.shown_size) *
+                                             (Tally::kValueSteps * static_cast<float>(tally.weights[kSize]))
+                                       : __builtin_convertvector(tally.sizes, Floats);
   std::memcpy(static_cast<void*>(&others.motion), &motion, sizeof motion);
   std::memcpy(&others.weights, &tally.weights, sizeof others.weights);
   std::memcpy(&others.sizes, &sizes, sizeof sizes);
@@ -286,7 +284,6 @@ void take_others(const Claim& claim, const SeenVote* last, const Track& track, F
   others.reporters = tally.reporters;
   others.family = track.family;
   others.agreeing_on_heading = tally.ballot.agreeing[kHeading];
-  others.agreeing_on_size = tally.ballot.agreeing[kSize];
   others.is_like_it = !is_unlike(claim, track);
   others.has_last = last != &kVote;
   others.lends_velocity =

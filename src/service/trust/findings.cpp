@@ -77,7 +77,7 @@ float refusal_of_several(const Look& look) {
 }
 
 // The strength with which the others say that nothing is there.
-float refusal_of(const Look& look, bool exact) {
+float refusal_of(const Look& look) {
   const Ballot& others = look.others;
   if (others.seen >= 2) return refusal_of_several(look);
   if (others.missed <= others.seen || look.since_witnessed_s < kCorroboratedS) return 0;
@@ -98,7 +98,7 @@ float refusal_of(const Look& look, bool exact) {
   // Two witnesses suffice. More add nothing, since what hides an object from two may hide it from all.
   const float refusal = std::max((two_surest_nats(others) - 2 * kSharedNats) / needed_nats, kLoneRefusal);
   // Two that collude must fare no better than three would.
-  const bool outvoted = exact && others.seen > 0 && !once_witnessed && look.covering > others.seen + 1;
+  const bool outvoted = others.seen > 0 && !once_witnessed && look.covering > others.seen + 1;
   return outvoted ? std::max(refusal, refusal_of_several(look)) : refusal;
 }
 
@@ -186,6 +186,17 @@ bool lists_its_like_near(const Look& missed, const LookList& looks) {
 // Whether the claim is a step away from the last report's. An error that drifts out of a gate is no jump.
 bool has_stepped(const Figure& claim, const Look& look) {
   return norm_squared(claim.position - look.reference.position - look.last_error) > square(kJumpM);
+}
+
+bool has_just_jumped(const Look& lone, const Look& missed) {
+  return missed.before == Before::kListed && lone.before != Before::kListed &&
+         has_stepped(lone.claim, missed);
+}
+
+// What it had been listing long before the jump is another object, and so is its own body then.
+bool goes_on_with_a_jump(const Look& lone, const Look& missed, std::span<const Pair> pairs, float elapsed_s) {
+  const Pair* jump = jump_of(missed, pairs, elapsed_s);
+  return jump != nullptr && lone.tracked_s < 2 * jump->length_s + kPairMemoryS;
 }
 
 bool is_being_missed(const Look& look, std::span<const Pair> pairs) {
@@ -278,9 +289,11 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
     const Look& look = looks[index];
     const Pair* jump =
         look.miss_nats >= kMovedMissNats ? jump_of(look, dossier.pairs, examination.moved_s) : nullptr;
-    if (jump != nullptr && (jump->length_s > kPassingGhostS || lists_its_like_near(look, looks)))
+    if (jump != nullptr && jump->length_s >= kReportS / 2 &&
+        (jump->length_s > kPassingGhostS || lists_its_like_near(look, looks)))
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
+  for (const Look& look : looks.claimed()) find_shared_move(examination, look, dossier.pairs);
   count_other_misses(examination, is_sharp(dossier.tallies));
   for (const std::uint16_t index : lone_) {
     const Look& look = looks[index];
@@ -315,17 +328,13 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
       if (norm_squared(look.reference.position - lone.claim.position) > square(kFarthestOwnMoveM) ||
           suits_another(looks, lone.claim, look))
         continue;
-      // What it had been listing long before the jump is another object, and so is its own body then.
-      const Pair* jump = jump_of(look, pairs, examination.moved_s);
-      const bool went_on = jump != nullptr && lone.tracked_s < 2 * jump->length_s + kPairMemoryS;
-      const bool stepped =
-          look.before == Before::kListed && lone.before != Before::kListed && has_stepped(lone.claim, look);
+      const bool went_on = goes_on_with_a_jump(lone, look, pairs, examination.moved_s);
       // The rest of its list shows that it is not lost, so it knows where it is.
       const bool left_its_body = lone.listing == Listing::kOwnBody && (look.was_own_body || went_on) &&
                                  examination.fit.close >= 2 * kLeastAstray;
-      Kinship kinship = left_its_body ? Kinship{3, 1, true}
-                                      : kinship_of(lone, look, examination.position,
-                                                   lone.others.seen == 0 && (stepped || went_on));
+      const bool jumped = lone.others.seen == 0 && (has_just_jumped(lone, look) || went_on);
+      Kinship kinship =
+          left_its_body ? Kinship{3, 1, true} : kinship_of(lone, look, examination.position, jumped);
       // One sighting between two objects must not stand for each by turns.
       if (is_being_missed(look, pairs)) kinship.rank *= kMissedRankShare;
       if (kinship.rank > best_kinship.rank) std::tie(best, best_kinship) = std::pair(missed, kinship);
@@ -342,6 +351,34 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
     if (strongest < 1 || strongest * best_kinship.sureness >= 1) missed_.erase(best);
     return true;
   });
+}
+
+// A few may move a vehicle together, and their box then hides the real one from them. It could be another
+// that has just come in front, so the run counts only while two deny it in a good view, and nobody lists
+// both.
+void Finder::find_shared_move(const Examination& examination, const Look& lone, std::span<const Pair> pairs) {
+  if (lone.others.missed == 0 && lone.before == Before::kListed && lone.tracked_s > kSlowestStepS) return;
+  if (lone.others.seen == 0 || lone.listing != Listing::kListed || is_small(lone.claim)) return;
+  for (const std::uint16_t index : missed_) {
+    const Look& look = examination.looks[index];
+    if (family_of(lone.claim) != family_of(look.reference) || !in_step(lone.claim, look.reference) ||
+        norm(lone.claim.position - look.reference.position) > kFarthestMoveM ||
+        !(has_just_jumped(lone, look) || goes_on_with_a_jump(lone, look, pairs, examination.moved_s)) ||
+        norm(error_of(lone.claim, look)) < 2 * kCrowdM || share_a_witness(examination.looks, lone, look) ||
+        survey_.decks().may_be_stacked(examination, lone, look))
+      continue;
+    const auto is_found = [&](const Finding& one) {
+      return one.lie == Lie::kMoved && one.track == look.object;
+    };
+    if (std::ranges::any_of(findings_.against, is_found)) return;
+    const bool denied = lone.others.deniers() >= 2 && two_surest_nats(lone.others) >= 2 * kCoveredNats;
+    Finding& finding = findings_.against.emplace_back(finding_on(look, Lie::kMoved, {kStrongestError}));
+    finding.margin = denied ? margin_against(examination, Lie::kMoved, look, lone) : 0;
+    finding.pace = finding.margin > 0 ? 1 : 0;
+    finding.sudden = true;
+    finding.dispute = {lone.claim, look.reference};
+    return;
+  }
 }
 
 void Finder::find_miss(const Examination& examination, std::size_t index, std::span<const Pair> pairs) {
@@ -420,7 +457,7 @@ void Finder::find_overlap(const Examination& examination, const Look& lone, cons
 }
 
 void Finder::find_phantom(const Examination& examination, const Look& look, const Rates& rates) {
-  const float refusal = refusal_of(look, exact_);
+  const float refusal = refusal_of(look);
   if (refusal == 0) return;
   const bool late = !claims(look);
   const Figure& claim = late ? look.reference : look.claim;

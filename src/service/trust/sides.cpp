@@ -63,6 +63,10 @@ int margin_against(const Examination& examination, Lie lie, const Look& look, co
   return margin;
 }
 
+bool share_a_witness(const LookList& looks, const Look& one, const Look& other) {
+  return std::ranges::any_of(looks.accounts(one), is_among(looks.accounts(other)));
+}
+
 bool has_able_allies(const Ballot& others) { return others.missed > 1 || others.miss_nats >= kAllyNats; }
 
 int margin_against_miss(const LookList& looks, const Look& missed) {
@@ -72,8 +76,7 @@ int margin_against_miss(const LookList& looks, const Look& missed) {
   // that one only if nobody lists both.
   for (const Look& look : looks.near(missed.reference.position, kFarthestMoveM)) {
     if (look.listing == Listing::kListed && look.others.seen > allies &&
-        family_of(look.reference) == family_of(missed.reference) &&
-        std::ranges::none_of(looks.accounts(look), is_among(looks.accounts(missed))))
+        family_of(look.reference) == family_of(missed.reference) && !share_a_witness(looks, look, missed))
       allies = look.others.seen;
   }
   return missed.others.seen - allies - 1;

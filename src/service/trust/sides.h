@@ -18,4 +18,7 @@ int margin_against_miss(const LookList& looks, const Look& missed);
 // Whether those that miss an object too had any chance of seeing it.
 bool has_able_allies(const Ballot& others);
 
+// Whether any witness lists both, which shows that they are two objects.
+bool share_a_witness(const LookList& looks, const Look& one, const Look& other);
+
 }  // namespace harborline::trust

@@ -208,7 +208,7 @@ void Visibility::poll(const Identity& sender) {
     people_m = std::max(people_m, choose(alike, voice.people_m, 0.0F));
     kin -= alike;
     kin_in_haze |= alike & mask_if(voice.signs.hazy_s > 0);
-    troubled |= near & mask_if(round_ < voice.lacks_any.until);
+    troubled |= near & mask_if(round_ < voice.lacks_any.until && voice.lacks_only != sender.vehicle);
     near_[seat] = near;
     alike_[seat] = alike;
     near_alike_[seat++] = near & alike;
@@ -292,6 +292,11 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
   if (voice.spoke_before == 0) weather_.hear(dossier.precedent.sun, examination.elapsed_s);
   own_->spotless = is_spotless(dossier.make_rates, dossier.tallies);
   if (own_->spotless && examination.listers) yield_to_better_views(examination);
+  for (bool troubled = voice.lacks_any.lasted_s > 0 || round_ < voice.lacks_any.until;
+       const Landmark& landmark : lacked_) {
+    const bool same = !std::exchange(troubled, true) || voice.lacks_only == landmark.sole_voucher;
+    voice.lacks_only = same ? landmark.sole_voucher : std::nullopt;
+  }
   voice.lacks_any.note(!lacked_.empty(), step_s, round_);
   own_->lacks_several.note(lacked_.size() > 1, step_s, round_);
   voice.place = sensor_;

@@ -79,6 +79,7 @@ class Visibility {
     float people_m = 0;
     Weather::Signs signs;
     Trouble lacks_any;
+    std::optional<VehicleId> lacks_only;  // All that came of lacking this vehicle, which nobody else lists.
     bool on_trial = false;
     bool seated = false;
   };
