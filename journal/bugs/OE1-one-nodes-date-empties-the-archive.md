@@ -11,3 +11,12 @@ Found by t3c, a tester of the fix of OC7. It was a regression: the program from 
 **Fix.** Only a majority of the cluster's nodes moves the archive's time, and nothing is dropped until it is old by the keeper's own clock too. So a keeper whose date is behind keeps more than `--max-days`.
 
 **Test.** `test_one_node_with_a_wrong_date_empties_no_archive` in tests/live/test_operators_repairs.py.
+
+## Most nodes' dates behind
+
+What was archived then had an old date, and went as soon as the nodes were corrected. A full archive also dropped it first, though it was the newest.
+Each watch now notes when it was stored by the keeper's clock, and must be old by both. A full archive drops in the order of storing.
+
+**Cost.** What is stored while the keeper's date is ahead stays that much longer.
+
+**Tests.** `AnArchive.KeepsWhatTheNodesDatedAMonthBackUntilItIsOldByItsOwnClock` and `DropsWhatItStoredFirstWhenItIsFullWhateverTheDates`.

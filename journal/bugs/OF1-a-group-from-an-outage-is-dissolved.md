@@ -12,4 +12,7 @@ Run again with that, it exits with 0 and says "each of the group that it is enro
 **Cause.** `grouped_by` in `binding/gateways.cpp` takes a group for the gateway's if its act has the version of a change of that gateway. `Publication` gives postponed acts the version of whichever publication comes next.
 A group that the first senders' list stated in its `group` column has that version too, and is lost in the same way when a later list leaves the cell blank.
 
-**Test.** `test_a_group_from_an_outage_verifies_nothing_once_its_gateway_is_independent`, in `tests/live/test_open_operators_variants.py`, is expected to fail.
+**Test.** `test_a_group_from_an_outage_verifies_nothing_once_its_gateway_is_independent`, in `tests/live/test_operators_variants.py`, failed without the fix.
+
+**Fix.** An enrolment that goes out with a change of a gateway, in a group that the gateway did not give, says so at the end of its act's detail. That covers postponed enrolments and groups that the list states.
+Acts that 0.6.0 wrote have no such ending, and are read as before. Telling them apart by their times or their order was weighed, and neither can tell this release's acts from those.

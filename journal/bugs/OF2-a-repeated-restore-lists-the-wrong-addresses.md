@@ -11,4 +11,6 @@ It leaves out every address that a vehicle has, so no vehicle is served once its
 
 **Cause.** `name_addresses_to_forward` in `cli/backup.cpp` is given `Lineage::nodes`, the nodes that were not yet revoked. After an earlier restore, or its `FILE.restored`, those are that restore's nodes, whether or not any vehicle has heard of them.
 
-**Test.** `test_a_restore_that_is_run_again_lists_the_addresses_that_vehicles_know`, in `tests/live/test_open_operators_variants.py`, is expected to fail.
+**Test.** `test_a_restore_that_is_run_again_lists_the_addresses_that_vehicles_know`, in `tests/live/test_operators_variants.py`, failed without the fix.
+
+**Fix.** The list covers the backup's nodes, those of each `--cluster` file, and after an earlier restore every node that has been listed since the backup. Nothing shows whether a restore's nodes ever ran, so theirs are listed too.

@@ -11,4 +11,7 @@ Found by a tester of the operator's tools.
 **Cause.** `keep_archive` in `console/archivist.cpp` ends a watch before its survey, and takes what was gathered after it. A silent node makes a survey last a second, so the watch's blocks hold that much of the next watch's time.
 `Archive::drop_until` deletes blocks and holes by their watch, and `extent` and `holes` then call all of the next one kept. From the code, `--max-size` does the same, and a hole that reaches into the next watch is dropped too.
 
-**Test.** `test_an_archive_at_its_limit_has_the_first_second_that_it_claims`, in `tests/live/test_open_operators_variants.py`, is expected to fail.
+**Test.** `test_an_archive_at_its_limit_has_the_first_second_that_it_claims`, in `tests/live/test_operators_variants.py`, failed without the fix.
+
+**Fix.** Dropping a watch moves the start of the next to the end of the dropped blocks, and a hole that reaches beyond its watch stays. `AnArchive.DoesNotClaimTheTimeThatWentWithADroppedWatchAndKeepsItsLongHoles` shows both.
+A new table, `notes`, which 0.6.0 ignores, remembers under which time a moved watch's blocks are filed.

@@ -15,4 +15,7 @@ A vehicle is mended only if it drives straight out of that region, and the old c
 **Cause.** The region still has the dossiers that it forgot handing on. The home answers its claim with a later hop, so each falls behind (`Custody::on_homes_word`), but the home keeps pointing to the real copy. `Holdings::send_off` used to park the old copy
 after ten seconds, which merged the two. Since OC11 it keeps one that is behind. Reports in that region find the old copy, while an operator's orders go by the home to the real one, which is sound.
 
-**Test.** `test_the_runbook_mends_a_region_that_forgot_that_its_vehicles_left`, in `tests/live/test_open_stale_holders.py`, is expected to fail.
+**Test.** `test_the_runbook_mends_a_region_that_forgot_that_its_vehicles_left`, in `tests/live/test_stale_holders.py`, failed without the fix.
+
+**Fix.** A dossier that is behind waits for an operator only at its home. Any other region hands it there once its vehicle is silent, and the home either holds it, so that the alarm names it, or merges it into the real copy.
+A region that the home tells of a later hop now parks its copy at once, so a vehicle that never leaves is mended too, which it was not in 0.6.0. `CrossCheckTest.AHolderThatHasGoneBackGivesUpItsOldCopyThoughTheVehicleStays` shows that.

@@ -63,6 +63,41 @@ TEST_F(AnArchive, DropsItsOldestToStayWithinItsSizeAndAge) {
   EXPECT_EQ(Archive(path_, Archive::kRead).extent().value().from, kStart + 140s);
 }
 
+TEST_F(AnArchive, DoesNotClaimTheTimeThatWentWithADroppedWatchAndKeepsItsLongHoles) {
+  for (int step = 0; step < 4; ++step) {
+    const Span watch{kStart + step * 5s, kStart + (step + 1) * 5s};
+    const Span heard{watch.from + 1s, watch.to + 1s};
+    const Block block{kFirstRegion[0], heard, pack_reports(reports_in(heard)), Bytes(1)};
+    const Hole hole{kFirstRegion[0], {kStart + 9s, kStart + 13s}, "its leader changed"};
+    Archive(path_, Archive::kWrite).add(watch, {&block, 1}, {&hole, step == 1 ? 1U : 0U}, {.age = 7s});
+  }
+  Archive archive(path_, Archive::kRead);
+  const Span kept = archive.extent().value();
+  EXPECT_EQ(kept.from, kStart + 11s);
+  EXPECT_EQ(archive.reports(kFirstRegion, kept).size(), 90);
+  ASSERT_EQ(archive.holes(kFirstRegion, kept).size(), 1);
+  EXPECT_EQ(archive.holes(kFirstRegion, kept)[0].span.to, kStart + 13s);
+}
+
+TEST_F(AnArchive, KeepsWhatTheNodesDatedAMonthBackUntilItIsOldByItsOwnClock) {
+  constexpr Duration kMonth = 30 * 24h;
+  const Span misdated{kStart - kMonth, kStart - kMonth + 5s};
+  const Block block{kFirstRegion[0], misdated, pack_reports(reports_in(misdated)), Bytes(1)};
+  Archive(path_, Archive::kWrite).add(misdated, {&block, 1}, {}, {}, {}, kMonth);
+  add({kStart + 5s, kStart + 10s});
+  EXPECT_EQ(Archive(path_, Archive::kRead).reports(kFirstRegion, misdated).size(), 50);
+  add({kStart + 7 * 24h, kStart + 7 * 24h + 5s});
+  EXPECT_EQ(Archive(path_, Archive::kRead).extent().value().from, kStart + 5s);
+}
+
+TEST_F(AnArchive, DropsWhatItStoredFirstWhenItIsFullWhateverTheDates) {
+  for (int step = 0; step < 30; ++step) {
+    const WallTime from = kStart + step * 5s - (step < 25 ? 0h : 1h);
+    add({from, from + 5s}, {1'000'000}, 100'000);
+  }
+  EXPECT_EQ(Archive(path_, Archive::kRead).reports(kFirstRegion, {kStart - 1h, kStart}).size(), 250);
+}
+
 TEST_F(AnArchive, LeavesAnotherKindOfFileAlone) {
   std::ofstream(path_) << "name,make\nbus-17,acme\n";
   EXPECT_THROW(Archive(path_, Archive::kWrite), Error);

@@ -136,8 +136,34 @@ TEST_F(CrossCheckTest, AHolderThatHasGoneBackLearnsThatItsDossierHasMovedOn) {
   gather(-away_m, 3500ms, true);
   park();
   away.committed = backup;
+  away.scenes.clear();
   restart(1 - home_site);
-  EXPECT_FALSE(has_weight("liar"));
+  gather(away_m, 2s);
+  EXPECT_EQ(away.stamp_of("liar").value().flags, 1U) << "it has the real one";
+  for (const SceneRecord& scene : away.scenes) {
+    for (const Contributor& contributor : scene.vehicles)
+      ASSERT_FALSE(contributor.vehicle == liar && contributor.stamp && !contributor.stamp->down_weighted());
+  }
+}
+
+TEST_F(CrossCheckTest, AHolderThatHasGoneBackGivesUpItsOldCopyThoughTheVehicleStays) {
+  gather(away_m, 2s);
+  const State backup = away.committed;
+  park();
+  away.committed = backup;
+  restart(1 - home_site);
+  gather(away_m, 3s);
+  EXPECT_TRUE(has_weight("liar"));
+}
+
+TEST_F(CrossCheckTest, ADossierThatIsBehindWaitsForAnOperatorAtItsHome) {
+  lose_flag_of_silent_region();
+  away.cut_off = false;
+  gather(away_m, 6s);
+  park();
+  EXPECT_FALSE(away.region->holdings().all().contains(liar));
+  ASSERT_TRUE(home.region->holdings().all().contains(liar));
+  EXPECT_TRUE(home.region->holdings().all().at(liar).dossier.behind);
 }
 
 TEST_F(CrossCheckTest, AnAcceptedLossFreesNoVehicleWithAnOpenFlag) {

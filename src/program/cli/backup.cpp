@@ -107,11 +107,12 @@ void name_addresses_to_forward(const std::vector<cluster::Node>& old, const clus
   };
   outcome["forward"] = nlohmann::json::array();
   const std::vector<cluster::Node> nodes = cluster::resolved(cluster.nodes);
+  std::set<std::string> named;
   for (const cluster::Node& gone : cluster::resolved(old)) {
     const auto has_its_address = [&](const cluster::Node& node) {
       return !node.is_revoked() && node.has_address_of(gone);
     };
-    if (std::ranges::any_of(nodes, has_its_address)) continue;
+    if (std::ranges::any_of(nodes, has_its_address) || !named.insert(address_of(gone)).second) continue;
     const auto listed = std::ranges::find(nodes, gone.key, &cluster::Node::key);
     const cluster::Node* heir = listed != nodes.end() ? cluster.find(listed->heirs_name()) : nullptr;
     if (heir == nullptr) heir = cluster.find(cluster.active_nodes().front());
@@ -220,7 +221,7 @@ int restore(RestoreOptions& options) {
   outcome.say(fmt::format("Deploy the folders in {}, or start them here with `harborline up`.",
                           directory.nodes_path().string()));
   say_what_is_left_out(lineage, *cluster, outcome);
-  name_addresses_to_forward(lineage.nodes, *cluster, outcome);
+  name_addresses_to_forward(lineage.known_nodes, *cluster, outcome);
   outcome.say(
       "Vehicles with a library before 0.5.0 can't find new nodes. `harborline enrol` writes them files that "
       "can.");

@@ -176,6 +176,7 @@ Channel& Custody::channel(RegionId peer) {
 
 void Custody::hold(VehicleId vehicle, Hop hop, bool home_knows) {
   pb::Holding& holding = residents_[vehicle];
+  superseded_.erase(vehicle);
   holding.set_hop(hop);
   holding.set_noted(home_knows || home(vehicle) == self_);
   store_holding(vehicle);
@@ -195,6 +196,7 @@ Hop Custody::let_go(VehicleId vehicle) {
   invariant(!resident.empty(), "only its holder releases or parks a dossier");
   writes_[{Table::kResident, raw(vehicle)}] = std::nullopt;
   unanswered_.erase(vehicle);
+  superseded_.erase(vehicle);
   return resident.mapped().hop();
 }
 
@@ -253,7 +255,12 @@ void Custody::on_homes_word(RegionId from, const pb::Claim& claim, bool is_remin
   if (std::is_eq(order) && holding.noted()) return;
   if (std::is_gt(order)) note_rollback().behind.emplace_back(vehicle, claim.flagged_version());
   // Only a reminder says that the later hop was to this region.
-  if (is_reminder) holding.set_hop(claim.hop());
+  if (is_reminder) {
+    holding.set_hop(claim.hop());
+    superseded_.erase(vehicle);
+  } else if (claim.hop() > holding.hop()) {
+    superseded_.insert(vehicle);
+  }
   holding.set_flagged_version(std::max(holding.flagged_version(), claim.flagged_version()));
   holding.set_noted(true);
   store_holding(vehicle);

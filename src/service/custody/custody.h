@@ -69,8 +69,10 @@ class Custody {
   void note_flagged(VehicleId vehicle, std::uint64_t version);
   // Nothing unless the dossier is held here.
   std::optional<Hop> hop_of(VehicleId vehicle) const;
-  // This is the home, and has heard of a later holder than itself. Its copy must be parked, which merges it.
+  // The home knows of a later holder than this region. Its copy must be parked, which merges it.
   bool is_superseded(VehicleId vehicle) const;
+  RegionId home(VehicleId vehicle) const { return home_of(vehicle, region_count_); }
+  bool is_home(VehicleId vehicle) const { return home(vehicle) == self_; }
   // Where to pass something meant for the holder of a dossier that is not held here. Nothing when this is the
   // home, and the dossier is parked or has never existed.
   std::optional<RegionId> towards_holder(VehicleId vehicle) const;
@@ -129,7 +131,6 @@ class Custody {
 
   // custody.cpp: as a holder.
   void restore(const Key& key, ByteView value, Instant now);
-  RegionId home(VehicleId vehicle) const { return home_of(vehicle, region_count_); }
   bool is_peer(std::uint64_t region) const { return region < region_count_ && region != raw(self_); }
   Channel& channel(RegionId peer);
   Rollback& note_rollback() { return rollback_ ? *rollback_ : rollback_.emplace(); }
@@ -165,6 +166,7 @@ class Custody {
   Merge merge_;
   Shelf shelf_;
   absl::flat_hash_map<VehicleId, pb::Holding> residents_;
+  absl::btree_set<VehicleId> superseded_;  // Of those, by the word of another region that is their home.
   absl::flat_hash_map<VehicleId, pb::Home> homes_;  // All pointers, and the parked dossiers that are at hand.
   absl::btree_set<VehicleId> parked_;               // Which those are.
   std::map<RegionId, Channel> channels_;

@@ -38,8 +38,8 @@ ByteView Custody::parked(VehicleId vehicle) const {
 }
 
 bool Custody::is_superseded(VehicleId vehicle) const {
-  return home(vehicle) == self_ && residents_.contains(vehicle) &&
-         towards_holder(vehicle).value_or(self_) != self_;
+  if (!is_home(vehicle)) return superseded_.contains(vehicle);
+  return residents_.contains(vehicle) && towards_holder(vehicle).value_or(self_) != self_;
 }
 
 Received Custody::take_up(VehicleId vehicle) {

@@ -121,17 +121,22 @@ std::size_t Holdings::send_off(Panel& panel, custody::Custody& custody, const st
   std::erase_if(order_, [&](const auto& entry) {
     const VehicleId vehicle = entry.first;
     Resident& resident = *entry.second;
-    const bool is_superseded = custody.is_superseded(vehicle);
+    const bool is_superseded =
+        custody.is_superseded(vehicle) && (custody.is_home(vehicle) || !resident.quarantined);
     if (is_superseded || !is_leaving(resident, now)) resident.leaving.reset();
-    // The alarm names only dossiers that are held, so one that waits for an operator is not parked.
-    const bool awaits_operator = resident.dossier.behind && !erased.contains(vehicle);
-    if (!resident.leaving && !is_superseded && (awaits_operator || !is_silent(resident, now))) return false;
+    // The alarm names only dossiers that are held, so one that waits for an operator is not parked. It waits
+    // at its home, since anywhere else it may be an old copy, which no order reaches.
+    const bool awaits_operator = resident.dossier.behind && !is_superseded && !erased.contains(vehicle);
+    const bool stays = (awaits_operator && custody.is_home(vehicle)) || !is_silent(resident, now);
+    if (!resident.leaving && !is_superseded && stays) return false;
     panel.close(vehicle);
     // This region may not hear of its next flag, nor have used one that this very sync raises.
     panel.expire_by(vehicle, now + kForeignLease);
     if (resident.leaving) {
       custody.release(vehicle, trust::stored(resident.dossier), resident.leaving->to, now);
       ++handed_off;
+    } else if (awaits_operator) {
+      custody.release(vehicle, trust::stored(resident.dossier), custody.home(vehicle), now);
     } else {
       custody.park(vehicle, trust::stored(resident.dossier), now);
     }

@@ -42,6 +42,18 @@ std::vector<cluster::Node> nodes_of(const Cluster& cluster) {
   return nodes;
 }
 
+// Those that came after the backup's, if a restore has revoked any since.
+std::vector<cluster::Node> later_nodes(const Cluster& cluster, const Cluster& backup) {
+  std::vector<cluster::Node> nodes;
+  if (cluster.incarnation == backup.incarnation) return nodes;
+  for (cluster::Node node : cluster.nodes) {
+    if (node.is_skipped() || node.id <= backup.nodes.back().id) continue;
+    node.standing = cluster::Standing::kActive;  // Or it is not looked up.
+    nodes.push_back(std::move(node));
+  }
+  return nodes;
+}
+
 void outrank(Cluster& draft, const Cluster& other) {
   cluster::take_revocations(draft, other);
   draft.version = std::max(draft.version, other.version);
@@ -74,6 +86,14 @@ Lineage settle_lineage(admin::Publication& next, std::span<const cluster::Cluste
   if (noted) outrank(draft, *noted->cluster);
   if (follows_note && noted->cluster->incarnation > ruling->incarnation)
     lineage.nodes = nodes_of(*noted->cluster);
+  lineage.known_nodes = lineage.nodes;
+  const auto add_known = [&](const std::vector<cluster::Node>& nodes) {
+    for (const cluster::Node& node : nodes) {
+      if (!contains(lineage.known_nodes, node.key, &cluster::Node::key)) lineage.known_nodes.push_back(node);
+    }
+  };
+  for (const cluster::ClusterFile& file : given) add_known(nodes_of(*file.cluster));
+  add_known(later_nodes(draft, *given.front().cluster));
   next.registry().adopt(draft);
   return lineage;
 }

@@ -43,6 +43,9 @@ std::optional<std::string> group_for(const GatewayApplication& application, cons
   return grouped == enrolments.end() ? application.name : grouped->group;
 }
 
+// Ends the detail of an act that shares its version with a change of a gateway, which did not give the group.
+constexpr std::string_view kOwnGroup = ", in a group of its own enrolment";
+
 // Those whose present group came with a change of this gateway, and not from `enrol` or `rekey`.
 std::set<VehicleId> grouped_by(const cluster::Gateway* gateway, const cluster::Cluster& cluster) {
   if (gateway == nullptr || !gateway->group) return {};
@@ -56,7 +59,7 @@ std::set<VehicleId> grouped_by(const cluster::Gateway* gateway, const cluster::C
   for (const cluster::Act& act : cluster::whole_history(cluster)) {
     const VehicleId vehicle = vehicle_id(act.subject);
     const auto enrolment = gateway->vehicles.contains(vehicle) ? admin::names_in(act) : std::nullopt;
-    if (enrolment) joined_in.try_emplace(vehicle, act.version);
+    if (enrolment) joined_in.try_emplace(vehicle, act.detail.ends_with(kOwnGroup) ? 0 : act.version);
     if (enrolment && enrolment->group != gateway->group) joined_in.erase(vehicle);
   }
   std::set<VehicleId> vehicles;
@@ -72,13 +75,23 @@ void enrol(admin::Publication& next, const admin::Application& application, clus
   const VehicleId id = vehicle_id(enrolment.name);
   const auto known = next.registry().find(id);
   if (!application.group && enrolment.group == old_group) enrolment.group.clear();
-  if (enrolment.group.empty()) enrolment.group = new_group.value_or("");
+  const bool has_own_group = !enrolment.group.empty();
+  if (!has_own_group) enrolment.group = new_group.value_or("");
   const bool keeps_group = known && !known->group.empty() && known->group != old_group;
   if (known && ((keeps_group && known->group != enrolment.group) || known->profile != enrolment.profile))
     throw Error("{}\"{}\" is enrolled with another group or profile: use `rekey`", application.origin,
                 enrolment.name);
   if (std::exchange(next.draft().vehicles[id], enrolment) != enrolment)
-    next.note(cluster::kEnrolled, enrolment.name, admin::description_of(enrolment));
+    next.note(cluster::kEnrolled, enrolment.name,
+              admin::description_of(enrolment) + std::string(has_own_group ? kOwnGroup : ""));
+}
+
+// Enrolments that have waited for a publication go out with this one.
+void mark_postponed(cluster::Cluster& draft) {
+  for (cluster::Act& act : draft.history) {
+    const auto enrolment = act.version > draft.version ? admin::names_in(act) : std::nullopt;
+    if (enrolment && !enrolment->group.empty()) act.detail += kOwnGroup;
+  }
 }
 
 void note_changes(admin::Publication& next, const cluster::Gateway* before, const cluster::Gateway& gateway) {
@@ -148,6 +161,7 @@ AddedGateway add_gateway(const cluster::Directory& directory, const GatewayAppli
                          {},
                          roads_of(*next.draft().city)};
   const std::set<VehicleId> grouped = grouped_by(before, next.draft());
+  mark_postponed(next.draft());
   const std::optional<std::string> old_group = before != nullptr ? before->group : std::nullopt;
   for (std::size_t index = 0; index < enrolments.size(); ++index) {
     const cluster::Enrolment& enrolment = enrolments[index];

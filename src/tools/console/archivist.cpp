@@ -34,6 +34,7 @@ struct Gathered {
   std::vector<Hole> holes;
   std::vector<Hole> withdrawn;
   std::size_t objects = 0;
+  Duration keepers_lead{};                          // Of this machine's clock over the nodes'.
   std::shared_ptr<const cluster::Cluster> cluster;  // At its end.
 };
 
@@ -89,6 +90,8 @@ class Intake {
       gathered_.holes.push_back({kNoRegion, {watched.from, clock_.at(read_clocks().mono)}, kNewMap});
     city_ = *cluster->city;
     gathered_.cluster = cluster;
+    const Now now = read_clocks();
+    gathered_.keepers_lead = now.wall - clock_.at(now.mono);
     HoleFinder::Findings found = finder_.take();
     std::ranges::move(found.holes, std::back_inserter(gathered_.holes));
     gathered_.withdrawn = std::move(found.withdrawn);
@@ -175,9 +178,7 @@ void keep_archive(const cluster::Directory& directory, const std::filesystem::pa
       blocks[index] = block_of(static_cast<RegionId>(index), std::move(gathered.regions[index]), registry);
     });
     std::erase_if(blocks, [](const incidents::Block& block) { return block.reports.empty(); });
-    // Either clock may be wrong, so nothing is dropped until it is old by both.
-    const Duration ahead = std::max<Duration>(watched.from - read_clocks().wall, 0s);
-    archive.add(watched, blocks, gathered.holes, {limits.bytes, limits.age + ahead}, gathered.withdrawn);
+    archive.add(watched, blocks, gathered.holes, limits, gathered.withdrawn, gathered.keepers_lead);
   };
   std::future<void> storing = std::async([] {});
   const WallTime began = intake->time_at(read_clocks().mono);

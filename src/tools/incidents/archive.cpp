@@ -21,6 +21,8 @@ using schema::microseconds_of;
 using schema::time_of;
 
 constexpr int kFormat = 1;
+// No watch is this long. It only spares a search for old ones the rest of the table.
+constexpr Duration kMostTrimmed = 1h;
 constexpr int kKindOfFile = 0x48424152;
 
 // `watch` is when the archive began to gather that block or hole, by its own clock. Blocks leave by that, so
@@ -36,6 +38,15 @@ constexpr const char* kTables = R"(
   CREATE INDEX holes_by_place ON holes (region, from_us);
   CREATE INDEX blocks_by_age ON blocks (watch);
   CREATE INDEX blocks_by_place ON blocks (region, to_us, from_us);)";
+
+// Only a keeper reads it, and one of 0.6.0 writes none. A watch begins later than the `watch` of its blocks
+// once the start of its time has been dropped. `stored_us` is by the keeper's own clock.
+constexpr const char* kNotes =
+    "CREATE TABLE IF NOT EXISTS notes (row INTEGER PRIMARY KEY, to_us INTEGER, filed_under INTEGER, "
+    "stored_us INTEGER)";
+constexpr const char* kNotedWatches =
+    "SELECT watches.rowid, coalesce(filed_under, watch) FROM watches "
+    "LEFT JOIN notes ON row = watches.rowid AND notes.to_us = watches.to_us";
 
 // Null for a reader. Two writers would each store every scene.
 FileHandle lock_for(Archive::Use use, const std::filesystem::path& path) {
@@ -104,7 +115,7 @@ Archive::Archive(const std::filesystem::path& path, Use use)
     if (number("PRAGMA application_id") != kKindOfFile) throw Error("it is not an archive");
     if (number("PRAGMA user_version") != kFormat)
       throw Error("it was written by a later version of harborline");
-    if (use == kWrite) database_.execute("PRAGMA journal_mode = WAL");
+    if (use == kWrite) database_.execute(fmt::format("PRAGMA journal_mode = WAL; {}", kNotes).c_str());
   } catch (const Error& error) {
     throw Error("{}: {}", path.string(), error.what());
   }
@@ -131,28 +142,57 @@ void Archive::add_map(const City& city, WallTime from) {
       .run(microseconds_of(from), schema::serialize(to_message(city.plan())));
 }
 
-void Archive::drop_until(WallTime time) {
-  for (const char* table : {"watches", "holes", "blocks"})
-    Statement(database_, fmt::format("DELETE FROM {} WHERE watch <= ?", table).c_str())
-        .run(microseconds_of(time));
-  Statement(database_, "DELETE FROM maps WHERE from_us < (SELECT max(from_us) FROM maps WHERE from_us <= ?)")
-      .run(microseconds_of(time));
+bool Archive::drop_first(const std::string& condition, WallTime newest) {
+  Statement first(database_, fmt::format("{} {} LIMIT 1", kNotedWatches, condition).c_str());
+  if (!first.next_row()) return false;
+  const std::int64_t row = first.number(0);
+  const std::int64_t watch = first.number(1);
+  first.next_row();
+  const std::int64_t ended = number(fmt::format("SELECT to_us FROM watches WHERE rowid = {}", row).c_str());
+  Statement(database_, "DELETE FROM watches WHERE rowid = ?").run(row);
+  Statement(database_, "DELETE FROM notes WHERE row = ?").run(row);
+  // What was heard as it ended is filed under it, though the next watch had begun.
+  Statement(database_,
+            "UPDATE watches SET watch = min(to_us, max(watch, "
+            "(SELECT coalesce(max(to_us), 0) FROM blocks WHERE watch = ?1))) WHERE watch = ?2")
+      .run(watch, ended);
+  Statement(database_, "DELETE FROM blocks WHERE watch = ?").run(watch);
+  Statement(database_, "UPDATE holes SET watch = ?3 WHERE watch = ?1 AND to_us > ?2")
+      .run(watch, ended, microseconds_of(newest));
+  Statement(database_, "DELETE FROM holes WHERE watch = ?").run(watch);
+  database_.execute(
+      "DELETE FROM maps WHERE from_us < "
+      "(SELECT max(from_us) FROM maps WHERE from_us <= (SELECT min(watch) FROM watches))");
+  return true;
 }
 
 void Archive::add(Span watched, std::span<const Block> blocks, std::span<const Hole> holes, Limits limits,
-                  std::span<const Hole> withdrawn) {
+                  std::span<const Hole> withdrawn, Duration keepers_lead) {
   database_.execute("BEGIN IMMEDIATE");
-  drop_until(watched.from - limits.age);
+  const std::int64_t watch = microseconds_of(watched.from);
+  const std::int64_t stored = microseconds_of(watched.from + keepers_lead);
+  Statement(database_, "INSERT INTO watches VALUES (?, ?)").run(watch, microseconds_of(watched.to));
+  const std::int64_t row = number("SELECT last_insert_rowid()");
+  Statement(database_, "REPLACE INTO notes VALUES (?, ?, ?, ?)")
+      .run(row, microseconds_of(watched.to), watch, stored);
+
+  // Either clock may be wrong, now or then, so nothing is dropped until it is old by both.
+  const std::string is_old = fmt::format(
+      "WHERE watches.rowid < {} AND watch < {} AND coalesce(filed_under, watch) <= {} AND "
+      "coalesce(stored_us, watch) <= {} ORDER BY watch",
+      row, microseconds_of(watched.from - limits.age + kMostTrimmed),
+      microseconds_of(watched.from - limits.age), stored - limits.age.count());
+  while (drop_first(is_old, watched.from)) {
+  }
   std::uint64_t coming = 0;
   for (const Block& block : blocks) coming += block.reports.size() + block.scenes.size();
   const auto used = [this] {
     return (number("PRAGMA page_count") - number("PRAGMA freelist_count")) * number("PRAGMA page_size");
   };
-  while (used() + coming > limits.bytes && number("SELECT EXISTS (SELECT * FROM watches)") != 0)
-    drop_until(time_of(number("SELECT min(watch) FROM watches")));
+  const std::string is_earlier = fmt::format("WHERE watches.rowid < {} ORDER BY watches.rowid", row);
+  while (used() + coming > limits.bytes && drop_first(is_earlier, watched.from)) {
+  }
 
-  const std::int64_t watch = microseconds_of(watched.from);
-  Statement(database_, "INSERT INTO watches VALUES (?, ?)").run(watch, microseconds_of(watched.to));
   Statement add_block(database_, "INSERT INTO blocks VALUES (?, ?, ?, ?, ?, ?)");
   for (const auto& [region, span, reports, scenes] : blocks)
     add_block.run(watch, raw(region), microseconds_of(span.from), microseconds_of(span.to), scenes, reports);

@@ -45,8 +45,9 @@ class Archive {
   void add_map(const City& city, WallTime from);
   // All that was heard while `watched`, or none of it. The oldest gives way.
   // What is `withdrawn` was given as holes, now or earlier, and has turned out to lack nothing.
+  // The lead is that of this machine's clock over the one by which it watched.
   void add(Span watched, std::span<const Block> blocks, std::span<const Hole> holes, Limits limits,
-           std::span<const Hole> withdrawn = {});
+           std::span<const Hole> withdrawn = {}, Duration keepers_lead = {});
 
   // Leaves one file, which can be read where nothing can be written.
   void finish();
@@ -64,7 +65,8 @@ class Archive {
 
  private:
   std::int64_t number(const char* query);
-  void drop_until(WallTime time);
+  // Drops the first watch that fits. Its holes that last longer go to the `newest`. False if there is none.
+  bool drop_first(const std::string& condition, WallTime newest);
   void each_block(std::string_view column, std::span<const RegionId> regions, Span span,
                   const std::function<void(ByteView)>& take);
 

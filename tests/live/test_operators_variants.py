@@ -1,19 +1,22 @@
-"""Open bugs of gateways' groups, repeated restores and the archive's oldest second."""
+"""Gateways' groups, repeated restores and the archive's oldest second."""
 
 import json
 import signal
 import subprocess
 
 import convoy
+import pytest
 from client_kit import enrol
 from machines import Machines, is_served
-from open_bug import with_control
 from rig import PROGRAM, Cluster, harborline
+from test_after_operators import dossier
 from test_backup import back_up, burn, forwarding, restore
 from test_binding import add
 
+either_way = pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 
-@with_control("OF1: a group that was enrolled while no node answered passes for the gateway's")
+
+@either_way
 def test_a_group_from_an_outage_verifies_nothing_once_its_gateway_is_independent(trio, tmp_path, trigger):
     if trigger:
         trio.run("down")
@@ -28,7 +31,18 @@ def test_a_group_from_an_outage_verifies_nothing_once_its_gateway_is_independent
     assert {one["status"] for scene in scenes for one in scene["objects"]} == {"unverified"}
 
 
-@with_control("OF2: a repeated restore lists only the addresses of the one before it")
+def test_a_group_that_a_list_stated_outlasts_a_blank_cell_and_the_gateways_own_does_not(trio, tmp_path):
+    def groups_after(rows, *options):
+        (tmp_path / "senders.csv").write_text("name,format,group\n" + rows)
+        trio.run("gateways add", "city", "--senders", tmp_path / "senders.csv", "--out", tmp_path, *options)
+        convoy.drive_honestly(trio).finish()
+        return [dossier(trio, name)["group"] for name in ("hider", "inventor")]
+
+    assert groups_after("hider,sdsm,transit\ninventor,sdsm,\n") == ["transit", "transit"]
+    assert groups_after("hider,sdsm,\ninventor,sdsm,\n", "--independent") == ["transit", None]
+
+
+@either_way
 def test_a_restore_that_is_run_again_lists_the_addresses_that_vehicles_know(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=3) as cluster:
         key = enrol(cluster, tmp_path)
@@ -42,7 +56,7 @@ def test_a_restore_that_is_run_again_lists_the_addresses_that_vehicles_know(tmp_
             assert is_served(key, reports=80)
 
 
-@with_control("OF3: dropping the oldest block takes up to a second of what the archive says that it keeps")
+@either_way
 def test_an_archive_at_its_limit_has_the_first_second_that_it_claims(tmp_path, city, trigger):
     path, kept_reports = tmp_path / "archive", tmp_path / "kept"
     with Cluster(tmp_path, city, nodes=4) as cluster:

@@ -1,8 +1,9 @@
-"""Open bugs of the runbook's steps for records that were lost."""
+"""The runbook's steps for records that were lost."""
 
 import time
 
 import convoy
+import pytest
 from open_bug import with_control
 from rig import Cluster, eventually
 from test_after_a_loss import PARKED_AFTER_S
@@ -18,7 +19,7 @@ def with_weight(cluster):
     return {entry["vehicle"] for scene in scenes for entry in scene["vehicles"] if entry["trust"]}
 
 
-@with_control("OF4: an old copy of a dossier is never given up, and no order reaches it")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_the_runbook_mends_a_region_that_forgot_that_its_vehicles_left(tmp_path, city, trigger):
     with Cluster(tmp_path, city, nodes=10) as cluster:
         cluster.settle()
