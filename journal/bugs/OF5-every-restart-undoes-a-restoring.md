@@ -13,4 +13,6 @@ A `restore` from a backup that was called whole does the same.
 **Cause.** A parked vehicle's clear is recorded at its home. `CrossCheck` gathers a vehicle's outcomes from every region but the home itself, so it sees the flag and not its clear. The new dossier has skipped that serial,
 and `has_lost` takes that for an open flag that should have been put back.
 
-**Test.** `test_a_restart_does_not_undo_the_restoring_of_a_vehicle_that_was_once_cleared`, in `tests/live/test_open_stale_holders.py`, is expected to fail.
+**Test.** `test_a_restart_does_not_undo_the_restoring_of_a_vehicle_that_was_once_cleared`, in `tests/live/test_stale_holders.py`, failed without the fix.
+
+**Fix.** The home adds its own decisions about a vehicle to what another region tells of it.

@@ -10,4 +10,6 @@ Found by a tester of the operator's tools. It is of the same kind as TA12 and OC
 
 **Cause.** `back_up` in `cli/backup.cpp` compares `ledger_entries` with the cluster file's after it has written the file, and `keep_if_last_copy` looks only at flags and decisions. From the code, an old copy of the ledger, or another administrator's directory, does the same.
 
-**Test.** `test_a_backup_spares_the_last_copy_of_a_ledger_that_is_lost`, in `tests/live/test_open_backup_of_bindings.py`, is expected to fail.
+**Test.** `test_a_backup_spares_the_last_copy_of_a_ledger_that_is_lost`, in `tests/live/test_last_copies.py`, failed without the fix.
+
+**Fix.** An earlier backup is also kept if its ledger has more entries, if its cluster file has an act that the new one lacks, or if it is of another cluster.

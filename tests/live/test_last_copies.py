@@ -1,10 +1,12 @@
 """An export or a backup never destroys the last copy of what the cluster has lost."""
 
+import json
 import shutil
 
 import convoy
 import pytest
 from rig import Cluster, harborline
+from test_binding import add, bind
 from trial import end
 
 OUTPUTS = ("audit.csv", "audit.json", "evidence", "backup")
@@ -59,10 +61,9 @@ def test_a_lost_decision_or_revocation_is_kept_and_no_copy_replaces_another(tmp_
         cluster.run("restore", "--from", tmp_path / "early")
         cluster.run("up")
         after = export(cluster, out)
-    for name in ("audit.csv", "audit.json"):
+    for name in ("audit.csv", "audit.json", "backup"):
         kept = [after.get(f"{name}.before-loss-{number}") for number in (1, 2)]
         assert kept == [confirmed[name], revoked[name]]
-    assert after["backup.before-loss-1"] == confirmed["backup"]
     harborline("backup", "--check", out / "backup.before-loss-1")
     assert "evidence.before-loss-1" not in after
 
@@ -78,3 +79,15 @@ def test_nothing_is_kept_aside_for_an_erasure_a_period_or_another_kind_of_file(t
     trio.run("erase", "hider", "inventor")
     trio.run("rekey", "inventor", "--out", tmp_path)
     assert sorted(export(trio, out)) == sorted(OUTPUTS)
+
+
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+def test_a_backup_spares_the_last_copy_of_a_ledger_that_is_lost(trio, tmp_path, trigger):
+    add(trio, "city", "v0,cpm-cdd241\n")
+    bind(trio, "v0,0123456789abcdef,2200-01-01\n")
+    trio.run("backup", "--out", tmp_path / "nightly")
+    if trigger:
+        (trio.dir / "pseudonyms.db").unlink()
+    trio.run("backup", "--out", tmp_path / "nightly", check=False)
+    checks = [harborline("backup", "--check", file, "--json").stdout for file in tmp_path.glob("nightly*")]
+    assert max(json.loads(check)["ledger_entries"] for check in checks) == 1

@@ -4,7 +4,6 @@ import time
 
 import convoy
 import pytest
-from open_bug import with_control
 from rig import Cluster, eventually
 from test_after_a_loss import PARKED_AFTER_S
 from test_after_operators import dossier
@@ -44,7 +43,7 @@ def test_the_runbook_mends_a_region_that_forgot_that_its_vehicles_left(tmp_path,
         assert with_weight(cluster) >= set(convoy.CONNECTED)
 
 
-@with_control("OF5: a home's cross-check does not see the clear that it has on record itself")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_restart_does_not_undo_the_restoring_of_a_vehicle_that_was_once_cleared(tmp_path, city, trigger):
     with Cluster(tmp_path, city, nodes=10) as cluster:
         cluster.settle()

@@ -136,8 +136,9 @@ TEST_F(CrossCheckTest, AHolderThatHasGoneBackLearnsThatItsDossierHasMovedOn) {
   gather(-away_m, 3500ms, true);
   park();
   away.committed = backup;
-  away.scenes.clear();
   restart(1 - home_site);
+  wait(2 * kRound);
+  away.scenes.clear();
   gather(away_m, 2s);
   EXPECT_EQ(away.stamp_of("liar").value().flags, 1U) << "it has the real one";
   for (const SceneRecord& scene : away.scenes) {

@@ -36,6 +36,15 @@ bool is_lasting_hold(const FlagOutcome& outcome) {
          (outcome.kind == FlagEventKind::kHeld && !contains(kPassing, outcome.hold));
 }
 
+FlagOutcomes decisions_in(const State& state) {
+  State decisions;
+  for (const Table table : {Table::kClearance, Table::kOutcomes}) {
+    const TableEntries entries = entries_of(state, table);
+    decisions.insert(entries.begin(), entries.end());
+  }
+  return Archive(decisions).histories([](VehicleId /*vehicle*/) { return true; });
+}
+
 }  // namespace
 
 pb::CrossCheckAnswer answer_for(RegionId home, std::size_t region_count, const Archive& archive) {
@@ -73,6 +82,7 @@ CrossCheck::CrossCheck(RegionId self, std::size_t region_count, const Restart& r
   if (const ByteView loss = value_of(state, {Table::kAcceptedLoss});
       !std::ranges::equal(loss, value_of(state, kLossCheckedKey)))
     unchecked_loss_.assign(loss.begin(), loss.end());
+  if (is_due_) decided_here_ = decisions_in(state);
   if (!restart.is_founding || region_count <= kSmallCity) begin_if_due();
 }
 
@@ -155,6 +165,7 @@ void CrossCheck::take_answer(RegionId from, const pb::CrossCheckAnswer& answer) 
   if (awaited_.erase(from) == 0) return;
   for (const pb::CrossCheckAnswer::Vehicle& entry : answer.vehicles()) {
     const VehicleId vehicle{entry.id()};
+    known_.insert(decided_here_.extract(vehicle));
     std::ranges::copy(outcomes_in(entry.outcomes()), std::back_inserter(known_[vehicle]));
     unsettled_[vehicle] = {};
   }

@@ -80,6 +80,7 @@ class CrossCheck {
   bool has_stopped_waiting_ = false;
   absl::btree_map<RegionId, Retry> awaited_;
   std::set<std::pair<VehicleId, FlagKey>> raised_;
+  FlagOutcomes decided_here_;  // They join what another region tells of that vehicle.
   FlagOutcomes known_;
   absl::btree_map<VehicleId, Retry> unsettled_;
 };

@@ -2,6 +2,8 @@
 
 #include "admin/last_copy.h"
 #include "base/error.h"
+#include "cluster/cluster_codec.h"
+#include "cluster/cluster_file.h"
 #include "custody/custody.h"
 #include "region/cross_check.h"
 #include "schema/message.h"
@@ -18,9 +20,12 @@ bool lacks_any(const std::vector<FlagOutcome>& outcomes, trust::Dossier dossier)
   return region::has_lost(dossier, on_record);
 }
 
-std::vector<admin::RecordMark> marks_in(const Backup& backup) {
+std::vector<admin::RecordMark> marks_in(const Backup& backup, const wire::PublicKey& authority) {
   using enum admin::RecordMark::Kind;
   std::vector<admin::RecordMark> marks;
+  for (const cluster::Act& act :
+       cluster::whole_history(*cluster::open_cluster(backup.cluster_file, authority).cluster))
+    marks.push_back({kAct, kNoRegion, act.time});
   for (std::size_t index = 0; index < backup.archives.size(); ++index) {
     const auto region = static_cast<RegionId>(index);
     for (const auto& [key, value] : backup.archives[index]) {
@@ -38,13 +43,17 @@ std::vector<admin::RecordMark> marks_in(const Backup& backup) {
 
 void keep_if_last_copy(const std::filesystem::path& file, const Backup& backup,
                        const cluster::Cluster& cluster) {
-  std::vector<admin::RecordMark> earlier;
+  std::optional<Backup> earlier;
+  bool has_more = true;  // As one of another cluster has.
   try {
-    earlier = marks_in(read_backup(file));
+    earlier = read_backup(file);
+    has_more = earlier->ledger_entries > backup.ledger_entries ||
+               admin::has_lost_any(marks_in(*earlier, cluster.authority), marks_in(backup, cluster.authority),
+                                   cluster);
   } catch (const Error&) {
-    return;  // No restore could use it.
+    if (!earlier) return;  // No restore could use it.
   }
-  if (admin::has_lost_any(earlier, marks_in(backup), cluster)) admin::keep_aside(file);
+  if (has_more) admin::keep_aside(file);
 }
 
 Losses losses_in(const Backup& backup) {

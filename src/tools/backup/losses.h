@@ -15,7 +15,8 @@ struct Losses {
 };
 Losses losses_in(const Backup& backup);
 
-// Keeps a copy of the file if it is a backup that has flags or decisions which this one has lost.
+// Keeps a copy of the file if it is a backup that has flags, decisions, acts or bindings which this one has
+// lost.
 void keep_if_last_copy(const std::filesystem::path& file, const Backup& backup,
                        const cluster::Cluster& cluster);
 
