@@ -1,9 +1,10 @@
-"""Open bugs in how a gateway reads shapes and long lists, and in how `drive` plays what it wrote."""
+"""How a gateway reads shapes and long lists, and in how `drive` plays what it wrote."""
 
 import json
 import socket
 from dataclasses import replace
 
+import pytest
 from carried_street import PORT, carried, play
 from exchange import page
 from open_bug import require, with_control
@@ -23,7 +24,7 @@ RADIALS = ("020e00000000000000000002ac7381db89d90398248248006ddd0fa00303841220e0
 BITS_TO_END_OF_TIME = 94
 
 
-@with_control("VF10: the Cartesian angles of radialShapes are read as bearings in the older dictionary")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_sender_of_radial_shapes_is_not_flagged_for_a_truck_outside_them(tmp_path, trigger):
     blank = bytes.fromhex(RADIALS if trigger else RADIAL)
     honest = Car("honest", (0, -20), fields={"format": "cpm-cdd211"})
@@ -38,7 +39,7 @@ def test_a_sender_of_radial_shapes_is_not_flagged_for_a_truck_outside_them(tmp_p
     assert log.flagged == set()
 
 
-@with_control("VF11: a list's ninth message is dropped as a copy")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_list_in_nine_sdsms_leaves_its_objects_or_a_mark(tmp_path, trigger):
     people = [Box("pedestrian", (8 * place - 60, 20)) for place in range(9 if trigger else 8)]
     street = Street([Car("honest", (-20, 0), fields={"format": "sdsm"})], people, seconds=4)
@@ -48,7 +49,7 @@ def test_a_list_in_nine_sdsms_leaves_its_objects_or_a_mark(tmp_path, trigger):
     assert statuses(log, people[-1], 2) != {None}
 
 
-@with_control("VF12: a stranger's segments are given up beyond 8 KiB, with no mark")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_strangers_long_list_in_segments_leaves_its_objects_or_a_mark(tmp_path, trigger):
     people = [Box("pedestrian", (5 * (place % 20) - 70, 5 * (place // 20) - 30))
               for place in range(240 if trigger else 120)]

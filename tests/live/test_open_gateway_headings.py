@@ -1,16 +1,16 @@
-"""An open bug in what a gateway's sender with no heading answers for."""
+"""What a gateway's sender with no heading answers for."""
 
 from dataclasses import replace
 
+import pytest
 from carried_street import carried, play
-from open_bug import with_control
 from square import LIAR, PARKED, TRUCK, WITNESSES, lying
 from street import Street
 from test_open_gateway_lists import CAUGHT, ORANGE, as_orange
 from test_translation import others, sensor
 
 
-@with_control("VF14: a standing sender with no heading answers for none of the ground that it declares")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_standing_hider_that_gives_no_heading_is_flagged(tmp_path, trigger):
     containers = {"originating_vehicle_container": {"orientation_angle": {"value": 3601 if trigger else 900}},
                   "sensor_information_container": [sensor(0, 1800)]}

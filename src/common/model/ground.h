@@ -9,7 +9,8 @@
 namespace harborline {
 
 struct Ground {
-  // It is told along so many rays from its sender's centre, clockwise from its heading, and this far.
+  // It is told along so many rays from its sender's centre, clockwise from its heading or else from north,
+  // and this far.
   static constexpr int kRays = 72;
   static constexpr float kRayDeg = 360.0F / kRays;
   static constexpr int kFarthestM = 64;

@@ -19,6 +19,7 @@ constexpr float kObjectsWeighed = 32;
 constexpr Duration kCrowdLasts = 1100ms;
 constexpr float kCrowdMarginM = 2;
 constexpr float kSameCrowdM = 0.5F;
+constexpr float kStandsBelowMps = 0.5F;
 constexpr std::size_t kMostCrowds = 256;
 
 template <class Content>
@@ -51,6 +52,12 @@ void add_to(std::vector<Ground::Crowd>& crowds, Ground::Crowd crowd) {
   if (crowds.empty() || (growth_m(*nearest) > kSameCrowdM && crowds.size() < Ground::kMostCrowds))
     return crowds.push_back(crowd);
   nearest->radius_m += growth_m(*nearest);
+}
+
+// No message says where on the ground that lies.
+bool is_on_a_trailer(const cpm::Shape& shape) {
+  const auto* radials = std::get_if<cpm::Radials>(&shape);
+  return radials != nullptr && radials->reference_point != 0;
 }
 
 Vista search(const Outlook& outlook, const Outfit& outfit, Vec2 centre, const Report& report) {
@@ -99,6 +106,8 @@ Outlook CpmReader::read_sensors(const cpm::Payload& payload, const Outfit& outfi
       relaying_[sensor.id] = sensor.type == cpm::Sensor::kOthersMessagesFused;
       if (relaying_[sensor.id]) {
         has_relay = true;
+      } else if (sensor.shape && is_on_a_trailer(*sensor.shape)) {
+        of_sensors.add_unsure(std::nullopt);
       } else if (sensor.confidence.value_or(kLeastPercentSeen) < kLeastPercentSeen ||
                  (is_fixed && sensor.shape && is_mounted_elsewhere(*sensor.shape))) {
         of_sensors.add_unsure(sensor.shape);
@@ -120,6 +129,7 @@ Outlook CpmReader::read_sensors(const cpm::Payload& payload, const Outfit& outfi
   }
   // Its list would be left empty, and so deny all that others see.
   if (only_relays_) refuse("its list is fused from others' messages");
+  has_not_turned_ &= std::abs(report.speed().value_or(0)) < kStandsBelowMps;
   // Sensors turn with their vehicle, which leaves its sector as it was.
   const std::optional<float> heading_deg = is_fixed ? 0 : report.heading();
   if (of_sensors.is_empty() && heading_deg && !searched_heading_deg_) of_sensors = searched_;
@@ -128,6 +138,7 @@ Outlook CpmReader::read_sensors(const cpm::Payload& payload, const Outfit& outfi
     vista_ = search(of_sensors, outfit, centre, report);
     searched_ = of_sensors;
     searched_heading_deg_ = heading_deg;
+    has_not_turned_ = !heading_deg;
   }
   return of_sensors;
 }
@@ -159,7 +170,7 @@ std::optional<Vista> CpmReader::read_regions(const cpm::Payload& payload, Outloo
   return vista;
 }
 
-void CpmReader::take_sector(const Vista& vista, bool is_fixed, Report& report) {
+void CpmReader::take_sector(Vista vista, bool is_fixed, Report& report) {
   report.range_m = vista.sector.range_m;
   report.fov_deg = vista.sector.fov_deg;
   if (is_fixed) report.heading_deg = vista.sector.heading_deg;
@@ -170,6 +181,7 @@ void CpmReader::take_sector(const Vista& vista, bool is_fixed, Report& report) {
   }
   report.sector_is_partial = unexplained_ < 0.5F;
   if (!report.sector_is_partial) return;
+  if (!is_fixed && !report.heading() && !(vista_ && has_not_turned_)) vista.forget_bearings();
   Ground ground{vista.swaths(is_fixed ? rounded(vista.sector.heading_deg / Ground::kRayDeg, 0, kRays) : 0)};
   for (const Crowd& crowd : crowds_) {
     const Vec2 offset = step_between(report.position, crowd.place);

@@ -48,12 +48,13 @@ class CpmReader {
   Outlook read_sensors(const cpm::Payload& payload, const Outfit& outfit, Vec2 centre, const Report& report);
   std::optional<Vista> read_regions(const cpm::Payload& payload, Outlook now, const Outfit& outfit,
                                     Vec2 centre, const Report& report) const;
-  void take_sector(const Vista& vista, bool is_fixed, Report& report);
+  void take_sector(Vista vista, bool is_fixed, Report& report);
   bool is_hearsay(const cpm::Object& object) const;
 
   std::optional<Vista> vista_;
   Outlook searched_{{}};  // For that, when its sender had this heading.
   std::optional<float> searched_heading_deg_;
+  bool has_not_turned_ = false;  // Since a search with no heading, whose rays count from north.
   // The ids of its sensors that were others' messages when they were last described.
   std::bitset<256> relaying_;
   bool describes_a_relay_ = false;

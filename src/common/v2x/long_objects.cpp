@@ -35,7 +35,11 @@ void allow_for_longer_objects(Format format, Report& report) {
       outlook.take_away_beyond(object.offset + away * (object.size.width / 2), away);
   }
   Vista vista = outlook.vista_from({}, report.size.length, heading_deg);
-  if (report.ground.is_given()) vista.cover_only(report.ground.swaths);
+  if (report.ground.is_given()) {
+    vista.cover_only(report.ground.swaths);
+  } else if (!report.heading() && report.fov_deg < 360) {
+    vista.forget_bearings();
+  }
   report.range_m = vista.sector.range_m;
   report.fov_deg = std::min(report.fov_deg, vista.sector.fov_deg);
   report.sector_is_partial = true;

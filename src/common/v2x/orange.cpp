@@ -110,6 +110,9 @@ void read(const Field& field, cpm::Shape& shape) {
   } else if (radials) {
     auto& it = shape.emplace<cpm::Radials>();
     read_members(radials, {"x_coordinate", "y_coordinate", "radial_shapes_list"}, it.x, it.y, it.sweeps);
+    for (cpm::Sweep& sweep : it.sweeps)
+      std::tie(sweep.start, sweep.end) =
+          std::pair(mirrored(cpm::Angle{sweep.end}).value, mirrored(cpm::Angle{sweep.start}).value);
   }
 }
 

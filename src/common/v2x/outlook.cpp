@@ -49,6 +49,12 @@ Vec2 place_of(const std::optional<cpm::Point>& point) {
   return point ? Vec2{static_cast<float>(point->x), static_cast<float>(point->y)} * 0.01F : Vec2{};
 }
 
+// The older dictionary mostly counts clockwise from north, and the newer anticlockwise from east.
+float heading_at(cpm::AngleValue angle, cpm::Dictionary dictionary) {
+  const float degrees = 0.1F * static_cast<float>(angle);
+  return dictionary == cpm::Dictionary::kCdd211 ? degrees : 90 - degrees;
+}
+
 }  // namespace
 
 bool Vista::explains(Vec2 offset, float heading_deg) const {
@@ -86,6 +92,12 @@ void Vista::cover_only(std::span<const Ground::Swath> swaths) {
     for (int ray = swath.first_ray; ray < swath.first_ray + swath.rays; ++ray)
       metres.at(ray) |= metres_between(swath.from_m, swath.to_m);
   }
+}
+
+void Vista::forget_bearings() {
+  std::uint64_t all_round = UINT64_MAX;
+  for (int ray = 0; ray < kRays; ++ray) all_round &= metres[ray] & ~blind_metres[ray];
+  metres.fill(all_round);
 }
 
 void Outlook::Patch::cross_with(Vec2 start, Vec2 direction, std::vector<Stretch>& out) const {
@@ -154,21 +166,16 @@ void Outlook::take_away_beyond(Vec2 place, Vec2 away) {
   unseen_.push_back({.origin = place, .corners = {aside, aside + far, far - aside, aside * -1}});
 }
 
-// The older dictionary counts clockwise from north, and the newer anticlockwise from east.
-float Outlook::heading_at(cpm::AngleValue angle) const {
-  const float degrees = 0.1F * static_cast<float>(angle);
-  return dictionary_ == cpm::Dictionary::kCdd211 ? degrees : 90 - degrees;
-}
-
-Sector Outlook::sector_of(const cpm::Sweep& sweep) const {
+Sector Outlook::sector_of(const cpm::Sweep& sweep, cpm::Dictionary angles) {
   if (sweep.start == cpm::AngleValue::kMost || sweep.end == cpm::AngleValue::kMost) return {};
   const int tenths = (sweep.end - sweep.start + 7199) % 3600 + 1;  // Equal angles make a whole turn.
-  return {metres(sweep.range), 0.1F * static_cast<float>(tenths), heading_at(sweep.start + tenths / 2)};
+  return {metres(sweep.range), 0.1F * static_cast<float>(tenths),
+          heading_at(sweep.start + tenths / 2, angles)};
 }
 
 void Outlook::append(const cpm::Shape& shape, std::vector<Patch>& patches) const {
   const auto ellipse = [&](const cpm::Axes& axes) {
-    return Patch{place_of(axes.centre), direction_of(heading_at(axes.orientation.value_or(0))),
+    return Patch{place_of(axes.centre), direction_of(heading_at(axes.orientation.value_or(0), dictionary_)),
                  metres(axes.half_length), metres(axes.half_breadth)};
   };
   const auto rectangle = [&](const cpm::Rectangle& axes) {
@@ -184,17 +191,20 @@ void Outlook::append(const cpm::Shape& shape, std::vector<Patch>& patches) const
   };
   const auto radials = [&](const cpm::Radials& given) {
     const Vec2 apex = place_of(cpm::Point{given.x.value, given.y.value});
-    for (const cpm::Sweep& sweep : given.sweeps) patches.push_back(wedge(apex, sector_of(sweep)));
+    // These count from east in both dictionaries.
+    for (const cpm::Sweep& sweep : given.sweeps)
+      patches.push_back(wedge(apex, sector_of(sweep, cpm::Dictionary::kCdd241)));
   };
-  std::visit(
-      Overloaded{
-          rectangle, polygon, radials, [&](const cpm::Ellipse& given) { patches.push_back(ellipse(given)); },
-          [&](const cpm::Circle& given) {
-            patches.push_back(wedge(place_of(given.centre), {metres(given.radius), 360}));
-          },
-          [&](const cpm::Radial& given) { patches.push_back(wedge(place_of(given.apex), sector_of(given))); },
-          [](Unknown) {}},
-      shape);
+  std::visit(Overloaded{rectangle, polygon, radials,
+                        [&](const cpm::Ellipse& given) { patches.push_back(ellipse(given)); },
+                        [&](const cpm::Circle& given) {
+                          patches.push_back(wedge(place_of(given.centre), {metres(given.radius), 360}));
+                        },
+                        [&](const cpm::Radial& given) {
+                          patches.push_back(wedge(place_of(given.apex), sector_of(given, dictionary_)));
+                        },
+                        [](Unknown) {}},
+             shape);
   if (patches.size() > kMostPatches) refuse("its sensors have over 256 shapes");
 }
 

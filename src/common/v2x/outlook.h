@@ -33,6 +33,8 @@ struct Vista {
   std::vector<Ground::Swath> swaths(int first_ray) const;
   // Takes these, counted from its first ray, for all that its shapes cover.
   void cover_only(std::span<const Ground::Swath> swaths);
+  // Keeps only what it covers on every ray.
+  void forget_bearings();
 };
 
 // The ground that a sender perceives, in metres east and north of its reference position.
@@ -84,8 +86,7 @@ class Outlook {
 
   static Patch wedge(Vec2 apex, Sector sector);
   void append(const cpm::Shape& shape, std::vector<Patch>& patches) const;
-  float heading_at(cpm::AngleValue angle) const;
-  Sector sector_of(const cpm::Sweep& sweep) const;
+  static Sector sector_of(const cpm::Sweep& sweep, cpm::Dictionary angles);
   // How far the ground goes along each ray, unbroken and with no crowd. Fills in the vista's rays.
   std::array<float, kRays> reaches_m(Vec2 apex, float length_m, float heading_deg, Vista& vista) const;
 

@@ -7,7 +7,8 @@
 namespace harborline::v2x {
 namespace {
 
-constexpr int kMostParts = 8;  // As of a CPM.
+// A list that has so many is marked as cut short, whatever else it had.
+constexpr std::size_t kMostObjects = 2 * kMaxDetections;
 // Longer judges a first part alone more seldom, and makes more lists wait.
 constexpr Duration kHabitLasts = 5s;
 // More of any of these rides out more losses, and lets a hider be judged more seldom.
@@ -32,7 +33,7 @@ bool Parts::is_new(const Detection& object) const {
 }
 
 bool Parts::is_continued_by(const Report& part) const {
-  return part.measured == date_ && parts_ < kMostParts &&
+  return part.measured == date_ && objects_.size() < kMostObjects &&
          std::ranges::any_of(part.objects, [this](const Detection& one) { return is_new(one); });
 }
 

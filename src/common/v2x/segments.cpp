@@ -40,6 +40,7 @@ void Segments::keep_within_bounds() {
   const auto add_bytes = [](std::size_t sum, const Waiting& list) { return sum + list.bytes; };
   while (waiting_.size() > kMostWaiting ||
          std::accumulate(waiting_.begin(), waiting_.end(), std::size_t{}, add_bytes) > most_bytes_) {
+    too_long_ += waiting_.size() == 1 ? 1 : 0;
     waiting_.pop_front();
     ++abandoned_;
   }

@@ -15,6 +15,8 @@ class Segments {
 
   // The whole list, once this completes it. Throws Error if the numbering is wrong.
   std::optional<cpm::Payload> join(cpm::Payload part, std::size_t bytes);
+  // How many have been given up for want of bytes.
+  std::size_t too_long() const { return too_long_; }
   // How many lists have lacked a part, with those that still wait.
   std::size_t incomplete() const { return abandoned_ + waiting_.size(); }
 
@@ -30,6 +32,7 @@ class Segments {
   std::size_t most_bytes_;
   std::deque<Waiting> waiting_;
   std::size_t abandoned_ = 0;
+  std::size_t too_long_ = 0;
 };
 
 }  // namespace harborline::v2x

@@ -163,7 +163,9 @@ void SenderTranslator::translate_cpm(const Envelope& envelope, IsTimely is_timel
   if (!is_enrolled_ && payload.management.segment) locate(payload, result);
   const std::size_t bytes =
       envelope.message.size() / (envelope.syntax == Syntax::kJson ? kJsonBytesForOne : 1);
+  const std::size_t too_long = segments_.too_long();
   auto whole = segments_.join(std::move(payload), bytes);
+  result.is_too_long = segments_.too_long() > too_long;
   if (!whole) return;
   if (!is_enrolled_) outfit_.station = has<cpm::FromVehicle>(*whole) ? Station::kVehicle : Station::kRoadside;
   knows_sensors_ |= has<cpm::Sensors>(*whole);

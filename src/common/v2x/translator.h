@@ -19,6 +19,7 @@ struct Translation {
   std::optional<std::size_t> sender;  // Its place in the order of adding.
   Report report;
   std::size_t left_out = 0;  // Objects beyond a report's limits.
+  bool is_too_long = false;  // The list that it is a segment of has been given up.
   float farthest_m = 0;      // That any object reaches, with those.
   Flaw flaw = kMalformed;    // These two are of a refusal.
   std::string cause;

@@ -5,7 +5,7 @@
 
 namespace harborline::sight {
 
-Depth depth_in(const Ground& ground, std::optional<Vec2> ahead, Vec2 offset) {
+Depth depth_in(const Ground& ground, Vec2 ahead, Vec2 offset) {
   constexpr int kRays = Ground::kRays;
   const float range_m = norm(offset);
   std::array<float, kRays> along_m{};
@@ -15,11 +15,7 @@ Depth depth_in(const Ground& ground, std::optional<Vec2> ahead, Vec2 offset) {
     for (int ray = 0; inside_m > 0 && ray < swath.rays; ++ray)
       along_m[(swath.first_ray + ray) % kRays] = inside_m;
   }
-  if (!ahead) {
-    const float least_m = std::ranges::min(along_m);
-    return {least_m, least_m > 0 ? 180.0F : 0};
-  }
-  const float place = (heading_of(offset) - heading_of(*ahead) + 1080) / Ground::kRayDeg;
+  const float place = (heading_of(offset) - heading_of(ahead) + 1080) / Ground::kRayDeg;
   int left = static_cast<int>(place);
   int right = left + 1;
   const float least_m = std::min(along_m[left % kRays], along_m[right % kRays]);

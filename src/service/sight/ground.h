@@ -1,8 +1,6 @@
 // Where a place lies on the ground that a sender has declared.
 #pragma once
 
-#include <optional>
-
 #include "model/ground.h"
 
 namespace harborline::sight {
@@ -13,8 +11,7 @@ struct Depth {
   float across_deg = 0;
 };
 
-// If the sender's heading is unknown, only what it covers all round counts.
-Depth depth_in(const Ground& ground, std::optional<Vec2> ahead, Vec2 offset);
+Depth depth_in(const Ground& ground, Vec2 ahead, Vec2 offset);
 bool is_in_a_crowd(const Ground& ground, Vec2 offset);
 float farthest_m(const Ground& ground);
 

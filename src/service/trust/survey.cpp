@@ -126,8 +126,8 @@ std::optional<sight::Depth> depth_on_ground(const Examination& examination, cons
   const Ground& ground = examination.report.ground;
   const Vec2 offset = object.position - examination.position;
   if (!ground.is_given() || (is_small(object) && sight::is_in_a_crowd(ground, offset))) return std::nullopt;
-  const sight::Depth depth = sight::depth_in(
-      ground, examination.report.heading() ? std::optional(examination.ahead) : std::nullopt, offset);
+  const sight::Depth depth =
+      sight::depth_in(ground, examination.report.heading() ? examination.ahead : direction_of(0), offset);
   return depth.along_m > kRangeMarginM && depth.across_deg > kFieldMarginDeg ? std::optional(depth)
                                                                              : std::nullopt;
 }

@@ -321,6 +321,8 @@ Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
   const bool lacks_room = sender.member == nullptr && !sender.has_room;
   if (lacks_room ? commons_.takes_unbound : translation.left_out > 0)
     lacks_.note(translation.report.position, translation.farthest_m + kStrayM, now_.mono);
+  if (translation.is_too_long && commons_.takes_unbound && sender.member == nullptr)
+    lacks_.note(translation.report.position, kFarthestRumourM + kStrayM, now_.mono);
   if (lacks_room)
     return {Fate::kUnbound,
             fmt::format("station {} is bound to no vehicle, and there is no room for more such",
