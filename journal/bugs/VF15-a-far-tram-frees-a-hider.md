@@ -1,6 +1,6 @@
 # VF15: a hider that lists a long tram 240 m away is never flagged
 
-Found by a tester of the gateway's fixes, after 0.6.0. It is open, and a regression: 0.6.0 passes the same test.
+Found by a tester of the gateway's fixes, after 0.6.0. It was a regression: 0.6.0 passes the same test.
 
 **Promise.** A single-object liar is down-weighted within 3 s, and its own word is not enough for an excuse.
 
@@ -8,4 +8,6 @@ Found by a tester of the gateway's fixes, after 0.6.0. It is open, and a regress
 
 **Cause, from reading.** It came with VF5's fix. `allow_for_longer_objects` takes away all the ground beyond the endless line that such an object stands on, however far off it is, and whether or not anyone else sees it.
 
-**Test.** `test_a_hider_that_lists_a_long_tram_far_away_is_flagged` in tests/live/test_open_gateway_long_objects.py, which is expected to fail.
+**Fix.** The object is taken to go on for at most 60 m each way, and only up to the first line of sight on which its sender lists something beyond it.
+
+**Test.** `test_a_hider_that_lists_a_long_tram_far_away_is_flagged` in tests/live/test_open_gateway_long_objects.py.

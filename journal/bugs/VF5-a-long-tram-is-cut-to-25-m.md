@@ -8,7 +8,7 @@ Found by a tester of the clients and connectors, after 0.6.0.
 
 **Cause, from reading.** A CPM's dimension ends at 255, which means `outOfRange`: over 25.4 m. `metres` in v2x/cpm_detection.cpp reads that as exactly 25.5 m, so the others seem to look past the tram's end. An SDSM's length ends at 40.95 m, and is taken at its word too.
 
-**Fix.** A length at the format's ceiling is taken to mean "at least". Its sender then answers for no ground beyond the line that the object stands on (v2x/long_objects.cpp).
+**Fix.** A length at the format's ceiling is taken to mean "at least". Its sender then answers for no ground that the rest may hide (v2x/long_objects.cpp). The first form had no end to that, which caused VF15.
 
 **Cost.** A hider beside such a tram answers for nothing on its far side. Scenes still show the tram at 25.5 m.
 

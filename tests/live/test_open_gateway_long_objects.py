@@ -1,8 +1,9 @@
-"""Open bugs in what a gateway excuses, for an object that is very long or has no details."""
+"""What a gateway excuses, for an object that is very long or has no details."""
 
 import socket
 from dataclasses import replace
 
+import pytest
 from carried_street import PORT, carried, play
 from open_bug import with_control
 from sketch import START
@@ -12,7 +13,7 @@ from test_open_gateway_lists import CAUGHT
 from test_open_gateway_senders import SDSM, bare_sdsm
 
 
-@with_control("VF15: a long object excuses all beyond its endless line, however far off and unwitnessed")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_that_lists_a_long_tram_far_away_is_flagged(tmp_path, trigger):
     tram = Box("bus", (-12, 240), heading=0, size=(30 if trigger else 24, 2.5, 3.3))
     street = Street([lying(lacks=[TRUCK], adds=[tram]), *WITNESSES], [TRUCK, *PARKED], 10)

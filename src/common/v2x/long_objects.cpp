@@ -6,6 +6,9 @@
 namespace harborline::v2x {
 namespace {
 
+// More allows for more of a train, and lets a hider's excuse stand further from those who could refute it.
+constexpr float kLongestM = 120;
+
 bool may_be_longer(Format format, const Detection& object) {
   const auto is_about = [&](float length_m) { return std::abs(object.size.length - length_m) < 0.005F; };
   if (format != Format::kSdsm) return is_about(25.5F);
@@ -20,6 +23,24 @@ Vec2 away_by(const Detection& object) {
   return dot(across, object.offset) < 0 ? across * -1 : across;
 }
 
+// It may go on either way, up to the first line of sight on which its sender lists something beyond it.
+void take_away_shadow(const Detection& object, std::span<const Detection> listed, Outlook& outlook) {
+  const Vec2 away = away_by(object);
+  // One that follows in its lane sees past it on both sides, and its box hides what its length would.
+  if (dot(away, object.offset) <= object.size.width / 2) return;
+  const Vec2 middle = object.offset + away * (object.size.width / 2);
+  const Vec2 along{away.y, -away.x};
+  float back_m = -kLongestM / 2;
+  float front_m = kLongestM / 2;
+  for (const Detection& other : listed) {
+    if (dot(away, other.offset) <= dot(away, middle)) continue;
+    const float crossed_m = dot(along, other.offset * (dot(away, middle) / dot(away, other.offset)) - middle);
+    if (crossed_m > object.size.length / 2) front_m = std::min(front_m, crossed_m);
+    if (crossed_m < -object.size.length / 2) back_m = std::max(back_m, crossed_m);
+  }
+  outlook.take_away_behind(middle + along * back_m, middle + along * front_m);
+}
+
 }  // namespace
 
 void allow_for_longer_objects(Format format, Report& report) {
@@ -29,10 +50,7 @@ void allow_for_longer_objects(Format format, Report& report) {
   Outlook outlook({});
   outlook.add({}, {report.range_m, report.fov_deg, heading_deg});
   for (const Detection& object : report.objects) {
-    // One that follows in its lane sees past it on both sides, and its box hides what its length would.
-    const Vec2 away = away_by(object);
-    if (is_cut(object) && dot(away, object.offset) > object.size.width / 2)
-      outlook.take_away_beyond(object.offset + away * (object.size.width / 2), away);
+    if (is_cut(object)) take_away_shadow(object, report.objects, outlook);
   }
   Vista vista = outlook.vista_from({}, report.size.length, heading_deg);
   if (report.ground.is_given()) {

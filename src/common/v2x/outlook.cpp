@@ -160,10 +160,9 @@ void Outlook::add_unsure(const std::optional<cpm::Shape>& shape) {
   if (unsure_.size() == before) unsure_.push_back(wedge({}, {kMaxOffsetM, 360}));
 }
 
-void Outlook::take_away_beyond(Vec2 place, Vec2 away) {
-  const Vec2 far = away * (4 * kMaxOffsetM);
-  const Vec2 aside{far.y, -far.x};
-  unseen_.push_back({.origin = place, .corners = {aside, aside + far, far - aside, aside * -1}});
+void Outlook::take_away_behind(Vec2 one, Vec2 other) {
+  const float scale = 1 + kMaxOffsetM * norm(other - one) / std::max(std::abs(cross(one, other)), 1.0F);
+  unseen_.push_back({.corners = {one, other, other * scale, one * scale}});
 }
 
 Sector Outlook::sector_of(const cpm::Sweep& sweep, cpm::Dictionary angles) {

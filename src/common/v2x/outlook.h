@@ -45,8 +45,8 @@ class Outlook {
   void add(const cpm::Shape& shape) { append(shape, seen_); }
   void add(Vec2 apex, Sector sector);
   void take_away(const cpm::Shape& shape) { append(shape, unseen_); }
-  // All that lies beyond the line through `place`, whose normal is `away`.
-  void take_away_beyond(Vec2 place, Vec2 away);
+  // All that a screen between these two places hides from the origin.
+  void take_away_behind(Vec2 one, Vec2 other);
   // A sensor that may list objects, and can't be relied on to. With no shape, it may do so anywhere.
   void add_unsure(const std::optional<cpm::Shape>& shape);
   // It is no part of the sector, and still of the ground.
