@@ -1,0 +1,72 @@
+"""What a member's salvage does when it returns after an ordinary power cut."""
+
+import os
+import subprocess
+import time
+
+import convoy
+from machines import Machines
+from open_bug import with_control
+from rig import eventually
+from test_after_operators import dossier
+from test_client_clock import preloadable
+from test_lost_dossiers import stand
+
+REASON = "seen-on-the-quay-camera"
+# The power fails before a write with those words has reached this disk.
+LATE_DISK = """
+#define _GNU_SOURCE
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite(int file, const void* bytes, size_t size, off_t at) {
+  while (memmem(bytes, size, "seen-on-the-quay-camera", 23)) usleep(10000);
+  return syscall(SYS_pwrite64, file, bytes, size, at);
+}
+ssize_t pwrite64(int file, const void* bytes, size_t size, off_t at) {
+  return pwrite(file, bytes, size, at);
+}
+"""
+
+
+def has_written(cluster, node):
+    return any(REASON.encode() in file.read_bytes() for file in (cluster.folder(node) / "data").iterdir())
+
+
+def cut_the_power_in_a_hold(cluster, library):
+    """Only the leader's disk has the hold. Gives that node."""
+    time.sleep(14)  # The dossier is parked at its home.
+    home = dossier(cluster, "hider")["holder"]
+    leader = next(one["leader"] for one in cluster.status()["regions"] if one["region"] == home)
+    for node in set(cluster.names) - {leader}:
+        cluster.stop(node)
+        cluster.start(node, environment=os.environ | {"LD_PRELOAD": str(library)})
+        cluster.settle()
+    command = [cluster.program, "flags", "hold", "hider-1", "--reason", REASON, "--dir", cluster.dir]
+    with subprocess.Popen(command) as hold:
+        try:
+            eventually(lambda: has_written(cluster, leader))
+            cluster.stop(*cluster.names)
+        finally:
+            hold.kill()
+    return leader
+
+
+@with_control("RG2: the salvage counts a hold that was lost as the clear that came after it")
+def test_a_clear_after_a_power_cut_stands_when_the_last_member_returns(tmp_path, city, trigger):
+    with Machines(tmp_path, city, nodes=5) as cluster:
+        convoy.catch_liars(cluster)
+        late = cut_the_power_in_a_hold(cluster, preloadable(tmp_path, LATE_DISK))
+        cluster.start(*(set(cluster.names) - {late}))
+        eventually(lambda: all(one["leader"] for one in cluster.status()["regions"]))
+        if not trigger:
+            cluster.start(late)
+            cluster.settle()
+            time.sleep(3)
+        cluster.run("flags clear", "hider-1", "--reason", "a false flag")
+        assert dossier(cluster, "hider")["trust"] == 0.9
+        if trigger:
+            cluster.start(late)
+            cluster.settle()
+            time.sleep(3)
+        assert stand(cluster, 200, seconds=2) == {(0.9, 0)}
