@@ -1,6 +1,6 @@
 # VF8: a gateway that misses messages frees a thinned hider, though the other passes on every one
 
-Found by a tester of the clients and connectors, after 0.6.0. It is open.
+Found by a tester of the clients and connectors, after 0.6.0.
 
 **Promise.** A message that goes to two gateways counts once, and a liar is down-weighted within 3 s.
 
@@ -8,4 +8,8 @@ Found by a tester of the clients and connectors, after 0.6.0. It is open.
 
 **Cause, from reading.** The first gateway's next report overtakes the copy. `Visitor::admit` then gives `kShowOnly`, so a listing that a thinned sender will not repeat for a second never becomes a standing sighting.
 
-**Test.** `test_a_gateway_that_misses_what_the_other_passes_on_frees_no_hider` in tests/live/test_open_gateway_senders.py, which is expected to fail.
+**Fix.** What an overtaken report of a thinned sender lists becomes a standing sighting of its next view, aged from its own date. So it votes, and is judged.
+
+**Left.** Neighbouring regions are still only shown it.
+
+**Test.** `test_a_gateway_that_misses_what_the_other_passes_on_frees_no_hider` in tests/live/test_open_gateway_senders.py.

@@ -8,7 +8,7 @@ from dataclasses import replace
 import pytest
 from carried_street import PORT, carried, play
 from exchange import Exchange
-from open_bug import require, with_control
+from open_bug import require
 from rig import Cluster
 from sketch import START
 from square import BYSTANDERS, LIAR, PARKED, TRUCK, WITNESSES, lying
@@ -83,7 +83,7 @@ def test_a_hider_that_lists_far_beyond_its_shapes_is_flagged(tmp_path, trigger):
     assert log.flagged >= CAUGHT
 
 
-@with_control("VF8: a listing that only the slower of two gateways passes on is shown, and never judged")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_gateway_that_misses_what_the_other_passes_on_frees_no_hider(tmp_path, trigger):
     street = Street([thinned(LIAR, hides_from=3), *map(thinned, WITNESSES)], [TRUCK, *PARKED], seconds=12)
     write_files(tmp_path, street)

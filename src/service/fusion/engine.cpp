@@ -213,6 +213,8 @@ bool Engine::show(const Arrival& arrival, Instant now) {
   place(arrival, voter != nullptr ? voter->alignment : tracker::Alignment{});
   const bool has_unvoted = tracker_.show(last_view_, now);
   FullList::keep_shown(last_view_, tracker_.tracks());
+  if (const auto source = sources_.find(arrival.sender.vehicle); source != sources_.end())
+    source->second.note_overtaken(last_view_, tracker_.tracks());
   // Scenes show what it alone lists, so its next judged report answers for that.
   if (const auto resident = residents_.find(arrival.sender.vehicle); resident != residents_.end()) {
     std::vector<ObjectId>& unanswered = resident->second.unanswered;

@@ -216,6 +216,28 @@ void FullList::note_lost(const View& view, const tracker::Tracker& tracker) {
   std::erase_if(dues_, [](const Due& due) { return due.lost == 0; });
 }
 
+void FullList::note_overtaken(const View& view, const tracker::Tracks& tracks) {
+  if (!thinned_ || view.measured >= date_) return;
+  for (const Claim& claim : view.claims) {
+    if (claim.slot != tracker::kNoSlot && !claim.own_body && overtaken_.size() < kMaxClaims)
+      overtaken_.push_back({{claim.slot, tracks[claim.slot].generation}, claim, view.instant()});
+  }
+}
+
+void FullList::add_overtaken(View& view, tracker::Tracker& tracker) {
+  for (const Overtaken& late : std::exchange(overtaken_, {})) {
+    const float age_s = in_seconds(view.instant() - late.seen);
+    if (age_s <= 0 || age_s > stands_for_s(late.claim) || !is_omitted(late, tracker) ||
+        view.claims.size() >= kMaxClaims)
+      continue;
+    Claim& claim = view.claims.emplace_back(late.claim);
+    claim.object = {};
+    claim.position += claim.velocity * age_s;
+    claim.age_s = age_s;
+    tracker.matches().assign(view, view.claims.size() - 1);
+  }
+}
+
 void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) {
   std::erase_if(dropped_, [&](tracker::Subject one) { return !is_omitted(one, tracker); });
   if (!thinned_) return;
@@ -223,7 +245,10 @@ void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) 
   view.lacks_listings = is_recent(after_drop_) || keeps_losing_reports();
   note_lost(view, tracker);
   if (!is_recent(after_gap_) && !is_recent(first_date_)) heard_whole_ = date_;
-  if (!std::exchange(voided_, false)) add_standing_sightings(view, tracker);
+  if (!std::exchange(voided_, false)) {
+    add_overtaken(view, tracker);
+    add_standing_sightings(view, tracker);
+  }
   // What is absent when it is due once more has been dropped.
   std::erase_if(dues_, [&](const Due& due) {
     if (tracker.matches().claim_on(due.slot) >= 0) return false;

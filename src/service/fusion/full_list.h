@@ -21,6 +21,8 @@ class FullList {
   void note_break();
   // The sender's numbers show that some of the reports before that view were lost on their way.
   void note_loss();
+  // A report that came after a later one, as by a second gateway. What it lists stands as of its date.
+  void note_overtaken(const tracker::View& view, const tracker::Tracks& tracks);
   // Adds the sightings that still stand, and excuses those that were due in a report that never came. With
   // `after_drop`, the node or a gateway may have dropped that.
   void complete(tracker::View& view, tracker::Tracker& tracker, bool after_drop);
@@ -64,6 +66,11 @@ class FullList {
     int lost = 0;
   };
 
+  struct Overtaken : tracker::Subject {
+    tracker::Claim claim;
+    Instant seen;
+  };
+
   // The dates that lost reports may have had.
   struct Loss {
     Instant from, to;
@@ -79,6 +86,7 @@ class FullList {
   bool is_inherited() const { return inherited_ && !is_recent(after_drop_); }
   // No track that began after this is refuted, since a silence may have swallowed its listing.
   Instant denies_until() const { return is_recent(silent_to_) ? silent_from_ : Instant::max(); }
+  void add_overtaken(tracker::View& view, tracker::Tracker& tracker);
   void note_lost(const tracker::View& view, const tracker::Tracker& tracker);
   void mark_unknown(trust::Examination& examination, const tracker::Tracks& tracks,
                     std::span<const trust::Pair> pairs);
@@ -104,6 +112,7 @@ class FullList {
   std::vector<Loss> losses_;
   Instant after_losses_in_step_ = tracker::kLongAgo;
   std::vector<Due> dues_;
+  std::vector<Overtaken> overtaken_;       // Since the latest view.
   std::vector<tracker::Subject> dropped_;  // From the list, in reports that were lost or not judged.
   std::vector<tracker::Subject> unknown_;
   bool unproven_ = false;

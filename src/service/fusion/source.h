@@ -64,6 +64,9 @@ class Source {
   bool is_excused_too_often() const;
   bool is_gone(Instant now) const;
 
+  void note_overtaken(const tracker::View& view, const tracker::Tracks& tracks) {
+    list_.note_overtaken(view, tracks);
+  }
   bool take_mending(bool needed) { return list_.take_mending(needed); }
   // Its dossier is leaving, or starting afresh.
   void stop_counting() { counted_.reset(); }
