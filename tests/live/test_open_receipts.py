@@ -1,10 +1,12 @@
-"""Losses that an administrator's receipts show, and that raise no alarm."""
+"""Alarms that an administrator's receipts fail to raise, or raise falsely."""
 
 import convoy
 from liars import states
 from machines import Machines
 from open_bug import with_control
+from rig import eventually, harborline
 from test_after_operators import is_alarmed
+from test_old_disks import grow_after_an_image, start_only
 
 
 @with_control("RG3: any vouch voids the receipts, even one for a disk that lacks flags which they cover")
@@ -20,3 +22,22 @@ def test_a_vouch_that_loses_a_listed_flag_raises_the_alarm(tmp_path, city, trigg
         vouch = cluster.run("vouch", "--all-stuck", "--reason", "two cabinets burnt out", check=False)
         assert all(one["leader"] for one in cluster.status()["regions"]), vouch.stdout
         assert "hider-1" in states(cluster) or is_alarmed(cluster) or vouch.returncode != 0
+
+
+@with_control("RG5: a receipt from a restored first machine's own history shows the real one to lack commits")
+def test_one_old_disk_and_a_second_administrator_raise_no_alarm(tmp_path, city, trigger):
+    maria = tmp_path / "maria"
+    with Machines(tmp_path, city, nodes=1) as cluster:
+        cluster.run("operators add", "maria", "--out", maria)
+        image = grow_after_an_image(cluster)
+        cluster.settle()
+        start_only(cluster, image)
+        eventually(lambda: (cluster.machine("n0") / "log").read_text().count("leads, in epoch") >= 12)
+        if trigger:
+            harborline("status", "--dir", maria, "--wait", 10)
+        cluster.start("n1", "n2")
+        cluster.settle()
+        assert not is_alarmed(cluster)
+        harborline("status", "--dir", maria, check=False)
+        cluster.run("status", "--wait", 5, check=False)
+        assert not is_alarmed(cluster)
