@@ -103,6 +103,39 @@ TEST(Radio, ALowerRateOrACropSavesBytesAndEveryReportIsStillAnswered) {
   }
 }
 
+TEST(Radio, APathThatGetsSlowerSoonPassesForNoFullCell) {
+  for (const Duration slower : {70ms, 110ms, 135ms}) {
+    for (const double loss : {0.0, 0.04}) {
+      Cell cell({loss, 50ms, {}, 2ms}, 4, 20);
+      cell.run(20s);
+      cell.radio().round_trip = slower;
+      cell.run(15s);
+      EXPECT_GE(cell.run(15s).fresh, 0.98) << slower / 1ms << " ms, loss " << loss;
+    }
+  }
+}
+
+TEST(Radio, NorDoesOneThatWasQuickerForAWhile) {
+  Cell cell({0.04, 80ms}, 4, 20);
+  cell.run(20s);
+  cell.radio().round_trip = 30ms;
+  cell.run(10s);
+  cell.radio().round_trip = 80ms;
+  cell.run(15s);
+  EXPECT_GE(cell.run(15s).fresh, 0.98);
+}
+
+TEST(RadioGauge, AQueueThatGrowsOrSwaysIsNoSlowerPath) {
+  for (const int period : {100, 1000}) {
+    RadioGauge gauge([] { return 0; });
+    Instant now{1h};
+    for (int flight = 0; flight < 100; ++flight) gauge.note_flight(50ms, now += 100ms);
+    for (int flight = 0; flight < 300; ++flight)
+      gauge.note_flight(140ms + flight % period * 1ms, now += 100ms);
+    EXPECT_TRUE(gauge.is_bloated()) << period;
+  }
+}
+
 TEST(RadioGauge, OneQuickSpellEndsNoSpares) {
   RadioGauge gauge([] { return 0; });
   Instant now{1h};

@@ -92,6 +92,7 @@ void RadioGauge::note_flight(Duration flight, Instant now) {
   of_this_spell = flight_count_ % flights_.size() == 0 ? flight : std::min(of_this_spell, flight);
   shortest_[0] = std::min(shortest_[0], std::ranges::max(spells_));
   flights_.at(flight_count_++ % flights_.size()) = flight;
+  if (flight_count_ % flights_.size() == 0 && is_level()) settle_on_slower_path(now);
   // It may have started in a jam, and has too few flights to tell.
   if (flight > kDeadline && flight_count_ < flights_.size()) {
     up_.forget();
@@ -111,6 +112,22 @@ bool RadioGauge::has_standing_queue() const {
   const Flights sorted = sorted_flights();
   const Duration jitter = sorted[sorted.size() * 3 / 4] - sorted.front();
   return is_bloated() || sorted.front() > shortest_flight() + kStandingQueue + jitter;
+}
+
+// A queue grows, drains or overflows. A delay that has done none of these for some seconds is the path's own.
+bool RadioGauge::is_level() const {
+  const Flights sorted = sorted_flights();
+  const auto [least, most] = std::ranges::minmax(spells_);
+  return most - least <= kSomeQueue + (sorted[sorted.size() * 3 / 4] - sorted.front()) / 2 &&
+         std::max(up_.lasting_loss(), down_.lasting_loss()) <= kHeavyNoise;
+}
+
+void RadioGauge::settle_on_slower_path(Instant now) {
+  const Duration level = std::ranges::max(spells_);
+  if (std::ranges::min(spells_) <= shortest_flight() + kStandingQueue) return;
+  shortest_ = {level, level};
+  congested_until_ = std::min(congested_until_, now);
+  paused_until_ = std::min(paused_until_, now);
 }
 
 bool RadioGauge::was_congested(Instant now) const { return now < paused_until_ + kLongestPause / 2; }

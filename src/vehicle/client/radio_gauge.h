@@ -35,6 +35,8 @@ class RadioGauge {
   Duration shortest_flight() const { return std::min(shortest_[0], shortest_[1]); }
   Flights sorted_flights() const;
   bool has_standing_queue() const;
+  bool is_level() const;
+  void settle_on_slower_path(Instant now);
   bool shows_congestion(const LossMeter& meter) const;
   bool was_congested(Instant now) const;
   void back_off(Instant now);
