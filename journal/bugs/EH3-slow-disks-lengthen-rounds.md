@@ -33,3 +33,5 @@ Such a liar goes back to the draft before its flag. There are no drafts where a 
 **Cost.** While commits take over 110 ms, each follower that answers is sent the region's dossiers once more in each round.
 
 **Tests.** `Scripted.ALeadersCrashOnSlowDisksLosesAboutOneRoundOfEvidence`, `tests/replica/drafts_test.cpp`, and the former expected failure. The fault simulator's lineage now accepts, at a takeover alone, a state that the last leader drafted.
+
+`Scripted.SoDoesALiarsWhileItsRunGrows` asks the same of a liar before its flag. `SlowCommits.SoDoesOneAfterAFlagThatHasYetToBeProposed` is expected to fail: the crash takes 300 ms of evidence, with a flag that nobody had been shown.

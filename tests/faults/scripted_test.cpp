@@ -10,6 +10,8 @@ namespace {
 
 // As the manual gives it, so that a change to the product's constant is noticed.
 constexpr Duration kLease = 600ms;
+// Of evidence, in a leader's crash. The promise's 150, and 50 since reports are a round apart.
+constexpr int kMostLostMs = 150 + 50;
 
 const Town& town() {
   static const Town built;
@@ -68,6 +70,22 @@ class Scripted : public testing::TestWithParam<int> {
     EXPECT_GT(liars_outcomes_of(2s).fresh, 17);
     for (const int standby : {3, 4}) seated[standby]->crash(Machine::Crash::kKill, std::nullopt);
     expect_no_answers();
+  }
+  Duration evidence_lost_on_slow_disks(int number) {
+    const VehicleId car = testbed_.vehicles[number].id();
+    const RegionId region = testbed_.ledger.find(car)->place;
+    const auto judged = [&] { return testbed_.ledger.find(car)->working.judged; };
+    Machine& leader = *members(number).front();
+    for (Machine& machine : testbed_.machines) machine.set_disk_delay(500ms);
+    world_.run_for(350ms + GetParam() * 17ms);
+    const WallTime committed = judged();
+    const Duration proposed_at =
+        testbed_.ledger.confirmed_at(region, leader.status(region).value().route.epoch);
+    const Duration unproposed = world_.now() - proposed_at;
+    leader.crash(Machine::Crash::kPowerLoss, std::nullopt);
+    for (Machine& machine : testbed_.machines) machine.set_disk_delay(1ms);
+    while (world_.now() < 10s && judged() == committed) world_.run_for(100us);
+    return unproposed - (judged() - committed);
   }
   void expect_no_answers() {
     world_.run_for(1s);
@@ -236,21 +254,20 @@ TEST_P(Scripted, SlowDisksMarkNoSceneAndOnlyDelayACatch) {
 
 TEST_P(Scripted, ALeadersCrashOnSlowDisksLosesAboutOneRoundOfEvidence) {
   settle();
-  constexpr int kCar = (Convoy::kLiar + 1) % Convoy::kCars;  // The liar's drafts end at its flag.
-  const VehicleId car = testbed_.vehicles[kCar].id();
-  const RegionId region = testbed_.ledger.find(car)->place;
-  Machine& leader = *members(kCar).front();
-  for (Machine& machine : testbed_.machines) machine.set_disk_delay(500ms);
-  world_.run_for(350ms + GetParam() * 17ms);
-  const WallTime committed = testbed_.ledger.find(car)->working.judged;
-  const Duration proposed_at =
-      testbed_.ledger.confirmed_at(region, leader.status(region).value().route.epoch);
-  const Duration unproposed = world_.now() - proposed_at;
-  leader.crash(Machine::Crash::kPowerLoss, std::nullopt);
-  for (Machine& machine : testbed_.machines) machine.set_disk_delay(1ms);
-  while (world_.now() < 10s && testbed_.ledger.find(car)->working.judged == committed) world_.run_for(100us);
-  // Reports are a round apart.
-  EXPECT_LT((unproposed - (testbed_.ledger.find(car)->working.judged - committed)) / 1ms, 150 + 50);
+  EXPECT_LT(evidence_lost_on_slow_disks((Convoy::kLiar + 1) % Convoy::kCars) / 1ms, kMostLostMs);
+}
+
+// The crash comes before the flag. SlowCommits has the expected failure for one just after it.
+TEST_P(Scripted, SoDoesALiarsWhileItsRunGrows) {
+  const auto has_a_run = [this] {
+    const auto* liar = testbed_.ledger.find(testbed_.vehicles[Convoy::kLiar].id());
+    return liar != nullptr &&
+           std::ranges::any_of(liar->working.pairs, [](const auto& pair) { return pair.length_s > 0.3F; });
+  };
+  while (world_.now() < 10s && !has_a_run()) world_.run_for(10ms);
+  ASSERT_TRUE(has_a_run());
+  EXPECT_LT(evidence_lost_on_slow_disks(Convoy::kLiar) / 1ms, kMostLostMs);
+  EXPECT_FALSE(testbed_.referee.caught_at());
 }
 
 // The leader has long forgotten the car, and can't know that it is back. The cut outlasts the member's seat.

@@ -11,12 +11,13 @@ from street import statuses
 
 WALKER = Thing("pedestrian", (255, 9))
 NEAR = {"range": 45}
+HEALS_WITHIN_S = 3
 # Each sees the walker's place clearly, from just over the boundary at 250 m.
 NEXT_DOOR = [Vehicle(f"east{index}", place, fields={"range": 45})
              for index, place in enumerate([(270, 0), (272, 18), (262, -10), (261, 26)])]
 
 
-def play(folder, sketch, cut_from, cut, other="next", late_s=0.8):
+def play(folder, sketch, cut_from, cut, other="next", late_s=0.8, heals_at=None):
     """Plays the sketch on five nodes. From that second, the two regions' leaders can't hear each other."""
     sketch.write_with_a_region_for_each_road(folder)
     with WiredCluster(folder, folder / "city.geojson", nodes=5) as cluster:
@@ -27,9 +28,14 @@ def play(folder, sketch, cut_from, cut, other="next", late_s=0.8):
         drive.wait_until(cut_from)
         with cluster.split(leaders[:1], leaders[1:]) if cut else nullcontext():
             late = drive.elapsed() > cut_from + late_s
-            records = drive.finish()
+            if heals_at:
+                drive.wait_until(heals_at)
+            else:
+                records = drive.finish()
             if late or leaders != [cluster.segment(name)["leader"] for name in ("main", other)]:
                 give_up("a busy machine made the cut late, or moved a leader away from it")
+        if heals_at:
+            records = drive.finish()
     return Log(records["scene"] + records["flag"], sketch.ground)
 
 
@@ -46,6 +52,12 @@ def assert_liar_gains_nothing(log, until):
     trusts = [(second, trust) for second, trust in log.trusts("liar") if second > 5]
     last_second, last = trusts[-1]
     assert last_second > until and last <= min(trust for _, trust in trusts) < 0.9
+
+
+def assert_weight_returns(log, healed_at):
+    """Once all are heard again, the honest vehicle counts in every scene."""
+    seconds = {scene["second"] for scene in log.between(healed_at + HEALS_WITHIN_S, healed_at + 5)}
+    assert seconds and seconds <= {second for second, _ in log.trusts("honest")}
 
 
 def assert_never(status, log, thing, since):
@@ -70,11 +82,13 @@ def test_a_cut_link_does_not_get_an_honest_vehicle_flagged(tmp_path, cut=True):
     """Five honest vehicles see the walker, and from 5 s two others hide her."""
     hiders = [lying(Vehicle(f"hider{index}", place, fields=NEAR), hides=WALKER, when=lambda at: at >= 5)
               for index, place in enumerate([(240, 20), (243, -6)])]
-    sketch = Sketch([Vehicle("honest", (234, 6), fields=NEAR), *hiders, *NEXT_DOOR], [WALKER], seconds=32)
-    log = play(tmp_path, sketch, cut_from=4, cut=cut)
+    sketch = Sketch([Vehicle("honest", (234, 6), fields=NEAR), *hiders, *NEXT_DOOR], [WALKER], seconds=38)
+    log = play(tmp_path, sketch, cut_from=4, cut=cut, heals_at=32)
     # An inventor before two witnesses sends the same, so it may have null trust meanwhile.
     assert "honest" not in log.caught() and min(trust for _, trust in log.trusts("honest")) >= 0.5
-    assert log.trusts("hider0")[-1][0] > 30
+    assert any(30 < second < 32 for second, _ in log.trusts("hider0"))
+    assert_weight_returns(log, 32)
+    assert set(log.caught()) == {"hider0", "hider1"}
 
 
 @pytest.mark.parametrize("cut", [False, True])

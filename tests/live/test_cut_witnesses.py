@@ -8,14 +8,15 @@ from lateness import give_up
 from network import WiredCluster
 from rig import Cluster
 from sketch import Log, Sketch, Vehicle, lying
-from test_cut_neighbours import NEAR, NEXT_DOOR, WALKER, assert_liar_gains_nothing, assert_never, steady_liar
+from test_cut_neighbours import (NEAR, NEXT_DOOR, WALKER, assert_liar_gains_nothing, assert_never,
+                                 assert_weight_returns, steady_liar)
 from test_slow_senders import once_a_second
 from trial import end
 
 ONE_ROAD = {"main": [(0, 0), (500, 0)]}
 
 
-def play(folder, sketch, cut_from, cut):
+def play(folder, sketch, cut_from, cut, heals_at=None):
     """The vehicles named east are beside a follower. From that second it can't hear the other two nodes."""
     replace(sketch, roads=ONE_ROAD).write_with_a_region_for_each_road(folder)
     lines = (folder / "sent.jsonl").read_text().splitlines(keepends=True)
@@ -33,6 +34,13 @@ def play(folder, sketch, cut_from, cut):
         with cluster.split([follower], cluster.others(follower)) if cut else nullcontext():
             if drive.elapsed() > cut_from + 0.8 or east.elapsed() > drive.elapsed() + 2:
                 give_up("a busy machine made the cut or the start late")
+            if heals_at:
+                drive.wait_until(heals_at)
+            else:
+                records = drive.finish()
+        if heals_at:
+            if drive.elapsed() > heals_at + 0.8:  # A cut of over 10 s is a known issue (CK1).
+                give_up("a busy machine made the cut long")
             records = drive.finish()
     log = Log(records["scene"] + records["flag"], sketch.ground)
     # The last seconds are left out, since those in the east set out sooner and have stopped.
@@ -52,11 +60,12 @@ def test_a_cut_off_follower_does_not_get_an_honest_vehicle_flagged(tmp_path, tri
     hiders = [lying(Vehicle(f"hider{index}", place, fields=NEAR), hides=WALKER)
               for index, place in enumerate([(240, 20), (243, -6)])]
     honest = [replace(one, tells=tells) for one in [Vehicle("honest", (234, 6), fields=NEAR), *NEXT_DOOR]]
-    log = play(tmp_path, Sketch([*honest, *hiders], [WALKER], seconds=14), 3, trigger)
+    log = play(tmp_path, Sketch([*honest, *hiders], [WALKER], seconds=20), 3, trigger, heals_at=11.5)
     # An inventor before two witnesses sends the same, so it may have null trust meanwhile.
     assert "honest" not in log.caught() and min(trust for _, trust in log.trusts("honest")) >= 0.5
-    assert log.trusts("hider0")[-1][0] > 10
+    assert any(10 < second < 11.5 for second, _ in log.trusts("hider0"))
     assert_never("refuted", log, WALKER, 6)
+    assert_weight_returns(log, 11.5)
 
 
 def colluders(witnesses, seconds):

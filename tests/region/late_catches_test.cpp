@@ -42,8 +42,10 @@ TEST(LateCatches, ANeighboursWitnessesConvictOverASlowLink) {
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
 }
 
+enum class Silent : std::uint8_t { kStay, kVanish };
+
 // They stop as the leader changes.
-bool is_caught_beside_silent_ones_on_trial(int count) {
+bool is_caught_beside_silent_ones_on_trial(int count, Silent silent, Duration limit) {
   Inventor street;
   street.gather_round(kFarWest);
   for (int one = 0; one < count; ++one) {
@@ -53,13 +55,18 @@ bool is_caught_beside_silent_ones_on_trial(int count) {
   }
   street.play(3s);
   for (Cast::Car& car : std::span(street.cars).subspan(4)) car.is_heard = [] { return false; };
+  if (silent == Silent::kVanish) street.cars.resize(4);
   street.fail_over(0);
-  return street.is_caught_in_time(kFarWest, 2700ms);
+  return street.is_caught_in_time(kFarWest, limit);
 }
 
 TEST(LateCatches, VehiclesOnTrialThatFallSilentInATakeoverDelayNone) {
-  ASSERT_TRUE(is_caught_beside_silent_ones_on_trial(0));
-  EXPECT_TRUE(is_caught_beside_silent_ones_on_trial(6));
+  ASSERT_TRUE(is_caught_beside_silent_ones_on_trial(0, Silent::kStay, 2700ms));
+  EXPECT_TRUE(is_caught_beside_silent_ones_on_trial(6, Silent::kStay, 2700ms));
+}
+
+TEST(LateCatches, VehiclesOnTrialThatVanishInATakeoverMakeNoCatchLate) {
+  EXPECT_TRUE(is_caught_beside_silent_ones_on_trial(6, Silent::kVanish, 3s));
 }
 
 // Four more regions have no leader. They are out of the usual sensors' reach, and within that of the longest.

@@ -1,4 +1,5 @@
 // What a quorum's confirmation renews while a commit waits for the disks.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/street.h"
@@ -12,9 +13,10 @@ class SlowCommits : public testing::Test, protected Street {
     for (const Instant end = now.mono + span; now.mono < end; gather(-250, 100ms, hiding))
       sites[0].region->still_leads(now.mono, now.mono);
   }
-  bool has_flag() const {
-    return sites[0].region->holdings().all().at(vehicle_id("liar")).dossier.flags_raised > 0;
+  const trust::Dossier& liar() const {
+    return sites[0].region->holdings().all().at(vehicle_id("liar")).dossier;
   }
+  bool has_flag() const { return liar().flags_raised > 0; }
   void lie_until_flagged() {
     for (int round = 0; round < 50 && !has_flag(); ++round) {
       sites[0].stalled = false;
@@ -22,11 +24,23 @@ class SlowCommits : public testing::Test, protected Street {
       sites[0].stalled = true;
       play_confirmed(100ms, true);
     }
-    ASSERT_TRUE(has_flag());
   }
   Changes draft() const {
     const Region& region = *sites[0].region;
     return region.holdings().draft(region.archive().with_unproposed_records());
+  }
+  // The followers get all that is sent, which is the pending commit and a draft before each round.
+  Changes lie_on_stalled_disks(int rounds) {
+    sites[0].stalled = true;
+    play_confirmed(100ms, true);
+    Changes sent = sites[0].pending.value();
+    for (int round = 1; round < rounds; ++round, play_confirmed(100ms, true))
+      std::ranges::move(draft(), std::back_inserter(sent));
+    return sent;
+  }
+  void crash_after(const Changes& sent) {
+    apply_changes(sent, sites[0].committed);
+    fail_over(0);
   }
 };
 
@@ -43,28 +57,38 @@ TEST_F(SlowCommits, WeightsLastForAWhileAndScenesStayWhole) {
 TEST_F(SlowCommits, AFlagEndsTheOldWeightInTimeThoughItIsNotCommitted) {
   gather(-250, 2s);
   lie_until_flagged();
+  ASSERT_TRUE(has_flag());
   play_confirmed(200ms, true);
   EXPECT_FALSE(sites[0].region->trusted(now.mono));
 }
 
 TEST_F(SlowCommits, ACrashLosesAboutOneRoundOfEvidence) {
-  const auto lied_s = [this] {
-    return sites[0].region->holdings().all().at(vehicle_id("liar")).dossier.pairs.at(0).length_s;
-  };
   gather(-250, 2s);
   gather(-250, 1s, true);
-  sites[0].stalled = true;
-  play_confirmed(500ms, true);
-  const float before_s = lied_s();
-  apply_changes(sites[0].pending.value(), sites[0].committed);  // The followers had all that was sent.
-  apply_changes(draft(), sites[0].committed);
-  fail_over(0);
-  EXPECT_LT(before_s - lied_s(), 0.15F);
+  const Changes sent = lie_on_stalled_disks(5);
+  const float before_s = liar().pairs.at(0).length_s;
+  crash_after(sent);
+  EXPECT_LT(before_s - liar().pairs.at(0).length_s, 0.15F);
+}
+
+// Expected to fail: journal/bugs/EH3-slow-disks-lengthen-rounds.md. The test above is its control.
+TEST_F(SlowCommits, SoDoesOneAfterAFlagThatHasYetToBeProposed) {
+  gather(-250, 2s);
+  gather(-250, 1s, true);
+  for (int round = 0; round < 30 && liar().pairs.at(0).guilt() < 0.85F; ++round) gather(-250, 100ms, true);
+  ASSERT_FALSE(has_flag());
+  const Changes sent = lie_on_stalled_disks(5);
+  ASSERT_TRUE(has_flag());
+  const WallTime judged = liar().judged;
+  crash_after(sent);
+  const Duration lost = judged - liar().judged;
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lost, 150ms), "lost");
 }
 
 TEST_F(SlowCommits, ADraftHasNoFlagWithoutItsRecordAndNoDossierWithoutItsCustody) {
   gather(-250, 2s);
   lie_until_flagged();
+  ASSERT_TRUE(has_flag());
   send(0, "newcomer", report_at({-250, 0}));
   EXPECT_FALSE(draft().empty());
   apply_changes(sites[0].pending.value(), sites[0].committed);

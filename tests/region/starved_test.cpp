@@ -57,7 +57,9 @@ TEST_F(Starved, ListingTheObjectInDoubtStillTakesThatTimeBack) {
   play_in_bursts();
   cars[0].tamper = hide;
   play(1s);
-  EXPECT_FALSE(is_caught());
+  const std::optional<Stamp> stamp = sites[0].stamp_of("liar");
+  ASSERT_TRUE(stamp) << "it has its weight";
+  EXPECT_FALSE(stamp.value().down_weighted());
 }
 
 TEST_F(Starved, OneThatLackedItsDossierAndNowVotesFromNextDoorIsNotMissing) {
