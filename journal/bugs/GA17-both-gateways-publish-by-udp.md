@@ -11,3 +11,7 @@
 **Two keys.** Gateways on one machine take turns at a loopback address, whatever their keys. Any other address may be private, and name two units (GD5), so there they must still share a key.
 
 **Test.** `test_one_gateway_sends_to_a_roadside_unit_and_either_can`.
+
+**Still open** for two keys and a unit on another machine, where `test_one_of_two_gateways_sends_to_a_roadside_unit_on_another_machine` is expected to fail. Two sites whose units have one private address give the gateways
+the same settings, and taking turns would silence one unit (GD5). Two ways to tell them apart were weighed, and neither was built. A public address names one unit, but few units have one. The next hop's hardware address names a site,
+but virtual routers and containers repeat theirs, and a pair with one key behind two routers would stop taking turns.

@@ -14,3 +14,5 @@ Found by a tester of the gateway's fixes. It was a regression: 0.6.0 passes the 
 A smaller error, on a road with under three senders, still withholds its scenes.
 
 **Test.** `test_one_wrong_clock_in_three_stops_no_road_of_a_gateways_fleet` in tests/live/test_open_gateway_fixes.py.
+
+For what is left, `test_a_small_error_of_its_leaders_clock_stops_no_road_with_one_sender` is expected to fail, with a clock that is 200 ms slow.

@@ -1,5 +1,6 @@
 #include "gateway/inbox.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace harborline::gateway {
@@ -65,6 +66,28 @@ TEST_F(AnInbox, RidesOutABurstAndServesFreshMessagesInAnOverload) {
     ASSERT_EQ(taken.size(), 1);
   }
   EXPECT_LT(now_ - taken.front().arrived, kDeadline);
+}
+
+// Expected to fail: CK3. Forgeries come twice as fast as they can be checked.
+TEST_F(AnInbox, LosesNoHonestMessageToForgeriesThatComeThroughItsUnit) {
+  const auto honest_taken = [this](const std::string& forgers_way) {
+    std::ptrdiff_t count = 0;
+    std::vector<Parcel> taken;
+    for (int turn = 0; turn < 200; ++turn, now_ += 10ms) {
+      if (turn < 100) {
+        inbox_.suspect(forgers_way, now_);
+        add_signed(0, forgers_way, 20);
+        add_signed(1, "unit");
+      }
+      inbox_.take(10, now_, taken);
+      count += std::ranges::count(taken, SenderKey{SenderKey::kMember, 1}, &Parcel::sender);
+    }
+    return count;
+  };
+  ASSERT_EQ(honest_taken("forger"), 100);
+  const std::ptrdiff_t count = honest_taken("unit");
+  ASSERT_TRUE(count == 100 || losses_.last(1) != Instant{}) << "the loss is not marked";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(count, 100), "count");
 }
 
 TEST_F(AnInbox, KeepsAKnownUnitAheadOfAForgerWithManyAddresses) {

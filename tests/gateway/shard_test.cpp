@@ -1,5 +1,6 @@
 #include "gateway/shard.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -179,6 +180,26 @@ TEST_F(AShard, OffersWhatASenderSignedOnceThatFallsSilent) {
   };
   const int of_its_report = datagrams_by(1s);
   EXPECT_GT(datagrams_by(2s), of_its_report);
+}
+
+// Expected to fail: CK4. The gateway has just started, and has room for two strangers.
+TEST_F(AShard, TakesAllOfItsOwnSendersBeforeTheirCertificatesCome) {
+  const geonet::Signer root = geonet::Signer::root({now_.wall - 1h});
+  const auto senders_taken = [&](bool attach_certificates) {
+    Commons commons(key_.members.size(), 2, Instant{});
+    Shard shard(key_, {std::vector{root.certificate()}, {}}, commons, outlet(), Instant{});
+    for (const char* topic : {"a", "b", "c"}) {
+      const Bytes packet = root.pseudonym({now_.wall - 1h})
+                               .signed_packet(geonet::broadcast_of(message(), 1, {}, now_.wall), now_.wall,
+                                              attach_certificates);
+      shard.take(Sorter(key_, true).sort(packet, topic, now_), now_);
+    }
+    return shard.tally().bound_senders + shard.tally().unbound_senders;
+  };
+  ASSERT_EQ(senders_taken(true), 3);
+  const auto taken = senders_taken(false);
+  ASSERT_GE(taken, 2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(taken, 3), "taken");
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 #include "host/balancer.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 namespace harborline::host {
 namespace {
@@ -172,6 +173,18 @@ TEST(Balancer, ARegionWithASuspectStaysForAsLongAsACatchMayTake) {
     lanes->run(2);
     EXPECT_EQ(lanes->moves, 1);
   }
+}
+
+// Expected to fail: CK2. Each liar is a suspect for two intervals, and the next comes before it is caught.
+TEST(Balancer, NoneOfSeveralSuspectsInARowMeetsAMove) {
+  const auto moves_among = [](int suspects) {
+    Lanes lanes(2, {{.cost = 0.2F, .has_suspect = true}, {0.52F, 0}, {0.3F, 1}});
+    lanes.run(2 * suspects);
+    return lanes.moves;
+  };
+  ASSERT_EQ(moves_among(2), 0);
+  const int moves = moves_among(3);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(moves, 0), "moves");
 }
 
 TEST(Balancer, ALaneShedsAnotherRegionWhenOneCannotBeHandedOver) {

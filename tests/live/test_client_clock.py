@@ -15,7 +15,10 @@ SHIFTED_CLOCK = """
 #include <unistd.h>
 int clock_gettime(clockid_t clock, struct timespec* time) {
   const int result = syscall(SYS_clock_gettime, clock, time);
-  if (clock == CLOCK_REALTIME) time->tv_sec += atoi(getenv("SHIFT"));
+  if (clock != CLOCK_REALTIME) return result;
+  const long long shift = 1e9 * atof(getenv("SHIFT"));
+  const long long now = time->tv_sec * 1000000000LL + time->tv_nsec + shift;
+  *time = (struct timespec){now / 1000000000, now % 1000000000};
   return result;
 }
 """

@@ -1,5 +1,6 @@
 #include "region/panel.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -65,6 +66,35 @@ TEST(Clerks, JudgeByWhatAllTheRegionsVehiclesShowOfTheirMake) {
     ASSERT_EQ(street.sites[0].flags.size(), 1) << engines;
     EXPECT_EQ(street.sites[0].flags[0].vehicle, vehicle_id("liar"));
   }
+}
+
+// A sensor lists a car that passes at 40 m/s, with neither an id nor a velocity.
+std::size_t ids_of_a_fast_car(std::size_t engines, const std::string& sensor) {
+  Street street;
+  street.sites[0].engines = engines;
+  street.fail_over(0);
+  for (int round = -20; round < 20; ++round, street.wait(100ms)) {
+    Report report = street.report_at({-250, 0});
+    if (round >= 0)
+      report.objects = {{.kind = ObjectClass::kCar, .offset = {4 * static_cast<float>(round - 10), 8}}};
+    street.send(0, sensor, report);
+  }
+  std::set<ObjectId> ids;
+  for (const SceneRecord& record : street.sites[0].scenes) {
+    for (const SceneObject& object : record.scene.objects) {
+      if (object.position.y > 4) ids.insert(object.id);
+    }
+  }
+  return ids.size();
+}
+
+// Expected to fail: journal/bugs/CK6-a-clerk-changes-a-fast-cars-id.md.
+TEST(Clerks, GiveALoneFastCarNoMoreIdsThanOneEngineDoes) {
+  ASSERT_EQ(ids_of_a_fast_car(3, "a"), ids_of_a_fast_car(1, "a"));
+  const std::size_t ids = ids_of_a_fast_car(3, "b");
+  const std::size_t usual = ids_of_a_fast_car(1, "b");
+  ASSERT_LE(ids, usual + 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ids, usual), "ids");
 }
 
 }  // namespace
