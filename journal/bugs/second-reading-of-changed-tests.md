@@ -57,3 +57,6 @@ Only these two were judged. Both tests are new since 0.6.0.
 | `NodesClock.FollowsOnlyAMajority` | Looser in one case, by a change of rule (4e3d19e0). Two idle nodes with wrong clocks used to lose to one with vehicles. That check is gone, and one that a lone answer is not followed has its place. |
 
 After this reading, test_failing_radios.py and RB4's test got their controls back, and the lone leader's test checks that its lease ends even when the fault came late.
+
+Later still, the rest of the first table was mended. The street whose silent cars vanish is back, with 3 s. `SlowCommits` crashes a round after its last draft, and `Scripted` follows the liar too, with an expected failure
+for a crash just after its flag. `check` counts the other rises of a liar's trust apart. The `Starved` test demands a weight. The two tests of cuts heal them and see the weight return, which found [CK1](CK1-a-long-cut-flags-an-honest-vehicle.md).

@@ -174,6 +174,18 @@ TEST_F(Promises, TrustThatReturnsInASteadyLieIsABreach) {
   EXPECT_THAT(run.breaches(), IsEmpty());
 }
 
+TEST_F(Promises, TrustThatReturnsAfterASmallFallOrAChangeOfObjectIsCountedApart) {
+  EXPECT_EQ(run.summary().accuracy.liars_trust_rises, 0);
+  restamp(15, kLiar, 0.75F, 0);
+  restamp(17, kLiar, 0.875F, 0);
+  restamp(20, kLiar, 0.5F, 0);
+  restamp(25, kLiar, 0.625F, 0);
+  restamp(CleanRun::kFlagStep, kLiar, 0.25F, 1);
+  for (TruthFrame& frame : std::span(run.truth).subspan(23)) frame.lies.front().object = 8;
+  EXPECT_THAT(run.breaches(), IsEmpty());
+  EXPECT_EQ(run.summary().accuracy.liars_trust_rises, 2);
+}
+
 TEST_F(Promises, AnotherSegmentMayGiveTheOldWeightFor300Ms) {
   const WallTime flagged = CleanRun::time_at(CleanRun::kFlagStep);
   run.scenes.push_back(

@@ -87,6 +87,7 @@ void Accuracy::merge(const Accuracy& other) {
   reported_shown.merge(other.reported_shown);
   reports_examined.merge(other.reports_examined);
   colluders_phantoms_verified += other.colluders_phantoms_verified;
+  liars_trust_rises += other.liars_trust_rises;
 }
 
 void LoadSummary::merge(const LoadSummary& other) {

@@ -117,12 +117,15 @@ struct Accuracy {
   Share reported_shown;    // Of reported objects.
   Share reports_examined;  // Of the recording's reports: those whose objects were looked for.
   std::uint64_t colluders_phantoms_verified = 0;
+  // Rises of a trust that fell in an unbroken, witnessed lie, which are no breach: it had fallen only a
+  // little, or the lie was about another object.
+  std::uint64_t liars_trust_rises = 0;
 
   bool examined_too_little() const { return 2 * reports_examined.hits < reports_examined.total; }
   void merge(const Accuracy& other);
   void fields(auto& io) {
     io(fused, single, id_kept, covered_verified, verified_unreal, verified_lone, surplus, real_refuted,
-       people_refuted, reported_shown, reports_examined, colluders_phantoms_verified);
+       people_refuted, reported_shown, reports_examined, colluders_phantoms_verified, liars_trust_rises);
   }
 };
 

@@ -43,7 +43,7 @@ void TruthCheck::add(TruthFrame frame) {
   for (const Lie& lie : current_lies_) {
     const Steady& last = steady[lie.liar];
     if (lie.active && lie.witnessed)
-      steady_[lie.liar] = last.object == lie.object ? last : Steady{lie.object};
+      steady_[lie.liar] = last.object == lie.object ? last : Steady{lie.object, last.latest, last.has_fallen};
   }
   well_covered_.clear();
   objects_.reset();
@@ -235,8 +235,12 @@ void TruthCheck::check_trust(const SceneRecord& record) {
       summary_.breaches.add(Breach::kTrustRose,
                             {record.scene.time, contributor.vehicle,
                              fmt::format("from {:.1f} to {:.1f}", last.trust, stamp.trust)});
+    } else if (lie.has_fallen && stamp.trust > last.trust && last.flags == 0) {
+      ++summary_.accuracy.liars_trust_rises;
     }
-    lie.has_cost_trust |= stamp.trust < std::min(last.trust, kSuspectBelow);
+    lie.has_fallen |= stamp.trust < last.trust;
+    lie.has_cost_trust |= lie.has_stamp && stamp.trust < std::min(last.trust, kSuspectBelow);
+    lie.has_stamp = true;
     lie.latest = stamp;
   }
 }

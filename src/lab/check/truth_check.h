@@ -57,8 +57,11 @@ class TruthCheck {
 
   // A lie that has been told, before witnesses, in every step of late.
   struct Steady {
-    std::optional<std::uint32_t> object;  // A lie about another object is another lie.
-    std::optional<Stamp> latest;          // Of its liar's in that time.
+    std::optional<std::uint32_t> object;
+    std::optional<Stamp> latest;  // Of its liar's in that time.
+    bool has_fallen = false;
+    // Since it was first about this object.
+    bool has_stamp = false;
     bool has_cost_trust = false;
   };
 

@@ -103,7 +103,8 @@ Json json_of(const Accuracy& accuracy) {
           {"real_refuted", json_of(accuracy.real_refuted)},
           {"reported_shown", json_of(accuracy.reported_shown)},
           {"reports_examined", json_of(accuracy.reports_examined)},
-          {"colluders_phantoms_verified", accuracy.colluders_phantoms_verified}};
+          {"colluders_phantoms_verified", accuracy.colluders_phantoms_verified},
+          {"liars_trust_rises", accuracy.liars_trust_rises}};
 }
 
 Json json_of(const LoadSummary& load) {
