@@ -88,7 +88,7 @@ std::size_t ids_of_a_fast_car(std::size_t engines, const std::string& sensor) {
   return ids.size();
 }
 
-// Expected to fail: journal/bugs/CK6-a-clerk-changes-a-fast-cars-id.md.
+// Expected to fail: journal/bugs/CK5-a-clerk-changes-a-fast-cars-id.md.
 TEST(Clerks, GiveALoneFastCarNoMoreIdsThanOneEngineDoes) {
   ASSERT_EQ(ids_of_a_fast_car(3, "a"), ids_of_a_fast_car(1, "a"));
   const std::size_t ids = ids_of_a_fast_car(3, "b");

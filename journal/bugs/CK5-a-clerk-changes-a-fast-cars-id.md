@@ -1,4 +1,4 @@
-# CK6: with clerks, a lone fast car with no velocity has one more id
+# CK5: with clerks, a lone fast car with no velocity has one more id
 
 Found by forcing clerks on the tests of `replay` ([crowds](../crowds.md)), and given a test in a review of the known issues. It is open.
 
