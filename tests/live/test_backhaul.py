@@ -19,6 +19,7 @@ HEADROOM = 1.5
 OUT_AT_S = 7
 HEALS_WITHIN_S = 5
 WATCHED_S = 3
+UNLIMITED = 10e9
 SLOW = pytest.mark.skipif(not os.environ.get("HARBORLINE_SLOW"), reason="set HARBORLINE_SLOW")
 
 
@@ -81,14 +82,14 @@ def traffic_of(folder, columns, vehicles, seconds):
 
 
 def usual_bandwidth(folder, traffic, nodes, since_s):
-    """Of the same recording with no fault, from then to its end. It grows as the vehicles' records do."""
+    """Of the same recording with no fault, while it is watched. It grows as the vehicles' records do."""
     folder.mkdir()
     with cluster_behind_a_backhaul(folder, traffic.city, nodes) as (cluster, backhaul):
         with Trial(cluster, traffic) as trial:
             trial.at(since_s)
             before = backhaul.carried_bits()
-            trial.at(traffic.seconds)
-            return (backhaul.carried_bits() - before) / (traffic.seconds - since_s)
+            trial.at(since_s + WATCHED_S)
+            return (backhaul.carried_bits() - before) / WATCHED_S
 
 
 @pytest.mark.parametrize("follows_traffic", [True, False], ids=["growing", "fixed"])
@@ -100,8 +101,10 @@ def test_scenes_are_fresh_again_soon_after_an_outage(
     tmp_path, nodes, columns, vehicles, outage_s, follows_traffic
 ):
     back_s = OUT_AT_S + outage_s
-    traffic = traffic_of(tmp_path, columns, vehicles, back_s + HEALS_WITHIN_S + WATCHED_S)
     watched_from_s = back_s + HEALS_WITHIN_S
+    watched_until_s = watched_from_s + WATCHED_S
+    # `check` gives no verdict unless most reports were answered.
+    traffic = traffic_of(tmp_path, columns, vehicles, max(watched_until_s, 2 * (outage_s + HEALS_WITHIN_S)))
     usual = usual_bandwidth(tmp_path / "calm", traffic, nodes, watched_from_s) if follows_traffic else None
     with cluster_behind_a_backhaul(tmp_path, traffic.city, nodes) as (cluster, backhaul):
         with Trial(cluster, traffic) as trial:
@@ -116,6 +119,9 @@ def test_scenes_are_fresh_again_soon_after_an_outage(
             trial.at(back_s + HEALS_WITHIN_S)
             if follows_traffic:
                 backhaul.limit(HEADROOM * usual)
+            if traffic.seconds > watched_until_s:
+                trial.at(watched_until_s)
+                backhaul.limit(UNLIMITED)
     trial.assert_safe()
 
     def fresh_share(since_s, until_s):
@@ -123,9 +129,9 @@ def test_scenes_are_fresh_again_soon_after_an_outage(
         due = [one for one in trial.record.deliveries if since_s <= one["t"] - start < until_s]
         return sum(map(promises.is_fresh, due)) / len(due)
 
-    print(*(f"{fresh_share(second, second + 1):.1%}" for second in range(back_s, traffic.seconds)))
+    print(*(f"{fresh_share(second, second + 1):.1%}" for second in range(back_s, watched_until_s)))
     assert fresh_share(OUT_AT_S + 0.5, back_s - 0.5) == 0, "the backhaul was not out"
     recovering = range(back_s, back_s + HEALS_WITHIN_S)
     assert max(fresh_share(second, second + 1) for second in recovering) >= 0.99, "it needed more bandwidth"
-    trial.assert_healed_within(traffic.seconds)
-    assert fresh_share(watched_from_s, traffic.seconds) >= 0.99
+    trial.assert_healed_within(watched_until_s)
+    assert fresh_share(watched_from_s, watched_until_s) >= 0.99

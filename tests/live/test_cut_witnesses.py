@@ -39,7 +39,7 @@ def play(folder, sketch, cut_from, cut, heals_at=None):
             else:
                 records = drive.finish()
         if heals_at:
-            if drive.elapsed() > heals_at + 0.8:  # A cut of over 10 s is a known issue (CK1).
+            if drive.elapsed() > cut_from + 9.8:  # A cut of over 10 s is a known issue (CK1).
                 give_up("a busy machine made the cut long")
             records = drive.finish()
     log = Log(records["scene"] + records["flag"], sketch.ground)

@@ -42,14 +42,13 @@ def test_a_new_key_file_leads_a_gateways_senders_to_its_nodes(tmp_path, city, tr
         eventually(lambda: is_answered(tmp_path), timeout=12)
 
 
-@pytest.mark.parametrize("trigger, senders", [(False, 3), (True, 3), (True, 1)])
-def test_one_wrong_clock_in_three_stops_no_road_of_a_gateways_fleet(tmp_path, trigger, senders):
+def scenes_under_a_slow_clock(tmp_path, slow_s, senders):
     roads = {name: [(east - 250, 0), (east + 250, 0)]
              for name, east in (("main", 0), ("next", 500), ("last", 1000))}
     easts = (-20, 0, 20)[:senders] + (480, 500, 520, 1000)
     street = Street(cars(*((east, 0) for east in easts)), seconds=8, roads=roads)
     street.write_with_a_region_for_each_road(tmp_path)
-    clock = (f"LD_PRELOAD={preloadable(tmp_path, SHIFTED_CLOCK)}", f"SHIFT={-2 * trigger}")
+    clock = (f"LD_PRELOAD={preloadable(tmp_path, SHIFTED_CLOCK)}", f"SHIFT={-slow_s}")
     with Cluster(tmp_path, tmp_path / "city.geojson", nodes=3) as cluster, Exchange(cluster) as exchange:
         exchange.add_key("city", "--senders", carried_street.write_senders(tmp_path / "fleet.csv", street))
         exchange.broker()
@@ -59,7 +58,12 @@ def test_one_wrong_clock_in_three_stops_no_road_of_a_gateways_fleet(tmp_path, tr
         eventually(lambda: cluster.segment("main")["leader"] == leader, timeout=60)
         log = play(exchange, street)
     require(log.between(3, segment="next"), "the other roads have no scenes")
-    assert log.between(3)
+    return log.between(3)
+
+
+@pytest.mark.parametrize("trigger, senders", [(False, 3), (True, 3), (True, 1)])
+def test_one_wrong_clock_in_three_stops_no_road_of_a_gateways_fleet(tmp_path, trigger, senders):
+    assert scenes_under_a_slow_clock(tmp_path, 2 * trigger, senders)
 
 
 @pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])

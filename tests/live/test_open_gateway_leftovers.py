@@ -2,7 +2,6 @@
 
 from dataclasses import replace
 
-import test_open_gateway_fixes as fixes
 from carried_street import carried, play
 from exchange import Exchange
 from network import WiredCluster
@@ -10,6 +9,7 @@ from open_bug import open_bug, require, with_control
 from rig import eventually
 from square import LIAR, PARKED, TRUCK, WITNESSES
 from street import Box, Street
+from test_open_gateway_fixes import scenes_under_a_slow_clock
 from test_open_gateway_lists import halves, tick_of
 from test_publishing_turns import PORTS, counted
 
@@ -51,5 +51,5 @@ def test_a_slow_sender_that_loses_a_part_of_five_lists_in_a_row_is_not_flagged(t
 
 @open_bug("GD2: senders on other roads bear a gateway's clock out only to within 300 ms")
 def test_a_small_error_of_its_leaders_clock_stops_no_road_with_one_sender(tmp_path):
-    """Its controls are that test's own cases, with no error and with one of 2 s."""
-    fixes.test_one_wrong_clock_in_three_stops_no_road_of_a_gateways_fleet(tmp_path, trigger=0.1, senders=1)
+    """Its control, with an error of 2 s, is in test_open_gateway_fixes.py."""
+    assert scenes_under_a_slow_clock(tmp_path, slow_s=0.2, senders=1)

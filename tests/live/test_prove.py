@@ -6,6 +6,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
+from open_bug import open_bug
 from rig import PROGRAM, ROOT, Cluster, eventually, harborline
 
 TOWN = ("--scenario", ROOT / "scenarios" / "town.toml", "--set", 'sensors.make="Acme"')
@@ -46,9 +47,11 @@ def test_a_make_whose_vehicles_are_often_flagged_raises_an_alarm(tmp_path):
 
 
 @pytest.mark.skipif("HARBORLINE_SLOW" not in os.environ, reason="set HARBORLINE_SLOW: it samples 25 hours")
+@open_bug("G10: under 99% of the planted trucks and phantoms are caught in time")
 def test_a_sound_make_is_admitted_with_a_model_of_its_own(tmp_path):
     larger = ("traffic.connected=480", "city.rows=3", "traffic.unconnected=200")
     with town(tmp_path, "liars=[]", *larger) as cluster:
-        assert json.loads(cluster.run("prove", "--make", "Acme", "--json", timeout=2400).stdout)["passed"]
+        proof = json.loads(cluster.run("prove", "--make", "Acme", "--json", check=False, timeout=2400).stdout)
         make = acme(cluster)
+    assert proof["passed"], proof["findings"]
     assert not make["on_trial"] and make["model"] == "Acme"
