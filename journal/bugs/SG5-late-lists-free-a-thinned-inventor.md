@@ -10,6 +10,6 @@ A thinned hider whose lists are 250 ms late is now flagged, which it was not, bu
 
 **Cause,** from reading, and not confirmed. `FullList::add_overtaken` puts the listing in the next view with an age, so its look is `kExcused` and no claim. The finder judges those only while they are younger than `kLatestLookS`, which a late one never is.
 
-**Fix.** None yet.
+**Fix.** An overtaken listing that nobody else gives enters the next view as a fresh claim, moved on by its velocity.
 
 **Test.** tests/live/test_open_overtaken_lists.py.

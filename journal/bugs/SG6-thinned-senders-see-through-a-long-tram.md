@@ -8,6 +8,6 @@ Found by a tester of the round's fixes, on a node and a gateway. It takes no fau
 
 **Cause,** from reading. `allow_for_longer_objects` takes the ground behind the tram from the one report that lists it. A thinned sender lists a standing tram once a second, so nine reports in ten declare that ground, and the node's shadow is the box's alone.
 
-**Fix.** None yet.
+**Fix.** The gateway remembers such an object for 1.15 s, or until it is listed again.
 
 **Test.** tests/live/test_open_thinned_trams.py.

@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from open_bug import with_control
+import pytest
 from street import Box, Street, cars
 from test_visibility import PARKED, circle
 
@@ -23,6 +23,6 @@ def caught_with_lists_late_by(folder, late_s):
     return street.replay(folder, reports).caught()
 
 
-@with_control("SG5: an overtaken listing stands in the next view as an excused claim, and is not judged")
-def test_a_thinned_inventor_whose_lists_come_late_loses_its_weight(tmp_path, trigger):
-    assert set(caught_with_lists_late_by(tmp_path, 0.25 if trigger else 0.05)) == {"v0"}
+@pytest.mark.parametrize("late_s", [0.05, 0.25, 0.35])
+def test_a_thinned_inventor_whose_lists_come_late_loses_its_weight(tmp_path, late_s):
+    assert set(caught_with_lists_late_by(tmp_path, late_s)) == {"v0"}

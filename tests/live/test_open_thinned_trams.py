@@ -1,7 +1,7 @@
 """A tram that is longer than a CPM can say hides as much between its listings as in them."""
 
+import pytest
 from carried_street import carried, play
-from open_bug import with_control
 from street import Box, Car, Street, cars
 
 
@@ -10,7 +10,7 @@ def thinly(second, seen):
     return [one for one in seen if tick % (5 if one.kind == "pedestrian" else 10) == 0]
 
 
-@with_control("SG6: only a message that lists a long tram loses the ground behind it")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_thinned_senders_behind_a_long_tram_deny_no_person(tmp_path, trigger):
     tram, person = Box("bus", (0, 0), size=(44, 2.5, 3.3)), Box("pedestrian", (18, 6))
     thinned = {"fields": {"thinned": True}, "tells": thinly} if trigger else {}

@@ -2,12 +2,15 @@
 
 #include "base/compass.h"
 #include "v2x/outlook.h"
+#include "v2x/places.h"
 
 namespace harborline::v2x {
 namespace {
 
 // More allows for more of a train, and lets a hider's excuse stand further from those who could refute it.
 constexpr float kLongestM = 120;
+constexpr Duration kRelistedWithin = 1150ms;
+constexpr std::size_t kMostRemembered = 32;
 
 bool may_be_longer(Format format, const Detection& object) {
   const auto is_about = [&](float length_m) { return std::abs(object.size.length - length_m) < 0.005F; };
@@ -43,14 +46,29 @@ void take_away_shadow(const Detection& object, std::span<const Detection> listed
 
 }  // namespace
 
-void allow_for_longer_objects(Format format, Report& report) {
-  const auto is_cut = [format](const Detection& object) { return may_be_longer(format, object); };
-  if (std::ranges::none_of(report.objects, is_cut)) return;
+void LongObjects::remember(Format format, const Report& report) {
+  std::erase_if(remembered_, [&](const Remembered& one) {
+    return std::chrono::abs(report.measured - one.listed) > kRelistedWithin ||
+           std::ranges::any_of(report.objects, [&](const Detection& object) {
+             return object.id == one.object.id && object.kind == one.object.kind;
+           });
+  });
+  for (const Detection& object : report.objects) {
+    if (may_be_longer(format, object) && remembered_.size() < kMostRemembered)
+      remembered_.push_back({object, displaced(report.position, object.offset), report.measured});
+  }
+}
+
+void LongObjects::allow_for(Format format, Report& report) {
+  remember(format, report);
+  if (remembered_.empty()) return;
   const float heading_deg = report.heading().value_or(0);
   Outlook outlook({});
   outlook.add({}, {report.range_m, report.fov_deg, heading_deg});
-  for (const Detection& object : report.objects) {
-    if (is_cut(object)) take_away_shadow(object, report.objects, outlook);
+  for (auto [object, place, listed] : remembered_) {
+    object.offset = step_between(report.position, place) +
+                    object.velocity.value_or(Vec2{}) * static_cast<float>(seconds(report.measured - listed));
+    take_away_shadow(object, report.objects, outlook);
   }
   Vista vista = outlook.vista_from({}, report.size.length, heading_deg);
   if (report.ground.is_given()) {

@@ -4,7 +4,6 @@
 #include "base/error.h"
 #include "v2x/bits.h"
 #include "v2x/cpm_detection.h"
-#include "v2x/long_objects.h"
 #include "v2x/orange.h"
 #include "v2x/places.h"
 #include "v2x/sdsm_report.h"
@@ -215,9 +214,9 @@ void SenderTranslator::add_motion(const Envelope& envelope, Report& report) {
   motion_.complete(report);
 }
 
-void SenderTranslator::finish(Report report, Translation& result) const {
+void SenderTranslator::finish(Report report, Translation& result) {
   motion_.allow_for_a_turn(report);
-  if (is_enrolled_) allow_for_longer_objects(outfit_.format, report);
+  if (is_enrolled_) long_objects_.allow_for(outfit_.format, report);
   // An unbound sender is itself an object only if it has a size.
   if (outfit_.station == Station::kVehicle && !is_enrolled_)
     report.size = size_or_typical({}, ObjectClass::kCar);

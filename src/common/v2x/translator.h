@@ -5,6 +5,7 @@
 
 #include "v2x/cpm_report.h"
 #include "v2x/envelope.h"
+#include "v2x/long_objects.h"
 #include "v2x/motion.h"
 #include "v2x/parts.h"
 #include "v2x/segments.h"
@@ -52,7 +53,7 @@ class SenderTranslator {
   bool admits(WallTime date, IsTimely is_timely, Translation& result) const;
   void note_passed_on(WallTime date);
   void add_motion(const Envelope& envelope, Report& report);
-  void finish(Report report, Translation& result) const;
+  void finish(Report report, Translation& result);
 
   Outfit outfit_;
   bool is_enrolled_;
@@ -62,6 +63,7 @@ class SenderTranslator {
   cpm::Containers heads_;  // Sensors and regions, from the unnumbered CPMs of the latest date.
   CpmReader cpms_;
   Motion motion_;
+  LongObjects long_objects_;
   std::deque<WallTime> passed_on_;  // The dates of its latest reports.
 };
 

@@ -233,7 +233,8 @@ void FullList::add_overtaken(View& view, tracker::Tracker& tracker) {
     Claim& claim = view.claims.emplace_back(late.claim);
     claim.object = {};
     claim.position += claim.velocity * age_s;
-    claim.age_s = age_s;
+    // Only a fresh claim is judged, and one that nobody seconds must be.
+    claim.age_s = tracker.tracks()[late.slot].tally.reporters > 1 ? age_s : 0;
     tracker.matches().assign(view, view.claims.size() - 1);
   }
 }
