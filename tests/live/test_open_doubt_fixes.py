@@ -7,7 +7,6 @@ from dataclasses import replace
 import pytest
 from lateness import give_up
 from network import VEHICLES, WiredCluster
-from open_bug import with_control
 from rig import read_log
 from sketch import Log, Sketch, Vehicle, lying
 from test_cut_neighbours import NEAR, NEXT_DOOR, WALKER
@@ -101,7 +100,7 @@ def test_a_node_that_returns_before_its_radio_flags_no_honest_vehicle(tmp_path, 
     assert "honest" not in caught
 
 
-@with_control("DE2: with no node at fault, silent witnesses can't second an object that is new")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_an_outage_of_its_seconders_radio_flags_no_honest_vehicle(tmp_path, trigger):
     caught = caught_in_an_outage(tmp_path, radio_back_s=9 if trigger else 0)
     assert "honest" not in caught

@@ -28,7 +28,7 @@ def test_two_noisy_inventors_of_a_car_are_caught(tmp_path, trigger):
     assert accused(street.replay(tmp_path)) == {"v0", "v1"}
 
 
-@with_control("JE8: poor fixes under 8 s apart down-weight a car that has no witness")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_poor_fix_every_six_seconds_costs_a_lone_car_nothing(tmp_path, trigger):
     def edit(second, report):
         if second == 0 or second % (6 if trigger else 12):

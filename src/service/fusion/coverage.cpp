@@ -26,6 +26,9 @@ constexpr int kCreditPerHeard = 2;
 constexpr Duration kPatience = kLongestInterval + tracker::kVoteGrace;
 // It takes two reports to show how long a slow sender's vote stands.
 constexpr Duration kAwaitFor = 2 * kLongestInterval + kDeadline;
+// So many that fall silent together show an outage. Fewer lets cars that park, or accomplices, delay more
+// flags.
+constexpr int kLeastInOutage = 3;
 // With no fault, a dossier or its holder's word comes within this. Shorter puts calm handoffs in doubt.
 constexpr Duration kDossierDueWithin = 400ms;
 // More bounds the doubt more closely in a large cut, and slows each scene and each judgement in it.
@@ -228,6 +231,29 @@ bool Coverage::loses_reports_near(Vec2 place) const {
     return now_ - entry.second.last_loss < kRememberedFor &&
            norm(entry.second.member.place - place) < trust::kLookRangeM;
   });
+}
+
+// Vehicles park one by one, so several that stop sending together have lost their radio.
+int Coverage::silenced_near(Vec2 place, float ago_s) const {
+  std::vector<const Witness*> silent;
+  for (const Silent& one : silent_) {
+    const auto found = roll_.find(one.vehicle);
+    if (found != roll_.end() && found->second.has_voice && now_ > found->second.overdue &&
+        norm(one.place - place) <= kTrackingMarginM)
+      silent.push_back(&found->second);
+  }
+  const auto counts = [&](const Witness* witness) {
+    const Duration silence = now_ - witness->voted;
+    int together = 0;
+    const auto completes_an_outage = [&](const Witness* other) {
+      return other->voted <= witness->overdue && witness->voted <= other->overdue &&
+             ++together == kLeastInOutage;
+    };
+    return now_ - witness->knew_until + tracker::kShortestInterval >= from_seconds(ago_s) &&
+           Whereabouts::after(silence, witness->member.place, witness->member.speed_mps, 0).reaches(place) &&
+           std::ranges::any_of(silent, completes_an_outage);
+  };
+  return static_cast<int>(std::ranges::count_if(silent, counts));
 }
 
 void Coverage::forget_tracks() {

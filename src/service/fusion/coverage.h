@@ -135,6 +135,7 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   std::vector<trust::Figure> accounts_of(Vec2 place) const override;
   bool has_fallen_silent(ObjectId object, bool seen) const override;
   bool loses_reports_near(Vec2 place) const override;
+  int silenced_near(Vec2 place, float ago_s) const override;
 
  private:
   struct Witness {

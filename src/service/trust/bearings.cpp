@@ -18,16 +18,8 @@ constexpr float kLenientGuilt = 0.35F;
 // mend.
 constexpr float kDriftedM = 3;
 
-// A leap is only a poor fix if so many of its report's sigmas cover it, and none came in so long before it.
+// A leap is only a poor fix if so many sigmas of the report at either end cover it.
 constexpr float kPoorFixSigmas = 3;
-constexpr float kPoorFixEveryS = 8;
-
-// A poor fix that its report owns to costs nothing, and nor does the way back. Both reports are still judged.
-bool forgive_leap(const Report& report, float travelled_m, float elapsed_s, Bearings& bearings) {
-  const bool owned = !is_leap(travelled_m - kPoorFixSigmas * report.sigma_m, elapsed_s);
-  const bool poor_fix = std::exchange(bearings.steady_s, 0) >= kPoorFixEveryS && owned;
-  return std::exchange(bearings.has_poor_fix, poor_fix) || poor_fix;
-}
 
 void count_lost(float lost_s, Dossier& dossier) {
   float& total_s = dossier.bearings.lost_s;
@@ -103,9 +95,10 @@ Mending update_bearings(const Examination& examination, std::span<const Finding>
   Bearings& bearings = dossier.bearings;
   const float travelled_m = norm(examination.position - bearings.position.value_or(examination.position));
   const float elapsed_s = std::max(examination.elapsed_s, std::abs(examination.moved_s));
-  bearings.steady_s = std::min(bearings.steady_s + step_s, kPoorFixEveryS);
-  if (is_leap(travelled_m, elapsed_s) && !forgive_leap(examination.report, travelled_m, elapsed_s, bearings))
-    count_lost(kLossS, dossier);
+  const float sigma_m =
+      std::max(std::exchange(bearings.sigma_m, examination.report.sigma_m), examination.report.sigma_m);
+  bearings.has_leapt = is_leap(travelled_m, elapsed_s);
+  note_travel(travelled_m - kPoorFixSigmas * sigma_m, elapsed_s, dossier);
   bearings.speed_mps = std::ceil(speed_of(examination.report, travelled_m, elapsed_s));
   bearings.position = examination.position;
   const Fit& fit = examination.fit;

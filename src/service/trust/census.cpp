@@ -11,6 +11,17 @@ constexpr std::uint64_t kVoiceRounds = 100;  // A group that has left still coun
 // of its first vehicles, and lets them resize more.
 constexpr float kGuessedSizeVariance = 0.012F;
 
+// Until then, each of its vehicles is taken to place things as it is seen to, but no worse than a camera.
+float guessed(std::size_t rate, const Tally& own) {
+  constexpr float kMostPlaceVariance = 0.2F;
+  constexpr float kMostDepthVariance = 0.32F;
+  const RateTraits& traits = kRateTraits[rate];
+  if (rate == kSizeVariance) return kGuessedSizeVariance;
+  if ((rate != kPlaceVariance && rate != kDepthVariance) || own.samples < traits.enough) return traits.prior;
+  return std::clamp(own.sum / own.samples, traits.prior,
+                    rate == kPlaceVariance ? kMostPlaceVariance : kMostDepthVariance);
+}
+
 }  // namespace
 
 // The groups' values of one rate, in order, each as wide as its say.
@@ -128,10 +139,10 @@ Rates Census::rates_for(const Identity& sender, const MakeModel& model, Dossier&
     const auto& [trimmed, floor] = count[rate];
     // Older models have only the mean of both axes.
     const std::size_t modelled = rate == kDepthVariance ? std::size_t{kPlaceVariance} : rate;
-    const bool may_guess =
-        rate == kSizeVariance && sender.make != kDefaultMake && model.usual[rate] == kRateTraits[rate].prior;
-    const auto with_prior = [usual =
-                                 may_guess ? kGuessedSizeVariance : model.usual[modelled]](const Mean& mean) {
+    const bool may_guess = sender.make != kDefaultMake && model.usual[modelled] == kRateTraits[rate].prior &&
+                           (rate == kSizeVariance || trimmed.says < 1);
+    const float usual = may_guess ? guessed(rate, dossier.tallies[rate]) : model.usual[modelled];
+    const auto with_prior = [usual](const Mean& mean) {
       return std::lerp(usual, mean.value, mean.says / (mean.says + kPriorGroups));
     };
     rates[rate] = std::max(trimmed.says < 1 && remembered > 0 ? remembered : with_prior(trimmed),

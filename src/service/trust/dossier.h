@@ -38,9 +38,9 @@ struct Bearings {
   bool on_trial = false;         // It was no witness then, so the next leader does not wait for it.
   float recovery_s = 0;          // Above zero, it is lost until its reports have fitted for this long.
   float lost_s = 0;              // Spent lost, lately. It fades as reports fit.
-  // These two are not stored, so a new holder forgives less and never more.
-  float steady_s = 0;         // Since its last leap.
-  bool has_poor_fix = false;  // That was to a place which it said might be so far out.
+  // These two are of its last report. They are not stored, so a new holder forgives less and never more.
+  float sigma_m = 0;
+  bool has_leapt = false;  // That report is judged, but has no weight.
 
   bool lost() const { return recovery_s > 0; }
 };

@@ -30,6 +30,8 @@ constexpr float kMissedRankShare = 0.6F;
 // By which an honest range to a vehicle may be out, and the range and bearing of anything smaller.
 constexpr float kWrongRangeShare[]{0.11F, 0.18F};
 constexpr float kWrongBearingRad = 0.08F;
+// Of its range, by which a sensor that slips may misplace a thing for seconds: never, and often enough.
+constexpr float kStrayShare[]{0.17F, 0.13F};
 constexpr float kSameSideCosine = 0.87F;  // Of the widest angle that one unknown thing is taken to hide.
 
 float rising(float value, const float (&range)[2]) {
@@ -105,6 +107,14 @@ float refusal_of(const Look& look) {
 float strongest_refusal(const Look& look, Family family, bool isolated) {
   if (look.examined_s > kLongTrackedS) return kStrongestOldRefusal;
   return family == Family::kPedestrian && isolated ? kStrongestNewRefusal : kStrongestRefusal;
+}
+
+// Many makes list only road users. A container or a skip stands, and has no class in a list that has classes.
+bool may_be_no_road_user(const Figure& claim, const Report& report) {
+  constexpr float kStandingMps = 1.5F;  // With the error of one sighting.
+  return claim.kind == ObjectClass::kUnknown && norm_squared(claim.velocity) < square(kStandingMps) &&
+         std::ranges::any_of(report.objects,
+                             [](const Detection& object) { return object.kind != ObjectClass::kUnknown; });
 }
 
 bool vanished(const Look& look) { return look.before == Before::kListed || look.before == Before::kPerhaps; }
@@ -234,6 +244,19 @@ float sigmas_of(Vec2 error, Vec2 offset, float growth, const Look& look, bool ju
   return std::sqrt(norm_squared(error) / variance_m2);
 }
 
+// From 0 to 1: how well a poor fix on a like object, that the report lacks though it is in view, would
+// explain the sighting.
+float strayness(const Examination& examination, const Figure& claim) {
+  const float range_m = norm(claim.position - examination.position);
+  float nearest_m = INFINITY;
+  for (const Look& other : examination.looks.near(claim.position, kStrayShare[0] * range_m)) {
+    if (other.miss_nats > 0 && other.others.seen > 0 && confusable(other.reference, claim) &&
+        in_step(claim, other.reference))
+      nearest_m = std::min(nearest_m, norm(other.reference.position - claim.position));
+  }
+  return ramp(nearest_m / std::max(range_m, 1.0F), kStrayShare[0], kStrayShare[1]);
+}
+
 // From 0 to 1: how sure it is that this is no other like object for which `is_rival` holds.
 float apartness(const LookList& looks, const Look& look, const Figure& figure, auto is_rival) {
   float nearest_m2 = square(2 * kCrowdM + 0.01F);
@@ -259,6 +282,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
   if (examination.unanswered != nullptr) unanswered_.swap(*examination.unanswered);
   spotless_ = is_spotless(rates, dossier.tallies);
   exact_ = is_exact(rates, dossier.tallies);
+  slips_ = is_apt_to_slip(dossier.make_rates, dossier.tallies);
   const LookList& looks = examination.looks;
   for (std::size_t index = 0; index < looks.size(); ++index) {
     const Look& look = looks[index];
@@ -478,10 +502,16 @@ void Finder::find_phantom(const Examination& examination, const Look& look, cons
   const float reach = *family == Family::kLarge ? 2 : 1;
   const bool apart = is_small(*family) || (exact_ && near.vehicle_m > kCrowdM);
   const float piece = apart ? 0 : ramp(near.vehicle_m / reach, kPieceM[1], kPieceM[0]);
-  const float doubt = look.listing == Listing::kOwnBody ? 1 : std::max(far, piece);
+  const float stray = slips_ ? strayness(examination, claim) : 0;
+  const float doubt = look.listing == Listing::kOwnBody ? 1 : std::max({far, piece, stray});
   // Honest sensors' pieces of vehicles come and go too.
   if (late && look.before != Before::kListed && look.age_s > kVotedOnForS && !is_small(*family) && !spotless_)
     return;
+  const int lead = std::max(look.others.missed - look.others.seen - 1, 1);
+  const bool person = *family == Family::kPedestrian;
+  const bool unproved = ((person || may_be_no_road_user(claim, examination.report)) &&
+                         survey_.may_alone_detect(examination.sender, claim.position, person)) ||
+                        examination.unheard.silenced_near(claim.position, look.tracked_s) >= lead;
   // With no velocity of its own, it moves as its sender's sightings have.
   const Vec2 velocity =
       claim.has_velocity || !look.reference.has_velocity ? claim.velocity : look.reference.velocity;
@@ -500,7 +530,8 @@ void Finder::find_phantom(const Examination& examination, const Look& look, cons
        .unanswered_s = !late && look.before == Before::kListed && look.others.seen == 0
                            ? std::min(look.tracked_s, kMostUnansweredS)
                            : 0,
-       .listed_before = look.before == Before::kListed});
+       .listed_before = look.before == Before::kListed,
+       .unproved = unproved});
 }
 
 float Finder::find_alterations(const Examination& examination, const Look& look, const Look& listed,
@@ -532,9 +563,11 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
     // Witnesses see only the larger of two vehicles that touch.
     if (lie == Lie::kResized && listed.listing == Listing::kOwnBody && family_of(claim) < family)
       finding.pace = kAmbiguousPace;
-    if (lie == Lie::kMoved)
-      finding.pace = std::lerp(1.0F, kAmbiguousPace,
-                               farness_of(reference.position - examination.position, false, rates));
+    // Far off, a sensor that slips takes a row of cars for one vehicle, or a part for the whole.
+    if (lie == Lie::kMoved || (lie == Lie::kResized && slips_))
+      finding.pace *=
+          std::lerp(1.0F, kAmbiguousPace,
+                    farness_of(reference.position - examination.position, lie != Lie::kMoved, rates));
     if (margin <= 0) finding.pace = 0;  // Short of a majority, it neither convicts nor clears.
   };
   const auto tally = [&](Rate rate, float variance) {

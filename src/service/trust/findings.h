@@ -32,6 +32,8 @@ struct Finding {
   std::optional<Dispute> dispute;  // If it gives a false account of an object that witnesses see.
 
   bool stands = false;  // That account is an earlier one, which a thinned list need not yet repeat.
+  // Of a phantom: those that miss it may be unable to detect such a thing, or those that see it to be heard.
+  bool unproved = false;
 
   float strength() const { return strength_of(lie, cues); }
 };
@@ -70,6 +72,7 @@ class Finder {
   Findings findings_;
   bool spotless_ = false;              // The vehicle has been seen to need no allowance for echoes,
   bool exact_ = false;                 // nor for wrong ranges.
+  bool slips_ = false;                 // It is apt to.
   std::vector<std::uint16_t> missed_;  // Looks at objects that witnesses see and the vehicle didn't list.
   std::vector<std::uint16_t> lone_;    // And the reverse.
   std::vector<ObjectId> unanswered_;   // As of the report before.

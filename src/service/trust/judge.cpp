@@ -22,7 +22,9 @@ float update_broad(const Examination& examination, const Findings& findings, con
   BroadBeta& broad = dossier.broad;
   float disagreeing = 0;
   for (const Finding& finding : findings.against) {
-    if (finding.margin <= 0 || (examination.contestable && may_be_seconded(examination, finding))) continue;
+    if (finding.margin <= 0 || finding.unproved ||
+        (examination.contestable && may_be_seconded(examination, finding)))
+      continue;
     // Many misses at once in views that could have one thing in the way are a blocked view.
     const float doubt =
         finding.lie == Lie::kHidden ? kBroadMiss * (1 + finding.cues[kShownPastDiscs]) / 2 : 1;
@@ -111,12 +113,13 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     if (sampled) dossier.unsampled_s = 0;
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
     scales.record_holds = finder_.survey().record_holds();
+    scales.slips = is_apt_to_slip(dossier.make_rates, dossier.tallies);
     verdict.mending = update_bearings(examination, findings.against, scales, dossier);
     finder_.survey().weigh_votes(examination);  // Last, since that is about its say against others alone.
     verdict.lost = dossier.bearings.lost();
     if (verdict.lost) return carry_pairs(examination, scales, dossier);
     // A vehicle that answers for no miss has no say and earns nothing, though its claims are judged.
-    verdict.lost = finder_.survey().blinded();
+    verdict.lost = finder_.survey().blinded() || dossier.bearings.has_leapt;
     verdict.reach = finder_.survey().reach();
     verdict.pairs_in_view = finder_.survey().in_view();
 

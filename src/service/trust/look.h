@@ -249,6 +249,8 @@ class Unheard {
   virtual bool has_fallen_silent(ObjectId /*object*/, bool /*seen*/) const { return false; }
   // Whether a witness within sight of the place has lately lost reports, and so perhaps listings. It is slow.
   virtual bool loses_reports_near(Vec2 /*place*/) const { return false; }
+  // How many within sight of the place fell silent at one instant, at least so long ago. It is slow.
+  virtual int silenced_near(Vec2 /*place*/, float /*ago_s*/) const { return 0; }
 
   // Whether so many could side with a vehicle that is taken to have missed an object, or to have listed one.
   bool could_side(bool with_a_miss, Vec2 place, float within_m, int needed) const {

@@ -28,6 +28,8 @@ constexpr float kSoughtForS = 1;       // Longer lets more of an honest vehicle'
 // flash counts for this long, and its run for so much more in the slow sum.
 constexpr float kPersonFlashS = 0.7F;
 constexpr float kPersonFolding = 1.08F;
+// Of a run's share of the slow sum, for a sensor that slips. Its honest runs come in bunches.
+constexpr float kSlipperyFolding = 0.7F;
 constexpr ByFamily<float> kGateShares{0.6F, 0.75F, 1.2F, 2};
 
 // So that a takeover changes nothing.
@@ -298,7 +300,7 @@ class Update {
     span_s = std::max(span_s, 0.0F) * finding.pace;
     if (pair.lie == Lie::kHidden && !begins && finding.pace > 0 && !resumes)
       pair.cues[kUncountedS] = std::min(pair.cues[kUncountedS] + pair.quiet_s, kMostUncountedS);
-    if (finding.stands || waiting_.must_wait(pair, finding)) {
+    if (finding.stands || finding.unproved || waiting_.must_wait(pair, finding)) {
       pair.provisional_s += span_s;
       if (std::exchange(witnessed_[index], false) && !begins) {
         pair.note_cues(finding.cues, span_s, pair.provisional_s);
@@ -481,7 +483,7 @@ class Update {
         (usual ? kUnknownFreeShare : 0);
     return pair.serial != 0 || scales_.method == Method::kBroadAlone
                ? 0
-               : std::clamp(share - kFreeShare, 0.0F, kMostFolded);
+               : std::clamp(share - kFreeShare, 0.0F, kMostFolded) * (scales_.slips ? kSlipperyFolding : 1);
   }
 
   void end_run(Pair& pair) {

@@ -15,6 +15,8 @@ bool is_spotless(const Rates& rates, const Tallies& own);
 // Whether the vehicle's make, by the other groups' traffic, and the vehicle itself have been seen never to
 // err.
 bool is_flawless(const Rates& learnt, const Tallies& own);
+// Whether the vehicle or its make has been seen to err often, and it is not sharp.
+bool is_apt_to_slip(const Rates& learnt, const Tallies& own);
 // Whether it places things far better than any make is assumed to.
 bool is_sharp(const Tallies& own);
 // Whether it is both spotless and sharp.
@@ -35,6 +37,7 @@ struct Scales {
   bool spotless = false;
   bool lists_people = false;  // The vehicle has been seen to list people or riders nearby.
   bool record_holds = false;  // It is spotless, and nothing shows that it has become harder to see.
+  bool slips = false;         // It is apt to.
 
   // The make's limit, lengthened where its vehicles now show more long runs than its model says. A flawless
   // vehicle's is shorter, and so is a spotless one's for a phantom or a miss.

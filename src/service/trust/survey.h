@@ -72,6 +72,9 @@ class Survey {
   // The height of the sensor, and of the vehicle as two witnesses see it, if they do.
   float sensor_m() const { return sensor_m_; }
   float body_m() const { return body_m_; }
+  bool may_alone_detect(const Identity& sender, Vec2 place, bool person) const {
+    return visibility_.may_alone_detect(sender, place, person);
+  }
   bool is_hazy() const { return visibility_.is_hazy(); }
   // The vehicle has never been seen to err, and nothing shows that it has become harder to see.
   bool record_holds() const { return record_holds_; }

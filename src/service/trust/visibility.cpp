@@ -308,6 +308,7 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
   note_vouchers(dossier.precedent.lapses);
   unsigned told_kinds = 0;
   voice.people_m = seen_m_[raw(Family::kPedestrian)];
+  voice.shown_people_m = std::max(voice.people_m, own_->people_m);
   for (std::size_t kind = 0; kind < nearest_m.size(); ++kind) {
     const Memory memory = kind == kPatches ? kPatchMemory : kMemory;
     sight::Lapse& lapse =
@@ -390,6 +391,20 @@ bool Visibility::is_in_glare(const Landmark& landmark) const {
 bool Visibility::sees_as_far(const Look& look) const {
   const Landmark landmark = landmark_of(look);
   return landmark.near_m <= seen_m_[raw(landmark.family)];
+}
+
+// By its own claim, its make can see it. A vehicle with no make may have the same sensors.
+bool Visibility::may_alone_detect(const Identity& sender, Vec2 place, bool person) const {
+  if (sender.make == kDefaultMake || !own_->mixed) return false;
+  int able = 0;
+  int unshown = 0;
+  for (const Voice& voice : voices_) {
+    const float range_m = norm(voice.place - place);
+    if (!counts_for(sender, voice) || range_m > kJudgedRangeM) continue;
+    const bool alike = voice.make == sender.make || voice.make == kDefaultMake;
+    ++(alike || (person && kShownShare * range_m < voice.shown_people_m) ? able : unshown);
+  }
+  return able < 2 && unshown > 0;
 }
 
 bool Visibility::is_out_of_sight(const Look& look) const {

@@ -30,6 +30,9 @@ class Visibility {
   bool is_out_of_sight(const Look& look) const;
   // Whether others explain the vehicle's miss. Its own lapses never do.
   bool excuses(const Look& look, const LookList& looks) const;
+  // Whether the witnesses round a person, or a thing that is no road user, are of other makes that are not
+  // seen to detect such a one so far off.
+  bool may_alone_detect(const Identity& sender, Vec2 place, bool person) const;
   bool is_hazy() const { return haze_m_ < INFINITY; }
   // Leaves each vote only as much say as the vehicle can be believed to have.
   void weigh_votes(const LookList& looks) const;
@@ -76,7 +79,8 @@ class Visibility {
     std::uint64_t heard_until = 0;   // A round.
     std::uint64_t spoke_before = 0;  // Another.
     float claimed_m = 0;
-    float people_m = 0;
+    float people_m = 0;        // To its farthest confirmed sighting of one.
+    float shown_people_m = 0;  // The same of late, and with its make's.
     Weather::Signs signs;
     Trouble lacks_any;
     std::optional<VehicleId> lacks_only;  // All that came of lacking this vehicle, which nobody else lists.

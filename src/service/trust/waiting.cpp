@@ -123,7 +123,7 @@ bool Waiting::must_wait(const Pair& pair, const Finding& finding) const {
 }
 
 bool Waiting::waits_only_for_absentees(const Finding& finding) const {
-  return !finding.stands && !examination_.resuming && examination_.broken_s == 0 &&
+  return !finding.stands && !finding.unproved && !examination_.resuming && examination_.broken_s == 0 &&
          majority_on(finding) > 0 && unheard_seconders(examination_, finding) == 0;
 }
 
