@@ -40,8 +40,14 @@ def test_hidden_trucks_are_caught_in_time(tmp_path):
     assert caught >= 0.95
 
 
-@open_bug("Q1: in a mixed fleet, honest errors last longer than the judge allows")
-@pytest.mark.parametrize(("condition", "most"), [("fine", 4), ("low_sun", 8), ("fog_banks", 9), ("lossy", 6)])
+TOO_MANY = open_bug("Q1: in a mixed fleet, honest errors last longer than the judge allows")
+
+
+@pytest.mark.parametrize(
+    ("condition", "most"),
+    [("fine", 4), ("lossy", 6), pytest.param("low_sun", 8, marks=TOO_MANY),
+     pytest.param("fog_banks", 9, marks=TOO_MANY)],
+)
 def test_under_two_in_a_hundred_of_a_mixed_fleet_are_accused(tmp_path, condition, most):
     # These streets are among the worst, so that one drive shows it.
     drives = ["--seed", 8800004, "--drives", 1, "--seconds", 100, "--makes", 1, "--lie-runs", 0]

@@ -32,6 +32,8 @@ constexpr float kWrongRangeShare[]{0.11F, 0.18F};
 constexpr float kWrongBearingRad = 0.08F;
 // Of its range, by which a sensor that slips may misplace a thing for seconds: never, and often enough.
 constexpr float kStrayShare[]{0.17F, 0.13F};
+constexpr float kStrayStrength =
+    0.3F;  // What is left to such a sighting. The strongest then falls short of 1.
 constexpr float kSameSideCosine = 0.87F;  // Of the widest angle that one unknown thing is taken to hide.
 
 float rising(float value, const float (&range)[2]) {
@@ -492,7 +494,7 @@ void Finder::find_phantom(const Examination& examination, const Look& look, cons
   const float isolation = ramp(near.like_m, kEchoM, 2 * kEchoM);
   const float undoubted = std::min(refusal, strongest_refusal(look, *family, isolation >= 1));
   const float strength =
-      undoubted *
+      undoubted * std::lerp(1.0F, kStrayStrength, slips_ ? strayness(examination, claim) : 0) *
       (spotless_ && is_small(*family) && near.like_m > kCrowdM ? 1 : ramp(near.like_m, kCrowdM, 2 * kCrowdM));
   if (strength <= kDrift) return;
   const float ago_s = late ? look.age_s : 0;
@@ -502,8 +504,7 @@ void Finder::find_phantom(const Examination& examination, const Look& look, cons
   const float reach = *family == Family::kLarge ? 2 : 1;
   const bool apart = is_small(*family) || (exact_ && near.vehicle_m > kCrowdM);
   const float piece = apart ? 0 : ramp(near.vehicle_m / reach, kPieceM[1], kPieceM[0]);
-  const float stray = slips_ ? strayness(examination, claim) : 0;
-  const float doubt = look.listing == Listing::kOwnBody ? 1 : std::max({far, piece, stray});
+  const float doubt = look.listing == Listing::kOwnBody ? 1 : std::max(far, piece);
   // Honest sensors' pieces of vehicles come and go too.
   if (late && look.before != Before::kListed && look.age_s > kVotedOnForS && !is_small(*family) && !spotless_)
     return;
