@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass
 
+import pytest
 import test_clear_views as clear
 from open_bug import with_control
 from sketch import Sketch, ring
@@ -25,7 +26,7 @@ def divided(sketch, east, regions):
     return Divided(**vars(sketch) | {"roads": roads})
 
 
-@with_control("RF5: a region asks only its own vehicles how far they can see")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_two_cameras_that_lose_people_at_dusk_are_spared_across_a_boundary(tmp_path, trigger):
     walker, places = Box("pedestrian", (0, 0)), circle(5, 19)
     cameras = cars(*places[:2], prefix="camera", fields={"make": "camera"})
@@ -34,7 +35,7 @@ def test_two_cameras_that_lose_people_at_dusk_are_spared_across_a_boundary(tmp_p
     assert not accused(divided(street, 9, 1 + trigger).replay(tmp_path))
 
 
-@with_control("RF5: the same in fog")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_fog_excuses_the_miss_of_a_truck_across_a_boundary(tmp_path, trigger):
     vehicles = [*cars(*circle(4, 10), prefix="near", fields={"range": 18}), *cars((0, 32), (-33, 4))]
     street = Street(in_fog(vehicles, 18, SINCE), [Box("truck", (0, 0))], 12)

@@ -3,8 +3,8 @@
 import signal
 from dataclasses import replace
 
+import pytest
 from lateness import give_up
-from open_bug import with_control
 from rig import Cluster, read_log
 from sketch import Log
 from street import Box, Car, Street, cars
@@ -48,7 +48,7 @@ def has_arrived(second):
     return second >= ARRIVES_S
 
 
-@with_control("RF3: a new leader's first look convicts on a run that no witness upheld")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_handover_flags_no_car_that_has_just_started_behind_an_unmapped_wall(tmp_path, trigger):
     wall = Box("unknown", (0, 8), size=(60, 3, 4.5))
     vehicles = [*cars((-13, 1), (-3, -3), (7, 2), (15, -4)), Car("behind", (6, 17), sends=has_arrived)]
@@ -67,7 +67,7 @@ def at_a_booth(index):
     return [*others, Car(f"honest{index}", (east, 0))], [booth, walker]
 
 
-@with_control("RF4: a new leader has no memory of a vehicle's clutter")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_handover_flags_no_car_for_a_person_who_is_just_going_behind_a_booth(tmp_path, trigger):
     vehicles, things = (sum(lists, []) for lists in zip(*map(at_a_booth, range(12))))
     street = Street(vehicles, things, seconds=8.5, roads={"main": [(-100, 0), (1600, 0)]})

@@ -161,6 +161,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                           : std::optional(committed),
                       resident.clips.record({tracker_, examination, verdict, dossier, resident.denials, now}),
                       std::move(verdict.events)};
+  if (has_voice) view.sight = judge_.word_on_sight();
   view.keeps_voice = has_voice && verdict.in_doubt;
   if (has_voice && !source.keeps_losing_reports()) looks.list_misses(view.misses);
   tracker_.update(view, judgement.stamp, now);
@@ -275,6 +276,11 @@ bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant 
   source.close(foreign_view, tracker_.tracks());
   if (judged) coverage_.note_votes(tracker_.voter(), source, late, now);
   return true;
+}
+
+void Engine::hear_of_sight(VehicleId vehicle, ByteView word) {
+  if (const tracker::Voter* voter = tracker_.voters().find(vehicle))
+    judge_.hear_of_sight(voter->sender.group, voter->standpoint, word);
 }
 
 void Engine::write_denials(const tracker::View& view, RegionId holder, Instant now) {

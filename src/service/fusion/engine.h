@@ -62,6 +62,8 @@ class Engine {
   bool fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,
                  const std::optional<Stamp>& committed, Instant now, std::optional<RegionId> holder = {},
                  bool late = false);
+  // The `sight` of that view, if it had weight. Fog and dusk don't stop at a boundary.
+  void hear_of_sight(VehicleId vehicle, ByteView word);
   // That view came from another of this region's engines.
   void count_as_own(VehicleId vehicle) { tracker_.voters().find(vehicle)->judged_here = true; }
   // What witnesses here deny in that view, where its holder has no votes. Each is for the holder's

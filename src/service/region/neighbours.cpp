@@ -178,6 +178,8 @@ void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arri
     view.set_fingerprint(name.fingerprint);
     view.set_age_us(-arrival.measured.time_since_epoch().count());
     view.mutable_sightings()->assign(reinterpret_cast<const char*>(view_.data()), view_.size());
+    if (const Bytes& sight = engine.last_view().sight; !sight.empty())
+      view.mutable_sight()->assign(reinterpret_cast<const char*>(sight.data()), sight.size());
     view.set_only_shown(only_shown);
     view.set_age_is_guessed(arrival.age_is_guessed);
     if (stamp) *view.mutable_stamp() = schema::to_message(*stamp);

@@ -96,6 +96,7 @@ HARBORLINE_VECTORISED void place_report(const Identity& sender, const Report& re
   view.displaced = false;
   view.follows_loss = report.follows_loss;
   view.misses.clear();
+  view.sight.clear();
   view.claims.clear();
   if (sender.station == Station::kVehicle)
     view.claims.push_back(own_body(report, sender.profile, view, north_deg));

@@ -3,6 +3,7 @@
 
 #include <vector>
 
+#include "base/bytes.h"
 #include "base/lanes.h"
 #include "model/footprint.h"
 #include "model/report.h"
@@ -117,6 +118,7 @@ struct View {
   bool lacks_listings = false;  // Of a thinned list: lost reports may have had anything that it omits.
   std::vector<Claim> claims;
   std::vector<Miss> misses;
+  Bytes sight;  // Its judge's word on how far it sees, now and then. It travels beside the packed view.
 
   // What the claims describe.
   Instant instant() const { return measured - Duration{static_cast<int>(alignment.lead_s * 1e6F)}; }

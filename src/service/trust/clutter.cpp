@@ -15,6 +15,10 @@ bool is_lone_clutter(const Look& look) {
 
 bool stands(Vec2 velocity) { return norm_squared(velocity) < square(kCreepMps); }
 
+bool is_a_screen(const Look& look) {
+  return is_lone_clutter(look) && stands(look.reference.velocity) && look.claim.size.height >= kLowestScreenM;
+}
+
 }  // namespace
 
 bool is_new_clutter(const Look& look) { return look.before == Before::kUnlisted && is_lone_clutter(look); }
@@ -35,8 +39,14 @@ void ClutterMemory::note(std::span<const Look> looks) {
   std::rotate(listed_.begin(), listed_.begin() + 1, listed_.end());
   listed_.back().clear();
   for (const Look& look : looks) {
-    if (is_lone_clutter(look) && stands(look.reference.velocity) && look.claim.size.height >= kLowestScreenM)
-      listed_.back().push_back(look.claim);
+    if (is_a_screen(look)) listed_.back().push_back(look.claim);
+  }
+}
+
+void ClutterMemory::prime(std::span<const Look> looks) {
+  if (std::exchange(is_primed_, true)) return;
+  for (const Look& look : looks) {
+    if (is_a_screen(look) && !is_new_clutter(look)) listed_.back().push_back(look.claim);
   }
 }
 

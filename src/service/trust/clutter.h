@@ -14,11 +14,14 @@ bool is_new_clutter(const Look& look);
 class ClutterMemory {
  public:
   bool is_before(const Look& look, Vec2 sensor) const;
+  // A memory that has just begun takes the clutter of this report that is not new.
+  void prime(std::span<const Look> looks);
   // Comes after the report's misses have been weighed.
   void note(std::span<const Look> looks);
 
  private:
   std::array<std::vector<Figure>, 3> listed_;  // More lets a sensor miss a booth for longer.
+  bool is_primed_ = false;
 };
 
 // Whether the object was lost as a real box would have it lost.

@@ -54,6 +54,7 @@ class Finder {
                        bool sampling, Dossier& dossier);
   const Survey& survey() const { return survey_; }
   void hear(const Finder& other) { survey_.hear(other.survey_); }
+  Visibility& visibility() { return survey_.visibility(); }
   void end_round() { survey_.end_round(); }
 
  private:

@@ -53,6 +53,11 @@ class Judge {
     census_.hear(other.census_);
     finder_.hear(other.finder_);
   }
+  // What the vehicle just judged shows of the weather, for neighbours. It is mostly empty.
+  const Bytes& word_on_sight() { return finder_.visibility().word(); }
+  void hear_of_sight(GroupId group, Vec2 place, ByteView word) {
+    finder_.visibility().hear(group, place, word);
+  }
   // Call it about every 100 ms.
   void end_round() {
     census_.end_round();

@@ -309,7 +309,8 @@ class Update {
                         std::ranges::none_of(pairs_, &Pair::pending);
       }
       if (begins) lengthen(pair, finding.cues, kOpenedS, scales_);
-    } else if (pair.lie == Lie::kPhantom && !witnessed_[index] && waiting_.awaits_witnesses(pair)) {
+    } else if (pair.lie == Lie::kPhantom && !witnessed_[index] &&
+               waiting_.awaits_witnesses(pair, nearest_look(pair, 0))) {
       carry(pair, span_s);
     } else {
       if (witnessed_[index])

@@ -1,6 +1,7 @@
 // How many groups see at least so far, and how many are blind from so far.
 #pragma once
 
+#include <array>
 #include <span>
 #include <vector>
 
@@ -20,9 +21,12 @@ class Poll {
     seen_[seat] = step_of(seen_m) + 1;
     blind_[seat] = kSteps - step_of(lost_m + kStepM);
   }
-  void set(std::size_t seat, const Poll& other, std::size_t its_seat) {
-    seen_[seat] = other.seen_[its_seat];
-    blind_[seat] = other.blind_[its_seat];
+  // What a seat has been set to, for another judge's poll.
+  using Answer = std::array<std::uint8_t, 2>;
+  Answer answer_of(std::size_t seat) const { return {seen_[seat], blind_[seat]}; }
+  void set(std::size_t seat, Answer answer) {
+    seen_[seat] = answer[0];
+    blind_[seat] = answer[1];
   }
   // The range that two of them show.
   float shown_m(const Asked& asked) const;

@@ -504,6 +504,7 @@ void Survey::run(const Examination& examination, const MakeModel& model, const R
   // A flood of reports, or a stopped clock, makes no view stand for more of them.
   standing_ = examination.standing != nullptr ? examination.standing : &(unkept_ = {});
   standing_->age(std::max(examination.elapsed_s, kReportS));
+  if (examination.clutter != nullptr) examination.clutter->prime(examination.looks.claimed());
   choose_looks(examination, sampling, dossier);
   for (const std::size_t index : chosen_) look_for(examination, index, model, rates, sampling, dossier.pairs);
   look_from(mounting_.front(), examination, model, rates);

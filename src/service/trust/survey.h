@@ -63,6 +63,7 @@ class Survey {
                               std::span<const Pair> pairs);
   void weigh_votes(const Examination& examination) const { visibility_.weigh_votes(examination.looks); }
   void hear(const Survey& other) { visibility_.hear(other.visibility_); }
+  Visibility& visibility() { return visibility_; }
   void end_round() { visibility_.end_round(); }
 
   const sight::Reach& reach() const { return reach_; }

@@ -1,5 +1,6 @@
 #include "trust/visibility.h"
 
+#include "base/codec.h"
 #include "base/contains.h"
 #include "base/masks.h"
 #include "base/vectorised.h"
@@ -25,6 +26,7 @@ constexpr int kSightedPerBlind = 3;
 constexpr float kNeighbourM = 120;
 constexpr std::uint64_t kVoiceRounds = 20;  // Longer than the slowest sender's interval.
 constexpr std::uint64_t kPollRounds = 3;    // More is cheaper, and later to notice a sudden fog.
+constexpr std::uint64_t kTellRounds = 5;    // The same for neighbours, and it makes views shorter.
 
 // Longer is later to doubt a good record, and sooner to trust it again.
 constexpr float kTroubledAfterS = 0.45F;
@@ -69,6 +71,21 @@ constexpr float kHemmingM = 6;
 constexpr float kBesideM = 3;
 constexpr float kGrazesM = 0.8F;
 constexpr float kGlancingSine = 0.4F;
+
+// A voice as it travels, with ranges in metres. A later release may add to its end.
+struct Word {
+  MakeId make{};
+  std::array<Poll::Answer, sight::kLapseKinds> answers{};
+  std::uint8_t claimed_m = 0, people_m = 0, shown_people_m = 0, reach_m = 0;
+  std::uint8_t hazy_s = 0, troubled_rounds = 0;
+  bool on_trial = false;
+  std::array<std::int8_t, Weather::kPoints> dazzle{};  // In hundredths.
+
+  void fields(auto& io) {
+    io(make, answers, claimed_m, people_m, shown_people_m, reach_m, hazy_s, troubled_rounds, on_trial,
+       dazzle);
+  }
+};
 
 // The angles from a bearing to the nearest of those that are at least so far off: clockwise, and
 // anticlockwise.
@@ -177,6 +194,7 @@ void Visibility::note_listed(std::span<const Look> looks) {
 void Visibility::open(const Examination& examination) {
   sensor_ = examination.position;
   lacked_.clear();
+  word_.clear();
   note_listed(examination.looks.claimed());
   const Identity& sender = examination.sender;
   seat(sender.group);
@@ -289,7 +307,8 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
 
   const float step_s = std::min(examination.elapsed_s, kLongestPauseS);
   Voice& voice = voices_[own_->seat];
-  if (voice.spoke_before == 0) weather_.hear(dossier.precedent.sun, examination.elapsed_s);
+  if (std::exchange(voice.foreign, false) || voice.spoke_before == 0)
+    weather_.hear(dossier.precedent.sun, examination.elapsed_s);
   own_->spotless = is_spotless(dossier.make_rates, dossier.tallies);
   if (own_->spotless && examination.listers) yield_to_better_views(examination);
   for (bool troubled = voice.lacks_any.lasted_s > 0 || round_ < voice.lacks_any.until;
@@ -330,6 +349,53 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
   dossier.precedent.sun = weather_.sun();
   voice.signs.note(seen_m_[kFog], voice.claimed_m, examination.looks.claimed().size(),
                    (told_kinds & (1U << raw(Family::kCar) | 1U << kFog)) != 0, step_s);
+  if (round_ >= own_->told_until) tell(voice);
+}
+
+void Visibility::tell(const Voice& voice) {
+  own_->told_until = round_ + kTellRounds;
+  const auto byte = [](float value) {
+    return static_cast<std::uint8_t>(std::clamp(std::ceil(value), 0.0F, 255.0F));
+  };
+  Word word{.make = voice.make,
+            .claimed_m = byte(voice.claimed_m),
+            .people_m = byte(voice.people_m),
+            .shown_people_m = byte(voice.shown_people_m),
+            .reach_m = byte(voice.signs.reach_m),
+            .hazy_s = byte(voice.signs.hazy_s),
+            .troubled_rounds = static_cast<std::uint8_t>(std::max(voice.lacks_any.until, round_) - round_),
+            .on_trial = voice.on_trial};
+  for (std::size_t kind = 0; kind < polls_.size(); ++kind)
+    word.answers[kind] = polls_[kind].answer_of(own_->seat);
+  std::ranges::transform(voice.signs.dazzle, word.dazzle.begin(),
+                         [](float say) { return static_cast<std::int8_t>(100 * say); });
+  Writer writer(word_);
+  writer(word);
+}
+
+void Visibility::hear(GroupId group, Vec2 place, ByteView packed) {
+  Word word;
+  Reader reader(packed);
+  reader(word);
+  if (!reader.ok()) return;
+  seat(group);
+  own_->polled_until = std::max(own_->polled_until, round_);
+  Voice& voice = voices_[own_->seat];
+  voice.place = place;
+  voice.make = word.make;
+  voice.heard_until = round_ + kVoiceRounds;
+  voice.spoke_before = round_ + 1;
+  voice.claimed_m = word.claimed_m;
+  voice.people_m = word.people_m;
+  voice.shown_people_m = word.shown_people_m;
+  voice.signs.reach_m = word.reach_m;
+  voice.signs.hazy_s = word.hazy_s;
+  voice.lacks_any.until = round_ + word.troubled_rounds;
+  voice.on_trial = word.on_trial;
+  voice.foreign = true;
+  for (std::size_t kind = 0; kind < polls_.size(); ++kind) polls_[kind].set(own_->seat, word.answers[kind]);
+  std::ranges::transform(word.dazzle, voice.signs.dazzle.begin(),
+                         [](std::int8_t say) { return static_cast<float>(say) / 100; });
 }
 
 // What hides a larger thing hides a smaller one too.
@@ -478,7 +544,7 @@ void Visibility::hear(const Visibility& other) {
     own_->polled_until = std::max(own_->polled_until, voice.spoke_before - 1);
     own_->glare = theirs.glare;
     for (std::size_t kind = 0; kind < polls_.size(); ++kind)
-      polls_[kind].set(own_->seat, other.polls_[kind], theirs.seat);
+      polls_[kind].set(own_->seat, other.polls_[kind].answer_of(theirs.seat));
   }
 }
 

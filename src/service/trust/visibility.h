@@ -39,6 +39,10 @@ class Visibility {
 
   // Between reports, takes the voices that are newer there.
   void hear(const Visibility& other);
+  // Now and then, the voice of the report just closed, for the regions that get its view. Else it is empty.
+  const Bytes& word() const { return word_; }
+  // Between reports, takes such a word of a witness that another region judges. A malformed one is left out.
+  void hear(GroupId group, Vec2 place, ByteView word);
   void end_round();
 
  private:
@@ -86,11 +90,13 @@ class Visibility {
     std::optional<VehicleId> lacks_only;  // All that came of lacking this vehicle, which nobody else lists.
     bool on_trial = false;
     bool seated = false;
+    bool foreign = false;  // Another region judged it.
   };
   // What its neighbours' showed.
   struct Outlook {
     std::size_t seat = 0;
     std::uint64_t polled_until = 0;
+    std::uint64_t told_until = 0;
     Horizons horizon_m{};
     float dark_m = 0;    // From which another of its make lacks people, and none lists any.
     float people_m = 0;  // Up to which it is seen to detect people, or its enrolled make is.
@@ -111,6 +117,7 @@ class Visibility {
   void seat(GroupId group);
   void note_vouchers(const sight::Lapses& lapses);
   void poll(const Identity& sender);
+  void tell(const Voice& voice);
   bool is_beyond(const Landmark& landmark, std::span<const float> limits_m, float seen_share) const;
   bool is_in_haze(const Landmark& landmark) const;
   bool is_in_fog(const Landmark& landmark) const;
@@ -123,6 +130,7 @@ class Visibility {
   std::array<Poll, kFirstPoint> polls_;
   Poll::Asked near_, alike_, near_alike_;
   Weather weather_;
+  Bytes word_;
   float haze_m_ = INFINITY;
   std::uint64_t round_ = 0;
   Vec2 sensor_;

@@ -92,7 +92,9 @@ bool Waiting::has_returned() const {
 }
 
 // A witness that has yet to report says nothing against a run that witnesses upheld before the outage.
-bool Waiting::awaits_witnesses(const Pair& pair) const {
+bool Waiting::awaits_witnesses(const Pair& pair, const Look* look) const {
+  // Those that answer a phantom and don't refute it are no longer awaited.
+  if (pair.lie == Lie::kPhantom && look != nullptr && look->others.missed >= 2) return false;
   return examination_.resuming && pair.length_s > 0 && pair.length_s + pair.provisional_s >= kUpheldS &&
          pair.strength > kLoneRefusal;
 }
@@ -199,12 +201,12 @@ bool Waiting::waits(Pair& pair, const Look* nearest) const {
     return true;
   }
   // So it does while those that contradicted it are not heard. The time counts if they then still do.
-  if (!awaits_witnesses(pair) && lacks_accusers) {
+  if (!awaits_witnesses(pair, nearest) && lacks_accusers) {
     if (nearest == nullptr || pair.length_s == 0) return true;
     pair.provisional_s += scales_.heard_s + (phantom ? std::exchange(pair.quiet_s, 0) : 0);
     return true;
   }
-  if (nearest != nullptr && awaits_witnesses(pair) &&
+  if (nearest != nullptr && awaits_witnesses(pair, nearest) &&
       (phantom ? is_lone(*nearest)
                : pair.lie != Lie::kHidden && (nearest->may_stand || !can_show(*nearest, pair.lie)))) {
     carry(pair, scales_.step_s);
@@ -213,7 +215,7 @@ bool Waiting::waits(Pair& pair, const Look* nearest) const {
   }
   // The object may have been listed in a report that the node dropped, so the run neither grows nor ends.
   if (nearest != nullptr && nearest->may_stand && pair.lie == Lie::kHidden && pair.length_s > 0) return true;
-  return nearest == nullptr && awaits_witnesses(pair) && is_alteration(pair.lie);
+  return nearest == nullptr && awaits_witnesses(pair, nearest) && is_alteration(pair.lie);
 }
 
 bool Waiting::is_still_at_issue(const Pair& pair) const {

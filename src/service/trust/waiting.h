@@ -30,7 +30,7 @@ class Waiting {
 
   // Whether this is the vehicle's first judged report after an outage or a silence.
   bool has_returned() const;
-  bool awaits_witnesses(const Pair& pair) const;
+  bool awaits_witnesses(const Pair& pair, const Look* look) const;
   // Whether those that are not heard could overturn the finding.
   bool must_wait(const Pair& pair, const Finding& finding) const;
   // Whether only a fault's absentees could, and no last word or lost report.
