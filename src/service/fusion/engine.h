@@ -143,7 +143,8 @@ class Engine {
     trust::StandingWalls walls;
     trust::ClutterMemory clutter;
     std::vector<ObjectId> unanswered;
-    std::optional<Inquest> inquest;  // Into its pending run.
+    std::optional<Inquest> inquest;     // Into its pending run.
+    std::optional<bool> omits_senders;  // As a rule. Never, once it has listed one here.
   };
 
   void keep_last_word(VehicleId vehicle);

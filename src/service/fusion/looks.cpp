@@ -400,12 +400,15 @@ void Looks::begin_unlisted(Look* first, const tracker::Tracks& tracks, const tra
     return slot != tracker::kNoSlot && tracks[slot].is_occupied_by_another(view.sender.vehicle, now);
   };
   are_senders_.clear();
-  if (std::ranges::none_of(view.claims, is_sender, &Claim::slot))
-    std::ranges::transform(slots_, std::back_inserter(are_senders_), is_sender);
+  lists_a_sender_ = std::ranges::any_of(view.claims, is_sender, &Claim::slot);
+  if (!lists_a_sender_) std::ranges::transform(slots_, std::back_inserter(are_senders_), is_sender);
 }
 
-// ETSI lets a list leave out vehicles that announce themselves. One that lacks several in a good view, and
-// has none, says nothing of them.
+void Looks::excuse_senders() {
+  for (std::size_t index = 0; index < are_senders_.size(); ++index)
+    unlisted_[index].may_stand |= are_senders_[index];
+}
+
 bool Looks::leaves_senders_out() const {
   int lacked = 0;
   for (std::size_t index = 0; index < are_senders_.size(); ++index)

@@ -32,13 +32,18 @@ class Looks {
   // denied it. Valid until the next call.
   trust::LookList fill(tracker::Tracker& tracker, const tracker::View& view, const Area& area,
                        const Denials& denials, Instant now, const Focus& focus = {});
+  // ETSI lets a list leave out vehicles that announce themselves. One that has none, and lacks several in a
+  // good view, says nothing of them. It asks the judge's votes.
+  bool leaves_senders_out() const;
+  bool lists_a_sender() const { return lists_a_sender_; }
+  // Such a list does not answer for them.
+  void excuse_senders();
   // The votes that the judge has written into the looks.
   void list_misses(std::vector<tracker::Miss>& out) const;
 
  private:
   void begin_unlisted(trust::Look* first, const tracker::Tracks& tracks, const tracker::View& view,
                       Instant now);
-  bool leaves_senders_out() const;
   void set_scenery_apart(const tracker::Tracker& tracker, const tracker::View& view, const Focus& focus);
 
   std::vector<trust::Scenery> scenery_;
@@ -46,8 +51,9 @@ class Looks {
   std::vector<Mask> in_focus_;
   std::vector<trust::Look> room_;  // It never shrinks, which saves clearing each look.
   std::span<trust::Look> unlisted_;
-  std::vector<tracker::Slot> slots_;   // Of those.
-  std::vector<bool> are_senders_;      // Likewise, unless the view lists another sender.
+  std::vector<tracker::Slot> slots_;  // Of those.
+  std::vector<bool> are_senders_;     // Likewise, unless the view lists another sender.
+  bool lists_a_sender_ = false;
   std::vector<tracker::Slot> trains_;  // Those of `slots_` that are very long, and that one vehicle lists.
 };
 
