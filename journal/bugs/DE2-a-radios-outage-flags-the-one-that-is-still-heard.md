@@ -6,4 +6,11 @@ Found by a tester of 0.7.0. It breaks promise 5 (D3 and T38). It is no regressio
 
 **Cause,** from reading. `Coverage::is_missing` needs a known fault of a node. Without one, a silent witness has only its last word, which says nothing of a new object. Four cars that park look the same.
 
-**Test.** `test_an_outage_of_its_seconders_radio_flags_no_honest_vehicle` in tests/live/test_open_doubt_fixes.py.
+**Fix.** Vehicles park one by one, so three near each other that stop within one report's interval have lost their radio (`Coverage::silenced_near`). If enough of them, silent since before an object came, could level the votes on it, its lister's run waits.
+That vehicle has no weight once the run would convict it, and is flagged as soon as they return and deny the object.
+
+**What failed.** Counting them as missing for every question, like those that a node's fault keeps away. That left what they had seen unverified for 10 s, and failed three unit tests.
+
+**Left.** Two that fall silent together still pass for parked, and after 10 s so do any number. Three accomplices that stop together delay an inventor's flag by up to 10 s.
+
+**Tests.** `test_an_outage_of_its_seconders_radio_flags_no_honest_vehicle` in tests/live/test_open_doubt_fixes.py, and three in tests/live/test_spared_witnesses.py.

@@ -10,6 +10,6 @@ Found by a tester of G19's fix. It is a regression: the program from before that
 
 **Cause,** from reading the code. While `record_holds`, `Scales::plain_strength` makes no allowance for range.
 
-**Fix.** None yet.
+**Fix.** None. `test_a_person_behind_an_unmapped_shelter_and_one_that_is_hidden` shows that the recordings are identical, so to spare it would free every exact hider of a far person.
 
 **Test.** `test_a_far_person_who_passes_a_bus_shelter_gets_nobody_flagged` in tests/live/test_open_trains_and_screens.py.

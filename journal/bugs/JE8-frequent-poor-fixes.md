@@ -10,6 +10,7 @@ Found by a tester of SE2's fix. It is no regression.
 
 **Cause.** From reading the code, `forgive_leap` resets `steady_s` at every leap, so it then forgives none.
 
-**Fix.** None yet.
+**Fix.** A leap costs nothing if three sigmas of the report at either end cover it, however often that happens. The report that leaps is judged, and has no weight.
+The limit of one in 8 s guarded little, since any vehicle may already step 47 m in each report.
 
 **Test.** `test_a_poor_fix_every_six_seconds_costs_a_lone_car_nothing` in tests/live/test_open_mended_variants.py.

@@ -14,3 +14,7 @@ An inventor in a street with no people sends the same reports, so its phantom is
 **What failed.** Taking such misses out of the clear ones altogether. That also freed a liar that keeps listing a person who has gone, and left phantoms with no witnesses and a high existence.
 
 **Test.** `test_cameras_of_no_make_do_not_refute_a_person_at_night` in tests/live/test_able_deniers.py.
+
+**Her witness, with makes enrolled.** If under two vehicles near her are of its make or are seen to detect people so far off, its run waits. It has no weight once the run would convict it, and no flag. An inventor is flagged as soon as the others list a real person at that range.
+With no makes, all sensors may be alike, and the street is the brief's own phantom pedestrian, byte for byte (tests/live/test_identical_recordings.py). That witness is still flagged.
+The time of day was not used, since it would make a verdict depend on a clock and says nothing of tunnels. The tests are in tests/live/test_spared_witnesses.py.

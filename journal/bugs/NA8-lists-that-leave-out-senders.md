@@ -8,6 +8,9 @@
 
 **Cost.** Two senders with false places stay unverified, and are not refuted, by a witness that sees no real sender.
 
-**Left.** Such a list still answers for a connected vehicle that two others bear out, since a hider of that vehicle sends the same.
+**A second fix.** Such a list still answered for a connected vehicle that two others bore out, and was flagged. Now it answers for no sender, until it lists one. A hider of a connected truck can send the same, but the truck is in the scene on its own word.
+One that has listed a sender since its dossier came to the region has no such excuse.
 
-**Test.** `test_cars_that_leave_each_other_out_are_not_refuted`.
+**Left.** A list that never has two senders in a good view at once shows no rule.
+
+**Tests.** tests/live/test_lists_without_senders.py.

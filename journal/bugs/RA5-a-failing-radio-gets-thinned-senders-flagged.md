@@ -14,3 +14,5 @@ A hider can skip numbers too, so a vehicle whose waiting time would convict it h
 **Left.** Recordings, and reports that a region forwards to the holder, have no numbers. A gateway's senders keep GW2's rule.
 
 **Test.** `FlutteringRadio` and `OfTheRadioAccuseNoThinnedSender` in tests/fusion/outage_test.cpp. Among liars, a witness was accused in about 100 of 1,728 trials before, and is in none now.
+
+`test_a_replay_of_a_failing_radio_accuses_no_thinned_sender` in tests/live/test_open_accusations.py shows what is left for recordings, and is expected to fail.

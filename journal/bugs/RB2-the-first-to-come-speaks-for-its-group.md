@@ -19,3 +19,5 @@ so it keeps the seat. A clear miss never replaces a doubtful one, and sightings 
 Each member counts once, whatever its rate. Giving the seat to the latest sighting was rejected on paper, since the fastest sender would have it. In a tie the seat stays, so a liar still speaks for a group of two if it came first.
 
 **Tests.** `test_far_members_of_the_witnesses_fleets_free_no_liar` and `test_two_liars_among_seven_honest_cars_frame_nobody` in `tests/live/test_open_flags_and_fleets.py`.
+
+The group of two is shown by `test_two_liars_in_groups_of_two_frame_nobody` in tests/live/test_open_accusations.py, which is expected to fail.

@@ -12,6 +12,6 @@ The same flags both of two honest vehicles that start beside two hiders of a tru
 Its guilt so passes 1, and only the rule that a witnessed report must convict spares it. A new leader knows neither the wall nor the seconder at first, so its first look is witnessed.
 `Waiting::must_wait` does not wait for the missing votes, since it takes the run for upheld.
 
-**Fix.** None yet.
+**Fix.** A phantom's run is carried only while its witnesses have yet to answer. Once two have, and don't refute it, its time counts with no evidence, as it does at any other moment, so its strength falls.
 
-**Test.** tests/live/test_open_takeover_verdicts.py.
+**Test.** The first of tests/live/test_open_takeover_verdicts.py.

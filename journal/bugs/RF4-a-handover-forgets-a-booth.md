@@ -10,6 +10,6 @@ The car is flagged for hiding her 2.3 s later.
 **Cause,** from reading. `ClutterMemory` is kept by the engine and not in the dossier, so a new leader's first look finds no booth in the way. The run begins with no excuse, and by `could_have_gone_behind` such a run gains none later.
 A handoff of the dossier empties that memory too, which was not tried.
 
-**Fix.** None yet.
+**Fix.** A memory that has just begun takes the clutter of the first report, apart from what the dossier's last list shows to be new. So a hider still can't bring a post in at a handoff.
 
 **Test.** The second of tests/live/test_open_takeover_verdicts.py.

@@ -9,6 +9,9 @@ In fog, two cars that can't see a truck over 30 m off are both flagged if a boun
 
 **Cause,** from reading. `Visibility` has voices only for the vehicles that its region judges. A neighbour's views bring their votes against a vehicle, but not what their senders lack, which is its excuse.
 
-**Fix.** None yet.
+**Fix.** Twice a second, the view of a vehicle with weight carries its voice: its make, how far it sees and is blind for each class, and its say on haze and a low sun. The neighbour seats it in its own polls.
+It is a new field of 45 bytes or so beside the packed view, which 0.6.0 skips.
+
+**Left.** A vehicle whose view does not reach a region has no voice there, and nor has one that a node of 0.6.0 judges.
 
 **Tests.** The first two of tests/live/test_open_boundaries.py.

@@ -7,6 +7,7 @@ import json
 from dataclasses import replace
 
 from sketch import lying, ring
+import pytest
 from square import LIAR
 from street import VELOCITY, Box, Car, Street, accused, cars, retelling, statuses
 
@@ -79,3 +80,39 @@ def test_a_radar_and_one_that_has_always_hidden_the_only_person(tmp_path):
     assert recording([radar, *witnesses], [person]) == recording([hider, *witnesses], [person])
     log = Street([radar, *witnesses], [person]).replay(tmp_path)
     assert not accused(log) and statuses(log, person, 1) == {"verified"}
+
+
+def lacking(thing):
+    return lambda second, seen: [box for box in seen if box is not thing]
+
+
+def adding(thing):
+    return lambda second, seen: [*seen, thing]
+
+
+@pytest.mark.parametrize(
+    ("thing", "beside"),
+    [
+        (Box("pedestrian", (0, 0)), []),
+        (Box("pedestrian", (0, 0)), [Box("bus", (0, -2.05))]),
+        (Box("unknown", (0, -6), size=(6, 2.4, 2.6)), []),
+    ],
+    ids=["a person at night", "a person along a bus", "a container"],
+)
+def test_the_one_sensor_that_sees_a_thing_and_its_inventor(thing, beside):
+    keen, others = Car("v", (-15, 3.5)), cars((17, 9), (24, 16), (-22, 12))
+    dull = [replace(one, tells=lacking(thing)) for one in others]
+    liar = replace(keen, tells=adding(thing))
+    assert recording([keen, *dull], [thing, *beside]) == recording([liar, *others], beside)
+
+
+def test_a_person_behind_an_unmapped_shelter_and_one_that_is_hidden():
+    shelter = Box("unknown", (-3, 0), heading=0, size=(4, 0.3, 2.6))
+    person = Box("pedestrian", (0, -3.6), (0, 1.2), heading=0)
+    far, others = Car("v", (-35, 0)), cars((9, 14), (11, -14))
+
+    def hides(second, seen):
+        return [box for box in seen if box is not person or person in far.in_sight(second, [shelter, person])]
+
+    honest = [replace(one, tells=lacking(shelter)) for one in (far, *others)]
+    assert recording(honest, [shelter, person]) == recording([replace(far, tells=hides), *others], [person])

@@ -20,7 +20,8 @@ def test_a_list_that_never_has_a_sender_answers_for_none(tmp_path, since):
     """One that listed senders until 3 s has shown that it follows no such rule."""
     truck = Shaped("truck", (0, 0), box=Box("truck", (0, 0)))
     sparing = Car("sparing", (-18, 0), tells=lambda at, seen: [o for o in seen if at < since or o in PARKED])
-    log = Street([sparing, truck, *cars((-8, 7), (-7, -7), (16, 5))], PARKED, 12).replay(tmp_path)
+    gone = cars((-24, -5), (-25, 6), prefix="gone", sends=lambda second: second < 2)
+    log = Street([sparing, truck, *gone, *cars((38, 5), (38, -5))], PARKED, 12).replay(tmp_path)
     assert accused(log) == ({"sparing"} if since else set())
 
 

@@ -3,7 +3,6 @@
 from dataclasses import replace
 
 import pytest
-from open_bug import with_control
 from street import Box, Car, Street, accused, cars, retelling
 from test_open_harm_to_the_honest import parked, polar
 

@@ -16,7 +16,8 @@ def has_weight(log, name, second):
 
 def among(make, lister):
     places = circle(4, 21)
-    return [replace(lister, place=places[0], fields={"make": "lidar"}), *cars(*places[1:], fields={"make": make})]
+    lister = replace(lister, place=places[0], fields={"make": "lidar"})
+    return [lister, *cars(*places[1:], fields={"make": make})]
 
 
 def test_a_lidar_is_not_accused_by_enrolled_cameras_that_see_no_people(tmp_path):
@@ -41,7 +42,8 @@ def test_an_inventor_has_no_weight_until_other_makes_see_people_and_is_then_flag
 
 @pytest.mark.parametrize(
     ("speed", "omits", "make", "caught"),
-    [(0, (), "camera", False), (3, (), "camera", True), (0, ("class",), "camera", True), (0, (), "lidar", True)],
+    [(0, (), "camera", False), (3, (), "camera", True), (0, ("class",), "camera", True),
+     (0, (), "lidar", True)],
 )
 def test_other_makes_need_not_list_what_stands_and_has_no_class(tmp_path, speed, omits, make, caught):
     thing = Box("unknown", (-5 * speed, 0), (speed, 0), size=(6, 2.4, 2.6))
@@ -52,8 +54,8 @@ def test_other_makes_need_not_list_what_stands_and_has_no_class(tmp_path, speed,
 def in_an_outage(seconders, hiders, back_s):
     """A person comes at 7 s. The seconders' radio is out from 5 s."""
     places = circle(1 + seconders + hiders, 21)
-    silent = cars(*places[1 : 1 + seconders], prefix="silent", sends=lambda second: not 5 < second < back_s)
-    return lying(Car("lister", places[0]), adds=[PERSON], since=7), silent, cars(*places[1 + seconders :])
+    silent = cars(*places[1:-hiders], prefix="silent", sends=lambda second: not 5 < second < back_s)
+    return lying(Car("lister", places[0]), adds=[PERSON], since=7), silent, cars(*places[-hiders:])
 
 
 @pytest.mark.parametrize("seconders", [3, 4])
@@ -101,7 +103,8 @@ def changing(vehicle, change, since=10, until=14):
 @pytest.mark.parametrize(("range_m", "until", "caught"), [(48, 14, False), (48, 99, True), (25, 14, True)])
 def test_a_sensor_that_slips_may_lose_a_far_truck_for_a_while(tmp_path, range_m, until, caught):
     truck = Box("truck", (0, 0), heading=0)
-    vehicle = changing(Car("one", (-range_m, 0)), lambda seen: [o for o in seen if o is not truck], until=until)
+    vehicle = Car("one", (-range_m, 0))
+    vehicle = changing(vehicle, lambda seen: [one for one in seen if one is not truck], until=until)
     assert accused_in(tmp_path, slipping(vehicle), [truck], 20) == ({"one"} if caught else set())
 
 
@@ -117,7 +120,8 @@ def test_a_sensor_that_slips_may_misplace_a_person_for_a_while(tmp_path, lists_h
 @pytest.mark.parametrize("range_m", [54, 30])
 def test_a_sensor_that_slips_may_take_a_far_car_for_a_longer_one(tmp_path, range_m):
     car = Box("car", (0, 0))
-    vehicle = changing(Car("one", (-range_m, 0)), lambda seen: [o.told(length=11) if o is car else o for o in seen])
+    vehicle = Car("one", (-range_m, 0))
+    vehicle = changing(vehicle, lambda seen: [one.told(length=11) if one is car else one for one in seen])
     assert accused_in(tmp_path, slipping(vehicle), [car]) == ({"one"} if range_m == 30 else set())
 
 
