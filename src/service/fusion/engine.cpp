@@ -47,6 +47,17 @@ void mark_stacked(const LevelIndex& map, tracker::View& view) {
   for (tracker::Claim& claim : view.claims) claim.stacked = !map.at(claim.position).is_one();
 }
 
+// A late neighbour's witness may have been flagged since it was heard. What it could say is in doubt instead.
+void locate(tracker::View& view, bool searching, const Coverage& coverage, tracker::Tracker& tracker,
+            Instant now) {
+  int recalled = 0;
+  const auto recall = [&](const tracker::Voter& voter) {
+    return recalled < kMostRecalled && norm(voter.standpoint - view.standpoint) <= kRecalledWithinM &&
+           (voter.judged_here || !coverage.lacks_region_at(voter.standpoint)) && ++recalled > 0;
+  };
+  tracker.locate(view, searching, now, std::ref(recall));
+}
+
 }  // namespace
 
 Engine::Engine(const City& city, RegionId region, const trust::SensorModel& model,
@@ -103,15 +114,7 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   tracker::View& view = last_view_;
   const trust::Alignment last = dossier.bearings.alignment;
   place(arrival, {last.shift, last.turn_rad, last.lead_s});
-  // A late neighbour's witness may have been flagged since it was heard. What it could say is in doubt
-  // instead.
-  int recalled = 0;
-  const auto recall = [&](const tracker::Voter& voter) {
-    return recalled < kMostRecalled && norm(voter.standpoint - view.standpoint) <= kRecalledWithinM &&
-           (voter.judged_here || !coverage_.lacks_region_at(voter.standpoint)) && ++recalled > 0;
-  };
-  const bool searching = dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS;
-  tracker_.locate(view, searching, now, std::ref(recall));
+  locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, coverage_, tracker_, now);
   source.note_sequence(arrival.sequence);
   source.take(view, tracker_, upsets_, now, elapsed_s);
   resident.denials.begin(view, now);
