@@ -5,9 +5,6 @@ namespace {
 
 // Some 256 KB. More fills a long link better, and holds the sender's other messages up for longer.
 constexpr int kSlicesInARequest = 32;
-// A request's slices come in one burst, behind which all else on a narrow line waits. A copy
-// is asked for in bursts of about this length. Longer fills a far, narrow line better.
-constexpr Duration kBurst = 25ms;
 
 }  // namespace
 
@@ -67,17 +64,8 @@ void Download::add_slice(const std::string& slice, Instant now) {
   slices_.emplace(digest, slice);
   if (!request_) return;
   request_->until = now + patience_;
-  if (request_->awaited.erase(digest) == 0) return;
-  if (request_->came++ == 0) request_->first_came = now;
-  if (!request_->awaited.empty()) return;
-  // The gaps between slices show the line's rate, whatever its delay.
-  const Duration took = std::max<Duration>(now - request_->first_came, 1us);
-  const auto fitting = kBurst * (request_->came - 1) / took;
-  if (request_->came >= kFewestSlices) {
-    burst_ = static_cast<int>(
-        std::clamp<std::int64_t>(fitting, kFewestSlices, std::min(4 * burst_, kSlicesInARequest)));
-  }
-  request_.reset();
+  request_->awaited.erase(digest);
+  if (request_->awaited.empty()) request_.reset();
 }
 
 std::optional<std::pair<NodeId, pb::Message>> Download::take_whole() {
@@ -102,10 +90,9 @@ std::optional<DownloadRank> Download::rank() const {
 std::pair<NodeId, pb::Want> Download::ask(Instant now) {
   const auto& [from, offer] = *best_offer();
   Request& request = request_.emplace(Request{from, {}, now + patience_});
-  const int most = burst_;
   pb::Want want;
   for (const Digest& digest : offer.missing) {
-    if (want.digests_size() == most) break;
+    if (want.digests_size() == kSlicesInARequest) break;
     want.add_digests(digest);
     request.awaited.insert(digest);
   }

@@ -37,8 +37,6 @@ class Download {
   Instant deadline() const;
 
  private:
-  static constexpr int kFewestSlices = 2;  // That show a rate.
-
   struct Offer {
     pb::Message message;
     std::vector<Digest> order;
@@ -50,8 +48,6 @@ class Download {
     NodeId to;
     std::set<Digest> awaited;
     Instant until;
-    int came = 0;
-    Instant first_came;
   };
 
   std::map<NodeId, Offer>::const_iterator best_offer() const;
@@ -61,7 +57,6 @@ class Download {
   std::map<NodeId, Offer> offers_;
   Slices slices_;
   std::optional<Request> request_;
-  int burst_ = kFewestSlices;
   bool needs_own_ = false;
   Duration patience_ = kSpeaksWithin;  // For the next slice.
   Instant forget_at_ = Instant::max();
