@@ -49,16 +49,17 @@ def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, default=20_000, help="give up on a bug after this many")
     parser.add_argument("--jobs", type=int, default=4)
-    parser.add_argument("--only", default="", help="only the bugs with this in their names")
+    parser.add_argument("--only", nargs="+", default=[""], help="only bugs with any of these in their names")
     arguments = parser.parse_args()
     listed = tomllib.loads((HERE / "planted-bugs.toml").read_text())
-    bugs = {name: bug for name, bug in listed.items() if arguments.only in name}
+    bugs = {name: bug for part in arguments.only for name, bug in listed.items() if part in name}
     sources = {
         name: planted((ROOT / bug["file"]).read_text(), bug["right"], bug["wrong"])
         for name, bug in bugs.items()
     }
 
     missed = 0
+    failing: dict[str, set[str]] = {}  # With no bug planted.
     with tempfile.TemporaryDirectory() as scratch:
         copy = Path(scratch) / "harborline"
         left_out = [".git", *(folder.name for folder in ROOT.glob("build*"))]
@@ -69,9 +70,10 @@ def main() -> int:
             path = copy / bugs[name]["file"]
             original = path.read_text()
             if test := bugs[name].get("test"):
-                failing = failed_tests(build(copy, arguments.jobs, test))
+                if test not in failing:
+                    failing[test] = failed_tests(build(copy, arguments.jobs, test))
                 path.write_text(source)
-                finders = failed_tests(build(copy, arguments.jobs, test)) - failing
+                finders = failed_tests(build(copy, arguments.jobs, test)) - failing[test]
                 verdict = f"by {test}, in place of the simulator: {min(finders)}" if finders else None
             else:
                 path.write_text(source)
