@@ -16,3 +16,6 @@ Found by a tester of an early release. Part of it is open.
 So over half is kept on purpose, and the measurement ends before it is freed. Nothing was changed: forgetting sooner would let older replays in.
 
 **Open.** Resident memory drifts back to its peak. The likely cause is still that the kernel joins purged pages into huge ones again. That takes minutes to show, and has no test.
+
+With `HARBORLINE_SLOW`, `test_departed_vehicles_cost_little_memory...` asks for under 200 bytes for each of 500,000 parked dossiers. It passed in one run of three, and 0.6.0 in its one run, with 177.
+Two nodes ended at 142 to 159. The one that was refilled first fell to about 250 in both failures, and then rose, while idle, to 279 and 294.
