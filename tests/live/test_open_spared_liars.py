@@ -56,3 +56,11 @@ def test_an_inventor_is_flagged_though_one_group_has_just_stopped(tmp_path, trig
     gone = cars(*circle(3, 30, 1)[: 2 + trigger], prefix="gone", fields={"group": "depot"},
                 sends=lambda second: second < 5)
     assert Street([liar, *witnesses, *gone], PARKED, 20).replay(tmp_path).flagged == {("liar", "phantom")}
+
+
+@with_control("JG5: a sensor with ghosts may move a person sideways for 8 s")
+def test_a_person_who_is_moved_by_a_lanes_width(tmp_path, trigger):
+    moved = replace(PERSON, place=(1, 4.5 if trigger else 7))
+    liar = slipping(lying(Car("liar", (-28, 1)), lacks=[PERSON], adds=[moved], since=10))
+    street = Street([liar, *WITNESSES], [PERSON, *PARKED], 16, noise_m=0.3)
+    assert not weighs_after(street.replay(tmp_path), 13)
