@@ -12,5 +12,6 @@ Found by a tester of the operator's tools. It is a small regression from [KT1](K
 
 **To repeat.** Run `up` with four nodes, `nodes drain n3` and `down`. Remove `nodes/n3`, and publish a map with one more road.
 
-**Open.** No fix was tried. Passing over drained nodes is not safe: one holds its replicas until they have moved, and while no node answers, nothing shows that they have.
-`test_a_stopped_cluster_takes_new_roads_without_a_drained_nodes_folder` in tests/live/test_open_tools.py is expected to fail.
+**Fix.** Passing over drained nodes would not be safe, since one holds its replicas until they have moved. But a node of this machine whose port refuses the call is not running, wherever its folder is. A drained one then counts as stopped.
+
+**Tests.** `tests/live/test_stopped_maps.py`. Its first failed without the fix, and its second has the folder moved while the node is paused.

@@ -21,3 +21,10 @@ So a region keeps at most 32 KB for each vehicle that it ever flagged and has no
 Putting them into `audit --json` would have held them all in memory.
 
 **Tests.** `test_open_flags_keep_their_evidence_however_many_follow_and_the_audit_exports_it` in tests/live/test_flag_records.py, which fails on 0.5.0, and two cases of `FullArchive`.
+
+## A flag that was closed elsewhere
+
+That cost broke docs/privacy.md, which keeps evidence only until a flag is closed and 256 more have been raised. A region with traffic now asks the holder about each vehicle whose old flags it keeps only because they may be open:
+one vehicle a second, and again five minutes after the last. A question may be lost, so it needs no reliable message, which was the objection to having the holder tell. A parked dossier answers without waking. A holder of 0.6.0 does not answer.
+
+**Tests.** `OldEvidenceTest` in tests/region/cross_check_test.cpp.

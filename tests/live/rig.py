@@ -62,8 +62,11 @@ class Cluster:
             raise
         return self
 
-    def __exit__(self, *_):
+    def __exit__(self, failure=True, *_):
         self.run("down", check=False)
+        # A node starts again after a crash, which would otherwise pass unseen.
+        logs = [] if failure else self.dir.glob("nodes/*/log")
+        assert not [log for log in logs if log.is_file() and b"this node has crashed" in log.read_bytes()]
 
     def run(self, command, *arguments, **options):
         return harborline(*command.split(), "--dir", self.dir, *arguments, program=self.program, **options)

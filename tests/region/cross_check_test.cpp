@@ -238,6 +238,58 @@ TEST_F(CrossCheckTest, SoundRestartsRaiseNoAlarmAndOneAtRestChangesNoRecord) {
   EXPECT_FALSE(is_alarmed());
 }
 
+// The liar's flag is older than the latest of its region, and the liar drives on at its home.
+class OldEvidenceTest : public CrossCheckTest {
+ protected:
+  OldEvidenceTest() {
+    catch_liar();
+    gather(-away_m, 2s);
+  }
+  void clear_at_home() {
+    const trust::Seen seen = trust::seen_in(home.region->holdings().all().at(liar).dossier);
+    home.region->receive(RegionId{}, inquiry(liar, {}, FlagEvent{liar, 1, now.wall, "ada", "fog"}, seen),
+                         now);
+    wait(1s);
+  }
+  bool is_kept_while_others_pass() {
+    for (std::uint32_t serial = 1; serial <= Archive::kMostClips; ++serial) {
+      const FlagEvidence later{.flag = {.vehicle = VehicleId{99}, .serial = serial, .time = now.wall}};
+      away.committed[Archive::flag_key(VehicleId{99}, later.flag.key())] = schema::stored(later);
+    }
+    fail_over(1 - home_site);
+    for (int round = 0; round < 50; ++round) {
+      send(1 - home_site, "passer-by", report_at({away_m, 0}));
+      wait(kRound);
+    }
+    const Key key = Archive::flag_key(liar, away.flags.at(0).key());
+    return !schema::read_flag(key, away.committed.at(key)).value().samples.empty();
+  }
+};
+
+TEST_F(OldEvidenceTest, GoesOnceAnotherRegionHasClearedItsFlag) {
+  clear_at_home();
+  EXPECT_FALSE(is_kept_while_others_pass());
+}
+
+TEST_F(OldEvidenceTest, GoesThoughItsVehicleIsParkedAndLeavesItParked) {
+  clear_at_home();
+  park();
+  EXPECT_FALSE(is_kept_while_others_pass());
+  EXPECT_FALSE(home.region->holdings().all().contains(liar));
+}
+
+TEST_F(OldEvidenceTest, StaysWhileItsFlagIsOpen) {
+  EXPECT_TRUE(is_kept_while_others_pass());
+  park();
+  EXPECT_TRUE(is_kept_while_others_pass());
+}
+
+TEST_F(OldEvidenceTest, StaysWhileItsClearIsNotSynced) {
+  home.stalled = true;
+  clear_at_home();
+  EXPECT_TRUE(is_kept_while_others_pass());
+}
+
 // The liar is flagged again at its restored home, while the region with its first flag is cut off.
 class ReusedSerialTest : public CrossCheckTest {
  protected:

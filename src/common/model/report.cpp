@@ -1,6 +1,9 @@
 #include "model/report.h"
 
 #include <absl/strings/ascii.h>
+#include <fmt/format.h>
+
+#include "model/unbound.h"
 
 namespace harborline {
 namespace {
@@ -49,7 +52,15 @@ std::optional<std::string_view> fault_in(const Report& report) {
   return std::nullopt;
 }
 
+RecordedReport unbound_report(VehicleId sender, WallTime arrives, Report report) {
+  return {.vehicle = fmt::format("unbound:{:08x}", raw(sender) & ~kUnboundIds),
+          .arrives = arrives,
+          .report = std::move(report),
+          .is_unbound = true};
+}
+
 Identity identity_of(const RecordedReport& first) {
+  if (first.is_unbound) return {unbound_id(raw(vehicle_id(first.vehicle)))};
   return {.vehicle = vehicle_id(first.vehicle),
           .group = group_id(absl::AsciiStrToLower(first.group), first.vehicle),
           .profile = first.profile.value_or(SensorProfile{}),

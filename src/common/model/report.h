@@ -116,7 +116,11 @@ struct RecordedReport {
   // Whether the line gives these two, which it may leave to an enrolment.
   bool gives_station = false;
   bool gives_thinned = false;
+  bool is_unbound = false;  // A gateway carried it, for no enrolled vehicle.
 };
+
+// A report of a sender that has no enrolment, named after its id.
+RecordedReport unbound_report(VehicleId sender, WallTime arrives, Report report);
 
 // Whom a replay takes the sender for. Letter case doesn't tell groups apart.
 Identity identity_of(const RecordedReport& first);

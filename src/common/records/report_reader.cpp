@@ -88,31 +88,13 @@ Ground ground_in(const Field& field) {
 
 // Returns the field "objects", unread.
 Field read_sender(JsonElement element, RecordedReport& out) {
-  const auto [t, arrives, vehicle, group, make, station, thinned, profile, follows_loss, lat, lon, heading,
-              speed, sigma, length, width, height, range, fov, partial, ground, cut_short, objects] =
-      pick(element, {"t",
-                     "arrives",
-                     "vehicle",
-                     "group",
-                     "make",
-                     "station",
-                     "thinned",
-                     "enrolled_profile",
-                     "follows_loss",
-                     "lat",
-                     "lon",
-                     "heading",
-                     "speed",
-                     "sigma",
-                     "length",
-                     "width",
-                     "height",
-                     "range",
-                     "fov",
-                     "partial_sector",
-                     "ground",
-                     "cut_short",
-                     "objects"});
+  const auto [t, arrives, vehicle, group, make, station, unbound, thinned, profile, follows_loss, lat, lon,
+              heading, speed, sigma, length, width, height, range, fov, partial, ground, cut_short, objects] =
+      pick(element,
+           {"t",       "arrives",          "vehicle",      "group",  "make",  "station", "unbound",
+            "thinned", "enrolled_profile", "follows_loss", "lat",    "lon",   "heading", "speed",
+            "sigma",   "length",           "width",        "height", "range", "fov",     "partial_sector",
+            "ground",  "cut_short",        "objects"});
   const Report defaults;
   Report& report = out.report;
   report.measured = t.time();
@@ -123,6 +105,7 @@ Field read_sender(JsonElement element, RecordedReport& out) {
   out.group = group ? unless_placeholder(group.name()) : "";
   out.make = make ? unless_blank(make.name()) : "";
   out.station = station_in(station);
+  out.is_unbound = unbound.is_true();
   out.thinned = thinned.is_true();
   out.profile = profile_in(profile);
   out.gives_station = static_cast<bool>(station);
@@ -194,10 +177,14 @@ bool ReportReader::parse_block() {
 }
 
 bool ReportReader::next(RecordedReport& out) {
-  if (next_in_block_ == parsed_.size() && !parse_block()) return false;
-  const std::size_t index = next_in_block_++;
-  if (const auto* broken = std::get_if<BrokenLine>(&parsed_[index])) throw *broken;
-  out = std::get<RecordedReport>(std::move(parsed_[index]));
+  std::size_t index = 0;
+  do {
+    if (next_in_block_ == parsed_.size() && !parse_block()) return false;
+    index = next_in_block_++;
+    if (const auto* broken = std::get_if<BrokenLine>(&parsed_[index])) throw *broken;
+    out = std::get<RecordedReport>(std::move(parsed_[index]));
+    unbound_lines_ += out.is_unbound ? 1 : 0;
+  } while (out.is_unbound);
   senders_.identify(out);
   line_ = block_.lines[index].number;
   is_arrival_given_ = arrivals_ == Arrivals::kUsed && out.arrives != out.report.measured;

@@ -14,7 +14,7 @@ namespace harborline::records {
 // finds, and then `out` means nothing.
 void parse_report(const Line& line, RecordedReport& out);
 
-// It parses on all cores, unless its pace is live.
+// It parses on all cores, unless its pace is live. It passes over the lines of unbound senders.
 class ReportReader {
  public:
   // "-" is standard input.
@@ -30,6 +30,7 @@ class ReportReader {
   // Of the last report: where it stood, without its text, and whether it had an `arrives` of its own.
   Line line() const { return {.file = lines_.name(), .number = line_}; }
   bool is_arrival_given() const { return is_arrival_given_; }
+  std::uint64_t unbound_lines() const { return unbound_lines_; }
   std::uint64_t bytes_read() const { return lines_.bytes_read(); }
   std::optional<std::uint64_t> total_bytes() const { return lines_.total_bytes(); }
 
@@ -44,6 +45,7 @@ class ReportReader {
   std::vector<std::variant<RecordedReport, BrokenLine>> parsed_;
   std::size_t next_in_block_ = 0;
   std::uint64_t line_ = 0;
+  std::uint64_t unbound_lines_ = 0;
   bool is_arrival_given_ = false;
 };
 

@@ -64,6 +64,7 @@ void put(const Detection& object, JsonText& json) {
   if (!recorded.group.empty()) json.text(R"(,"group":)", recorded.group);
   if (!recorded.make.empty()) json.text(R"(,"make":)", recorded.make);
   if (recorded.station == Station::kRoadside) json.raw(R"(,"station":"roadside")");
+  if (recorded.is_unbound) json.raw(R"(,"unbound":true)");
   if (recorded.thinned) json.raw(R"(,"thinned":true)");
   if (recorded.profile && *recorded.profile != SensorProfile{}) put(*recorded.profile, json);
   if (report.follows_loss) json.raw(R"(,"follows_loss":true)");

@@ -3,6 +3,7 @@
 namespace harborline::records {
 
 void Senders::identify(RecordedReport& report) {
+  if (report.is_unbound) return;
   auto known = by_spelling_.find(report.vehicle);
   if (known == by_spelling_.end()) {
     const std::string name = spellings_.vehicles.add(report.vehicle);

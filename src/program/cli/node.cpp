@@ -19,8 +19,10 @@ Action declare(CLI::App& app) {
   add_threads(app, options->node.threads);
   app.add_option("--metrics-address", options->node.metrics_address, "Where to serve /metrics and /health")
       ->capture_default_str();
-  app.add_flag("--unsupervised", options->node.unsupervised,
-               "Nothing will start it again, so it refuses an order to restart");
+  app.add_flag(
+      "--unsupervised", options->node.unsupervised,
+      "Nothing will start it again, so it refuses an order to restart, and restarts itself if it crashes");
+  app.add_option("--crashes", options->node.crashes)->check(CLI::Range(0, 4))->group("");
   return [options] {
     try {
       node::run_node(cluster::Directory(options->directory), options->node);

@@ -25,6 +25,17 @@ wire::SceneOrder order_of(const wire::Request& request) {
   return order;
 }
 
+// A recording keeps a vehicle's late reports too, since they show what is wrong with its clock. An unserved
+// one has been fused, and so has part of an unbound sender's that found too little room.
+bool is_recorded(const wire::Request& request, const region::Reception& reception) {
+  const VehicleId sender = request.sender.vehicle;
+  if (is_listener(sender) && !request.report.is_cut_short) return false;
+  const auto* refusal = std::get_if<Refusal>(&reception);
+  if (refusal == nullptr) return true;
+  return is_unbound(sender) ? *refusal == Refusal::kTooFrequent
+                            : *refusal == Refusal::kLate || *refusal == Refusal::kUnserved;
+}
+
 }  // namespace
 
 std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Request& request,
@@ -49,11 +60,7 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                     observed.now, request.sequence);
   if (const auto* elsewhere = std::get_if<region::Elsewhere>(&reception)) return elsewhere->region;
   const auto* accepted = std::get_if<region::Accepted>(&reception);
-  // A recording keeps the late ones too, since they show what is wrong with a vehicle's clock. An unserved
-  // one has been fused.
-  if (is_bound && (accepted != nullptr ||
-                   contains(std::array{Refusal::kLate, Refusal::kUnserved}, std::get<Refusal>(reception))))
-    services_.feed.tap(id_, request.sender, request.report, arrival);
+  if (is_recorded(request, reception)) services_.feed.tap(id_, request.sender, request.report, arrival);
   if (caller.unanswered) return std::nullopt;
   const Pending pending{request.sender.vehicle,
                         caller,

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/contains.h"
+#include "model/unbound.h"
 
 namespace harborline::host {
 namespace {
@@ -28,8 +29,9 @@ bool Feed::Subscription::covers(RegionId region) const {
   return wanted.regions.empty() || std::binary_search(wanted.regions.begin(), wanted.regions.end(), region);
 }
 
-bool Feed::Subscription::covers(RegionId region, MakeId make) const {
-  return wanted.reports && covers(region) && (wanted.makes.empty() || contains(wanted.makes, make));
+bool Feed::Subscription::covers(RegionId region, std::optional<MakeId> make) const {
+  return wanted.reports && covers(region) &&
+         (make ? wanted.makes.empty() || contains(wanted.makes, *make) : wanted.unbound_reports);
 }
 
 void Feed::subscribe(SessionId session, std::uint64_t request, Subscribe wanted) {
@@ -79,9 +81,10 @@ void Feed::publish_stored(RegionId region, const region::Archive& archive, std::
 }
 
 void Feed::tap(RegionId region, const Identity& sender, const Report& report, WallTime arrived) {
-  ++tapped_[{region, sender.make}];
+  const auto make = is_unbound(sender.vehicle) ? std::nullopt : std::optional(sender.make);
+  ++tapped_[{region, make}];
   for (auto& [session, subscription] : subscriptions_) {
-    if (!subscription.covers(region, sender.make)) continue;
+    if (!subscription.covers(region, make)) continue;
     send(session, subscription,
          ArrivedReport{context_.lane.address(), ++subscription.reports, arrived, sender, report},
          Delivery::kFleeting);

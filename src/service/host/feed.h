@@ -39,15 +39,16 @@ class Feed {
     std::uint64_t reports = 0;
 
     bool covers(RegionId region) const;
-    bool covers(RegionId region, MakeId make) const;
+    bool covers(RegionId region, std::optional<MakeId> make) const;
   };
 
   void send(SessionId session, const Subscription& subscription, ReplyBody body, Delivery delivery);
 
   Context& context_;
   std::map<SessionId, Subscription> subscriptions_;
-  // Counted even while nobody records, since a recorder may only have lost its link.
-  absl::flat_hash_map<std::pair<RegionId, MakeId>, std::uint64_t> tapped_;
+  // Counted even while nobody records, since a recorder may only have lost its link. Unbound senders have no
+  // make.
+  absl::flat_hash_map<std::pair<RegionId, std::optional<MakeId>>, std::uint64_t> tapped_;
 };
 
 }  // namespace harborline::host

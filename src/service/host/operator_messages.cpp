@@ -33,6 +33,7 @@ void put(const Subscribe& wanted, operators::Subscribe* out) {
   out->set_scenes(wanted.scenes);
   out->set_objects(wanted.objects);
   out->set_reports(wanted.reports);
+  out->set_unbound_reports(wanted.unbound_reports);
   out->set_stored_since_us(schema::microseconds_of(wanted.stored_since));
   put_ids(wanted.makes, out->mutable_makes());
 }
@@ -43,7 +44,8 @@ Subscribe subscription_in(const operators::Subscribe& message) {
           message.objects(),
           message.reports(),
           ids_in<MakeId>(message.makes()),
-          schema::time_of(message.stored_since_us())};
+          schema::time_of(message.stored_since_us()),
+          message.unbound_reports()};
 }
 
 struct Subject {

@@ -27,6 +27,7 @@ struct Subscribe {
   std::vector<MakeId> makes;  // Whose reports. Empty means all.
   // Stored flags and events from this time on are sent again, now and by each new leader.
   WallTime stored_since = WallTime::max();
+  bool unbound_reports = false;  // With `reports`. They are of no make.
 };
 
 struct AskStatus {};

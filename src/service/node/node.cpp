@@ -1,6 +1,7 @@
 #include "node/node.h"
 
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <asio/signal_set.hpp>
 
@@ -17,6 +18,7 @@
 #include "node/lane.h"
 #include "node/monitor.h"
 #include "node/process_lock.h"
+#include "node/revival.h"
 #include "node/spare_memory.h"
 #include "node/watchdog.h"
 #include "region/neighbours.h"
@@ -107,6 +109,7 @@ class Node {
   Node(Keeper& keeper, cluster::NodeFolder folder, const Options& options)
       : keeper_(keeper),
         unsupervised_(options.unsupervised),
+        crashes_(options.crashes),
         folder_(std::move(folder)),
         key_(folder_.key().secret),
         file_(keeper.newest()),
@@ -153,6 +156,8 @@ class Node {
       }
       hosts_.look_up_next();
     });
+    std::optional<Revival> revival;
+    if (unsupervised_) revival.emplace(crashes_);
     io_.run();
     return ending_;
   }
@@ -392,6 +397,7 @@ class Node {
   asio::signal_set signals_{io_, SIGTERM, SIGINT};
   Keeper& keeper_;
   const bool unsupervised_;
+  const int crashes_;
   const cluster::NodeFolder folder_;
   const wire::SecretKey key_;
   cluster::ClusterFile file_;
@@ -444,6 +450,7 @@ bool is_local(const cluster::Node& node) {
 }
 
 void run_node(const cluster::Directory& directory, const Options& options) try {
+  if (options.crashes > 0) closefrom(STDERR_FILENO + 1);
   const cluster::NodeFolder folder =
       options.name.empty() ? only_folder_in(directory) : directory.node(options.name);
   if (!std::filesystem::exists(folder.key_path()))

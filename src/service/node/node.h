@@ -17,7 +17,8 @@ struct Options {
   std::string name;         // Empty if the directory has only one node's folder.
   std::size_t threads = 0;  // Lanes. 0 is default_lanes, for all the cores that the process may use.
   std::string metrics_address = "127.0.0.1";
-  bool unsupervised = false;  // Nothing would start it again.
+  bool unsupervised = false;  // Nothing else would start it again.
+  int crashes = 0;            // In a row, after each of which it has started itself again.
 };
 
 std::size_t default_lanes(const cluster::Cluster& cluster, NodeId node, std::size_t cores);

@@ -14,6 +14,10 @@ namespace {
 // A flag may have been closed elsewhere, which only its dossier shows. At ten syncs a second, this finds it
 // within any visit of its vehicle but the briefest.
 constexpr int kSyncsBetweenSweeps = 20;
+// Between two vehicles' questions, and after the last. Shorter drops evidence sooner, and asks more often
+// about flags that stay open.
+constexpr Duration kQuestionGap = 1s;
+constexpr Duration kRestBetweenQuestions = 5min;
 
 Key key_of(const FlagRecord& flag) { return Archive::flag_key(flag.vehicle, flag.key()); }
 
@@ -141,10 +145,29 @@ FlagOutcomes Archive::histories(const std::function<bool(VehicleId)>& wanted) co
   return known;
 }
 
+bool Archive::is_due_to_go(std::size_t flag) const {
+  return flag + kMostRecords < flags_.size() ||
+         (flag + kMostClips < flags_.size() && clips_.contains(key_of(flags_[flag])));
+}
+
+std::optional<std::pair<VehicleId, std::vector<FlagKey>>> Archive::next_to_ask_about(Instant now) {
+  if (now < next_question_) return std::nullopt;
+  if (to_ask_about_.empty()) {
+    for (std::size_t index = 0; index + kMostClips < flags_.size(); ++index) {
+      if (is_due_to_go(index)) to_ask_about_[flags_[index].vehicle].push_back(flags_[index].key());
+    }
+  }
+  next_question_ = now + (to_ask_about_.size() > 1 ? kQuestionGap : kRestBetweenQuestions);
+  if (to_ask_about_.empty()) return std::nullopt;
+  auto first = to_ask_about_.extract(to_ask_about_.begin());
+  return std::pair(first.key(), std::move(first.mapped()));
+}
+
 // An old flag that is closed loses its clip, and a very old one its record too. An open one loses nothing,
 // since another region may have held it for an operator.
 void Archive::sweep(const IsClosed& shows_closed, Changes& out) {
   syncs_unswept_ = 0;
+  const std::set<Key> told_closed = std::exchange(told_closed_, {});
   if (flags_.size() <= kMostClips) return;
   FlagOutcomes known;
   if (std::exchange(has_news_, false)) known = histories([](VehicleId /*vehicle*/) { return true; });
@@ -153,8 +176,10 @@ void Archive::sweep(const IsClosed& shows_closed, Changes& out) {
     const FlagRecord& flag = flags_[index];
     const Key key = key_of(flag);
     const bool is_very_old = index + kMostRecords < flags_.size();
-    if (!is_very_old && !clips_.contains(key)) continue;
-    if (!shows_closed(flag) && (known.empty() || !is_closed(flag.key(), known.at(flag.vehicle)))) continue;
+    if (!is_due_to_go(index)) continue;
+    if (!told_closed.contains(key) && !shows_closed(flag) &&
+        (known.empty() || !is_closed(flag.key(), known.at(flag.vehicle))))
+      continue;
     clips_.erase(key);
     if (originals_.has_any(flag.vehicle)) originals_.drop_if(flag.vehicle, beside_clips_of(flag.vehicle));
     if (is_very_old) dropped.insert(key);

@@ -54,6 +54,10 @@ class Archive {
   // Stores those that bear on a clip of the vehicle's, for as long as that. True once they are synced.
   bool keep(VehicleId vehicle, std::span<const Original> originals);
 
+  // Now and then, the next vehicle with flags that only their being open keeps from being swept.
+  std::optional<std::pair<VehicleId, std::vector<FlagKey>>> next_to_ask_about(Instant now);
+  void note_closed(VehicleId vehicle, FlagKey flag) { told_closed_.insert(flag_key(vehicle, flag)); }
+
   // Whether a flag's dossier is at hand, and shows it closed. That may have happened in any region.
   using IsClosed = std::function<bool(const FlagRecord&)>;
   // Appends all that is new to `out`.
@@ -77,6 +81,7 @@ class Archive {
   bool has_unsynced_flag(VehicleId vehicle) const;
   // Tells the dates that bear on no clip of the vehicle's.
   std::function<bool(WallTime)> beside_clips_of(VehicleId vehicle) const;
+  bool is_due_to_go(std::size_t flag) const;
   void sweep(const IsClosed& shows_closed, Changes& out);
 
   std::deque<FlagRecord> flags_;
@@ -87,6 +92,9 @@ class Archive {
   std::set<Key> clips_;    // The flags that are stored with their evidence.
   bool has_news_ = false;  // Flags or events, since the last sweep.
   int syncs_unswept_ = 0;
+  std::set<Key> told_closed_;  // Since the last sweep.
+  std::map<VehicleId, std::vector<FlagKey>> to_ask_about_;
+  Instant next_question_;
   std::vector<FlagRecord> proposed_flags_;
   std::vector<FlagEvent> proposed_events_;
   std::vector<FlagEvidence> new_flags_;

@@ -255,6 +255,7 @@ Departure Region::receive(RegionId from, ByteView message, Now now) {
   if (envelope->has_custody()) take_letter(from, envelope->custody(), now);
   take_cross_check_mail(from, *envelope, now);
   if (envelope->has_absorbed()) salvages_.settle(envelope->absorbed());
+  if (envelope->has_closed()) take_closed_flags(envelope->closed());
   add_travel(*envelope, now.mono - departure.likeliest);
   if (envelope->has_for_holder()) pass_to_holder(*envelope, std::nullopt, now);
   return departure;
@@ -300,6 +301,7 @@ void Region::end_round(Now now) {
   custody_.tick(now.mono);
   continue_cross_check(now);
   pass_on_salvage(now);
+  ask_about_old_flags(now);
   send_letters(now);
   if (now.mono >= next_load_record_) publish_load(now);
 }

@@ -200,6 +200,9 @@ class Region {
   static void add_travel(pb::Envelope& envelope, Duration leg);
   bool awaits_holders(const pb::ForHolder& message) const;
   void retry_unfetched(Now now);
+  void ask_about_old_flags(Now now);
+  void tell_of_closed_flags(const pb::ForHolder& question, const Resident* held, Now now);
+  void take_closed_flags(const pb::ForHolder& answer);
   void take_stray(const pb::StrayReport& stray, VehicleId vehicle, Resident& resident, Now now);
   bool is_also_here(const fusion::Arrival& stray, bool judged, Resident& resident, Instant now);
   void open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Resident* resident, Instant now);

@@ -95,6 +95,7 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
       if (unfetched_.size() < kMostUnfetched) unfetched_.emplace_back(envelope, now.mono);
       return;
     }
+    if (message.has_old_flags()) return tell_of_closed_flags(message, nullptr, now);
     // A home that lacks commits may have an old copy, or have forgotten the vehicle.
     const bool creates = (message.has_stray() && !lacks_commits_) || message.inquiry().brings_flag() ||
                          message.has_on_record() || message.has_salvaged();
@@ -118,6 +119,7 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
   if (message.has_inquiry()) open_inquiry(vehicle, message.inquiry(), resident, now.mono);
   if (resident == nullptr) return;
   if (message.has_stray()) take_stray(message.stray(), vehicle, *resident, now);
+  if (message.has_old_flags()) tell_of_closed_flags(message, resident, now);
   if (message.has_on_record()) compare_with_record(message, resident, now);
   if (message.has_salvaged()) absorb_salvaged(message.salvaged(), resident, now);
   if (message.has_later_stamp() && resident->lacks(schema::from_message(message.later_stamp())))

@@ -1,5 +1,6 @@
 #include "admin/publication.h"
 
+#include <cstring>
 #include <regex>
 
 #include "admin/application.h"
@@ -214,8 +215,11 @@ void Publication::leave_with_stopped_nodes() {
 
 void Publication::require_all_served() {
   constexpr Duration kTakeoversEndWithin = 5s;
+  // A folder that is gone may have been moved, and be in use. But then this machine would take the call.
   const auto is_stopped = [this](const NodeView& view) {
-    return !view.status && is_stopped_here(directory_, view);
+    const bool is_gone = view.node.standing == cluster::Standing::kDrained && node::is_local(view.node) &&
+                         view.silence == std::strerror(ECONNREFUSED);
+    return !view.status && (is_gone || is_stopped_here(directory_, view));
   };
   const auto is_safe = [&](const Survey& survey) {
     return survey.all_led() || std::ranges::all_of(survey.nodes, is_stopped);

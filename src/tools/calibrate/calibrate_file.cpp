@@ -46,7 +46,7 @@ Checked calibrate_file(const City& city, const std::filesystem::path& reports, r
                             is_first ? ReportPipeline::kAloud : ReportPipeline::kQuiet);
     current = &input;
     const auto feed = [&](RecordedReport& report) {
-      take(std::move(report));
+      if (!report.is_unbound) take(std::move(report));
       progress.show("pass {}: read {} reports", passes.size(), input.reports());
     };
     input.drain(pool, feed, [] {});

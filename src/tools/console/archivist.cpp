@@ -9,6 +9,7 @@
 #include "console/enrolled_names.h"
 #include "console/hole_finder.h"
 #include "console/nodes_clock.h"
+#include "model/unbound.h"
 
 namespace harborline::console {
 namespace {
@@ -135,6 +136,11 @@ incidents::Block block_of(RegionId region, Gathered::OfRegion gathered, cluster:
   std::vector<RecordedReport> reports;
   for (host::ArrivedReport& arrival : gathered.reports) {
     const Identity& who = arrival.sender;
+    take_in(arrival.arrived);
+    if (is_unbound(who.vehicle)) {
+      reports.push_back(unbound_report(who.vehicle, arrival.arrived, std::move(arrival.report)));
+      continue;
+    }
     RecordedReport& named = senders[{who.vehicle, who.group, who.make}];
     if (named.vehicle.empty())
       named = {.vehicle = registry.name_of(who.vehicle),
@@ -142,7 +148,6 @@ incidents::Block block_of(RegionId region, Gathered::OfRegion gathered, cluster:
                .make = names.make(who.make, who.vehicle)};
     reports.push_back({named.vehicle, named.group, arrival.arrived, std::move(arrival.report), named.make,
                        who.station, who.thinned, who.profile});
-    take_in(arrival.arrived);
   }
   for (const SceneRecord& record : gathered.scenes) take_in(record.scene.time);
   if (span.to < span.from) return {};
@@ -158,7 +163,7 @@ void keep_archive(const cluster::Directory& directory, const std::filesystem::pa
                   const std::function<bool()>& should_stop) {
   std::optional<Intake> intake;  // It outlives the client, whose thread calls it.
   Desk desk(directory, 0s);
-  const host::Subscribe wanted{.reports = true};
+  const host::Subscribe wanted{.reports = true, .unbound_reports = true};
   desk.client().require_any_node();
   desk.client().require_allowed(wanted);
   incidents::Archive archive(path, incidents::Archive::kWrite);

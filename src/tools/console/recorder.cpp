@@ -9,6 +9,7 @@
 #include "console/arrival_order.h"
 #include "console/enrolled_names.h"
 #include "console/report_losses.h"
+#include "model/unbound.h"
 #include "records/report_reader.h"
 #include "records/report_writer.h"
 #include "region/admission.h"
@@ -52,9 +53,12 @@ class Intake {
     ArrivalOrder::Line line{arrival.arrived, sender.vehicle, arrival.report.measured};
     line.fingerprint = region::name_of(arrival.report).fingerprint;
     records::append_report(
-        {registry_.name_of(sender.vehicle), names_.group(sender.group, sender.vehicle), arrival.arrived,
-         std::move(arrival.report), names_.make(sender.make, sender.vehicle), sender.station, sender.thinned,
-         sender.profile},
+        is_unbound(sender.vehicle)
+            ? unbound_report(sender.vehicle, arrival.arrived, std::move(arrival.report))
+            : RecordedReport{registry_.name_of(sender.vehicle), names_.group(sender.group, sender.vehicle),
+                             arrival.arrived, std::move(arrival.report),
+                             names_.make(sender.make, sender.vehicle), sender.station, sender.thinned,
+                             sender.profile},
         line.text);
     const std::size_t size = line.text.size();
 
@@ -69,7 +73,7 @@ class Intake {
     if (fate != ArrivalOrder::Fate::kKept) return;
     ++recorded_.reports;
     recorded_.bytes += size;
-    recorded_.vehicles.insert(sender.vehicle);
+    if (!is_unbound(sender.vehicle)) recorded_.vehicles.insert(sender.vehicle);
   }
 
   // Gives `note` the count of losses, unless the recording has ended.
@@ -145,7 +149,7 @@ Recorded record(const cluster::Directory& directory, const RecordingPlan& plan,
   std::optional<Intake> intake;  // It outlives the client, whose thread calls it.
   Desk desk(directory, 0s);
   if (plan.needs_a_node) desk.client().require_any_node();
-  host::Subscribe wanted{.scenes = false, .reports = true};
+  host::Subscribe wanted{.scenes = false, .reports = true, .unbound_reports = plan.makes.empty()};
   desk.client().require_allowed(wanted);
   for (const std::string& name : plan.regions) wanted.regions.push_back(region_for(desk.city(), name));
   for (const std::string& name : plan.makes) wanted.makes.push_back(make_named(desk.registry(), name));

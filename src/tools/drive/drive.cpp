@@ -79,6 +79,9 @@ class Run {
     if (left_out_ > 0)
       fmt::print(stderr, "It left out {} of vehicles that can't be played as recorded.\n",
                  counted(left_out_, "line"));
+    if (reader_.unbound_lines() > 0)
+      fmt::print(stderr, "It passed over {} of unbound senders, which only a gateway can carry.\n",
+                 counted(reader_.unbound_lines(), "line"));
     return log_.is_whole() && left_out_ == 0;
   }
 

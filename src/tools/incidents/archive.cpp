@@ -151,6 +151,10 @@ bool Archive::drop_first(const std::string& condition, WallTime newest) {
   const std::int64_t ended = number(fmt::format("SELECT to_us FROM watches WHERE rowid = {}", row).c_str());
   Statement(database_, "DELETE FROM watches WHERE rowid = ?").run(row);
   Statement(database_, "DELETE FROM notes WHERE row = ?").run(row);
+  Statement(database_,
+            "REPLACE INTO notes SELECT rowid, to_us, watch, watch FROM watches WHERE watch = ? AND NOT "
+            "EXISTS (SELECT * FROM notes WHERE row = watches.rowid AND notes.to_us = watches.to_us)")
+      .run(ended);
   // What was heard as it ended is filed under it, though the next watch had begun.
   Statement(database_,
             "UPDATE watches SET watch = min(to_us, max(watch, "

@@ -36,6 +36,14 @@ struct SendersTerms {
   void fields(auto& io) { io(profile, partial_sectors, grounds, cut_lists); }
 };
 
+// Release 0.6.0 would take an unbound sender for a vehicle, so those are here.
+struct Annex {
+  std::vector<SendersTerms> terms;  // Of the block's senders, and then of the unbound.
+  std::vector<SendersReports> unbound;
+
+  void fields(auto& io) { io(terms, unbound); }
+};
+
 struct PackedScene {
   Bytes frame;
   bool stale = false;
@@ -101,17 +109,19 @@ Bytes empty_head() {
 }  // namespace
 
 Bytes pack_reports(std::span<const RecordedReport> reports) {
-  using Sender = std::tuple<std::string_view, std::string_view, std::string_view, Station, bool, Bytes>;
+  using Sender = std::tuple<bool, std::string_view, std::string_view, std::string_view, Station, bool, Bytes>;
   std::map<Sender, std::vector<const RecordedReport*>> by_sender;
   for (const RecordedReport& one : reports)
-    by_sender[{one.vehicle, one.group, one.make, one.station, one.thinned, encode(one.profile)}].push_back(
-        &one);
+    by_sender[{one.is_unbound, one.vehicle, one.group, one.make, one.station, one.thinned,
+               encode(one.profile)}]
+        .push_back(&one);
   std::vector<SendersReports> senders;
-  std::vector<SendersTerms> all_terms;
+  Annex annex;
   for (const auto& [sender, own] : by_sender) {
-    SendersReports& entry = senders.emplace_back(SendersReports{*own.front()});
+    SendersReports& entry =
+        (own.front()->is_unbound ? annex.unbound : senders).emplace_back(SendersReports{*own.front()});
     SendersTerms& terms =
-        all_terms.emplace_back(SendersTerms{entry.sender.profile.value_or(SensorProfile{})});
+        annex.terms.emplace_back(SendersTerms{entry.sender.profile.value_or(SensorProfile{})});
     Bytes last;
     for (const RecordedReport* one : own) {
       const auto index = static_cast<std::uint32_t>(entry.reports.size());
@@ -132,20 +142,20 @@ Bytes pack_reports(std::span<const RecordedReport> reports) {
     }
   }
   Bytes block = squeezed(senders);
-  if (std::ranges::count(all_terms, SendersTerms{}) < std::ssize(all_terms))
-    append_annex(squeezed(all_terms), block);
+  if (!annex.unbound.empty() || std::ranges::count(annex.terms, SendersTerms{}) < std::ssize(annex.terms))
+    append_annex(squeezed(annex), block);
   return block;
 }
 
 void unpack_reports(ByteView block, std::vector<RecordedReport>& out) {
   const std::size_t head_bytes = empty_head().size();
-  const auto senders = unsqueezed<std::vector<SendersReports>>(block);
-  const ByteView annex = annex_of(block);
-  auto all_terms = annex.empty() ? std::vector<SendersTerms>() : unsqueezed<std::vector<SendersTerms>>(annex);
-  all_terms.resize(senders.size());
+  auto senders = unsqueezed<std::vector<SendersReports>>(block);
+  Annex annex = annex_of(block).empty() ? Annex{} : unsqueezed<Annex>(annex_of(block));
+  for (SendersReports& entry : annex.unbound) senders.emplace_back(std::move(entry)).sender.is_unbound = true;
+  annex.terms.resize(senders.size());
   for (std::size_t sender = 0; sender < senders.size(); ++sender) {
     const SendersReports& entry = senders[sender];
-    const SendersTerms& terms = all_terms[sender];
+    const SendersTerms& terms = annex.terms[sender];
     require(entry.delays.size() == entry.reports.size());
     auto ground = terms.grounds.begin();
     Bytes last;

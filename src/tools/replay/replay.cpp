@@ -61,8 +61,11 @@ void Replay::feed(RecordedReport report) {
   }
   if (++queued_ > kMostQueued) step(last_arrival_);
 
-  const auto [entry, is_new] = enrolled_.try_emplace(report.vehicle);
-  Identity& sender = entry->second;
+  // An unbound sender may have any name, and is never the vehicle of that name.
+  Identity unbound;
+  const std::size_t known = enrolled_.size();
+  Identity& sender = report.is_unbound ? unbound : enrolled_[report.vehicle];
+  const bool is_new = report.is_unbound || enrolled_.size() > known;
   if (is_new) {
     sender = identity_of(report);
     const auto segment = city_.segment_at(city_.plane().to_plane(report.report.position));
