@@ -149,7 +149,7 @@ TEST_F(ACarriedLiar, IsAskedByTheAnswerThatSteersItOn) {
   ASSERT_TRUE(has_stored(Table::kFlag));
   Client& liar = clients_[0];
   liar.times_asked = 0;
-  report(0, {12, -6}, true);
+  report(0, {35, -6}, true);
   run(50ms);
   ASSERT_EQ(liar.core.steering().region, RegionId{1});
   EXPECT_EQ(liar.times_asked, 1);

@@ -22,6 +22,11 @@ constexpr Duration kVigil = 100ms;
 constexpr int kQuietBeats = 3;
 // A napping lane gathers scenes for the feed this long, since each batch wakes the thread that sends them.
 constexpr Duration kFeedBatchGap = 100ms;
+// With replies this old still unsent, a lane pauses for that thread, so often and so long at most. More loses
+// less of the feed in a crash, and delays more answers while that thread is busy.
+constexpr Duration kFeedOverdue = 150ms;
+constexpr int kMostFeedPauses = 20;
+constexpr Duration kFeedPause = 200us;
 
 // A virtual machine takes about 7 ms to supply each new huge page, and a crowd's heir needs several at once.
 // The allocator keeps these once they are freed.
@@ -73,6 +78,7 @@ void Lane::run(const std::stop_token& stop) {
   Instant last_input;
   while (!stop.stop_requested()) {
     const Instant began = clocks().mono;
+    await_feed(began);
     const Intake intake = take_input();
     if (intake.count > 0) last_input = began;
     const bool heeds_links = host_->heeds_links(began);
@@ -140,8 +146,23 @@ void Lane::flush() {
 }
 
 void Lane::flush_replies(Instant now) {
-  to_sessions_.flush();
   feed_due_ = now + kFeedBatchGap;
+  if (to_sessions_.empty()) return;
+  to_sessions_.flush();
+  if (unsent_batches_->fetch_add(1) == 0) unsent_since_ = gathering_since_;
+  shared_.sessions.when_sent([batches = unsent_batches_] { --*batches; });
+}
+
+// A node that is starved may run this thread and not that one, and its answers would get far ahead of its
+// feed. The pauses are counted and not timed, since a stall may come in the middle of them.
+void Lane::await_feed(Instant now) {
+  const bool has_unsent = *unsent_batches_ > 0;
+  if (!has_unsent && to_sessions_.empty()) return;
+  if (now - (has_unsent ? unsent_since_ : gathering_since_) < kFeedOverdue) return;
+  flush_replies(now);
+  for (int pause = 0; pause<kMostFeedPauses&& * unsent_batches_> 0; ++pause)
+    std::this_thread::sleep_for(kFeedPause);
+  unsent_since_ = now;
 }
 
 void Lane::nap_until(Instant end) {
@@ -238,6 +259,7 @@ void Lane::send_message(NodeId to, RegionId region, ByteView message, host::Deli
 
 void Lane::send_reply(host::SessionId session, ByteView reply, host::Delivery delivery) {
   if (delivery == host::Delivery::kOrdered) feed_due_ = Instant::min();
+  if (to_sessions_.empty()) gathering_since_ = clocks().mono;
   if (to_sessions_.add({session, delivery}, reply, delivery)) return;
   ++counters_.messages_dropped;
   if (delivery == host::Delivery::kOrdered) shared_.sessions.abort(session);

@@ -74,6 +74,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   Instant work();
   void flush();
   void flush_replies(Instant now);
+  void await_feed(Instant now);
   // Deaf to the network, until rouse.
   void nap_until(Instant end);
   void rouse();
@@ -122,6 +123,9 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   bool roused_ = false;
   Instant awake_until_;
   Instant feed_due_;
+  Instant gathering_since_;  // The replies that are not yet handed over.
+  Instant unsent_since_;     // The oldest of those that are, while any is unsent.
+  std::shared_ptr<std::atomic<int>> unsent_batches_ = std::make_shared<std::atomic<int>>();
   Instant sync_due_ = Instant::max();  // Of writes that wait for others.
   VehicleSocket socket_;
   link::Mesh mesh_;

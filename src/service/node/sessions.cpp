@@ -129,6 +129,11 @@ std::function<void(const std::string&)> Sessions::answer_later(host::SessionId s
   };
 }
 
+// The first turn comes after those replies, and the second after the flush that they have posted.
+void Sessions::when_sent(std::function<void()> action) {
+  asio::post(io_, [this, action = std::move(action)] { asio::post(io_, action); });
+}
+
 void Sessions::send(const ReplyLabel& label, ByteView reply) {
   const auto found = sessions_.find(label.session);
   if (found == sessions_.end()) return;

@@ -46,6 +46,8 @@ class Sessions {
   std::function<void(const std::string&)> answer_later(host::SessionId session, std::uint64_t request);
 
   Mailbox<ReplyLabel>& replies() { return replies_; }
+  // Safe from any thread. It calls back once the kernel has been offered all that `replies` was given before.
+  void when_sent(std::function<void()> action);
   // Safe from any thread.
   std::uint64_t replies_dropped() const { return replies_dropped_; }
 
