@@ -15,3 +15,10 @@ Bounding every answer so was set aside: a leader that has lost its subscriber cu
 **Left.** A starved node can also die with scenes that its lane had made and its main thread had yet to send. That loss is real. In 139 runs after the fix, the longest hole was 0.3 s.
 
 **Tests.** `FeedGapsTest` in tests/drive/feed_gaps_test.cpp. Two fail without the fix, and four ask that real holes are measured as before. The live test is unchanged.
+
+## The loss itself
+
+With two such clusters on one core, 2 runs of 8, of ten kills each, had holes of 0.5 and 0.7 s. In both, a lane answered in four or five short spells over a second, and the main thread sent nothing in any of them.
+A lane whose oldest unsent reply is 150 ms old now hands over what it has, and pauses until that is sent, for 4 ms at most. Writing the feed from the lanes was set aside, since sealing it would then delay every scene.
+
+**Cost.** While the main thread is busy for long, as with a large cluster file, a watched lane pauses for about 5 ms in 150.

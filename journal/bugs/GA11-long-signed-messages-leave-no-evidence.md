@@ -11,3 +11,6 @@
 **Left.** A gateway that dies takes its trails with it. Asking as a pair enters the second tier would mend that, and was not built: it would tell a fleet that runs its own gateway just when to stop lying.
 
 **Tests.** tests/gateway/evidence_test.cpp, `AShard.OffersWhatASenderSignedOnceThatFallsSilent` and `Couriers.BringANodeTheLongestSignedMessage`.
+`ACarriedLiar` in tests/host/evidence_test.cpp has the node's half, and its first fails without it.
+
+**Open.** A courier speaks as its vehicle, so a revocation within half a second of a flag shuts the messages out too. That test is expected to fail. Letting a revoked vehicle's gateway through for this alone would open the check that shuts out stolen keys, and was not built.

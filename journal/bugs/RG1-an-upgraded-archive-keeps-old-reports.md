@@ -12,4 +12,6 @@ but `archive show --reports` still gives 6 s of named vehicles' reports from it.
 **Cause.** `Archive::drop_first` moves the next watch's start past the blocks that it has just dropped. Only the watch's note remembers what its own blocks are filed under, and a watch of 0.6.0 has no note.
 When its turn comes, `DELETE FROM blocks WHERE watch = ?` has the moved start, and finds none. Nothing looks for blocks without a watch.
 
-**Test.** `tests/live/test_open_upgraded_archive.py`.
+**Test.** `tests/live/test_upgraded_archive.py`.
+
+**Fix.** A watch that has no note is given one before its start is moved.
