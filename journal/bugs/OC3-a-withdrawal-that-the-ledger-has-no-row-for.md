@@ -20,3 +20,6 @@ A lost ledger and `bind --force`, with no restore, did the same in one run.
 **Left.** An expiry that is brought forward but is still to come gets no number if the ledger has lost the row, since it looks like a new binding.
 
 **Test.** `test_nodes_refuse_a_withdrawn_pseudonym_that_was_bound_after_the_backup` in `tests/live/test_acts_after_a_restore.py`.
+
+`OpenLedgerBugs` in tests/backup/restoring_test.cpp shows what is left, and is expected to fail.
+Numbering each vehicle's first new row after a loss would mend it, and was not built: the next routine batch would shut a whole fleet out until its gateways had the new files. A withdrawal that counts only from the new expiry is untried.

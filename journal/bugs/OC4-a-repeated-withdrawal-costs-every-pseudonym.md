@@ -19,3 +19,5 @@ The fields are new, and earlier releases ignore them. `ActsSurvive.AndSoDoTheRep
 **Left.** A lost withdrawal that 0.6.0 made, or one that only brought an expiry forward, names no pseudonym. Nothing shows that a repeat was the same, so the vehicle still needs a new batch, and `bind` says so.
 
 **Test.** `test_a_withdrawal_that_is_repeated_after_a_restore_leaves_the_other_pseudonyms` in `tests/live/test_acts_after_a_restore.py`.
+
+`OpenLedgerBugs` in tests/backup/restoring_test.cpp shows what is left, and is expected to fail.

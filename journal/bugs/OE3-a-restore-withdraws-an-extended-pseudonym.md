@@ -15,3 +15,5 @@ And where both copies have the same number of withdrawal for a vehicle, the late
 The ledgers then look like two that have diverged, where dropping the mark would revive a stolen pseudonym.
 
 **Test.** `test_a_restore_withdraws_no_pseudonym_that_was_extended` in tests/live/test_operators_repairs.py, and the four `Restoring.AnOldReleases...`. Each fails without the fix.
+
+`OpenLedgerBugs` in tests/backup/restoring_test.cpp shows what is left, and is expected to fail.

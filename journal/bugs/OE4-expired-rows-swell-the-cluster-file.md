@@ -15,3 +15,5 @@ The first kind has room for 1,024 hashes in all, 16 KB, and a list that does not
 If a list did not fit and the ledger is lost again, the vehicle loses all its pseudonyms even if the list is repeated, and a later list can bind that list's pseudonyms anew.
 
 **Test.** `test_expired_rows_do_not_swell_the_cluster_file` in tests/live/test_operators_repairs.py, and the two `Restoring.*OfExpiredRows*`. Each fails without the fix.
+
+`OpenLedgerBugs` in tests/backup/restoring_test.cpp shows what is left, and is expected to fail.

@@ -12,3 +12,5 @@ An archive's block keeps them in its annex, which 0.6.0 skips. `record --make` a
 **Cost.** Anyone with a radio can now fill an archive or a recording sooner, up to the gateways' `unbound_senders`. A program of 0.6.0 takes such a line of a recording for a vehicle's.
 
 **Test.** `tests/live/test_unbound_records.py`, which failed without the fix.
+
+That test also found that `drive` failed in a directory with no `vehicles.jsonl`, as when only `gateways add` had enrolled vehicles. It synced a file that it had no cause to write.

@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "admin/enrolment.h"
 #include "admin/erasure.h"
@@ -303,6 +304,65 @@ TEST_F(Restoring, ShortListsOfExpiredRowsDoNotAddUpInTheClusterFile) {
   for (std::uint64_t list = 1; list <= 10; ++list) bind_expired(list * 500, 500);
   EXPECT_LT(file().bytes->size(), before + 20'000);
 }
+
+// Open bugs of the ledger. The parameter is the trigger, without which each must pass.
+class OpenLedgerBugs : public Restoring, public testing::WithParamInterface<bool> {
+ protected:
+  static void expect_unless_triggered(bool is_right) {
+    if (!GetParam()) {
+      EXPECT_TRUE(is_right);
+      return;
+    }
+    EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_right), "is_right");
+  }
+};
+
+// OC3
+TEST_P(OpenLedgerBugs, AnExpiryThatIsBroughtForwardReachesTheNodesThoughItsRowWasLost) {
+  const Backup before = back_up();
+  bind(kStolen, 10h);
+  const Backup after = back_up();
+  lose_all();
+  restore(GetParam() ? before : after, {});
+  bind(kStolen, 1h);
+  expect_unless_triggered(file().cluster->withdrawals.contains(vehicle_id(car)));
+}
+
+// OC4
+TEST_P(OpenLedgerBugs, RepeatingALostWithdrawalOfAnOldReleaseLeavesTheOtherPseudonyms) {
+  bind(kOther, 1h);
+  bind(kStolen, 1h);
+  const Backup backup = back_up();
+  bind(kStolen, -1h);
+  if (GetParam()) publish([](Publication& next) { next.draft().withdrawal_runs.clear(); });
+  const cluster::ClusterFile old = file();
+  lose_all();
+  restore(backup, {});
+  bind(kStolen, -1h);
+  directory().keep(old);
+  bind(kOther, 2h);
+  expect_unless_triggered(count_of_bindings() == 1);
+}
+
+// OE3
+TEST_P(OpenLedgerBugs, AnOldReleasesBackupLeavesAnExtendedPseudonymAfterAnotherWithdrawal) {
+  const Backup backup = old_backup(3h);
+  extend_in_old_ledger();
+  if (GetParam()) bind(kStolen, -10h);
+  restore(backup, {});
+  expect_unless_triggered(count_of_bindings() == 1);
+}
+
+// OE4
+TEST_P(OpenLedgerBugs, ALedgerThatIsLostTwiceRevivesNoRowThatCameExpired) {
+  restore(back_up(), {});
+  bind_expired(100, GetParam() ? 5000 : 500);
+  std::filesystem::remove(directory().ledger_path());
+  for (int tries = 0; tries < 2; ++tries) bind(geonet::CertificateId{100}, 1h);
+  expect_unless_triggered(count_of_bindings() == 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(Trigger, OpenLedgerBugs, testing::Bool());
 
 TEST_F(Restoring, AnIndependentGatewaysSuccessorMakesNoGroupUnasked) {
   give_depot(car);

@@ -164,6 +164,7 @@ void Registry::blank_out_erased() {
 }
 
 void Registry::sync() const {
+  if (!std::filesystem::exists(path_)) return;
   sync_path(path_);
   sync_path(path_.parent_path());
 }
