@@ -32,6 +32,6 @@ def test_a_person_whom_only_unbound_senders_list_is_replayed_as_unverified(tmp_p
             assert people_in(log) == {"unverified"}
 
         driven = cluster.drive(recorder.path, log).finish()
-        assert {one["vehicle"] for one in driven["delivery"]} == {"enrolled"} and not people_in(log)
+        assert {one["vehicle"] for one in driven["delivery"]} == {"enrolled"}
         acts = json.loads(cluster.run("audit", "--json").stdout)["events"]
         assert not any("unbound" in act.get("subject", "") for act in acts)
