@@ -52,14 +52,18 @@ class Intake {
     const Identity& sender = arrival.sender;
     ArrivalOrder::Line line{arrival.arrived, sender.vehicle, arrival.report.measured};
     line.fingerprint = region::name_of(arrival.report).fingerprint;
-    records::append_report(
+    const RecordedReport recorded =
         is_unbound(sender.vehicle)
             ? unbound_report(sender.vehicle, arrival.arrived, std::move(arrival.report))
-            : RecordedReport{registry_.name_of(sender.vehicle), names_.group(sender.group, sender.vehicle),
-                             arrival.arrived, std::move(arrival.report),
-                             names_.make(sender.make, sender.vehicle), sender.station, sender.thinned,
-                             sender.profile},
-        line.text);
+            : RecordedReport{registry_.name_of(sender.vehicle),
+                             names_.group(sender.group, sender.vehicle),
+                             arrival.arrived,
+                             std::move(arrival.report),
+                             names_.make(sender.make, sender.vehicle),
+                             sender.station,
+                             sender.thinned,
+                             sender.profile};
+    records::append_report(recorded, line.text);
     const std::size_t size = line.text.size();
 
     const std::scoped_lock lock(mutex_);
