@@ -1,4 +1,6 @@
 // Vehicles' bytes are logged as they came, so a sender can lay them out as an entry of the log.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "node/database.h"
@@ -105,6 +107,18 @@ TEST_F(ForgedEntry, IsNotBelievedInALogThatHasNoSeals) {
   unseal_from(0);
   for (std::size_t page = 2; page < 9; ++page) first.write_at(page * kPageBytes, forgery(1 << 20, 0));
   EXPECT_EQ(stored(), Bytes{2});
+}
+
+// SA4, of the known issues. It passes only for as long as its inner check fails.
+TEST_F(ForgedEntry, ThatGuessedTheNextSerialIsNotBelievedThoughTheLastEntryHasNoSeal) {
+  RecordLog(folder).append({{storing({2})}});
+  unseal_from(0);
+  const auto last = parsed().back();
+  first.write_at(last.end, forgery(last.serial + 1000, 0));
+  ASSERT_EQ(stored(), Bytes{2}) << "the control";
+  first.write_at(last.end, forgery(last.serial + 1, 0));
+  const bool is_kept = stored() == Bytes{2};
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_kept), "is_kept");
 }
 
 TEST_F(ForgedEntry, IsToldFromWhatAReleaseThatSealsNothingAdded) {

@@ -42,6 +42,30 @@ TEST_F(ObjectIds, NorAfterAVouch) {
   expect_new_ids_from(4);
 }
 
+// It counts on from its neighbour's ids, which a takeover there has made jump by as much as its heir will skip.
+TEST_F(ObjectIds, NorIfItsNeighbourHasJustChangedLeader) {
+  cars = {{"west", {-20, 0}}, {"east", {20, 0}}};
+  std::set<ObjectId> ids;
+  const auto show_new_cars = [&](float east_m) {
+    for (float north_m = 10; north_m < 35; north_m += 4) {
+      things.push_back({ObjectClass::kCar, {east_m, north_m}});
+      play(100ms);
+      const auto shown = object_at({sites[0].answers.back().second}, things.back().place);
+      EXPECT_TRUE(ids.insert(shown.value().id).second) << east_m << " " << north_m;
+    }
+  };
+  play(2s);
+  fail_over(1);
+  play(500ms);
+  sites[0].stalled = true;
+  things = {{ObjectClass::kCar, {40, 10}}};
+  play(200ms);
+  show_new_cars(-45);
+  things.clear();
+  fail_over(0);
+  show_new_cars(-35);
+}
+
 TEST_F(ObjectIds, NorByALaterIncarnationThatHasNoneOfTheTracks) {
   expect_new_ids_from(4, raw(first_epoch_of(1)));
 }
