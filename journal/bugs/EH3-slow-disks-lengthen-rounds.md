@@ -35,3 +35,11 @@ Such a liar goes back to the draft before its flag. There are no drafts where a 
 **Tests.** `Scripted.ALeadersCrashOnSlowDisksLosesAboutOneRoundOfEvidence`, `tests/replica/drafts_test.cpp`, and the former expected failure. The fault simulator's lineage now accepts, at a takeover alone, a state that the last leader drafted.
 
 `Scripted.SoDoesALiarsWhileItsRunGrows` asks the same of a liar before its flag. `SlowCommits.SoDoesOneAfterAFlagThatHasYetToBeProposed` is expected to fail: the crash takes 300 ms of evidence, with a flag that nobody had been shown.
+
+## Flags in drafts
+
+A draft now has a new flag too, with its record and its note for the vehicle's home, so a successor commits all three. That test is now a plain one. A dossier with a decision or a working-off still waits for its proposal, since an event's key depends on those before it.
+
+The control of the test below showed another gap. A commit that began just after a poll was first polled 50 ms later, which passed for a far link, so one commit in three had no draft. Drafts now go by a poll's own round trip.
+
+**Left.** The power cut, and far links. There a commit is slow for the same reason that a draft would be, and nothing tells a long way from a full one, which drafts would fill further. `OpenBugs.AFarLeadersCrashLosesAboutOneRoundOfEvidence` is expected to fail.

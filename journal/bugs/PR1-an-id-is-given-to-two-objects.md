@@ -29,3 +29,9 @@ A vouch leaps 1,000 epochs, which in a city of 1,000 regions would carry the cou
 **Left.** A region also counts on from its neighbours' ids. If a neighbour's takeover makes it jump by just as much as its successor will skip, and its leader dies in that very round, ids may still repeat. That is from reading, and has no test.
 
 **Tests.** `ObjectIds` in tests/region/object_ids_test.cpp, and tests/live/test_object_ids.py, which fails on 0.5.0.
+
+## A neighbour's takeover
+
+What was left did show, and needs no coincidence: the neighbour's count may have jumped long before, and be heard only with its next new object. A leader then gave ids from there on, died before saving that, and its successor gave the same.
+A count that is more than half a takeover's skip beyond the last one saved is now saved first, and followed once that is committed. For that one round, new objects get ids that look older than the neighbour's.
+Jumping past the successor's first ids instead was not built, since it would reach them later. `ObjectIds.NorIfItsNeighbourHasJustChangedLeader` failed before.

@@ -12,3 +12,5 @@ The old leader starts. The vehicle then has a trust of 0.2 with no flag, in ever
 **Cause.** `region::absorb` spares the trust only if the dossier has more decisions than the salvage. The lost hold and the later clear are both the first. A clear also forgets when the vehicle was judged, so no rise is allowed for.
 
 **Test.** `tests/live/test_open_salvage.py`.
+
+**Fix.** The salvage carries its decisions' digests, and a decision is later if its digest is not among them. The test is now a plain one.

@@ -13,3 +13,6 @@ Found by a tester of the day's fixes to records. It is what Z7's receipts leave 
 which the receipt proves. A member that returns with the same knowledge does raise the alarm.
 
 **Test.** `tests/live/test_open_receipts.py`.
+
+**Fix.** A receipt also names the version by which the region had all its flags and decisions, and a vouch for an earlier copy raises the alarm. Raising it for any lost round was not built: a console renews its receipts all the time and a standby is up to 3 s behind, so nearly every vouch would need a second.
+A new leader knows only the last change before it, so a vouch that loses just that, in a region that has flags, raises the alarm too. The test is now a plain one.

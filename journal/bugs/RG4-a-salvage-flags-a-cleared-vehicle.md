@@ -12,3 +12,5 @@ The old leader starts. The vehicle is down-weighted again, by a second `hider-1`
 **Cause.** `region::absorb` spares a dossier's trust after a later decision, but merges any flag whose mark it does not know, even one that was raised before the last clear.
 
 **Test.** `test_a_cleared_vehicle_is_not_flagged_again_when_the_last_member_returns`, in `tests/live/test_open_salvage.py`.
+
+**Fix.** A dossier that has had a later decision, and has closed a flag since, takes nothing of the salvage. Had the write been there, the clear would have taken its flag too. The test is now a plain one, and `NorTheClearOfTheSameLieCaughtAgain` shows it in one region.

@@ -12,3 +12,5 @@ The other two start, and the cluster is whole, with no alarm. Her next `status`,
 **Cause.** Her receipt is for the commit that only opened the lone machine's own history. The machine itself forgets that commit (`Replica::disown_history`), but `Replica::receipt` hands it out, and `news_in` takes it for a loss.
 
 **Test.** `test_one_old_disk_and_a_second_administrator_raise_no_alarm`, in `tests/live/test_open_receipts.py`.
+
+**Fix.** A receipt names the last commit that changed the record, and none that only opened an epoch. The test is now a plain one.

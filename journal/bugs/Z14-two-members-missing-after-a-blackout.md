@@ -64,3 +64,6 @@ Wear no longer decides it, but five stay for three other reasons. This is by arg
 - A node of 0.6.0 reads only the first five of a roster, so six need a new format, with no way back.
 
 Any rule must have a restart's quorum share two disks with each commit's. With five members and commits on three, that is four. So no rule mends this for five.
+
+Seven members, with four to commit and five to restart, have neither of the first two faults of six. Three deaths stop no region, and three missing nodes stop one in 1.5% of blackouts, by the same calculation. Each round would go to three followers.
+They need the new format too, and were not built. An operator's [receipts](Z7-status-calls-a-silent-region-served.md) can't stand in for the fourth disk, since they lack whatever was committed after she last looked.

@@ -112,6 +112,7 @@ def test_clearing_a_flag_that_took_a_lost_ones_number_leaves_the_lost_one(tmp_pa
         time.sleep(14)  # It is parked.
         assert dossier(cluster, "bus35")["holder"] == "r4"
         end(cluster, *home)
+        forget_receipts(cluster)
         for node, backup in backups.items():
             swap_disk(cluster, node, backup)
         with paused(cluster, *away[:3]):

@@ -1,15 +1,15 @@
 """Alarms that an administrator's receipts fail to raise, or raise falsely."""
 
 import convoy
+import pytest
 from liars import states
 from machines import Machines
-from open_bug import with_control
 from rig import eventually, harborline
 from test_after_operators import is_alarmed
 from test_old_disks import grow_after_an_image, start_only
 
 
-@with_control("RG3: any vouch voids the receipts, even one for a disk that lacks flags which they cover")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_vouch_that_loses_a_listed_flag_raises_the_alarm(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=3) as cluster:
         if trigger:
@@ -24,7 +24,7 @@ def test_a_vouch_that_loses_a_listed_flag_raises_the_alarm(tmp_path, city, trigg
         assert "hider-1" in states(cluster) or is_alarmed(cluster) or vouch.returncode != 0
 
 
-@with_control("RG5: a receipt from a restored first machine's own history shows the real one to lack commits")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_one_old_disk_and_a_second_administrator_raise_no_alarm(tmp_path, city, trigger):
     maria = tmp_path / "maria"
     with Machines(tmp_path, city, nodes=1) as cluster:

@@ -5,9 +5,9 @@ import subprocess
 import time
 
 import convoy
+import pytest
 from liars import states
 from machines import Machines
-from open_bug import with_control
 from rig import eventually
 from test_after_operators import dossier
 from test_client_clock import preloadable
@@ -69,7 +69,7 @@ def cut_the_power_in_a_hold(cluster, library):
     return leader
 
 
-@with_control("RG2: the salvage counts a hold that was lost as the clear that came after it")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_clear_after_a_power_cut_stands_when_the_last_member_returns(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=5) as cluster:
         convoy.catch_liars(cluster)
@@ -98,7 +98,7 @@ def cut_the_power_in_a_flag(cluster, library):
     return leader
 
 
-@with_control("RG4: the salvage brings a flag from before the clear, for the lie that was cleared")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_cleared_vehicle_is_not_flagged_again_when_the_last_member_returns(tmp_path, city, trigger):
     city.write_text(city.read_text().replace("road-0", REASON))
     with Machines(tmp_path, city, nodes=5) as cluster:

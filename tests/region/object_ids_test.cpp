@@ -42,7 +42,8 @@ TEST_F(ObjectIds, NorAfterAVouch) {
   expect_new_ids_from(4);
 }
 
-// It counts on from its neighbour's ids, which a takeover there has made jump by as much as its heir will skip.
+// It counts on from its neighbour's ids, which a takeover there has made jump by as much as its heir will
+// skip.
 TEST_F(ObjectIds, NorIfItsNeighbourHasJustChangedLeader) {
   cars = {{"west", {-20, 0}}, {"east", {20, 0}}};
   std::set<ObjectId> ids;

@@ -110,6 +110,19 @@ TEST_P(SalvageTest, ItUndoesNoLaterClear) {
   EXPECT_EQ(ask().stamp(), cleared);
 }
 
+TEST_P(SalvageTest, NorTheClearOfTheSameLieCaughtAgain) {
+  lose_flag();
+  gather(here_m, 4s, true);
+  const trust::Dossier flagged = ask();
+  const FlagEvent clear{liar, flagged.flags_raised, now.wall, "ada", "checked", FlagEventKind::kCleared};
+  site.region->receive(RegionId{}, inquiry(liar, {}, clear, trust::seen_in(flagged)), now);
+  wait(1s);
+  const Stamp cleared = ask().stamp();
+  ASSERT_EQ(std::pair(flagged.open_flags.size(), cleared.flags), std::pair(std::size_t{1}, 0U));
+  ASSERT_TRUE(is_absorbed());
+  EXPECT_EQ(ask().stamp(), cleared);
+}
+
 TEST_P(SalvageTest, AStepOfTrustComesBack) {
   lose_step();
   ASSERT_GT(ask().stamp().trust, lost.stamp().trust);

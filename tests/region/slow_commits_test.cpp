@@ -1,5 +1,4 @@
 // What a quorum's confirmation renews while a commit waits for the disks.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/street.h"
@@ -25,10 +24,7 @@ class SlowCommits : public testing::Test, protected Street {
       play_confirmed(100ms, true);
     }
   }
-  Changes draft() const {
-    const Region& region = *sites[0].region;
-    return region.holdings().draft(region.archive().with_unproposed_records());
-  }
+  Changes draft() const { return sites[0].region->draft(); }
   // The followers get all that is sent, which is the pending commit and a draft before each round.
   Changes lie_on_stalled_disks(int rounds) {
     sites[0].stalled = true;
@@ -71,7 +67,6 @@ TEST_F(SlowCommits, ACrashLosesAboutOneRoundOfEvidence) {
   EXPECT_LT(before_s - liar().pairs.at(0).length_s, 0.15F);
 }
 
-// Expected to fail: journal/bugs/EH3-slow-disks-lengthen-rounds.md. The test above is its control.
 TEST_F(SlowCommits, SoDoesOneAfterAFlagThatHasYetToBeProposed) {
   gather(-250, 2s);
   gather(-250, 1s, true);
@@ -82,7 +77,9 @@ TEST_F(SlowCommits, SoDoesOneAfterAFlagThatHasYetToBeProposed) {
   const WallTime judged = liar().judged;
   crash_after(sent);
   const Duration lost = judged - liar().judged;
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(lost, 150ms), "lost");
+  EXPECT_LT(lost, 150ms);
+  EXPECT_TRUE(has_flag());
+  EXPECT_EQ(sites[0].region->archive().flags().size(), 1);
 }
 
 TEST_F(SlowCommits, ADraftHasNoFlagWithoutItsRecordAndNoDossierWithoutItsCustody) {

@@ -1,4 +1,5 @@
 // What a leader sends ahead while its commit waits.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/replica/rig.h"
@@ -53,6 +54,33 @@ TEST(Drafts, NoneIsSentOnQuickDisksOrOverASlowNetwork) {
   EXPECT_FALSE(wants_draft_soon(rig));
   rig.distance[0] = 100ms;
   EXPECT_FALSE(wants_draft_soon(rig));
+}
+
+// The longest that the leader keeps what it has judged to itself.
+Duration longest_unsent(Duration distance, Duration sync_time) {
+  Rig rig(5);
+  set_sync_times(rig, sync_time);
+  for (int node = 0; node < 5; ++node) rig.distance[node] = distance / 2;
+  rig.run(5s);
+  rig.run_until([&] { return rig.leader().has_value(); }, 10s);
+  Registers& leader = rig.at(rig.leader().value());
+  Duration longest{};
+  for (int sent = 0; sent < 10; ++sent) {
+    const auto wants_draft = [&] { return leader.wants_draft(kRegion, rig.now()); };
+    const Bytes round = leader.state(kRegion).at({Table::kWorking});
+    const auto has_proposed = [&] { return leader.state(kRegion).at({Table::kWorking}) != round; };
+    longest = std::max(longest, rig.run_until([&] { return wants_draft() || has_proposed(); }, 1s));
+    if (wants_draft()) leader.draft(kRegion, {}, rig.now());
+  }
+  return longest;
+}
+
+// EH3, of the known issues. It passes only for as long as its inner check fails.
+TEST(OpenBugs, AFarLeadersCrashLosesAboutOneRoundOfEvidence) {
+  ASSERT_LT(longest_unsent(0ms, 85ms * 2), 150ms) << "the control";
+  const Duration far = longest_unsent(85ms, 2ms);
+  ASSERT_LT(far, 250ms) << "worse than the known issue";
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(far, 150ms), "far");
 }
 
 }  // namespace

@@ -14,6 +14,7 @@ class Receipts : public testing::TestWithParam<int> {
     }
     return rig.at(0);
   }
+  Bytes receipt_of(int node) { return rig.at(node).receipt(kRegion); }
   Bytes receipt() { return leader().receipt(kRegion); }
   void restart(bool from_copies) {
     for (int node = 0; node < 3; ++node) {
@@ -54,6 +55,26 @@ TEST_P(Receipts, ShowThatEveryDiskHasGoneBackUntilAnOperatorVouches) {
   leader().vouch(kRegion, "ada", "accepted", {rig.now(), {}});
   rig.run(1s);
   EXPECT_FALSE(raises_the_alarm(kept));
+}
+
+TEST_P(Receipts, ShowThatAVouchHasLostAFlagButNotThatItHasLostRounds) {
+  const bool loses_flag = GetParam() % 2 == 1;
+  const auto raise_flag = [this] {
+    rig.put({Table::kFlag, rig.draw(1000)}, Bytes{1});
+    rig.run(1s);
+  };
+  rig.expects_loss = true;
+  if (GetParam() >= 2) raise_flag();
+  rig.kill(0);
+  rig.run(1s);
+  if (loses_flag) raise_flag();
+  const Bytes kept = receipt_of(rig.leader().value());
+  for (const int node : {1, 2}) rig.kill(node);
+  rig.start(0);
+  rig.run(1s);
+  rig.at(0).vouch(kRegion, "ada", "burnt", {rig.now(), {}});
+  rig.run(3s);
+  EXPECT_EQ(news_in(receipt_of(0), kept), loses_flag ? ReceiptNews::kShowsLoss : ReceiptNews::kReplaces);
 }
 
 INSTANTIATE_TEST_SUITE_P(Restarts, Receipts, testing::Range(0, 4));

@@ -97,6 +97,13 @@ void Custody::note_flagged(VehicleId vehicle, std::uint64_t version) {
   store_holding(vehicle);
 }
 
+Change Custody::as_flagged(VehicleId vehicle, std::uint64_t version) const {
+  pb::Holding holding = residents_.at(vehicle);
+  holding.set_flagged_version(std::max(version, holding.flagged_version()));
+  holding.set_noted(home(vehicle) == self_);
+  return {{Table::kResident, raw(vehicle)}, schema::serialize(holding)};
+}
+
 std::optional<Hop> Custody::hop_of(VehicleId vehicle) const {
   const auto resident = residents_.find(vehicle);
   return resident == residents_.end() ? std::nullopt : std::optional(resident->second.hop());

@@ -67,6 +67,8 @@ class Custody {
   ByteView parked(VehicleId vehicle) const;
   // A held dossier has an open flag at this version. Its home is told, so that two regions know.
   void note_flagged(VehicleId vehicle, std::uint64_t version);
+  // What that would store.
+  Change as_flagged(VehicleId vehicle, std::uint64_t version) const;
   // Nothing unless the dossier is held here.
   std::optional<Hop> hop_of(VehicleId vehicle) const;
   // The home knows of a later holder than this region. Its copy must be parked, which merges it.

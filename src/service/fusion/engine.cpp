@@ -408,11 +408,13 @@ void Engine::prepare_commit(Instant now, Bytes* out) {
   weigh_existence(tracker_.tracks(),
                   std::min(in_seconds(now - std::exchange(weighed_, now)) / kReportS, 1.0F));
   if (out != nullptr) save_tracks(tracker_.tracks(), now, *out);
+  ids().proposed();
   finds_proposed_ = tracker_.hard_finds();
 }
 
 void Engine::committed() {
   commit_existence(tracker_.tracks());
+  ids().committed();
   finds_committed_ = finds_proposed_;
 }
 

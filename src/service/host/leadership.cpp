@@ -173,8 +173,7 @@ Instant Leadership::work(Now now) {
   region_.still_leads(registers.last_confirmed(id_), now.mono);
   const Instant next = region_.work(now);
   if (commit_pending_) {
-    if (registers.wants_draft(id_, now.mono))
-      registers.draft(id_, region_.holdings().draft(region_.archive().with_unproposed_records()), now.mono);
+    if (registers.wants_draft(id_, now.mono)) registers.draft(id_, region_.draft(), now.mono);
     return next;
   }
   if (now.mono < region_.commit_due()) return std::min(next, region_.commit_due());

@@ -233,9 +233,19 @@ void Archive::prepare_sync(const IsClosed& shows_closed, Changes& out) {
   }
 }
 
-std::set<VehicleId> Archive::with_unproposed_records() const {
+Changes Archive::unproposed_flags(VehicleId vehicle) const {
+  Changes records;
+  for (const FlagEvidence& raised : new_flags_) {
+    if (raised.flag.vehicle != vehicle) continue;
+    FlagEvidence evidence = raised;
+    leave_out(erased_, evidence);
+    records.push_back({key_of(evidence.flag), schema::stored(evidence)});
+  }
+  return records;
+}
+
+std::set<VehicleId> Archive::with_unproposed_events() const {
   std::set<VehicleId> vehicles;
-  for (const FlagEvidence& evidence : new_flags_) vehicles.insert(evidence.flag.vehicle);
   for (const FlagEvent& event : new_events_) vehicles.insert(event.vehicle);
   return vehicles;
 }

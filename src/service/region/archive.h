@@ -62,8 +62,9 @@ class Archive {
   using IsClosed = std::function<bool(const FlagRecord&)>;
   // Appends all that is new to `out`.
   void prepare_sync(const IsClosed& shows_closed, Changes& out);
-  // The vehicles whose flags or events wait for that.
-  std::set<VehicleId> with_unproposed_records() const;
+  // The vehicles whose events wait for that, and the records of one's flags that do.
+  std::set<VehicleId> with_unproposed_events() const;
+  Changes unproposed_flags(VehicleId vehicle) const;
   // Returns the flags and events that may now be published.
   std::vector<Record> synced();
 

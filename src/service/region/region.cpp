@@ -343,6 +343,18 @@ Changes Region::prepare_commit(Now now) {
   return changes;
 }
 
+Changes Region::draft() const {
+  Changes changes = holdings_.draft(archive_.with_unproposed_events());
+  for (std::size_t index = changes.size(); index-- > 0;) {
+    const VehicleId vehicle{changes[index].key.id};
+    Changes flags = archive_.unproposed_flags(vehicle);
+    if (flags.empty()) continue;
+    std::ranges::move(flags, std::back_inserter(changes));
+    changes.push_back(custody_.as_flagged(vehicle, holdings_.all().at(vehicle).dossier.version));
+  }
+  return changes;
+}
+
 void Region::save_record(Changes& changes, Now now) {
   changes = std::exchange(upgrade_, {});
   for (auto& [vehicle, finding] : std::exchange(open_inquiries_, {})) {

@@ -87,6 +87,8 @@ class Region {
   Instant commit_due() const;
   // At most one commit is pending.
   Changes prepare_commit(Now now);
+  // Meanwhile, what a successor could commit after it: the dossiers that have changed, with their new flags.
+  Changes draft() const;
   void committed(Now now);
 
   // A majority has answered a question that was sent then, though it may not have synced the pending commit.

@@ -1,5 +1,6 @@
 #include "region/salvage.h"
 
+#include "base/contains.h"
 #include "custody/custody.pb.h"
 #include "region/archive.h"
 #include "region/keys.h"
@@ -24,7 +25,8 @@ void add_part(VehicleId vehicle, ByteView stored, const State& state, pb::Salvag
                                                    .flags_raised = whole->flags_raised,
                                                    .skipped = whole->skipped,
                                                    .open_flags = whole->open_flags,
-                                                   .decisions = {whole->decisions.count},
+                                                   .latest_flags = whole->latest_flags,
+                                                   .decisions = whole->decisions,
                                                    .history = whole->history,
                                                    .trust = whole->trust,
                                                    .judged = whole->judged_at()})));
@@ -34,6 +36,23 @@ void add_part(VehicleId vehicle, ByteView stored, const State& state, pb::Salvag
     if (evidence && whole->judged_at() - evidence->flag.time < kJustRaised)
       part.add_flags(schema::field_of(state.at(key)));
   }
+}
+
+// Counts can't tell, since the salvaged write may have a decision of its own.
+bool has_later_decision(const trust::Dossier& dossier, const trust::Dossier& rival) {
+  return dossier.decisions.count > rival.decisions.count ||
+         std::ranges::any_of(dossier.decisions.latest,
+                             [&](std::uint64_t digest) { return !contains(rival.decisions.latest, digest); });
+}
+
+// A clear takes all that was held against a vehicle before it, and so it takes the salvage too.
+bool has_later_clear(const trust::Dossier& dossier, const trust::Dossier& rival) {
+  const auto was_closed_since = [&](FlagKey flag) {
+    return dossier.has_closed(flag) && !rival.has_closed(flag);
+  };
+  return has_later_decision(dossier, rival) &&
+         (std::ranges::any_of(dossier.latest_flags, was_closed_since) ||
+          std::ranges::any_of(rival.open_flags, was_closed_since, &trust::OpenFlag::key));
 }
 
 }  // namespace
@@ -51,10 +70,10 @@ Bytes salvage_from(const State& state) {
 
 bool absorb(const pb::Salvage::Part& part, trust::Dossier& dossier) {
   auto rival = trust::read_dossier(schema::bytes_in(part.dossier()));
-  if (!rival) return false;
+  if (!rival || has_later_clear(dossier, *rival)) return false;
   trust::Dossier merged = dossier;
   // With no fault, only an operator could have raised its trust faster than this.
-  if (dossier.decisions.count <= rival->decisions.count) {
+  if (!has_later_decision(dossier, *rival)) {
     const auto since_s = static_cast<float>(seconds(dossier.judged_at() - rival->judged_at()));
     merged.trust = std::min(merged.trust, rival->trust + trust::kTrustRisePerS * std::max(since_s, 0.0F));
   }

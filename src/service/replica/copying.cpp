@@ -78,7 +78,7 @@ void Replica::on_slice(NodeId from, const std::string& slice) {
   if (auto* standing = std::get_if<Standing>(&role_)) standing->since = context_.now;
   // Nor does a vouch go on without it. Once it is here, the others must have time to hear so.
   if (vouching_) vouching_->decide_at = context_.now + kVouchWait;
-  download_.add_slice(slice, context_.now);
+  download_.add_slice(slice, context_.pace, context_.now);
   take_downloads();
 }
 
@@ -87,7 +87,7 @@ void Replica::take_downloads() {
 }
 
 void Replica::ask_for_slices() {
-  auto [to, want] = download_.ask(context_.now);
+  auto [to, want] = download_.ask(context_.pace, context_.now);
   pb::Message message;
   *message.mutable_want() = std::move(want);
   send(to, std::move(message));

@@ -1,16 +1,11 @@
 #include "replica/download.h"
 
 namespace harborline::replica {
-namespace {
 
-// Some 256 KB. More fills a long link better, and holds the sender's other messages up for longer.
-constexpr int kSlicesInARequest = 32;
+DownloadRank Download::Offer::rank() const { return {message.append().can_wait(), missing.size()}; }
 
-}  // namespace
-
-DownloadRank Download::Offer::rank() const {
-  const pb::Alive& leader = message.append().alive();
-  return {message.has_append() && !leader.slow() && !leader.stalled(), missing.size()};
+void Download::let_wait(NodeId leader, bool can_wait) {
+  offers_.at(leader).message.mutable_append()->set_can_wait(can_wait);
 }
 
 void Download::add_offer(NodeId from, pb::Message message, Instant now) {
@@ -56,7 +51,7 @@ void Download::add_own(const Slices& own) {
   }
 }
 
-void Download::add_slice(const std::string& slice, Instant now) {
+void Download::add_slice(const std::string& slice, DownloadPace& pace, Instant now) {
   if (forget_at_ == Instant::max()) return;
   forget_at_ = now + kSlicesKept;
   const Digest digest = digest_of(slice);
@@ -65,7 +60,9 @@ void Download::add_slice(const std::string& slice, Instant now) {
   if (!request_) return;
   request_->until = now + patience_;
   request_->awaited.erase(digest);
-  if (request_->awaited.empty()) request_.reset();
+  if (!request_->awaited.empty()) return;
+  pace.answered(request_->to, now - request_->since, now);
+  request_.reset();
 }
 
 std::optional<std::pair<NodeId, pb::Message>> Download::take_whole() {
@@ -87,12 +84,13 @@ std::optional<DownloadRank> Download::rank() const {
   return best_offer()->second.rank();
 }
 
-std::pair<NodeId, pb::Want> Download::ask(Instant now) {
+std::pair<NodeId, pb::Want> Download::ask(const DownloadPace& pace, Instant now) {
   const auto& [from, offer] = *best_offer();
-  Request& request = request_.emplace(Request{from, {}, now + patience_});
+  Request& request = request_.emplace(Request{from, {}, now, now + patience_});
+  const int most = offer.rank().can_wait ? pace.slices() : DownloadPace::kMostSlices;
   pb::Want want;
   for (const Digest& digest : offer.missing) {
-    if (want.digests_size() == kSlicesInARequest) break;
+    if (want.digests_size() == most) break;
     want.add_digests(digest);
     request.awaited.insert(digest);
   }

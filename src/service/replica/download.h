@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "replica/download_pace.h"
 #include "replica/messages.h"
 #include "replica/slices.h"
 #include "replica/timing.h"
@@ -15,6 +16,8 @@ class Download {
  public:
   // It takes the place of that node's last offer. The message has a patch.
   void add_offer(NodeId from, pb::Message message, Instant now);
+  // Its offer is an Append, and this is what it says now.
+  void let_wait(NodeId leader, bool can_wait);
   void drop_offer(NodeId from);
   void drop_offers();
   // Null if there is none.
@@ -24,13 +27,13 @@ class Download {
   // It asks for nothing until it has seen the replica's own slices, since the last offer.
   bool needs_own() const { return has_offers() && needs_own_; }
   void add_own(const Slices& own);
-  void add_slice(const std::string& slice, Instant now);
+  void add_slice(const std::string& slice, DownloadPace& pace, Instant now);
   // An offer that lacks nothing, as the message that it stands for.
   std::optional<std::pair<NodeId, pb::Message>> take_whole();
 
   // Nothing unless it has something to ask for.
   std::optional<DownloadRank> rank() const;
-  std::pair<NodeId, pb::Want> ask(Instant now);
+  std::pair<NodeId, pb::Want> ask(const DownloadPace& pace, Instant now);
   bool is_asking() const { return request_.has_value(); }
 
   void tick(Instant now);
@@ -47,6 +50,7 @@ class Download {
   struct Request {
     NodeId to;
     std::set<Digest> awaited;
+    Instant since;
     Instant until;
   };
 

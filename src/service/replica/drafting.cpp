@@ -10,7 +10,7 @@ namespace harborline::replica {
 bool Replica::wants_draft(Instant now) const {
   const auto* leading = std::get_if<Leading>(&role_);
   return leading && has_pending() && !leading->peers.empty() && now - leading->drafted_at >= kDraftInterval &&
-         now - leading->confirmed_at < 2 * kRetry && leading->confirmed_in < kFar;
+         now - leading->confirmed_at < 2 * kRetry && leading->echoed_in < kFar - kPollAfter;
 }
 
 void Replica::draft(const Changes& changes) {

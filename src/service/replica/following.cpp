@@ -52,6 +52,7 @@ void Replica::hear_leader(NodeId leader, const pb::Alive& alive) {
   if (epoch < promise_ || std::holds_alternative<Out>(role_)) return;
   // A leader that sleeps would not miss this follower before its next call.
   leader_heard_ = context_.now + (alive.pace() == pb::PACE_IDLE ? kPulse : 0s);
+  if (alive.stalled() || alive.has_slow_by_ms()) context_.pace.commits_are_slow(context_.now);
   auto* following = std::get_if<Following>(&role_);
   if (!alive.stalled()) {
     if (alive.has_slow_by_ms()) {
@@ -97,7 +98,10 @@ void Replica::on_append(NodeId from, const pb::Append& append) {
   if (const pb::Message* offer = download_.offer_of(from)) {
     ack.set_downloading(offer->append().alive().epoch() == raw(epoch) &&
                         offer->append().serial() == append.serial());
-    if (ack.downloading()) return send(from, std::move(reply));
+    if (ack.downloading()) {
+      download_.let_wait(from, append.can_wait());
+      return send(from, std::move(reply));
+    }
   }
   download_.drop_offers();
   const Loss loss = context_.disk.failure() ? Loss::kNone : accept(append);

@@ -65,7 +65,13 @@ Leading& Replica::lead(Changes opening) {
   draft_ = {};
   membership_ = membership();
   seat_peers(leading);
+  const auto has_any = [this](Table table) {
+    return entries_of(state(), table).begin() != entries_of(state(), table).end();
+  };
+  if (has_any(Table::kFlag) || has_any(Table::kClearance)) leading.flags_by = unchanged_since_;
+  const bool opens_with_flag = confirm_within(opening) > 0s;
   write_record(std::move(opening));
+  if (opens_with_flag) leading.flags_by = copy_.version().record();
   start_commit(leading, false);
   return leading;
 }
@@ -130,6 +136,7 @@ void Replica::propose(Changes changes, Bytes coded) {
     const Version to = touches_record(changes) ? Version{promise_, from.sequence + 1, 1}
                                                : Version{promise_, from.sequence, from.round + 1};
     copy_.advance(to, changes);
+    if (confirm_within(changes) > 0s) leading.flags_by = to.record();
     store(std::move(changes), false, coded);
     leading.coded = {from, to, std::move(coded)};
   }
@@ -191,6 +198,7 @@ void Replica::count_acks(Leading& leading) {
     context_.quickest_quorum =
         std::min(context_.quickest_quorum, context_.now - *leading.last_commit_started);
   unrest_.slowed(slowed_by(leading), context_.now);
+  if (slowed_by(leading) > 0s) context_.pace.commits_are_slow(context_.now);
   ++commits_;
   if (context_.now - *leading.last_commit_started >= within) return;
   start_commit(leading, true);
@@ -271,6 +279,7 @@ void Replica::ask(Leading& leading, Peer& peer, bool with_changes) {
   append.set_serial(peer.serial);
   append.set_beat(leading.beat);
   append.set_far(leading.far);
+  append.set_can_wait(!leading.pending || context_.now - leading.pending->started < kServed);
   *append.mutable_committed() = committed_;
   append.set_confirms(leading.pending && leading.pending->confirms);
   if (peer.life && may_admit(peer, leading)) append.set_admits(*peer.life);

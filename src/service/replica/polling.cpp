@@ -56,7 +56,9 @@ void Replica::count_echoes(Leading& leading, Instant sent, bool far) {
     votes.push_back({peer.node});
     far &= peer.far_confirmed_at >= sent;
   }
-  if (membership_.is_quorum(votes)) confirm(leading, sent, far);
+  if (!membership_.is_quorum(votes)) return;
+  if (sent > leading.confirmed_at) leading.echoed_in = context_.now - sent;
+  confirm(leading, sent, far);
 }
 
 void Replica::confirm(Leading& leading, Instant sent, bool far) const {

@@ -9,11 +9,36 @@ namespace {
 
 using Takeover = pb::Lineage::Takeover;
 
-bool has_other_vouch(const pb::Lineage& one, const pb::Lineage& other) {
+std::uint64_t nonce_of(Epoch epoch, const pb::Lineage& lineage) {
+  const auto found = std::ranges::find(lineage.takeovers(), raw(epoch), &Takeover::epoch);
+  return found != lineage.takeovers().end() ? found->nonce() : 0;
+}
+
+bool has_vouch(const pb::Lineage& one, const pb::Lineage& but_not_in, const auto& is_such) {
   return std::ranges::any_of(one.takeovers(), [&](const Takeover& takeover) {
     return takeover.ground() == pb::Lineage::VOUCHED &&
-           !contains(other.takeovers(), takeover.nonce(), &Takeover::nonce);
+           !contains(but_not_in.takeovers(), takeover.nonce(), &Takeover::nonce) && is_such(takeover);
   });
+}
+
+Loss loss_shown(const pb::Receipt& given, pb::Receipt known) {
+  const Version seen = version_in(known.committed()).value_or(Version{});
+  const auto any = [](const Takeover&) { return true; };
+  // A restore says what it loses, and a leader that has missed a vouch is fenced.
+  if (incarnation_of(read(given.committed().version()).epoch) != incarnation_of(seen.epoch) ||
+      has_vouch(known.lineage(), given.lineage(), any))
+    return Loss::kNone;
+  // A vouch often loses the last rounds, as its operator is told. That it has lost a flag is news.
+  if (has_vouch(given.lineage(), known.lineage(), any)) {
+    const auto lacks_flags = [&](const Takeover& vouch) {
+      return read(vouch.adopted()) < read(known.flags_by());
+    };
+    if (!has_vouch(given.lineage(), known.lineage(), lacks_flags)) return Loss::kNone;
+    return raw(seen.epoch) < given.lineage().forgiven_below() ? Loss::kForgiven : Loss::kAlarming;
+  }
+  if (known.committed().nonce() == 0)
+    known.mutable_committed()->set_nonce(nonce_of(seen.epoch, given.lineage()));
+  return loss_in(given.lineage(), {known.lineage(), known.committed()});
 }
 
 }  // namespace
@@ -21,23 +46,21 @@ bool has_other_vouch(const pb::Lineage& one, const pb::Lineage& other) {
 ReceiptNews news_in(ByteView receipt, ByteView kept) {
   const auto given = schema::parse<pb::Receipt>(receipt).value_or(pb::Receipt{});
   const auto known = schema::parse<pb::Receipt>(kept).value_or(pb::Receipt{});
-  const Version reached = read(given.committed().version());
-  const Version seen = read(known.committed().version());
-  // A restore or a vouch is an operator's own word on what is lost, and shuts out the nodes before it.
-  const bool is_by_order = incarnation_of(reached.epoch) != incarnation_of(seen.epoch) ||
-                           has_other_vouch(given.lineage(), known.lineage()) ||
-                           has_other_vouch(known.lineage(), given.lineage());
-  const Loss loss =
-      is_by_order ? Loss::kNone : loss_in(given.lineage(), {known.lineage(), known.committed()});
+  const Loss loss = loss_shown(given, known);
   if (loss == Loss::kAlarming && !given.lacks_commits()) return ReceiptNews::kShowsLoss;
-  return loss != Loss::kNone || reached > seen ? ReceiptNews::kReplaces : ReceiptNews::kNone;
+  const bool is_further = read(given.committed().version()) > read(known.committed().version());
+  return loss != Loss::kNone || is_further ? ReceiptNews::kReplaces : ReceiptNews::kNone;
 }
 
+// A commit that only opened an epoch is nothing to lose.
 Bytes Replica::receipt() const {
   if (!serving_epoch()) return {};
   pb::Receipt receipt;
   *receipt.mutable_lineage() = lineage_;
-  *receipt.mutable_committed() = committed_;
+  const Version changed = std::min(unchanged_since_, read(committed_.version()));
+  write(changed, *receipt.mutable_committed()->mutable_version());
+  receipt.mutable_committed()->set_nonce(nonce_of(changed.epoch, lineage_));
+  write(std::min(std::get<Leading>(role_).flags_by, changed), *receipt.mutable_flags_by());
   receipt.set_lacks_commits(state().contains({Table::kLoss}));
   return schema::serialize(receipt);
 }

@@ -89,9 +89,13 @@ void Registers::note_download(Slot& slot) {
   if (slot.download_rank) downloads_.insert({*slot.download_rank, slot.region});
 }
 
-bool Registers::may_download() const {
-  return !downloads_.empty() && downloads_asking_ < kMostDownloads &&
-         context_->disk.unsynced_bytes() < kMostUnsyncedBytes;
+Instant Registers::next_download() const {
+  if (downloads_.empty() || downloads_asking_ >= kMostDownloads ||
+      context_->disk.unsynced_bytes() >= kMostUnsyncedBytes)
+    return Instant::max();
+  if (!downloads_.begin()->first.can_wait) return context_->now;
+  if (downloads_asking_ > 0 && !context_->pace.is_full()) return Instant::max();
+  return std::max(context_->pace.next_request(), context_->now);
 }
 
 void Registers::receive(NodeId from, RegionId region, ByteView message, Instant now) {
@@ -160,13 +164,13 @@ void Registers::tick(Instant now) {
   // A tick may leave its replica due at once in a new role, but never in the same one.
   while (!deadlines_.empty() && deadlines_.begin()->first <= now)
     act(deadlines_.begin()->second, now, [](Replica& replica) { replica.tick(); });
-  while (may_download())
+  context_->now = now;
+  while (next_download() <= now)
     act(downloads_.begin()->second, now, [](Replica& replica) { replica.ask_for_slices(); });
 }
 
 Instant Registers::next_deadline() const {
-  if (may_download()) return context_->now;
-  return deadlines_.empty() ? Instant::max() : deadlines_.begin()->first;
+  return std::min(next_download(), deadlines_.empty() ? Instant::max() : deadlines_.begin()->first);
 }
 
 std::vector<RegionId> Registers::take_changed() {

@@ -127,7 +127,7 @@ class Registers {
   const Replica* find(RegionId region) const;
   void mark_changed(Slot& slot);
   void note_download(Slot& slot);
-  bool may_download() const;
+  Instant next_download() const;
   // Every call that may change a replica goes through these, which note its deadline and what changed.
   void act(Slot& slot, const auto& action);
   void act(RegionId region, Instant now, const auto& action);

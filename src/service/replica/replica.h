@@ -8,6 +8,7 @@
 
 #include "replica/disk_queue.h"
 #include "replica/download.h"
+#include "replica/download_pace.h"
 #include "replica/lineage.h"
 #include "replica/roles.h"
 #include "replica/status.h"
@@ -26,6 +27,7 @@ struct Context {
   Instant now;
   bool retiring = false;
   Duration quickest_quorum = kLate;  // Of the commits that it has led, if any was quicker.
+  DownloadPace pace{};
 };
 
 // One node's part in one region's register. spec/register.pml models its safety rules. Each group of private

@@ -91,11 +91,13 @@ struct Leading {
   std::optional<Instant> last_commit_started;  // Empty until the epoch's first commit.
   Instant last_proposed;
   Instant drafted_at;  // Or proposed.
+  Version flags_by;    // As in a Receipt.
   Coded coded;         // Of the last proposal.
   Instant polled_at{-1h};
   Instant confirmed_at{-1h};      // When the latest poll or commit that a quorum has answered was sent.
   Instant far_confirmed_at{-1h};  // The same for one that said `far`.
   Duration confirmed_in{};        // From the start of the latest commit that has been.
+  Duration echoed_in{};           // The latest poll that a quorum has answered.
   bool far = false;               // For this beat.
   Instant progressed_at;
   std::optional<Handing> handing;

@@ -125,12 +125,26 @@ ObjectId IdSource::next() {
   return last_ == 0 || last_ / step_ % shares_ != share_ ? next() : ObjectId{last_};
 }
 
+void IdSource::catch_up_with(ObjectId id) {
+  awaited_ = limit_ && is_older(*limit_, id) ? std::optional(id) : std::nullopt;
+  if (!awaited_ && is_older(ObjectId{last_}, id)) last_ = (raw(id) & ~(step_ - 1)) | (last_ & (step_ - 1));
+}
+
+void IdSource::committed() {
+  if (proposed_) limit_ = ObjectId{raw(*proposed_) + kIdsUnsaved / 2 * step_};
+  if (awaited_) catch_up_with(*awaited_);
+}
+
 void IdSource::resume_after(ObjectId saved) {
   last_ = (raw(saved) & ~(step_ - 1)) + kIdsUnsaved * step_ + (last_ & (step_ - 1));
 }
 
 void IdSource::skip_leaders(std::uint32_t leaders) {
   last_ += leaders % kMostLeadersSkipped * kIdsUnsaved * step_;
+  // The takeover has committed its epoch, which stands for this count.
+  awaited_.reset();
+  proposed();
+  committed();
 }
 
 Slot Tracks::find(ObjectId id) const {

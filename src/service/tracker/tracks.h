@@ -18,9 +18,14 @@ class IdSource {
 
   ObjectId next();
   void hear(ObjectId id) {
-    if (is_older(ObjectId{last_}, id)) last_ = (raw(id) & ~(step_ - 1)) | (last_ & (step_ - 1));
+    if (is_older(last(), id)) catch_up_with(id);
   }
-  ObjectId last() const { return ObjectId{last_}; }
+  // What a commit saves.
+  ObjectId last() const {
+    return awaited_ && is_older(ObjectId{last_}, *awaited_) ? *awaited_ : ObjectId{last_};
+  }
+  void proposed() { proposed_ = last(); }
+  void committed();
   // Skips the ids that the last leader may have given after it saved this one.
   void resume_after(ObjectId saved);
   // And those of so many later leaders, which saved nothing.
@@ -37,11 +42,17 @@ class IdSource {
   }
 
  private:
+  void catch_up_with(ObjectId id);
+
   // Each more doubles the restores after which an id may return, and halves the time until counts wrap.
   static constexpr int kBandBits = 2;
   std::uint32_t band_ = 0;
   std::uint32_t step_;
   std::uint32_t last_;
+  // The next leader skips only so far from what was saved, so a count beyond this waits for a commit.
+  std::optional<ObjectId> limit_;
+  std::optional<ObjectId> awaited_;
+  std::optional<ObjectId> proposed_;
   std::uint32_t share_ = 0;
   std::uint32_t shares_ = 1;
 };
