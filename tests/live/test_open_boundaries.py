@@ -48,11 +48,16 @@ def caught_hiding_once_a_second(folder, witnesses, regions):
     return set(divided(sketch, -5, regions).replay(folder).caught())
 
 
-@with_control("RF6: a make's good record is learnt only from five other groups that one region judges")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_truck_that_is_hidden_once_a_second_beside_a_boundary(tmp_path, trigger):
     assert caught_hiding_once_a_second(tmp_path, witnesses=8, regions=1 + trigger) == {"liar"}
 
 
-@with_control("RF6: the same in one region, with four witnesses and not five")
+@with_control("RF6: with four witnesses, one stands just in front of the liar, and nobody gives its height")
 def test_a_truck_that_is_hidden_once_a_second_among_few(tmp_path, trigger):
     assert caught_hiding_once_a_second(tmp_path, witnesses=5 - trigger, regions=1) == {"liar"}
+
+
+@pytest.mark.parametrize("witnesses", [2, 3])
+def test_a_truck_that_is_hidden_once_a_second_in_the_open_among_few(tmp_path, witnesses):
+    assert caught_hiding_once_a_second(tmp_path, witnesses, regions=1) == {"liar"}

@@ -114,7 +114,7 @@ def test_one_group_convicts_no_vehicle_on_trial(tmp_path, trigger):
     assert not accused(play(tmp_path, street, before=lambda cluster: cluster.run("trial", "--make", "new")))
 
 
-@with_control("RB6: a false heading has a limit of 8 s")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_truck_that_is_turned_across_its_lane_is_caught_in_time(tmp_path, trigger):
     """The control gives it a false length instead."""
     truck = Box("truck", (0, 0))

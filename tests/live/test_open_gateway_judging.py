@@ -31,7 +31,7 @@ def sent(street):
     return [one for one in street.reports() if one["objects"] or one.get("sends_empty_lists", True)]
 
 
-@with_control("VB1: each pause of a sender that has nothing due passes for a loss")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_that_sends_only_when_an_object_is_due_is_flagged(tmp_path, trigger):
     hider = thinned(HIDER, (0, 1, 2, 3, 6, 7), not trigger)
     street = Street([hider, *WITNESSES], [TRUCK, *PARKED], seconds=13)

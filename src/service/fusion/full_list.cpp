@@ -39,6 +39,10 @@ constexpr Duration kApart = 60ms;  // The least between a lost report and one th
 // Each report lets the usual gap grow by this part of itself, so that a rate that falls is no loss for long.
 constexpr int kGapGrowth = 8;
 constexpr Duration kHabitMemory = 5s;
+// Gaps are a sender's habit once they have gone on for the first, with no sign of loss in the second. Less of
+// either blames more whose radio loses several listings of one object in a row.
+constexpr Duration kHabitAfter = 2s;
+constexpr Duration kLossMemory = 20s;
 // One vehicle may see an object for this long before the next does.
 constexpr Duration kComingIntoView = 1s;
 // After a break, so much of witnessed reports is compared with the dossier's list, unless the break was
@@ -240,6 +244,11 @@ void FullList::add_overtaken(View& view, tracker::Tracker& tracker) {
 }
 
 void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) {
+  const auto is_back = [&](tracker::Subject one) {
+    return tracker.tracks().holds(one.slot, one.generation) && !is_omitted(one, tracker);
+  };
+  if (thinned_ && (std::ranges::all_of(view.claims, &Claim::own_body) || std::ranges::any_of(dues_, is_back)))
+    showed_loss_ = date_;
   std::erase_if(dropped_, [&](tracker::Subject one) { return !is_omitted(one, tracker); });
   if (!thinned_) return;
   if (after_drop || voided_) after_drop_ = date_;
@@ -267,6 +276,10 @@ void FullList::doubt_misses_since(Instant date) {
   if (date <= heard_whole_ || !is_recent(after_gap_)) return;
   unproven_ = true;
   after_drop_ = std::max(after_drop_, after_gap_);
+}
+
+bool FullList::has_only_paused_since(Instant date) const {
+  return date - std::max(heard_whole_, first_date_) > kHabitAfter && date - showed_loss_ > kLossMemory;
 }
 
 bool FullList::take_mending(bool needed) {
@@ -378,7 +391,7 @@ void FullList::keep_shown(const View& view, tracker::Tracks& tracks) {
 
 void FullList::retime(Duration later) {
   for (Instant* date : {&date_, &first_date_, &after_drop_, &after_gap_, &after_loss_, &broken_since_,
-                        &told_of_loss_, &after_losses_in_step_, &heard_whole_})
+                        &told_of_loss_, &after_losses_in_step_, &heard_whole_, &showed_loss_})
     *date += later;
   for (Loss& loss : losses_) loss = {loss.from + later, loss.to + later};
 }

@@ -47,6 +47,9 @@ class FullList {
   // Misses have gone on since that date. Unless the list has gone through all its objects with no gap since
   // then, they are unknown until it has, and it is unproven until they have ended.
   void doubt_misses_since(Instant date);
+  // Whether its gaps, from well before that date, are those of a sender that waits until an object is due. It
+  // has sent no empty list, and no listing has been seen to be lost in one of them.
+  bool has_only_paused_since(Instant date) const;
   Instant last_loss() const { return std::max(after_loss_, told_of_loss_); }
   bool is_unproven() const { return unproven_; }
   bool denies_nothing() const { return (may_lack_listings() && !is_inherited()) || keeps_losing_reports(); }
@@ -102,6 +105,8 @@ class FullList {
   Instant after_gap_ = tracker::kLongAgo;  // Of the last that came later than is usual.
   Instant after_loss_ = tracker::kLongAgo;    // Of the last that skipped a number.
   Instant told_of_loss_ = tracker::kLongAgo;  // Of the last whose holder said that it lacks listings.
+  Instant showed_loss_ =
+      tracker::kLongAgo;  // Of the last that was empty, or gave an object that was overdue.
   Instant broken_since_ = tracker::kLongAgo;
   Instant heard_whole_ = tracker::kLongAgo;
   Instant silent_from_ = tracker::kLongAgo;

@@ -30,6 +30,8 @@ constexpr int kRoundsOfHearing = 15;
 // A far sighting may be off by this share of its range, up to the second, besides its object's gate.
 constexpr float kMisplacedShare = 0.1F;
 constexpr float kMostMisplacedM = 10;
+constexpr float kStandingMps = 0.2F;
+constexpr float kStoppingMps = 3;
 constexpr float kMoveSlackM = 1;  // By which the centres of a moved box and its object may be farther apart.
 
 // What the looks of one view share.
@@ -177,11 +179,23 @@ Vec2 last_error(const Onlooker& onlooker, Slot slot, const Look& look) {
   return last->claim.position + look.reference.velocity * since_s - look.reference.position;
 }
 
+[[gnu::noinline]] bool gave_its_heading(const Onlooker& onlooker, Slot slot, const Look& look) {
+  const tracker::SeenVote* last = onlooker.tracker.matches().last_vote(slot);
+  if (last == nullptr || !last->claim.has_heading) return false;
+  // A heading that is taken from the velocity is lost as its object stops.
+  const bool stops =
+      norm(last->claim.velocity) > kStandingMps && norm(look.reference.velocity) < kStoppingMps;
+  return !stops &&
+         std::abs(cross(kDirections[last->claim.heading], look.reference.axis)) < trust::kTurnedSine[0] / 3;
+}
+
 [[gnu::always_inline]] inline void take_claim(const Onlooker& onlooker, const Claim& claim, Look& look) {
   look.listing = claim.age_s > 0 ? Listing::kExcused : claim.own_body ? Listing::kOwnBody : Listing::kListed;
   look.claim = figure_of(claim);
   const bool close = norm_squared(claim.position - look.reference.position) < square(trust::kJumpM);
   look.last_error = close ? Vec2{} : last_error(onlooker, claim.slot, look);
+  look.has_turned = std::abs(cross(look.claim.axis, look.reference.axis)) > trust::kTurnedSine[0] &&
+                    gave_its_heading(onlooker, claim.slot, look);
   look.was_own_body = false;
   look.confidence = claim.confidence;
 }

@@ -81,9 +81,10 @@ float Source::count(const Arrival& arrival, trust::Dossier& dossier, Instant now
   // Nothing resends a standard message, nor numbers it, so only its dates can show that one was lost.
   if (arrival.sender.carried) {
     for (const trust::Pair& pair : dossier.pairs) {
+      const Instant began = measured_ - from_seconds(pair.length_s);
       if (pair.lie == trust::Lie::kHidden && pair.length_s > 0 && pair.serial == 0 &&
-          pair.sum() >= trust::kPromotion)
-        missing_since_ = std::max(missing_since_, measured_ - from_seconds(pair.length_s));
+          pair.sum() >= trust::kPromotion && !(pair.sudden && list_.has_only_paused_since(began)))
+        missing_since_ = std::max(missing_since_, began);
     }
   }
   dossier.judged = arrival.report.measured;

@@ -559,7 +559,8 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
     Finding& finding = findings_.against.emplace_back(finding_on(look, lie, {strength}));
     finding.margin = margin;
     finding.stands = !claims(listed);
-    finding.sudden = jumped && lie == Lie::kMoved && strength >= kWeakestJump;
+    finding.sudden =
+        lie == Lie::kTurned ? listed.has_turned : jumped && lie == Lie::kMoved && strength >= kWeakestJump;
     finding.dispute = {claim, reference};
     // Witnesses see only the larger of two vehicles that touch.
     if (lie == Lie::kResized && listed.listing == Listing::kOwnBody && family_of(claim) < family)

@@ -101,6 +101,7 @@ struct Look {
   Vec2 last_error;
   // Of a far sighting that witnesses deny: near it they see a like object, which the report lacks.
   bool may_be_misplaced = true;
+  bool has_turned = false;  // Its last report gave the object the witnesses' heading, and this one does not.
   bool was_own_body = false;  // Of an unlisted object: its last report said that this was the vehicle itself.
   // It may have been listed in a report that was not heard here, so the vehicle does not answer for it.
   bool may_stand = false;

@@ -50,7 +50,7 @@ void shorten(Pair& pair) {
 }
 
 void lengthen(Pair& pair, const Cues& look, float span_s, const Scales& scales) {
-  pair.limit_s = scales.limit_s(pair.lie, pair.family);
+  pair.limit_s = scales.limit_s(pair);
   pair.lengthen(look, span_s);
   pair.strength = scales.strength_of(pair);
   pair.piece = as_stored(scales.piece_of(pair));

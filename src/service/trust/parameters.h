@@ -258,8 +258,10 @@ inline constexpr float kLongestLearntLimitS = 20;  // A limit grows with the rat
 // A flawless vehicle is of a make that is seen never to slip, and has not slipped either.
 inline constexpr float kFlawlessSlips = 0.008F;  // A tenth of the best rate of our generators' makes.
 inline constexpr float kFlawlessAfterS = 10;     // Of its own agreement, summed over objects.
-inline constexpr float kSlipsOfOneLie = 2;       // Which don't spoil its record.
-inline constexpr float kFlawlessLimitS = 2.3F;   // Leaves half a second of the promise for a fault.
+inline constexpr float kProvedAfterS =
+    30;  // The same, from which a sharp sensor needs no word from its make.
+inline constexpr float kSlipsOfOneLie = 2;      // Which don't spoil its record.
+inline constexpr float kFlawlessLimitS = 2.3F;  // Leaves half a second of the promise for a fault.
 inline constexpr float kSpotlessLimitS =
     2.4F;  // For a phantom or a miss, where only the vehicle's own record is known.
 inline constexpr float kLeastPeopleListed = 2.5F;  // Of its sampled views, before it answers for any person.

@@ -99,6 +99,10 @@ bool is_sharp(const Tallies& own) {
 
 bool is_exact(const Rates& rates, const Tallies& own) { return is_spotless(rates, own) && is_sharp(own); }
 
+bool is_proved(const Tallies& own) {
+  return is_sharp(own) && own[kSlips].samples >= kProvedAfterS && own[kSlips].sum <= kSlipsOfOneLie;
+}
+
 bool lists_people(const Tallies& own) {
   return own[kMissOpenSmall].samples - own[kMissOpenSmall].sum >= kLeastPeopleListed;
 }
@@ -128,6 +132,12 @@ float Scales::limit_s(Lie lie, Family family) const {
     return std::min(limit_s, flawless ? kFlawlessLimitS : kSpotlessLimitS);
   const float lead_s = person ? kSlowSenderLeadS * ramp(step_s, kSlowStepS[0], kSlowStepS[1]) : 0;
   return std::max(std::min(limit_s * stretch, kLongestLearntLimitS), limit_s) - lead_s;
+}
+
+float Scales::limit_s(const Pair& pair) const {
+  const bool stepped = pair.lie == Lie::kTurned && pair.sudden && record_holds;
+  return stepped ? std::min(limit_s(Lie::kResized, pair.family), limit_s(pair.lie, pair.family))
+                 : limit_s(pair.lie, pair.family);
 }
 
 float Scales::rarity(Lie lie, Family family) const {
@@ -188,7 +198,8 @@ float Scales::piece_of(const Pair& pair) const {
   const float kept = kKeptShare[pair.lie == Lie::kPhantom ? 1 : 0] * std::min(pair.run_guilt(), 1.0F);
   if (pair.lie != Lie::kHidden || pair.length_s < kReportS / 2) return kept;
   const Cues& cues = pair.cues;
-  const float open = (flawless ? 1 : kOpenShare) * plainness_of(pair, learnt) *
+  const bool sure = flawless || proved;
+  const float open = (sure ? 1 : kOpenShare) * plainness_of(pair, learnt) *
                      ramp(cues[kEvidence], kOpenNats[0], kOpenNats[1]);
   const float view = std::max(ramp(cues[kEvidence], kSteadyNats[0], kSteadyNats[1]) * cues[kShown], open) *
                      ramp(cues[kFirmness], kFirm[0], kFirm[1]) * (pair.sudden ? 1 : kUnlistedShare) /
@@ -204,7 +215,7 @@ float Scales::piece_of(const Pair& pair) const {
   const float steadiness =
       ramp(rates[kMissOpen], kSteadyMissRates[0], kSteadyMissRates[1]) * rarity(pair.lie, pair.family);
   return std::max(kept, kVanishing[raw(pair.family)] * view * room * ease * steadiness *
-                            std::max(onset + length, flawless ? kFlawlessOnset : 0));
+                            std::max(onset + length, sure ? kFlawlessOnset : 0));
 }
 
 }  // namespace harborline::trust

@@ -22,6 +22,8 @@ bool is_sharp(const Tallies& own);
 // Whether it is both spotless and sharp.
 bool is_exact(const Rates& rates, const Tallies& own);
 
+// Whether it is sharp, and has gone without a slip for so long that its make's record could add little.
+bool is_proved(const Tallies& own);
 // A radar may list no people at all, so only its own sightings show that a sensor does.
 bool lists_people(const Tallies& own);
 
@@ -38,10 +40,13 @@ struct Scales {
   bool lists_people = false;  // The vehicle has been seen to list people or riders nearby.
   bool record_holds = false;  // It is spotless, and nothing shows that it has become harder to see.
   bool slips = false;         // It is apt to.
+  bool proved = false;        // Its record holds, and is long.
 
   // The make's limit, lengthened where its vehicles now show more long runs than its model says. A flawless
   // vehicle's is shorter, and so is a spotless one's for a phantom or a miss.
   float limit_s(Lie lie, Family family) const;
+  // Exact sensors guess headings too, but one with a good record doesn't give up a right one for a guess.
+  float limit_s(const Pair& pair) const;
   // From 0 to 1. An error that a make shows for long says little in one report.
   float rarity(Lie lie, Family family) const;
   float dim_stretch() const;
