@@ -78,7 +78,9 @@ The first four were tried in a working copy.
 
 - A gap that recurs passes for the sender's own rate, and a liar could choose it. So a radio's outages still end runs, and can get a thinned sender flagged.
 - Outages that keep swallowing a liar's listings, or never let thinned witnesses be heard for 1.15 s, free it while they last. An honest street sends the same.
-- A thinned liar that moves a car by 3 m, before thinned witnesses, was not caught in 9 s at these phases even with no fault. It is left out of the counts above, and was not traced.
+- A thinned liar that moves a car by 3 m, before thinned witnesses, was not caught in 9 s at these phases even with no fault. It is left out of the counts above, and had two causes.
+  Its last true sighting still stood when the false one came, so no jump was seen. And just before its witnesses list the car again, its place is known only to a metre.
+  A new, refuted sighting now counts as a jump when the true one lapses, and a place that was denied before gets no allowance for the witnesses' age. That catches it in 3 s, or in 5 to 7 s if it lists just before all of them (tests/live/test_thinned_movers.py).
 - Live, seven of 82 liars were over the limit while both gateways kept being killed. We traced four. Three had only one or two witnesses that could deny anything, too weak to convict, and the fourth met [overlapping faults'](../overlapping-faults.md) doubt and then had one witness.
 
 **Tests.** `RepeatedOutages` and `AgainAndAgainRaisesNoTrustAndAccusesNoWitness` in tests/fusion/outage_test.cpp. `JoinNoTwoGhosts` is expected to fail.

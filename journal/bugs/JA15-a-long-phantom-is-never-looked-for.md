@@ -17,3 +17,5 @@ One of the 24 is new for the reason that the phantom is now caught: its witnesse
 **Left.** A phantom whose centre is beyond its witnesses' claimed range stays unverified, and nobody is accused.
 
 **Test.** `test_a_long_phantom_reaches_into_view` in tests/live/test_plain_lies.py, and `test_a_train_that_others_list_in_part_is_not_refuted` in tests/live/test_open_trains_and_screens.py.
+
+tests/live/test_open_late_liars.py shows what is left, and is expected to fail.

@@ -16,3 +16,5 @@ And its young pair was always the cheapest to evict, so the next missed person t
 **Left.** A noisier hider that omits people is still slowed. A hider that also omits three people who stand before the truck is still slowed 3.6 times. An honest vehicle behind an unseen screen sends the same.
 
 **Test.** `MakesRoomForALieAmongRunsThatNeverConvict` in tests/trust/judge_test.cpp, and `test_runs_that_never_convict_shut_out_no_lie` in tests/live/test_plain_lies.py.
+
+tests/live/test_open_late_liars.py shows what is left, and is expected to fail.

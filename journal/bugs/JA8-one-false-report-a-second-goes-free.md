@@ -16,3 +16,5 @@ Slow votes on lone vehicles too flagged one more of 6,330 honest vehicles, for a
 **Left.** A sender that slips can still flash a phantom vehicle among slow witnesses.
 
 **Test.** `test_one_false_report_a_second_among_slow_witnesses` and `test_a_true_report_comes_just_behind_each_false_one` in tests/live/test_plain_lies.py.
+
+tests/live/test_open_late_liars.py shows what is left, and is expected to fail.

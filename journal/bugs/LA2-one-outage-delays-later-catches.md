@@ -12,3 +12,5 @@ Found by a tester of 0.6.0. Open.
 Not learning from such misses would get real people refuted, and was not tried.
 
 **Test.** `OutageOfFiveSeconds` in tests/fusion/open_disputes_test.cpp.
+
+tests/live/test_open_late_liars.py shows what is left, and is expected to fail.

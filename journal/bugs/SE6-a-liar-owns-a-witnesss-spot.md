@@ -11,3 +11,5 @@ Found by a tester of JA12's fix. It was a regression: the program from before th
 **Fix.** A claim to a spot lasts only as long as the spot was held, up to a minute. A liar that posed there for longer than the honest car has since been on the air can still return. It then sends what an honest car does whose spot was taken in a gap.
 
 **Test.** `test_a_liar_that_once_claimed_a_witnesss_spot_cannot_take_it_back` in tests/live/test_open_sparing_fixes.py.
+
+tests/live/test_open_late_liars.py shows what is left, and is expected to fail.

@@ -19,3 +19,5 @@ next message is 900 ms away. Senders that are not thinned fare the same.
 
 **A fault of the first fix.** An idle region's slow rounds passed for a stall, so the fix did nothing for 10 s after traffic began, and the test failed. Only a stall since the sender resumed counts now. A first guess blamed NA2's
 count of silent witnesses. That change made no difference, and was taken out.
+
+tests/live/test_open_late_liars.py shows what is left, and is expected to fail.

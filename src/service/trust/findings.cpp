@@ -27,6 +27,7 @@ constexpr float kRoomForTwoM[]{4.5F, 5.5F};
 constexpr float kPassingGhostS = 0.75F;
 // A sighting goes to an object that the vehicle has been missing only if it suits that much better.
 constexpr float kMissedRankShare = 0.6F;
+constexpr float kFreshSigmaM = 0.3F;  // Of a place that two witnesses have just given.
 // By which an honest range to a vehicle may be out, and the range and bearing of anything smaller.
 constexpr float kWrongRangeShare[]{0.11F, 0.18F};
 constexpr float kWrongBearingRad = 0.08F;
@@ -205,6 +206,12 @@ bool has_just_jumped(const Look& lone, const Look& missed) {
          has_stepped(lone.claim, missed);
 }
 
+// A thinned list's last true sighting stands beside the first false one, so its miss shows only afterwards.
+bool has_jumped_since_it_was_due(const Examination& examination, const Look& lone, const Look& missed) {
+  return missed.before == Before::kListed && is_refuted(lone.others) && has_stepped(lone.claim, missed) &&
+         lone.tracked_s < examination.relisted_s[raw(Family::kCar)];
+}
+
 // What it had been listing long before the jump is another object, and so is its own body then.
 bool goes_on_with_a_jump(const Look& lone, const Look& missed, std::span<const Pair> pairs, float elapsed_s) {
   const Pair* jump = jump_of(missed, pairs, elapsed_s);
@@ -233,7 +240,15 @@ Finding finding_on(const Look& look, Lie lie, const Cues& cues) {
           cues};
 }
 
-float sigmas_of(Vec2 error, Vec2 offset, float growth, const Look& look, bool jumped, const Rates& rates) {
+// Since slow witnesses last listed an object, it may have left its course. That does not explain a sighting
+// which was there before, and which they denied.
+float reference_sigma_m(const Look& look, const Look& listed) {
+  const bool was_denied = &listed != &look && listed.before == Before::kListed && is_refuted(listed.others);
+  return was_denied && look.age_s > kVotedOnForS ? std::min(look.sigma_m, kFreshSigmaM) : look.sigma_m;
+}
+
+float sigmas_of(Vec2 error, Vec2 offset, float growth, const Look& look, const Look& listed, bool jumped,
+                const Rates& rates) {
   // A box that is fitted to a sliver of a car lies well off it. The view is known only if the two didn't
   // match.
   const float sliver =
@@ -241,8 +256,8 @@ float sigmas_of(Vec2 error, Vec2 offset, float growth, const Look& look, bool ju
   const float own_m2 =
       variance_of(error, offset, growth, family_of(look.reference).value_or(Family::kCar), rates);
   // The reference's lasting error can't make a sighting jump away from it, so half of its variance is left.
-  const float variance_m2 =
-      own_m2 * std::lerp(1.0F, kSliverVariance, sliver) + square(look.sigma_m) / (jumped ? 4.0F : 2.0F);
+  const float variance_m2 = own_m2 * std::lerp(1.0F, kSliverVariance, sliver) +
+                            square(reference_sigma_m(look, listed)) / (jumped ? 4.0F : 2.0F);
   return std::sqrt(norm_squared(error) / variance_m2);
 }
 
@@ -358,7 +373,9 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
       // The rest of its list shows that it is not lost, so it knows where it is.
       const bool left_its_body = lone.listing == Listing::kOwnBody && (look.was_own_body || went_on) &&
                                  examination.fit.close >= 2 * kLeastAstray;
-      const bool jumped = lone.others.seen == 0 && (has_just_jumped(lone, look) || went_on);
+      const bool jumped =
+          lone.others.seen == 0 &&
+          (has_just_jumped(lone, look) || has_jumped_since_it_was_due(examination, lone, look) || went_on);
       Kinship kinship =
           left_its_body ? Kinship{3, 1, true} : kinship_of(lone, look, examination.position, jumped);
       // One sighting between two objects must not stand for each by turns.
@@ -582,7 +599,8 @@ float Finder::find_alterations(const Examination& examination, const Look& look,
   const Vec2 misplacement = error_of(claim, look);
   const Vec2 offset = reference.position - examination.position;
   const float error_m2 = norm_squared(misplacement);
-  if (const float sigmas = error_m2 > 1 ? sigmas_of(misplacement, offset, growth, look, jumped, rates) : 0;
+  if (const float sigmas =
+          error_m2 > 1 ? sigmas_of(misplacement, offset, growth, look, listed, jumped, rates) : 0;
       sigmas > kMovedSigmas[0])
     find(Lie::kMoved, rising(sigmas, kMovedSigmas));
   if (tallies != nullptr && look.listing != Listing::kOwnBody) {
