@@ -334,7 +334,7 @@ const Findings& Finder::find(const Examination& examination, const MakeModel& mo
         (jump->length_s > kPassingGhostS || lists_its_like_near(look, looks)))
       findings_.against.push_back(finding_on(look, Lie::kMoved, {1}));
   }
-  for (const Look& look : looks.claimed()) find_shared_move(examination, look, dossier.pairs);
+  for (const std::uint16_t index : missed_) find_shared_move(examination, looks[index], dossier.pairs);
   count_other_misses(examination, is_sharp(dossier.tallies));
   for (const std::uint16_t index : lone_) {
     const Look& look = looks[index];
@@ -399,11 +399,14 @@ void Finder::find_moves(const Examination& examination, const Rates& rates, std:
 // A few may move a vehicle together, and their box then hides the real one from them. It could be another
 // that has just come in front, so the run counts only while two deny it in a good view, and nobody lists
 // both.
-void Finder::find_shared_move(const Examination& examination, const Look& lone, std::span<const Pair> pairs) {
-  if (lone.others.missed == 0 && lone.before == Before::kListed && lone.tracked_s > kSlowestStepS) return;
-  if (lone.others.seen == 0 || lone.listing != Listing::kListed || is_small(lone.claim)) return;
-  for (const std::uint16_t index : missed_) {
-    const Look& look = examination.looks[index];
+void Finder::find_shared_move(const Examination& examination, const Look& look, std::span<const Pair> pairs) {
+  if (is_small(look.reference) ||
+      (look.before != Before::kListed && jump_of(look, pairs, examination.moved_s) == nullptr))
+    return;
+  for (const Look& lone : examination.looks.claimed()) {
+    if (lone.others.seen == 0 || lone.listing != Listing::kListed ||
+        (lone.others.missed == 0 && lone.before == Before::kListed && lone.tracked_s > kSlowestStepS))
+      continue;
     if (family_of(lone.claim) != family_of(look.reference) || !in_step(lone.claim, look.reference) ||
         norm(lone.claim.position - look.reference.position) > kFarthestMoveM ||
         !(has_just_jumped(lone, look) || goes_on_with_a_jump(lone, look, pairs, examination.moved_s)) ||

@@ -59,7 +59,7 @@ class Finder {
 
  private:
   void find_moves(const Examination& examination, const Rates& rates, std::span<const Pair> pairs);
-  void find_shared_move(const Examination& examination, const Look& lone, std::span<const Pair> pairs);
+  void find_shared_move(const Examination& examination, const Look& look, std::span<const Pair> pairs);
   void find_miss(const Examination& examination, std::size_t index, std::span<const Pair> pairs);
   void look_back(const Examination& examination, const Look& look, const Rates& rates);
   void count_other_misses(const Examination& examination, bool sharp);
