@@ -9,7 +9,7 @@ A boundary also frees the liar of `test_a_pedestrian_that_is_never_listed_by_a_s
 
 **Cause,** from reading and that count. The catch needs `is_flawless`, and so a rate that `Census` has learnt for the make. That takes five other groups, since two are dropped at each end, and only those that the region itself judges count.
 
-**Fix.** A sharp sensor that has agreed for 30 s, summed over objects, with no slip but its lie, needs no word from its make: its third vanishing in a plain view convicts, as a flawless one's does.
+**Fix.** A sharp sensor that has agreed for 30 s, summed over objects, with no slip but its lie, needs no word from its make: its third vanishing in a plain view convicts, as a flawless one's does, unless other witnesses lose that object too.
 1,000 random honest streets accuse the same four vehicles as before.
 
 **Left.** In the ring of four, one witness's car stands 2.7 m in front of the liar, and no report gives its box. The truck may be behind it, so the miss has no weight (G10). The count of witnesses is not the cause there: two or three catch the liar in 2 s.

@@ -13,6 +13,8 @@ no such gap, which an uneven rate never gives. By GW2's design it has no weight 
 
 **Fix.** Gaps are a sender's habit, and hold no run that began with a vanishing, if they had gone on for 2 s before it, and in the last 20 s it has sent no empty list and no overdue object has come back.
 
+**What failed.** Dating the run by its length took outages in step for a habit, since a run that waits is younger than its misses. The habit is now noted only while nothing is missed or overdue.
+
 **Cost.** By calculation, and not measured: a sender with two messages a second on a path that loses 15 to 30% has no loss to show, and then loses five listings of one object in a row, in up to 0.5% of ten-minute stands. It is then flagged.
 
 **Left.** A hider that now and then withholds another listing, or sends one empty list, has no weight and no flag, as in GW2.

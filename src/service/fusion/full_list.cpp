@@ -166,7 +166,7 @@ void FullList::begin(const View& view, Duration gap) {
 }
 
 void FullList::note_break() {
-  inherited_ = false;
+  inherited_ = pauses_by_habit_ = false;
   first_date_ = date_;
   dues_.clear();
 }
@@ -247,8 +247,11 @@ void FullList::complete(View& view, tracker::Tracker& tracker, bool after_drop) 
   const auto is_back = [&](tracker::Subject one) {
     return tracker.tracks().holds(one.slot, one.generation) && !is_omitted(one, tracker);
   };
-  if (thinned_ && (std::ranges::all_of(view.claims, &Claim::own_body) || std::ranges::any_of(dues_, is_back)))
+  if (thinned_ &&
+      (std::ranges::all_of(view.claims, &Claim::own_body) || std::ranges::any_of(dues_, is_back))) {
     showed_loss_ = date_;
+    pauses_by_habit_ = false;
+  }
   std::erase_if(dropped_, [&](tracker::Subject one) { return !is_omitted(one, tracker); });
   if (!thinned_) return;
   if (after_drop || voided_) after_drop_ = date_;
@@ -278,8 +281,10 @@ void FullList::doubt_misses_since(Instant date) {
   after_drop_ = std::max(after_drop_, after_gap_);
 }
 
-bool FullList::has_only_paused_since(Instant date) const {
-  return date - std::max(heard_whole_, first_date_) > kHabitAfter && date - showed_loss_ > kLossMemory;
+void FullList::note_habit() {
+  if (!dues_.empty() || !dropped_.empty()) return;
+  pauses_by_habit_ =
+      date_ - std::max(heard_whole_, first_date_) > kHabitAfter && date_ - showed_loss_ > kLossMemory;
 }
 
 bool FullList::take_mending(bool needed) {

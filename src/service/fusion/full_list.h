@@ -47,9 +47,11 @@ class FullList {
   // Misses have gone on since that date. Unless the list has gone through all its objects with no gap since
   // then, they are unknown until it has, and it is unproven until they have ended.
   void doubt_misses_since(Instant date);
-  // Whether its gaps, from well before that date, are those of a sender that waits until an object is due. It
-  // has sent no empty list, and no listing has been seen to be lost in one of them.
-  bool has_only_paused_since(Instant date) const;
+  // No run of misses is going on, so its gaps so far may show a habit.
+  void note_habit();
+  // Whether its gaps, from well before its misses began, are those of a sender that waits until an object is
+  // due. It has sent no empty list, and no listing has been seen to be lost in one of them.
+  bool pauses_by_habit() const { return pauses_by_habit_; }
   Instant last_loss() const { return std::max(after_loss_, told_of_loss_); }
   bool is_unproven() const { return unproven_; }
   bool denies_nothing() const { return (may_lack_listings() && !is_inherited()) || keeps_losing_reports(); }
@@ -120,6 +122,7 @@ class FullList {
   std::vector<Overtaken> overtaken_;       // Since the latest view.
   std::vector<tracker::Subject> dropped_;  // From the list, in reports that were lost or not judged.
   std::vector<tracker::Subject> unknown_;
+  bool pauses_by_habit_ = false;
   bool unproven_ = false;
   bool inherited_ = false;
   float recall_s_ = 0;  // Left of the witnessed time in which reports are compared with the dossier's list.

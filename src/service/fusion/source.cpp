@@ -80,10 +80,12 @@ float Source::count(const Arrival& arrival, trust::Dossier& dossier, Instant now
   const Duration elapsed = to - std::exchange(counted_->to, to);
   // Nothing resends a standard message, nor numbers it, so only its dates can show that one was lost.
   if (arrival.sender.carried) {
+    const auto is_missing = [](const trust::Pair& pair) { return pair.lie == trust::Lie::kHidden; };
+    if (std::ranges::none_of(dossier.pairs, is_missing)) list_.note_habit();
     for (const trust::Pair& pair : dossier.pairs) {
       const Instant began = measured_ - from_seconds(pair.length_s);
       if (pair.lie == trust::Lie::kHidden && pair.length_s > 0 && pair.serial == 0 &&
-          pair.sum() >= trust::kPromotion && !(pair.sudden && list_.has_only_paused_since(began)))
+          pair.sum() >= trust::kPromotion && !(pair.sudden && list_.pauses_by_habit()))
         missing_since_ = std::max(missing_since_, began);
     }
   }

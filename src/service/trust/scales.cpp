@@ -198,7 +198,7 @@ float Scales::piece_of(const Pair& pair) const {
   const float kept = kKeptShare[pair.lie == Lie::kPhantom ? 1 : 0] * std::min(pair.run_guilt(), 1.0F);
   if (pair.lie != Lie::kHidden || pair.length_s < kReportS / 2) return kept;
   const Cues& cues = pair.cues;
-  const bool sure = flawless || proved;
+  const bool sure = flawless || (proved && cues[kOthersMissing] <= kHardObjectMissing[0]);
   const float open = (sure ? 1 : kOpenShare) * plainness_of(pair, learnt) *
                      ramp(cues[kEvidence], kOpenNats[0], kOpenNats[1]);
   const float view = std::max(ramp(cues[kEvidence], kSteadyNats[0], kSteadyNats[1]) * cues[kShown], open) *
