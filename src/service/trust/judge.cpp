@@ -114,7 +114,8 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     const Findings& findings = finder_.find(examination, model, rates, sampled, dossier);
     scales.record_holds = finder_.survey().record_holds();
     scales.slips = is_apt_to_slip(dossier.make_rates, dossier.tallies);
-    scales.proved = scales.record_holds && is_proved(dossier.tallies);
+    // A thinned list's short lapse may be a lost listing.
+    scales.proved = scales.record_holds && !sender.thinned && is_proved(dossier.tallies);
     verdict.mending = update_bearings(examination, findings.against, scales, dossier);
     finder_.survey().weigh_votes(examination);  // Last, since that is about its say against others alone.
     verdict.lost = dossier.bearings.lost();
