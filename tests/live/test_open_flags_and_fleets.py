@@ -4,7 +4,6 @@ import json
 from dataclasses import replace
 
 import pytest
-from open_bug import with_control
 from rig import Cluster, read_log
 from sketch import Log, Sketch, lying, ring
 from street import Box, Car, Street, accused, cars, retelling

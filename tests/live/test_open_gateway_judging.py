@@ -7,7 +7,6 @@ import pytest
 from carried_street import carried, play
 from client_kit import enrol, kit
 from exchange import BROKER
-from open_bug import with_control
 from sketch import START
 from square import LIAR, PARKED, PERSON, TRUCK, WITNESSES, lying
 from street import Box, Car, Street, statuses
