@@ -95,7 +95,7 @@ struct alignas(kCacheLineBytes) Track {
   BorneOut borne_out;
   bool shown_by_several = false;        // A party of three lately saw such a thing as scenes show.
   bool rests_on_outvoted = false;       // It is missed, and no two see it but those who lost other counts.
-  std::uint8_t rounds_unrefutable = 0;  // Counts down from when three saw it, or a miss of it was in doubt.
+  std::uint8_t rounds_unrefutable = 0;  // Counts down from when most saw it, or a miss of it was in doubt.
   std::uint8_t rounds_unwitnessed = 0;
   std::uint8_t rounds_unheaded = 0;  // In which three witnesses saw it, and none gave a heading.
   std::uint8_t rounds_examined = 0;  // Since two first saw it, or two missed it in a good view.
