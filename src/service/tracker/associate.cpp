@@ -372,6 +372,25 @@ void Associator::assign_cheapest_first(View& view) {
   }
 }
 
+// Two vehicles have no room on one spot. One report that lists both keeps their tracks from merging, and each
+// would be the nearer for half of the rest. So a report with only one gives it to the track that more see.
+void Associator::leave_twins(View& view) {
+  for (const Option& option : options_) {
+    const Claim& claim = view.claims[option.claim];
+    if ((claim_on_[option.slot] >= 0) | (claim.slot == kNoSlot) | claim.stacked) continue;
+    const Track& taken = tracks_[claim.slot];
+    const Track& other = tracks_[option.slot];
+    if (is_small(taken.family) || other.tally.ballot.seen <= std::max<int>(taken.tally.ballot.seen, 1) ||
+        norm(tracks_.position(claim.slot, instant_) - tracks_.position(option.slot, instant_)) >=
+            std::min(taken.parameters().merge_m, other.parameters().merge_m) ||
+        !are_duplicates(tracks_, claim.slot, option.slot, instant_) || is_unlike(claim, other) ||
+        (claim.own_body && other.is_occupied_by_another(view.sender.vehicle, now_)))
+      continue;
+    claim_on_[claim.slot] = kUnclaimed;
+    take(view, option);
+  }
+}
+
 void Associator::match(View& view, float slack_m) {
   instant_ = view.instant();
   slack_m_ = slack_m;
@@ -403,6 +422,7 @@ void Associator::match(View& view, float slack_m) {
   gather();
   price_contested(view);
   assign_cheapest_first(view);
+  if (!has_parts_) leave_twins(view);
   for (const Claim& claim : view.claims) {
     if (claim.slot != kNoSlot) tracks_[claim.slot].hint_sums();
   }

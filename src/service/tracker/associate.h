@@ -71,6 +71,7 @@ class Associator {
   float preference(const Claim& claim, Slot slot) const;
   void take(View& view, const Option& option);
   void assign_cheapest_first(View& view);
+  void leave_twins(View& view);
 
   Tracks& tracks_;
   const Voter* voter_ = nullptr;

@@ -25,11 +25,6 @@ constexpr float kPooledWithinM = 2.2F;
 constexpr int kPooledFrom = 3;
 // A vehicle that is away from its spot for longer than it held it, or than this, has no claim to it.
 constexpr Duration kSpotOwnedFor = 60s;
-// Twins with so many witnesses each merge if so many reports of a round list only one, and as many more for
-// each that lists both. Fewer ends the track of a car that liars have moved onto another, which the judge
-// needs.
-constexpr int kTwinWitnesses = 3;
-constexpr int kReportsToOutvote = 3;
 constexpr std::uint32_t kNoPool = UINT32_MAX;
 
 // A track that an outage has carried on for long may have come to anything's place.
@@ -168,44 +163,14 @@ void Tracker::note_found(Slot slot, Instant now) {
 // can.
 void Tracker::note_rivals(const View& view) {
   associator_.rivals(view, rivals_);
-  const Instant now = view.instant();
   for (const auto [taken, other] : rivals_) {
-    if (!are_duplicates(tracks_, taken, other, now)) continue;
-    Track& one = tracks_[taken];
-    Track& two = tracks_[other];
-    const bool told_apart = tells_apart({taken, other}, view, associator_, tracks_);
-    if (told_apart) one.rounds_apart = two.rounds_apart = kRoundsApart;
-    const bool crowded =
-        !is_small(one.family) &&
-        std::min(one.tally.seen_with_trials(), two.tally.seen_with_trials()) >= kTwinWitnesses &&
-        !view.claims[associator_.claim_on(taken)].stacked &&
-        norm(tracks_.position(taken, now) - tracks_.position(other, now)) <
-            std::min(one.parameters().merge_m, two.parameters().merge_m);
-    if (crowded || one.rounds_apart == 0 || two.rounds_apart == 0)
-      duplicates_.push_back({{taken, other}, {one.id, two.id}, told_apart, crowded});
+    if (!are_duplicates(tracks_, taken, other, view.instant())) continue;
+    if (tells_apart({taken, other}, view, associator_, tracks_)) {
+      tracks_[taken].rounds_apart = tracks_[other].rounds_apart = kRoundsApart;
+    } else if (tracks_[taken].rounds_apart == 0 || tracks_[other].rounds_apart == 0) {
+      duplicates_.push_back({{taken, other}, {tracks_[taken].id, tracks_[other].id}});
+    }
   }
-}
-
-// Among dozens of reports, one nearly always lists a vehicle twice. So where two vehicles have no room, the
-// reports that list only one can outvote it.
-void Tracker::merge_duplicates(Instant now) {
-  absl::flat_hash_map<std::pair<ObjectId, ObjectId>, int> leads;
-  const auto lead_of = [&](const Duplicates& pair) -> int& {
-    return leads[std::minmax(pair.ids[0], pair.ids[1])];
-  };
-  for (const Duplicates& pair : duplicates_) {
-    if (pair.crowded) lead_of(pair) += pair.told_apart ? -kReportsToOutvote : 1;
-  }
-  for (const Duplicates& pair : duplicates_) {
-    const Track& one = tracks_[pair.slots.taken];
-    const Track& other = tracks_[pair.slots.other];
-    const bool are_one = one.rounds_apart == 0 || other.rounds_apart == 0 ||
-                         (pair.crowded && lead_of(pair) >= kReportsToOutvote);
-    if (one.id == pair.ids[0] && other.id == pair.ids[1] && are_one &&
-        are_duplicates(tracks_, pair.slots.taken, pair.slots.other, now))
-      tracks_.merge(pair.slots.taken, pair.slots.other);
-  }
-  duplicates_.clear();
 }
 
 // The box round them casts the vote. They stay in the view as repeats do, since scenes owe each of them.
@@ -419,7 +384,14 @@ bool Tracker::cut(const Area& area, Instant now, bool degraded, std::vector<Scen
 
 void Tracker::end_round(Instant now) {
   voters_.end_round(now);
-  merge_duplicates(now);
+  for (const auto& [slots, ids] : duplicates_) {
+    const Track& one = tracks_[slots.taken];
+    const Track& other = tracks_[slots.other];
+    if (one.id == ids[0] && other.id == ids[1] && (one.rounds_apart == 0 || other.rounds_apart == 0) &&
+        are_duplicates(tracks_, slots.taken, slots.other, now))
+      tracks_.merge(slots.taken, slots.other);
+  }
+  duplicates_.clear();
   show_strays(now);
   for (Watched& sighting : watched_) sighting.rounds -= sighting.rounds > 0;
   std::erase_if(watched_, [this](const Watched& sighting) { return !is_owed(sighting); });

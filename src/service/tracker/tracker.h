@@ -71,8 +71,6 @@ class Tracker {
   struct Duplicates {
     Rivals slots;
     std::array<ObjectId, 2> ids{};
-    bool told_apart = false;  // By this report.
-    bool crowded = false;     // Several see each, and there is no room for two.
   };
 
   void begin(const View& view, const Recall& recall, Instant now);
@@ -80,7 +78,6 @@ class Tracker {
   void note_found(Slot slot, Instant now);
   Slot spawn(const Claim& claim, Heading ahead, Instant time, Voter* sender, Instant now);
   void note_rivals(const View& view);
-  void merge_duplicates(Instant now);
   void join_parts(View& view);
   void locate_misses(View& view);
   void take_spot(View& view, const std::optional<Stamp>& stamp, Instant now);
