@@ -1,5 +1,4 @@
 // A new leader has tracks and no votes, so its first few reports can part a belief from its object.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tracker/saved_tracks.h"
@@ -81,14 +80,23 @@ TEST_F(InheritedBeliefs, ALoneVehiclesFreshTwinDoesNotClearARefutedTrack) {
   EXPECT_LT(tracks[tracks.in_id_order().front()].belief.committed, kRefutedBelow);
 }
 
-// An open bug (TB1).
 TEST_F(InheritedBeliefs, AMisplacedFirstSightingDoesNotLeaveATruckWithAGhostsBelief) {
   list({truck({20, 0})}, 35);
   tracks[tracks.find(add_twin({20, 2}, 1))].belief.working = {0, 8};
   change_leader(true);
   list({truck({20, -2.3F})}, 1);
   const bool believed = tracks[tracks.find(list({truck({20, 0.4F})}, 30))].belief.committed > kVerifiedAbove;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(believed), "believed");
+  EXPECT_TRUE(believed);
+}
+
+TEST_F(InheritedBeliefs, AFirstFinderWithASlowClockDoesNotLeaveItAheadWithATwinInItsPlace) {
+  const Vec2 east{10, 0};
+  const ObjectId inherited = list({truck({0, 0}, east)}, 5);
+  change_leader(true);
+  list({truck({3.4F, 0}, east)}, 1);
+  list({truck({0, 0}, east)}, 3);
+  EXPECT_EQ(tracks.in_id_order().size(), 1);
+  EXPECT_LT(norm(tracks.position(tracks.find(inherited), now)), 1);
 }
 
 TEST_F(InheritedBeliefs, OnceTheTrafficHasDatedThemANewcomerInItsLaneDoesNotTakeATrack) {

@@ -179,6 +179,8 @@ float Associator::preference(const Claim& claim, Slot slot) const {
                        (track.rounds_corroborated > 0);
   const int others = track.tally.seen_with_trials() + 3 * vouched;
   float cost = kThinSupportCost[!small][std::min(others, 3)];
+  // Its belief stands in for those who missed it too.
+  if (track.restored && track.belief.committed < kRefutedBelow) cost += kThinSupportCost[!small][0];
   if (family_of(claim.kind) != family_of(track.kind))
     cost += alike(claim, track) ? kOtherFamilyCost : kUnlikeCost;
   if (claim.has_velocity) {

@@ -25,6 +25,9 @@ constexpr float kPooledWithinM = 2.2F;
 constexpr int kPooledFrom = 3;
 // A vehicle that is away from its spot for longer than it held it, or than this, has no claim to it.
 constexpr Duration kSpotOwnedFor = 60s;
+// Nobody has aligned the first to find a restored track, so its place has this much less weight. With all of
+// it, each later sighting would seem the one that is out. More widens that track's gate for a round.
+constexpr int kFirstFinderFading = 16;
 constexpr std::uint32_t kNoPool = UINT32_MAX;
 
 // A track that an outage has carried on for long may have come to anything's place.
@@ -222,9 +225,12 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
   thread_local std::vector<SeenVote> room(kMaxClaims);
   voter.sightings.assign(room.data(), weigh(casting, associator_, tracks_, room.data()));
   Track* const tracks = tracks_.data();
+  SeenVote* next_vote = voter.sightings.data();
   for (Claim& claim : view.claims) {
     if (claim.slot == kNoSlot) continue;
     Track& track = tracks[claim.slot];
+    SeenVote& vote = *next_vote++;
+    if (track.restored) vote.weights[kPlace] = 1 + vote.weights[kPlace] / kFirstFinderFading;
     const Instant seen = claim.age_s > 0 ? instant - Duration{static_cast<int>(claim.age_s * 1e6F)} : instant;
     track.seen = track.restored ? seen
                                 : Instant(Duration(std::max(seen.time_since_epoch().count(),
