@@ -89,6 +89,13 @@ TEST_F(InheritedBeliefs, AMisplacedFirstSightingDoesNotLeaveATruckWithAGhostsBel
   EXPECT_TRUE(believed);
 }
 
+TEST_F(InheritedBeliefs, ATrackThatAFirstReportDrewAwayIsFoundAgainWhereItWas) {
+  const ObjectId inherited = list({truck({20, 0})}, 35);
+  change_leader(true);
+  ASSERT_EQ(list({truck({20, 2.3F})}, 1), inherited);
+  EXPECT_EQ(list({truck({20, -1.5F})}, 5), inherited);
+}
+
 TEST_F(InheritedBeliefs, AFirstFinderWithASlowClockDoesNotLeaveItAheadWithATwinInItsPlace) {
   const Vec2 east{10, 0};
   const ObjectId inherited = list({truck({0, 0}, east)}, 5);

@@ -275,6 +275,32 @@ Slot find_restored_track(const Claim& claim, Instant instant, float misdated_s, 
   return best;
 }
 
+void RestoredPlaces::note(const Tracks& tracks, Instant now) {
+  places_.clear();
+  noted_ = now;
+  for (const Slot slot : tracks.in_id_order()) {
+    if (tracks[slot].belief.committed > kVerifiedAbove && !tracks[slot].withheld)
+      places_.push_back({{slot, tracks[slot].generation}, tracks.position(slot, now), tracks.velocity(slot)});
+  }
+}
+
+Slot RestoredPlaces::find(const Claim& claim, Instant instant, const Associator& matches,
+                          const Tracks& tracks) const {
+  const Family family = claim.family();
+  const float since_s = in_seconds(instant - noted_);
+  Slot nearest = kNoSlot;
+  float least_m2 = square(kByFamily[raw(family)].gate_m);
+  for (const Place& place : places_) {
+    const float apart_m2 = norm_squared(place.position + place.velocity * since_s - claim.position);
+    if (apart_m2 >= least_m2 || !tracks.holds(place.slot, place.generation)) continue;
+    const Track& track = tracks[place.slot];
+    if (track.unsettled && track.tally.ballot.seen < 2 && track.family == family && !claim.stacked &&
+        matches.claim_on(place.slot) < 0)
+      std::tie(nearest, least_m2) = std::pair(place.slot, apart_m2);
+  }
+  return nearest;
+}
+
 bool was_hard_to_find(Slot slot, const Tracks& tracks, Instant now) {
   return is_restored_and_moving(slot, tracks) && tracks[slot].belief.committed > kVerifiedAbove &&
          in_seconds(now - tracks[slot].seen) > kLongestManoeuvreS - kNextTakeoverS;

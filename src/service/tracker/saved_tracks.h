@@ -24,6 +24,25 @@ float date_restored_tracks(const View& view, Tracks& tracks, Instant now);
 Slot find_restored_track(const Claim& claim, Instant instant, float misdated_s, const Associator& matches,
                          Tracks& tracks);
 
+// Where the believed tracks were when they were restored. A first report that is a lane out draws a track
+// onto its neighbour, and the object's own sightings then find none.
+class RestoredPlaces {
+ public:
+  void note(const Tracks& tracks, Instant now);
+  void retime(Duration later) { noted_ += later; }
+  // For a claim in no gate: an unclaimed track that should be there, and that no two witnesses see
+  // elsewhere, or kNoSlot.
+  Slot find(const Claim& claim, Instant instant, const Associator& matches, const Tracks& tracks) const;
+
+ private:
+  struct Place : Subject {
+    Vec2 position, velocity;
+  };
+
+  std::vector<Place> places_;
+  Instant noted_;
+};
+
 // Whether this is a believed track that has been lost for so long that a later leader
 // might not find it from the same save.
 bool was_hard_to_find(Slot slot, const Tracks& tracks, Instant now);

@@ -5,7 +5,6 @@
 #include "tracker/fields.h"
 #include "tracker/follow.h"
 #include "tracker/repeats.h"
-#include "tracker/saved_tracks.h"
 #include "tracker/scene.h"
 #include "tracker/update.h"
 
@@ -145,6 +144,8 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
       track.surplus = takes_up ? ++voter_->lone_tracks > kShareOfTracks : track.surplus && !track.shared;
     } else if (!is_repeat(claim, view, associator_, tracks_)) {
       if (now < dating_until_)
+        claim.slot = restored_places_.find(claim, view.instant(), associator_, tracks_);
+      if (now < dating_until_ && claim.slot == kNoSlot)
         claim.slot = find_restored_track(claim, view.instant(), misdated_s, associator_, tracks_);
       if (claim.slot != kNoSlot) {
         note_found(claim.slot, now);
@@ -413,6 +414,7 @@ void Tracker::end_round(Instant now) {
 void Tracker::retime(Duration later) {
   tracks_.retime(later);
   voters_.retime(later);
+  restored_places_.retime(later);
   for (Watched& sighting : watched_) sighting.measured += later;
 }
 
@@ -434,6 +436,7 @@ bool Tracker::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   watched_.clear();
   pools_.clear();
   tracks_ = std::move(tracks);
+  restored_places_.note(tracks_, now);
   views_to_date_ = tracks_.in_id_order().empty() ? 0 : kViewsToDate;
   dating_until_ = now + kOutageLifetime;
   save_is_fresh_ = age <= kTimeToReturn;

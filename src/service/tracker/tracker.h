@@ -6,6 +6,7 @@
 #include "tracker/accounts.h"
 #include "tracker/align.h"
 #include "tracker/parties.h"
+#include "tracker/saved_tracks.h"
 
 namespace harborline::tracker {
 
@@ -98,6 +99,7 @@ class Tracker {
   Voters voters_{tracks_, roll_};
   Accounts accounts_;
   Parties parties_;
+  RestoredPlaces restored_places_;
   Associator associator_{tracks_};
   Aligner aligner_{tracks_, associator_};
   Voter* voter_ = nullptr;
