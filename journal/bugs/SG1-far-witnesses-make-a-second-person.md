@@ -9,6 +9,7 @@ With two near witnesses, both are unverified. With six witnesses whose errors of
 
 **Cause,** from reading. `Parties::settle` has one `one_person_m` for a region, from the median error of all sightings, most of which are of cars. It ignores a sighting's own sigma and range.
 
-**Fix.** None yet.
+**Fix.** A second party is shown only if its distance from the first is beyond what their own variances explain: its square must be 2.5 times their sum. Within that she is one object, and is verified only if one party has three, as [SE4](SE4-cautious-sigmas-verify-two-people-as-one.md) demands.
+Two liars that state small sigmas can still add an unverified person within a gate of a real one. Two real people send the same.
 
 **Test.** The first of tests/live/test_open_parties.py.

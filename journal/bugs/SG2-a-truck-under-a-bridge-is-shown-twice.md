@@ -9,6 +9,6 @@ So it is with a car or a person between two pairs that are 88 m apart, beyond ea
 
 **Cause,** from reading. `Parties::take_company` takes witnesses that share no other object for two levels, even where they couldn't share one. Here the truck hides each pair from the other, and the map puts all four on the lower road.
 
-**Fix.** None yet.
+**Fix.** Sharing nothing parts witnesses only if two of them, in different parties, are on one side of the object and within 30 m of each other. On one level those would share something. In 60 random streets of two decks, both cars are shown in 52% of the scenes, against 53% before.
 
 **Test.** The second of tests/live/test_open_parties.py.

@@ -9,6 +9,6 @@ Found by a tester of the round's fixes, on a node and a gateway. It takes no fau
 **Cause,** from reading. `Rumours::hear` matches claims in the order of their list, each to the nearest rumour. The child takes the adult's rumour, which shows only its first word, and the adult begins another. Each later list does the same.
 `neighbours_of` takes the nearest pairs first, and this does not.
 
-**Fix.** None yet.
+**Fix.** A list's claims are filed in order of their distance from the nearest rumour.
 
 **Test.** The third of tests/live/test_open_parties.py.

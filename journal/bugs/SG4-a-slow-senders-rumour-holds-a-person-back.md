@@ -9,6 +9,6 @@ A car that brakes is shown two or three times over, as its stale word overtakes 
 
 **Cause,** from reading. A rumour shows `words.front()` until that lapses or another is 2.5 m from it, however old it is, and a first word keeps its place when it is renewed.
 
-**Fix.** None yet.
+**Fix.** A word takes the first's place once it is 200 ms fresher. A liar can so move an unbound sender's object by up to 2.5 m, beyond which the other word leaves and is shown too. A stale word that overtakes a braking car is still shown for a moment, since the fresher ones may be the lie.
 
 **Test.** The fourth of tests/live/test_open_parties.py.

@@ -21,4 +21,21 @@ After three failures we printed the losses. In the seed that we read, each of 23
 **Cause.** In a crowd, many have a partial view of each person, so those that never listed her cast no miss. A new leader knows no last lists, so it let them all cast one, and they outnumbered those who saw her.
 The last row hides that and leaves the misses in the ballot. It would also keep the belief in an inherited phantom of three colluders, so it was not taken.
 
-**What is left.** About 1 belief in 5,000 is a vehicle's that is lost. In the one that we printed, a doubted track had taken its place. `AMisplacedFirstSightingDoesNotLeaveATruckWithAGhostsBelief` stages that, and is expected to fail.
+## Vehicles
+
+About 1 belief in 5,000 was a vehicle's that was lost. In the one that we printed, a doubted track had taken its place. Three things were changed, each with a test in tests/tracker/inherited_beliefs_test.cpp.
+
+1. **The first finder placed the track for all.** Nobody has aligned a new leader's first report, and each later sighting was weighed by its distance from that one. The first sighting of a restored track now has a sixteenth of its weight, which also widens the gate.
+   This is also the cause that we could stage for a slow clock at a restart, which left a truck 3 m ahead.
+2. **A denied track cost no more than a new one,** since its misses are not saved. It now does.
+3. **A track that was drawn onto its neighbour merged with it.** That was the cause of all four losses that we traced in a print of `Tracks::merge`. A sighting that finds no track now takes one that was restored there, unless two witnesses see that elsewhere.
+
+| 24 seeds, 89,000 firm beliefs | vehicles drawn away | one car that honest misses lower to 0.6 | people |
+| --- | --- | --- | --- |
+| before | 3 | 3 | 43 |
+| 1 and 2 | 4 | 3 | 45 |
+| all three | 2 | 3 | 47 |
+
+So the staged cases are mended, and the crowd's rate has not measurably changed.
+
+**What is left.** About one vehicle in 20,000 and one person in 2,000 have too low a belief for two rounds. They are shown, as unverified. A track that two misaligned reports draw away is not found again. There is no test of that.

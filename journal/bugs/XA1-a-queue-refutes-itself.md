@@ -24,7 +24,7 @@ Found by a review of 0.6.0, which accused 17 of 1,152 honest drives where 0.5.0 
 | 0.6.0 | 14 | 491 | 5, all for phantom cars |
 | now | 3 | 12 | 1, for a person |
 
-What is left was not traced. On the floors' seeds, this change alone took the accused from 26 to 25 of 6,450, and caught one liar more and one fewer in 3 s. The review's own drives were not to hand.
+On the floors' seeds, this change alone took the accused from 26 to 25 of 6,450, and caught one liar more and one fewer in 3 s. The review's own drives were not to hand.
 
 **What failed.**
 
@@ -32,3 +32,13 @@ What is left was not traced. On the floors' seeds, this change alone took the ac
 - Counting no vote through any disproved box. Three colluders with a ring of eight phantom cars went free, since each phantom shields another. Hence the rule of a vehicle's own denial.
 
 **Test.** `test_a_queue_does_not_refute_itself_after_two_cars_are_taken_for_trucks` in tests/live/test_able_deniers.py.
+
+## What was left
+
+We drew 200 new standing queues of 30 s, with 8 to 14 senders that each lose a thing in 8% of spells of 0.3 to 1.2 s. Three refuted a real car, and we printed their votes. In each, one vehicle listed the car and two missed it.
+In a queue hardly three can see a car, so it never earns the shield of three witnesses, and two lapses at once are a majority.
+
+**Fix.** Two that see a track that is 0.8 s old, and outnumber those who miss it in a good view, shield it from refutation for 4 s as three do. It changes scenes alone. The cost is that two colluders' phantom stays unverified, and is not refuted, for 4 s after a second denier comes.
+
+Two of the three streets are mended. In the third, the car's one lister had been down-weighted, and the two others that could see it had both lost it. A liar's phantom sends the same.
+`test_a_car_that_two_have_seen_is_not_refuted_when_two_lose_it_together` in tests/live/test_lapses_and_twins.py shows it.

@@ -2,8 +2,9 @@
 
 from dataclasses import replace
 
+import pytest
 from carried_street import carried, play
-from open_bug import require, with_control
+from open_bug import require
 from street import Box, Car, Street, accused, cars
 from test_guessed_matches import PARKED
 from test_parties import PERSON, instead
@@ -14,7 +15,7 @@ def shown(log, thing, within, since=2):
     return {tuple(one["status"] for one in log.find(scene, thing, within)) for scene in log.between(since)}
 
 
-@with_control("SG1: a second party is taken for a second person, whatever sigma its sightings state")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_two_far_cameras_within_their_sigma_make_no_second_person(tmp_path, trigger):
     sighting = replace(PERSON, place=(-0.7 if trigger else -0.3, 0)).told(sigma=1)
     cameras = cars((-42, 4), (-44, -4), prefix="camera", tells=instead(PERSON, lambda second: sighting))
@@ -30,7 +31,7 @@ class Bridged(Street):
         return city
 
 
-@with_control("SG2: under a bridge, witnesses that a truck hides from each other are taken for two levels")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_truck_in_a_queue_under_a_bridge_is_one_verified_object(tmp_path, trigger):
     truck, east = Box("truck", (0, 0)), 0 if trigger else 100
     roads = {"main": [(-250, 0), (250, 0)], "over": [(east, -250), (east, 250)]}
@@ -38,7 +39,7 @@ def test_a_truck_in_a_queue_under_a_bridge_is_one_verified_object(tmp_path, trig
     assert shown(log, truck, 2) == {("verified",)}
 
 
-@with_control("SG3: a list's first person takes her neighbour's rumour, where her word is never shown")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_person_beside_one_that_another_unbound_sender_lists_is_shown(tmp_path, trigger):
     adult, child = Box("pedestrian", (0, 0)), Box("pedestrian", (2, 0))
     order = [child, adult] if trigger else [adult, child]
@@ -58,7 +59,7 @@ class Runner(Box):
         return [0, 2.2 * max(second - 3.05, 0) - 5]
 
 
-@with_control("SG4: a rumour shows its first sender's word, though another's is up to a second newer")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_slow_unbound_sender_holds_back_no_person_who_steps_out(tmp_path, trigger):
     runner = Runner("pedestrian", (0, 0))
 

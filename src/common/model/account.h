@@ -10,6 +10,7 @@ struct Account {
   GroupId group{};
   std::uint32_t voter = 0;  // Its index among the voters, in the round in which this was gathered.
   Vec2 offset;              // From the place that the witnesses give together.
+  float variance = 0;       // Of its own place, on each axis.
   Vec2 velocity;            // As it was given, or else as its sender's places show it.
   Vec2 axis;                // Zero if no heading was given.
   Size size;                // Each side is zero if it was not given.

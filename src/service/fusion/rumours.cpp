@@ -1,5 +1,7 @@
 #include "fusion/rumours.h"
 
+#include <numeric>
+
 #include "base/contains.h"
 #include "tracker/scene.h"
 
@@ -13,6 +15,8 @@ using tracker::in_seconds;
 constexpr float kSameWithinM = 2.5F;
 // Two rumours with no sender in common join again once they are this near. More makes them flicker.
 constexpr float kRejoinedWithinM = 1.2F;
+// A word is shown in place of one that is so much older. Less jumps between senders, and more lags behind.
+constexpr Duration kFresherBy = 200ms;
 // Of one rumour. More bridges more senders, and costs each of their sightings more.
 constexpr std::size_t kMostWords = 64;
 constexpr std::uint64_t kNoList = UINT64_MAX;  // Of a word that has left its rumour.
@@ -70,6 +74,24 @@ std::vector<std::optional<std::size_t>> Rumours::neighbours_of(const tracker::Vi
   return neighbours;
 }
 
+// In the list's own order, a claim could take the rumour of its neighbour, and would not be shown.
+std::vector<std::size_t> Rumours::nearest_first(const tracker::View& view) const {
+  std::vector<float> apart_m2(view.claims.size(), square(kSameWithinM));
+  for (const Rumour& rumour : rumours_) {
+    const Word& shown = rumour.words.front();
+    const Vec2 place = shown.place_at(view.measured);
+    for (std::size_t index = 0; const tracker::Claim& claim : view.claims) {
+      if (confusable(claim.kind, shown.claim.kind))
+        apart_m2[index] = std::min(apart_m2[index], norm_squared(claim.position - place));
+      ++index;
+    }
+  }
+  std::vector<std::size_t> order(view.claims.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {}, [&](std::size_t index) { return apart_m2[index]; });
+  return order;
+}
+
 // Two claims of one list are two objects.
 Rumours::Rumour* Rumours::match(const Word& word, std::uint64_t list, Instant now) {
   Rumour* nearest = nullptr;
@@ -102,12 +124,11 @@ Rumours::Rumour* Rumours::file(const Word& word, std::uint64_t list, bool may_be
     return &rumours_.emplace_back(Rumour{{word}, word.sender});
   if (rumour != nullptr) {
     std::vector<Word>& words = rumour->words;
-    if (const auto own = std::ranges::find(words, word.sender, &Word::sender); own != words.end()) {
+    auto own = std::ranges::find(words, word.sender, &Word::sender);
+    if (own == words.end() && words.size() < kMostWords) own = words.insert(own, word);
+    if (own != words.end()) {
       *own = word;
-      return rumour;
-    }
-    if (words.size() < kMostWords) {
-      words.push_back(word);
+      if (word.seen - words.front().seen > kFresherBy) std::swap(*own, words.front());
       return rumour;
     }
   }
@@ -147,8 +168,9 @@ bool Rumours::hear(tracker::View& view, const Area& area, tracker::Tracks& track
     if (own != rumour.words.end()) own->heard = view.measured;
   }
   const auto all_neighbours = neighbours_of(view, tracks, now);
-  for (std::size_t index = 0; tracker::Claim claim : view.claims) {
-    const std::optional<std::size_t> neighbours = all_neighbours[index++];
+  for (const std::size_t index : nearest_first(view)) {
+    tracker::Claim claim = view.claims[index];
+    const std::optional<std::size_t> neighbours = all_neighbours[index];
     if (!is_in(area, claim, claim.position) || !neighbours) continue;
     if (!claim.has_heading) {
       claim.heading =

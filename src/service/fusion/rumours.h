@@ -34,8 +34,8 @@ class Rumours {
     Vec2 place_at(Instant time) const;
     bool has_lapsed(Instant now) const;
   };
-  // Scenes show its first word. Any sender may be lying, so no word changes another, and one that the first
-  // no longer stands for leaves.
+  // Scenes show its first word, which is among the freshest. Any sender may be lying, so no word changes
+  // another, and one that the first no longer stands for leaves.
   struct Rumour {
     std::vector<Word> words;
     VehicleId begun_by{};
@@ -47,6 +47,7 @@ class Rumours {
   // For each claim, nothing if a track shows it, or else how many are near it.
   std::vector<std::optional<std::size_t>> neighbours_of(const tracker::View& view, tracker::Tracks& tracks,
                                                         Instant now);
+  std::vector<std::size_t> nearest_first(const tracker::View& view) const;
   Rumour* match(const Word& word, std::uint64_t list, Instant now);
   // Null if there is no room for it.
   Rumour* file(const Word& word, std::uint64_t list, bool may_begin, Instant now);

@@ -107,6 +107,7 @@ void Accounts::gather(const Voters& voters, const Tracks& tracks, Instant now) {
     account.voter = &voter - voters.all().data();
     account.offset =
         claim.position - low_of(carried(present.motion(vote.slot), -in_seconds(now - voter.instant)));
+    account.variance = claim.variance;
     account.velocity = vote.is_told ? vote.course.told : claim.velocity;
     account.axis = claim.has_heading ? kDirections[claim.heading] : Vec2{};
     account.size = {claim.size.length, claim.size.width, claim.has_height ? claim.size.height : 0};

@@ -19,12 +19,17 @@ constexpr float kOnePersonM = 0.6F;
 constexpr std::size_t kLeastErrors = 9;
 // The share of each round in a witness's mean offset. Noise averages out of that, and a neighbour doesn't.
 constexpr float kOffsetGain = 0.2F;
+// Two parties show as two people if they are so many of their variances apart. Fewer doubles more who are
+// one.
+constexpr float kApartVariances = 2.5F;
 // A long vehicle's sighting may be this far outside its box. More counts what is in the next lane.
 constexpr float kBesideTheBoxM = 0.8F;
 
 // Two witnesses are on one level if they share one in so many of the shorter list's other objects. More lets
 // chance join two levels, and fewer parts those who see little of the same.
 constexpr std::size_t kObjectsPerShared = 5;
+// Witnesses this near each other, on one side of an object, would share something if they were on one level.
+constexpr float kInCompanyM = 30;
 // The work grows with the square of the witnesses, and so many are taken for one party.
 constexpr std::size_t kMostParted = 24;
 
@@ -81,7 +86,9 @@ Parties::Party Parties::take_neighbours(std::vector<Member>& members, float with
     if (heads == std::ssize(members)) break;
   }
   for (const Member& one : members) {
-    if (near(middle)(one)) party.offset += one.offset * (1 / static_cast<float>(party.heads));
+    if (!near(middle)(one)) continue;
+    party.offset += one.offset * (1 / static_cast<float>(party.heads));
+    party.variance += one.variance / static_cast<float>(party.heads);
   }
   std::erase_if(members, near(middle));
   return party;
@@ -94,6 +101,7 @@ Parties::Party Parties::take_company(std::vector<Member>& members, Slot slot, co
   for (std::size_t left = members.size() - !members.empty(); left < members.size(); ++party.heads) {
     const std::span<const Subject> own = sighted_by(voters.all()[members.back().voter]);
     party.offset += (members.back().offset - party.offset) * (1 / static_cast<float>(party.heads + 1));
+    standpoints_.push_back(voters.all()[members.back().voter].standpoint);
     members.pop_back();
     if (left == 0) continue;
     listed_.assign(tracks.slots(), false);
@@ -120,7 +128,7 @@ std::array<Parties::Party, 2> Parties::parties_of(std::span<const Account> accou
   bool may_be_neighbours = is_small(track.family);
   for (const Account& one : accounts) {
     if (!is_of(one, track)) continue;
-    members_.push_back({one.group, one.voter, one.offset});
+    members_.push_back({one.group, one.voter, one.offset, one.variance});
     stacked |= one.stacked;
     may_be_neighbours &= !is_group(one.kind, one.size);
   }
@@ -133,17 +141,33 @@ std::array<Parties::Party, 2> Parties::parties_of(std::span<const Account> accou
     parties = {take_neighbours(members_, one_person_m), take_neighbours(members_, one_person_m)};
     // The tail of one scattered party is no second.
     if (norm(parties[0].offset - parties[1].offset) < one_person_m) parties[1] = {};
+    // What their own errors explain may be a second person, so it verifies nothing, but none is shown.
+    if (norm_squared(parties[0].offset - parties[1].offset) <
+        kApartVariances * (parties[0].variance + parties[1].variance))
+      parties[1].heads = std::min(parties[1].heads, kHeadsToShow - 1);
     members_ = split.members;
   }
   if (!stacked || parties[0].heads < kHeadsToVerify || parties[1].heads >= kHeadsToShow) return parties;
-  const int most = std::exchange(parties, {})[0].heads;
-  while (!members_.empty()) {
+  // Those whom the object hides from each other, or who are far apart, share nothing on one level either.
+  const Vec2 place = tracks.position(slot, track.seen);
+  const auto are_in_company = [place](Vec2 one, Vec2 other) {
+    return dot(one - place, other - place) > 0 && norm(one - other) < kInCompanyM;
+  };
+  std::array<Party, 2> levels{};
+  bool are_parted = false;
+  for (standpoints_.clear(); !members_.empty();) {
+    const std::size_t before = standpoints_.size();
     const Party party = take_company(members_, slot, voters, tracks);
-    if (party.heads > parties[1].heads) parties[1] = party;
-    if (parties[1].heads > parties[0].heads) std::swap(parties[0], parties[1]);
+    const std::span<const Vec2> taken = standpoints_;
+    are_parted |= std::ranges::any_of(taken.first(before), [&](Vec2 one) {
+      return std::ranges::any_of(taken.subspan(before),
+                                 [&](Vec2 other) { return are_in_company(one, other); });
+    });
+    if (party.heads > levels[1].heads) levels[1] = party;
+    if (levels[1].heads > levels[0].heads) std::swap(levels[0], levels[1]);
   }
-  parties[0].heads = std::min(parties[0].heads, most);
-  return parties;
+  levels[0].heads = std::min(levels[0].heads, parties[0].heads);
+  return are_parted ? levels : parties;
 }
 
 void Parties::settle(const Accounts& accounts, const Voters& voters, Tracks& tracks) {

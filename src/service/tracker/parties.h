@@ -20,12 +20,14 @@ class Parties {
  private:
   struct Party {
     int heads = 0;
-    Vec2 offset;  // Its mean, from the track.
+    Vec2 offset;         // Its mean, from the track.
+    float variance = 0;  // The mean of its sightings'.
   };
   struct Member {
     GroupId group{};
     std::uint32_t voter = 0;
     Vec2 offset;
+    float variance = 0;
   };
   // A track whose witnesses have ever been in several parties.
   struct Split {
@@ -43,7 +45,8 @@ class Parties {
 
   absl::flat_hash_map<ObjectId, Split> splits_;
   std::vector<Member> members_;
-  std::vector<bool> listed_;  // By slot.
+  std::vector<Vec2> standpoints_;  // Of those whom take_company has taken.
+  std::vector<bool> listed_;       // By slot.
 };
 
 }  // namespace harborline::tracker
