@@ -3,8 +3,9 @@
 import math
 
 import pytest
-from street import Box, Car, Street, cars, statuses
-from test_guessed_matches import PARKED
+from open_bug import with_control
+from street import VELOCITY, Box, Car, Street, cars, statuses
+from test_guessed_matches import MOTORCYCLE, PARKED
 
 CAR = Box("car", (0, 0))
 
@@ -33,3 +34,16 @@ def test_one_double_listing_takes_no_witnesses_from_a_car(tmp_path, doubler):
     twice.tells = lambda second, seen: [*seen, Box("car", (1.2, 0), heading=90 if twice is middle else 0)]
     log = Street([middle, *ring], PARKED, 4).replay(tmp_path)
     assert all(max(one["witnesses"] for one in log.find(scene, CAR, 2)) >= 15 for scene in log.between(2))
+
+
+@with_control("FA6: two new neighbours that are listed in turn, with no ids or velocities, pass for one")
+def test_neighbours_that_a_bare_thinned_list_gives_in_turn_from_the_start_are_two(tmp_path, trigger):
+    pair = [Box("motorcycle", (0, 1.3 * at), size=MOTORCYCLE) for at in (0, 1)]
+
+    def thinly(second, seen):
+        tick = int(second * 10 + 0.01)
+        return [one for one in seen if tick % 10 == (5 if one is pair[1] and trigger else 0)]
+
+    vehicles = cars((-25, 1), (25, 1), (-30, 8), fields={"thinned": True}, tells=thinly, omits=VELOCITY)
+    log = Street(vehicles, [*pair, *PARKED]).replay(tmp_path)
+    assert all(len(log.find(scene, one, 0.6)) == 1 for scene in log.between(3.5) for one in pair)

@@ -187,6 +187,11 @@ void Parties::settle(const Accounts& accounts, const Voters& voters, Tracks& tra
     track.rounds_backed = is_backed ? kRoundsBacked : std::max(track.rounds_backed - 1, 0);
     track.rounds_split = std::clamp(track.rounds_split + (is_split ? 1 : -1), 0, kMostRoundsSplit);
     track.shown_by_several &= track.rounds_backed > 0 && track.rounds_split == 0;
+    // In a queue few can see a car at all, so two sensors that lose it together are a majority. Two that have
+    // seen it for long enough to be denied shield it as three do.
+    if (parties[0].heads >= 2 && parties[0].heads > track.tally.ballot.covered &&
+        track.rounds >= kRoundsToConfirm)
+      track.rounds_unrefutable = kCorroboration / kShortestInterval + 1;
     if (split == &none) {
       if (parties[1].heads == 0) continue;
       split = &(splits_[track.id] = none);

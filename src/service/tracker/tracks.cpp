@@ -36,10 +36,7 @@ void age(Track& track, Instant now, const auto& may_be_outvoted) {
   track.unsettled &= seen < 2;
   count_down(track.rounds_unrefutable);
   if (long_gone) track.rounds_unrefutable = 0;
-  // In a queue few can see a car at all, so two sensors that lose it together are a majority. Two that have
-  // seen it for long enough to be denied shield it too.
-  if (seen > ballot.covered && (seen >= 3 || (seen == 2 && track.rounds >= kRoundsToConfirm)))
-    track.rounds_unrefutable = kCorroboration / kShortestInterval + 1;
+  if (seen >= 3 && seen > ballot.covered) track.rounds_unrefutable = kCorroboration / kShortestInterval + 1;
   // Corroboration shields those who list it, so it begins only once no absent witnesses could level the
   // votes.
   if (seen >= 3 && ballot.agreeing[kPlace] >= 3 && seen > ballot.covered &&
