@@ -1,5 +1,4 @@
 // A machine comes back with a blank disk, on a shared backhaul that has about twice its usual bandwidth.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "bench/faults/stories.h"
@@ -32,7 +31,8 @@ double fresh_share_in_a_refill(std::size_t kilobytes_of_a_region, Duration buffe
   for (Vehicle& vehicle : testbed.vehicles) vehicle.take_outcomes();
 
   const auto bytes = static_cast<double>(1000 * kilobytes_of_a_region * testbed.ledger.region_count());
-  const Duration due = world.now() + 5s + from_seconds(2 * bytes / kBytesASecond);
+  // Half of the line is spare, and a copy that can wait is paced (SA9).
+  const Duration due = world.now() + 5s + from_seconds(4 * bytes / kBytesASecond);
   world.run_for(5s);
   while (testbed.flaw() && world.now() < due) world.run_for(100ms);
   EXPECT_EQ(testbed.flaw(), std::nullopt);
@@ -52,10 +52,8 @@ TEST(Refill, OfSmallRegionsOrThroughShortBuffersCostsFewScenes) {
   EXPECT_GE(fresh_share_in_a_refill(400, 15ms), 0.97);
 }
 
-// Expected to fail: journal/bugs/CK6-a-refill-crowds-out-scenes.md. The test above is its control.
 TEST(Refill, NorDoesOneOfLargeRegionsThroughLongBuffers) {
-  const double fresh = fresh_share_in_a_refill(400, 200ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(fresh, 0.97), "fresh");
+  EXPECT_GE(fresh_share_in_a_refill(400, 200ms), 0.97);
 }
 
 }  // namespace
