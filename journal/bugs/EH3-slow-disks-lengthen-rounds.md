@@ -34,7 +34,7 @@ Such a liar goes back to the draft before its flag. There are no drafts where a 
 
 **Tests.** `Scripted.ALeadersCrashOnSlowDisksLosesAboutOneRoundOfEvidence`, `tests/replica/drafts_test.cpp`, and the former expected failure. The fault simulator's lineage now accepts, at a takeover alone, a state that the last leader drafted.
 
-`Scripted.SoDoesALiarsWhileItsRunGrows` asks the same of a liar before its flag. `SlowCommits.SoDoesOneAfterAFlagThatHasYetToBeProposed` is expected to fail: the crash takes 300 ms of evidence, with a flag that nobody had been shown.
+`Scripted.SoDoesALiarsWhileItsRunGrows` asks the same of a liar before its flag. `SlowCommits.SoDoesOneAfterAFlagThatHasYetToBeProposed` asks it just after the flag. Until drafts carried flags, that crash took 300 ms of evidence.
 
 ## Flags in drafts
 
