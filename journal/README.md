@@ -60,6 +60,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [A closer look at trucks](a-closer-look-at-trucks.md)
 - [One sun for the whole city](one-sun-for-the-city.md)
 - [Who is still accused in a mixed fleet](who-is-still-accused.md)
+- [Sensors that slip](sensors-that-slip.md)
 - [What overlapping faults cost a catch](overlapping-faults.md)
 - [The liars of the port's yard](the-yards-liars.md)
 - [What gets honest vehicles accused in rain, fog and jams](what-rain-and-jams-accuse.md)
