@@ -2,7 +2,7 @@
 
 from dataclasses import replace
 
-from open_bug import with_control
+import pytest
 from street import Box, Car, Street, cars
 from test_open_boundaries import divided
 from test_spared_witnesses import PARKED, PERSON, among, slipping
@@ -16,7 +16,7 @@ def weighs_after(log, second):
     return any(at > second and trust >= 0.5 for at, trust in log.trusts("liar"))
 
 
-@with_control("JG1: runs that wait for other makes to detect people add up to nothing")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_phantom_that_hops_among_another_make_costs_its_inventor_its_weight(tmp_path, trigger):
     def tells(second, seen):
         return seen + [replace(PERSON, place=circle(5, 5)[2 * int(second) % 5])] * (second >= 5)
@@ -31,17 +31,17 @@ def weighs_after_hiding(folder, range_m, *others):
     return weighs_after(street.replay(folder), 13)
 
 
-@with_control("JG2: a sensor with ghosts may hide a truck for 7 s if a car stands in the next lane")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_near_truck_that_is_hidden_beside_a_car(tmp_path, trigger):
     assert not weighs_after_hiding(tmp_path, 20, Box("car", (-10, 3.5 if trigger else 7)))
 
 
-@with_control("JG2: and if the truck is far off")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_far_truck_that_is_hidden_in_plain_view(tmp_path, trigger):
     assert not weighs_after_hiding(tmp_path, 48 if trigger else 38)
 
 
-@with_control("JG3: a bank of fog in the next region slows the catch of a hider in clear air")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_person_who_is_hidden_far_from_a_bank_of_fog(tmp_path, trigger):
     beyond = in_fog(cars((60, 5), (64, -25), (90, 22), (95, -8), prefix="beyond"), 15 if trigger else 80)
     liar = lying(Car("liar", (-28, -3)), lacks=[PERSON], since=8)
@@ -49,7 +49,7 @@ def test_a_person_who_is_hidden_far_from_a_bank_of_fog(tmp_path, trigger):
     assert not weighs_after(divided(street, 40, 2).replay(tmp_path), 11)
 
 
-@with_control("JG4: three of one group that stop sending pass for an outage of three witnesses")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_an_inventor_is_flagged_though_one_group_has_just_stopped(tmp_path, trigger):
     liar, *witnesses = cars(*circle(5, 21))
     liar = replace(liar, name="liar", tells=lambda second, seen: seen + [PERSON] * (6 <= second < 11))
@@ -58,7 +58,7 @@ def test_an_inventor_is_flagged_though_one_group_has_just_stopped(tmp_path, trig
     assert Street([liar, *witnesses, *gone], PARKED, 20).replay(tmp_path).flagged == {("liar", "phantom")}
 
 
-@with_control("JG5: a sensor with ghosts may move a person sideways for 8 s")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_person_who_is_moved_by_a_lanes_width(tmp_path, trigger):
     moved = replace(PERSON, place=(1, 4.5 if trigger else 7))
     liar = slipping(lying(Car("liar", (-28, 1)), lacks=[PERSON], adds=[moved], since=10))

@@ -233,7 +233,8 @@ bool Coverage::loses_reports_near(Vec2 place) const {
   });
 }
 
-// Vehicles park one by one, so several that stop sending together have lost their radio.
+// Vehicles park one by one, so several that stop sending together have lost their radio. A group is one
+// witness.
 int Coverage::silenced_near(Vec2 place, float ago_s) const {
   std::vector<const Witness*> silent;
   for (const Silent& one : silent_) {
@@ -253,7 +254,12 @@ int Coverage::silenced_near(Vec2 place, float ago_s) const {
            Whereabouts::after(silence, witness->member.place, witness->member.speed_mps, 0).reaches(place) &&
            std::ranges::any_of(silent, completes_an_outage);
   };
-  return static_cast<int>(std::ranges::count_if(silent, counts));
+  std::vector<GroupId> groups;
+  return static_cast<int>(std::ranges::count_if(silent, [&](const Witness* witness) {
+    if (!counts(witness) || (witness->group && contains(groups, *witness->group))) return false;
+    if (witness->group) groups.push_back(*witness->group);
+    return true;
+  }));
 }
 
 void Coverage::forget_tracks() {

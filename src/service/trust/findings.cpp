@@ -31,10 +31,6 @@ constexpr float kFreshSigmaM = 0.3F;  // Of a place that two witnesses have just
 // By which an honest range to a vehicle may be out, and the range and bearing of anything smaller.
 constexpr float kWrongRangeShare[]{0.11F, 0.18F};
 constexpr float kWrongBearingRad = 0.08F;
-// Of its range, by which a sensor that slips may misplace a thing for seconds: never, and often enough.
-constexpr float kStrayShare[]{0.17F, 0.13F};
-constexpr float kStrayStrength =
-    0.3F;  // What is left to such a sighting. The strongest then falls short of 1.
 constexpr float kSameSideCosine = 0.87F;  // Of the widest angle that one unknown thing is taken to hide.
 
 float rising(float value, const float (&range)[2]) {
@@ -259,19 +255,6 @@ float sigmas_of(Vec2 error, Vec2 offset, float growth, const Look& look, const L
   const float variance_m2 = own_m2 * std::lerp(1.0F, kSliverVariance, sliver) +
                             square(reference_sigma_m(look, listed)) / (jumped ? 4.0F : 2.0F);
   return std::sqrt(norm_squared(error) / variance_m2);
-}
-
-// From 0 to 1: how well a poor fix on a like object, that the report lacks though it is in view, would
-// explain the sighting.
-float strayness(const Examination& examination, const Figure& claim) {
-  const float range_m = norm(claim.position - examination.position);
-  float nearest_m = INFINITY;
-  for (const Look& other : examination.looks.near(claim.position, kStrayShare[0] * range_m)) {
-    if (other.miss_nats > 0 && other.others.seen > 0 && confusable(other.reference, claim) &&
-        in_step(claim, other.reference))
-      nearest_m = std::min(nearest_m, norm(other.reference.position - claim.position));
-  }
-  return ramp(nearest_m / std::max(range_m, 1.0F), kStrayShare[0], kStrayShare[1]);
 }
 
 // From 0 to 1: how sure it is that this is no other like object for which `is_rival` holds.
@@ -514,7 +497,7 @@ void Finder::find_phantom(const Examination& examination, const Look& look, cons
   const float isolation = ramp(near.like_m, kEchoM, 2 * kEchoM);
   const float undoubted = std::min(refusal, strongest_refusal(look, *family, isolation >= 1));
   const float strength =
-      undoubted * std::lerp(1.0F, kStrayStrength, slips_ ? strayness(examination, claim) : 0) *
+      undoubted *
       (spotless_ && is_small(*family) && near.like_m > kCrowdM ? 1 : ramp(near.like_m, kCrowdM, 2 * kCrowdM));
   if (strength <= kDrift) return;
   const float ago_s = late ? look.age_s : 0;

@@ -54,6 +54,17 @@ bool awaits_verdict(const Dossier& dossier) {
   return undecided > 0 && undecided <= kMostUndecided;
 }
 
+// Phantoms that wait add nothing to the slow sum. So together they take the weight sooner than one would
+// convict, or one that hops would cost nothing.
+bool keeps_listing_the_unproved(const Findings& findings, std::span<const Pair> pairs) {
+  constexpr float kMostUnprovedS = 0.8F;
+  float waited_s = 0;
+  for (const Pair& pair : pairs) {
+    if (pair.lie == Lie::kPhantom && pair.cues[kEvidence] >= 1) waited_s += pair.provisional_s;
+  }
+  return waited_s >= kMostUnprovedS && std::ranges::any_of(findings.against, &Finding::unproved);
+}
+
 // The error in a standing object's velocity must not take its pair away during a long absence.
 void limit_creep(float moved_s, std::span<Pair> pairs) {
   if (moved_s <= kLongestCreepS) return;
@@ -134,8 +145,10 @@ Verdict Judge::judge(const Examination& examination, Dossier& dossier) {
     }
     const float witnessed_s = update_broad(examination, findings, scales, dossier);
     if (observer_ != nullptr) return observer_->judged(examination, scales, dossier);
-    verdict.in_doubt = std::ranges::any_of(
-        dossier.pairs, [&](const Pair& pair) { return pair.pending || is_overdue(pair, scales); });
+    verdict.in_doubt = keeps_listing_the_unproved(findings, dossier.pairs) ||
+                       std::ranges::any_of(dossier.pairs, [&](const Pair& pair) {
+                         return pair.pending || is_overdue(pair, scales);
+                       });
     if (const auto pair = std::ranges::find_if(dossier.pairs, &Pair::pending);
         pair != dossier.pairs.end() && !was_pending)
       verdict.pending.emplace(pair->position, pair->length_s + pair->provisional_s);

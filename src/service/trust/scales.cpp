@@ -11,8 +11,7 @@ constexpr float kOwnTreesShare = 0.3F;
 // From these odds of seeing, a plain view is none of those in which its make loses trucks.
 constexpr float kSureNats = 7;
 constexpr float kMostlyRecordNats = 0.95F * kRecordNats;  // A run has this if its object stays in reach.
-constexpr float kMarginSlowing = 2;      // Of a run whose view is plain only with no margins.
-constexpr float kFaintTruckM[]{36, 44};  // Over these, rain or a camera's optics come to lose even a truck.
+constexpr float kMarginSlowing = 2;  // Of a run whose view is plain only with no margins.
 // A third of the least that the built-in model allows any make.
 constexpr float kExactVarianceM2 = 0.03F;
 
@@ -38,12 +37,6 @@ float openness_of(const Pair& pair) {
     return 0;
   return ramp(std::min({cues[kShownAtCentre], cues[kShownInMiddle], cues[kShownPastPeople]}), kPlainShare[0],
               kPlainShare[1]);
-}
-
-// From 0 to 1: how far off the truck is, or how little room the view of it has.
-float doubt_of_a_truck(const Pair& pair) {
-  return std::max(ramp(pair.cues[kDistanceM], kFaintTruckM[0], kFaintTruckM[1]),
-                  ramp(pair.cues[kShownPlainly], kPlainShare[1], kPlainShare[0]));
 }
 
 // The limits for which a run in plain view must last to reach its full strength.
@@ -183,11 +176,9 @@ float Scales::plain_strength(const Pair& pair) const {
   if (strength == 0) return 0;
   float slowing = slowing_of(pair, obvious || shown, known, model);
   // Where something is already in doubt, the trees know whether sensors that slip lose such an object. They
-  // never excuse a near truck with room all round, since a liar picks its moment.
-  const float doubt = pair.family == Family::kLarge
-                          ? doubt_of_a_truck(pair)
-                          : ramp(slowing, kAmbiguousSlowing[0], kAmbiguousSlowing[1]);
-  if (doubt > 0 && (slips || (learnt[kSlips] >= kOrdinarySlips && pair.family != Family::kLarge))) {
+  // never excuse a truck, since a liar picks its moment.
+  const float doubt = ramp(slowing, kAmbiguousSlowing[0], kAmbiguousSlowing[1]);
+  if (doubt > 0 && (slips || learnt[kSlips] >= kOrdinarySlips) && pair.family != Family::kLarge) {
     const float unlikely = ramp(fitted_strength(pair), kUnlikelyStrength[0], kUnlikelyStrength[1]);
     slowing *= std::lerp(1.0F, kUnlikelySlowing, doubt * unlikely);
   }

@@ -24,6 +24,7 @@ constexpr Memory kPatchMemory{3, 10, 2.5F};
 constexpr int kLeastBlind = 3;
 constexpr int kSightedPerBlind = 3;
 constexpr float kNeighbourM = 120;
+constexpr float kForeignM = 75;  // The same for one in another region, whose farther fellows are not heard.
 constexpr std::uint64_t kVoiceRounds = 20;  // Longer than the slowest sender's interval.
 constexpr std::uint64_t kPollRounds = 3;    // More is cheaper, and later to notice a sudden fog.
 constexpr std::uint64_t kTellRounds = 5;    // The same for neighbours, and it makes views shorter.
@@ -76,15 +77,10 @@ constexpr float kGlancingSine = 0.4F;
 struct Word {
   MakeId make{};
   std::array<Poll::Answer, sight::kLapseKinds> answers{};
-  std::uint8_t claimed_m = 0, people_m = 0, shown_people_m = 0, reach_m = 0;
-  std::uint8_t hazy_s = 0, troubled_rounds = 0;
+  std::uint8_t claimed_m = 0, people_m = 0, shown_people_m = 0, troubled_rounds = 0;
   bool on_trial = false;
-  std::array<std::int8_t, Weather::kPoints> dazzle{};  // In hundredths.
 
-  void fields(auto& io) {
-    io(make, answers, claimed_m, people_m, shown_people_m, reach_m, hazy_s, troubled_rounds, on_trial,
-       dazzle);
-  }
+  void fields(auto& io) { io(make, answers, claimed_m, people_m, shown_people_m, troubled_rounds, on_trial); }
 };
 
 // The angles from a bearing to the nearest of those that are at least so far off: clockwise, and
@@ -208,7 +204,8 @@ void Visibility::open(const Examination& examination) {
 
 bool Visibility::counts_for(const Identity& sender, const Voice& voice) const {
   return (&voice != &voices_[own_->seat]) & (round_ < voice.heard_until) &
-         (!voice.on_trial | sender.on_trial);
+         (!voice.on_trial | sender.on_trial) &
+         (!voice.foreign | (norm_squared(voice.place - sensor_) < square(kForeignM)));
 }
 
 // Its own make's word comes first, since radar sees through fog, and lidar in the dark.
@@ -361,14 +358,10 @@ void Visibility::tell(const Voice& voice) {
             .claimed_m = byte(voice.claimed_m),
             .people_m = byte(voice.people_m),
             .shown_people_m = byte(voice.shown_people_m),
-            .reach_m = byte(voice.signs.reach_m),
-            .hazy_s = byte(voice.signs.hazy_s),
             .troubled_rounds = static_cast<std::uint8_t>(std::max(voice.lacks_any.until, round_) - round_),
             .on_trial = voice.on_trial};
   for (std::size_t kind = 0; kind < polls_.size(); ++kind)
     word.answers[kind] = polls_[kind].answer_of(own_->seat);
-  std::ranges::transform(voice.signs.dazzle, word.dazzle.begin(),
-                         [](float say) { return static_cast<std::int8_t>(100 * say); });
   Writer writer(word_);
   writer(word);
 }
@@ -388,14 +381,10 @@ void Visibility::hear(GroupId group, Vec2 place, ByteView packed) {
   voice.claimed_m = word.claimed_m;
   voice.people_m = word.people_m;
   voice.shown_people_m = word.shown_people_m;
-  voice.signs.reach_m = word.reach_m;
-  voice.signs.hazy_s = word.hazy_s;
   voice.lacks_any.until = round_ + word.troubled_rounds;
   voice.on_trial = word.on_trial;
   voice.foreign = true;
   for (std::size_t kind = 0; kind < polls_.size(); ++kind) polls_[kind].set(own_->seat, word.answers[kind]);
-  std::ranges::transform(word.dazzle, voice.signs.dazzle.begin(),
-                         [](std::int8_t say) { return static_cast<float>(say) / 100; });
 }
 
 // What hides a larger thing hides a smaller one too.
@@ -551,7 +540,8 @@ void Visibility::hear(const Visibility& other) {
 void Visibility::end_round() {
   if (round_ % kPollRounds == 0) {
     for (const Voice& voice : voices_) {
-      if (round_ < voice.heard_until && !voice.on_trial) weather_.count(voice.signs, voice.make);
+      if (round_ < voice.heard_until && !voice.on_trial && !voice.foreign)
+        weather_.count(voice.signs, voice.make);
     }
     weather_.end_count(kPollRounds * kReportS);
   }
