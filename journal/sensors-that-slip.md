@@ -45,8 +45,11 @@ Seeds from 2400000, which guided nothing: 9,607 honest vehicles in 269 hours. "A
 | phantom people in 3 s, of 567 | 471 | 466 |
 | moved cars in 3 s, of 765 | 597 | 611 |
 
-**The promise is still not kept, and eight fewer accused for trucks cost thirteen catches.** We kept that, since an honest vehicle accused is the worse answer. A liar can earn these allowances by slipping on purpose.
+**The promise is still not kept, and eight fewer accused for trucks cost thirteen catches.** A liar can earn these allowances by slipping on purpose.
 With one make, the accused went from 4 to 3, and no catch changed. Nor did any of 400 plain liars with exact sensors.
+
+**The first two allowances were then undone,** apart from the one for smaller things. A tester showed that ghosts alone buy them, and that the brief's own hidden truck then took 7 s ([JG2](bugs/JG2-a-sensor-with-ghosts-hides-a-truck-for-longer.md), JG5).
+The table above is from before that. What is left was not measured again, and lies between its two columns.
 
 ## What failed
 

@@ -57,4 +57,4 @@ Flatland also catches fewer: 68% of hidden trucks against 72%, and 88% of phanto
 
 **After those and DM1,** `--seed 5300000` accuses 20, 19, 22 and 35 on the same four, which is 1.2, 1.4, 2.0 and 3.0%. No generator is now worse than with 0.4.0 on both counts. That seed had been measured before, and guided no change.
 
-**In a mixed fleet,** [sensors that slip](../sensors-that-slip.md) has 208 cases by cause, and five cures that took 5.4% to 4.3%. Their tests are in tests/live/test_spared_witnesses.py.
+**In a mixed fleet,** [sensors that slip](../sensors-that-slip.md) has 208 cases by cause, and five cures that took 5.4% to 4.3%. Two of them freed liars and were undone. The tests of the rest are in tests/live/test_spared_witnesses.py.

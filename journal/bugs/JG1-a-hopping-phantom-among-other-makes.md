@@ -8,6 +8,6 @@ Found by a tester of the round's fixes, with `replay`. It breaks promise 5. It i
 
 **Cause,** from reading. An `unproved` finding adds only to `provisional_s`. `is_overdue` looks at one run at a time, and `end_run` folds only what was counted, so short runs leave nothing. `update_broad` skips them too.
 
-**Fix.** None yet.
+**Fix.** Such runs now take the weight once they add up to 0.8 s together. The inventor still gets no flag, since a lidar that glimpses people at night sends the same. An honest lister loses its weight that much sooner.
 
 **Test.** `test_a_phantom_that_hops_among_another_make_costs_its_inventor_its_weight` in tests/live/test_open_spared_liars.py.

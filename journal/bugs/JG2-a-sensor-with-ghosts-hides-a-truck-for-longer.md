@@ -9,6 +9,6 @@ So it does with nothing in the way, at 48 m. With the truck at 30 m and the car 
 
 **Cause,** from reading. `doubt_of_a_truck` lets the trees slow the run threefold for any vehicle that `is_apt_to_slip`. Ghosts alone earn that, though the sensor has never lost anything, and a liar can list them at will.
 
-**Fix.** None yet.
+**Fix.** That allowance is undone. It spared about 8 honest vehicles in 9,600, and made 13 of 398 hiders late.
 
 **Tests.** The second and third of tests/live/test_open_spared_liars.py.

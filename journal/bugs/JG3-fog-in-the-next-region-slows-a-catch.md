@@ -8,6 +8,6 @@ Found by a tester of the round's fixes, with `replay`. It breaks promise 5. It i
 
 **Cause,** from reading. Their voices now reach its region. They give it a horizon and end its good record, though it and all its witnesses still see far.
 
-**Fix.** None yet.
+**Fix.** A voice from another region counts only within 75 m, and has no say in a region's haze or sun. One region that holds them all is still late.
 
 **Test.** `test_a_person_who_is_hidden_far_from_a_bank_of_fog` in tests/live/test_open_spared_liars.py.

@@ -9,6 +9,6 @@ Three of different groups do the same from 70 m off, which DE2 allows for only a
 
 **Cause,** from reading. `Coverage::silenced_near` counts vehicles. One group is one witness, which could not level four.
 
-**Fix.** None yet.
+**Fix.** A group counts once. Three of different groups still leave a lie that ends within 10 s unflagged, though its liar has no weight meanwhile.
 
 **Test.** `test_an_inventor_is_flagged_though_one_group_has_just_stopped` in tests/live/test_open_spared_liars.py.

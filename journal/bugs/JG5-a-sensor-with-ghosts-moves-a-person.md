@@ -9,6 +9,6 @@ Such a sensor's phantom that hops every 1.5 or 2 s takes 7.7 to 9.3 s, against a
 
 **Cause,** from reading. `strayness` weakens the sighting at any bearing within 13% of the range, for any vehicle that `is_apt_to_slip`. Ghosts alone earn that, as in [JG2](JG2-a-sensor-with-ghosts-hides-a-truck-for-longer.md), though the sensor places all else within 0.3 m.
 
-**Fix.** None yet.
+**Fix.** `strayness` is undone. A phantom that hops still takes about half as long again from a sensor that slips.
 
 **Test.** `test_a_person_who_is_moved_by_a_lanes_width` in tests/live/test_open_spared_liars.py.

@@ -9,8 +9,8 @@ In fog, two cars that can't see a truck over 30 m off are both flagged if a boun
 
 **Cause,** from reading. `Visibility` has voices only for the vehicles that its region judges. A neighbour's views bring their votes against a vehicle, but not what their senders lack, which is its excuse.
 
-**Fix.** Twice a second, the view of a vehicle with weight carries its voice: its make, how far it sees and is blind for each class, and its say on haze and a low sun. The neighbour seats it in its own polls.
-It is a new field of 45 bytes or so beside the packed view, which 0.6.0 skips.
+**Fix.** Twice a second, the view of a vehicle with weight carries its voice: its make, how far it sees and is blind for each class, and whether it lacks anything. The neighbour seats it in its own polls, for vehicles within 75 m of it.
+It is a new field of about 25 bytes beside the packed view, which 0.6.0 skips.
 
 **Left.** A vehicle whose view does not reach a region has no voice there, and nor has one that a node of 0.6.0 judges.
 

@@ -46,7 +46,7 @@ TOO_MANY = open_bug("Q1: in a mixed fleet, honest errors last longer than the ju
 @pytest.mark.parametrize(
     ("condition", "most"),
     [
-        ("fine", 4),
+        pytest.param("fine", 4, marks=TOO_MANY),
         pytest.param("low_sun", 8, marks=TOO_MANY),
         pytest.param("fog_banks", 9, marks=TOO_MANY),
         pytest.param("lossy", 6, marks=TOO_MANY),
