@@ -60,7 +60,8 @@ float heading_at(cpm::AngleValue angle, cpm::Dictionary dictionary) {
 bool Vista::explains(Vec2 offset, float heading_deg) const {
   const int ray = ray_before(offset, heading_deg);
   const float range_m = norm(offset);
-  const std::uint64_t about = metres_between(range_m - kOverhangM, range_m + kOverhangM);
+  const std::uint64_t about =
+      metres_between(std::floor(range_m - kOverhangM), std::ceil(range_m + kOverhangM));
   const bool is_deep_in_the_blind =
       about != 0 && (blind_metres[ray] & blind_metres[(ray + 1) % kRays] & about) == about;
   return !is_deep_in_the_blind &&

@@ -21,7 +21,7 @@ ReceiptBook::ReceiptBook(const cluster::Directory& directory)
     const auto stored = decode<Stored>(Bytes(content.begin(), content.end()));
     if (stored && stored->first == authority_) kept_ = host::unpack_receipts(stored->second);
   } catch (const Error&) {
-    // There are none yet.
+    kept_ = {};  // There are none yet.
   }
 }
 
@@ -45,7 +45,7 @@ void ReceiptBook::save() try {
   saved_at_ = read_clocks().mono;
   replace_file(path_, encode(Stored{authority_, host::pack(kept_)}), Readers::kAll);
 } catch (const Error&) {
-  // A directory that can't be written still serves every command.
+  is_saved_ = false;  // A directory that can't be written still serves every command.
 }
 
 }  // namespace harborline::link
