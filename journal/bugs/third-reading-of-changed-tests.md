@@ -1,15 +1,16 @@
 # A third reading of the changed tests
 
-A reader who wrote none of them went through the changes from 75a7cb21 to 1aa0a70d: every older file of `tests`, `bench` and `src/lab/check` that lost a line, and the lines that newer tests have lost since they were written.
+A reader who wrote none of them went through the changes from 75a7cb21 to 844e4088: every older file of `tests`, `bench` and `src/lab/check` that lost a line, and the lines that newer tests have lost since they were written.
 `spec`, `.ci` and `scripts` did not change. Verdicts come from reading, unless a row says "run". No C++ test and no cluster was run.
 
 ## Looser than a fix needs
 
 | test | change | what is lost, and what would mend it |
 | --- | --- | --- |
+| test_spared_witnesses: `…may_lose_a_far_truck…`, `…may_misplace_a_person…` (new) | Both were deleted when their allowances were undone (JG2, JG5). | The undoing was right. But three of their five cases demanded a catch, and had no reason to go. The other two show an honest sensor that is accused again, and should be expected failures. |
 | test_parties: `…lorry_is_shown_where_it_is…` (new, FA13) | "Verified" is demanded in one scene, and not in all from 2 s. One misplaced box is allowed. | Its author's list of changed tests lacks this. Run: the old assertions fail in one scene of 35, at 2.08 s, in one case of three. Demand "verified" in all from 2.2 s. That one scene is a wrong answer with no expected failure and no known issue. |
 | test_unbound_records (new) | `and not people_in(log)` is gone. | Not listed either. Nothing now looks at whether `drive` shows unbound senders' objects. The play's last rumours were in the way, so let them lapse first, or skip the first seconds. |
-| `Refill` (new, SA9) | A refill may take 4 times what its bytes need, and not 2. | The paced case takes 13.0 s and now has 20. The two controls passed the old limit, and got the new one too. Keep 2 for them, and give the paced case about 2.5. |
+| `Refill` (new, SA9) | A refill may take 4 times what its bytes need, and not 2. | Pacing turned both tests red, so some rise was forced. But by their author a refill takes 13.0 s, and the limit went from 12.6 to 20. About 2.5 times would do. |
 | `phantom_verified` in `check` (FA14) | It is no breach if the liars and the honest listers within 1.25 m are three. | The reason is right. But these cases are counted nowhere, as three colluders' are, and a lister of the liar's own group counts as another witness. Count them apart, and count groups. |
 | test_prove: `…sound_make_is_admitted…` | It became a strict expected failure (G10). | It does show a known issue, and CI never ran it. But any finding now passes for G10. `require` that late catches are the only one. It has not been run since it was marked. |
 
@@ -33,6 +34,7 @@ A reader who wrote none of them went through the changes from 75a7cb21 to 1aa0a7
 | test_backhaul | The limits and the watched seconds are the same. The slow case drives on afterwards. |
 | `LateCatches`, `SlowCommits`, `Starved`, `Scripted`, `trust_rose` | They mend what the [second reading](second-reading-of-changed-tests.md) asked for. No limit rose, and no breach is dropped. |
 | The fault simulator | Every seed is another story now, with the same counts and limits. The failure that this first brought was fixed (VX9). The extra 5 s for a catch is for `--sparse` alone, which is new, and has an expected failure. |
+| test_open_rates: `fine` | It was plain for half an hour, and is an expected failure again, as at 75a7cb21, with the same bound. |
 | The rest | Marks were removed from the same streets, cases were added, or a test moved (NT3). The rig now fails a test in which a node crashed. |
 
 No expected failure is non-strict: the last, JE6's, is a plain test. The only new skips are `give_up`s, one of them in an old test (test_cut_witnesses). CI still allows two in a run.
