@@ -51,3 +51,7 @@ No expected failure is non-strict: the last, JE6's, is a plain test. The only ne
 | XO9 | It holds for what is left, given that a revoked key is never heard and that safety rests on no clock. |
 | L7 | It holds while nothing crosses the cut. For the vouched side it is a choice, as the entry says. |
 | SA4's window | It holds: the log is, byte for byte, an honest one with one more entry. Going back to 0.6.0 opens the window again. The expected failure shows the believed forgery, and not the store that is set aside. |
+
+## After this reading
+
+test_spared_witnesses has its five cases back, two as expected failures. The lorry must be verified in every scene from 2.2 s, and a refill may take 2.5 times what its bytes need. The README no longer says that JD7 can't be mended. The other three looser tests are as they were.

@@ -32,7 +32,7 @@ double fresh_share_in_a_refill(std::size_t kilobytes_of_a_region, Duration buffe
 
   const auto bytes = static_cast<double>(1000 * kilobytes_of_a_region * testbed.ledger.region_count());
   // Half of the line is spare, and a copy that can wait is paced (SA9).
-  const Duration due = world.now() + 5s + from_seconds(4 * bytes / kBytesASecond);
+  const Duration due = world.now() + 5s + from_seconds(2.5 * bytes / kBytesASecond);
   world.run_for(5s);
   while (testbed.flaw() && world.now() < due) world.run_for(100ms);
   EXPECT_EQ(testbed.flaw(), std::nullopt);

@@ -1,12 +1,13 @@
 """On one-core nodes, spares front for a crowded junction's vehicles, while they and the members fail."""
 
+import json
 import os
 import re
 import time
 from contextlib import suppress
 
-from rig import DIRECT, Cluster, eventually
-from trial import Trial, end, pause, simulated
+from rig import DIRECT, Cluster, eventually, harborline, read_log
+from trial import CALM_S, Trial, end, pause, simulated
 
 
 class OneCoreCluster(Cluster):
@@ -43,8 +44,21 @@ def busiest_receivers(cluster):
     return {node for node, count in received.items() if count > sum(received.values()) / 4}
 
 
+def liars_that_end_with_no_weight(traffic, truth, log):
+    """In a replay, where nothing fails."""
+    harborline("replay", "--city", traffic.city, "--reports", traffic.reports, "--out", log)
+    steps = [json.loads(line) for line in truth.read_text().splitlines()]
+    liars = {one["vehicle"] for step in steps for one in step.get("joined", ()) if one["liar"]}
+    since = steps[0]["t"] + traffic.seconds - CALM_S
+    last = [scene for scene in read_log(log)["scene"] if scene["t"] > since]
+    return liars - {one["vehicle"] for scene in last for one in scene["vehicles"] if one["trust"] is not None}
+
+
 def test_promises_hold_while_a_crowds_leader_and_fronts_fail(tmp_path):
-    junction = simulated(tmp_path, "intersection", seconds=16, seed=1, connected=180)
+    truth = tmp_path / "truth.jsonl"
+    junction = simulated(tmp_path, "intersection", seconds=16, seed=1, connected=180, truth=truth)
+    weightless = liars_that_end_with_no_weight(junction, truth, tmp_path / "calm.jsonl")
+    assert len(weightless) <= 1
     with OneCoreCluster(tmp_path, junction.city, nodes=6) as cluster:
         cluster.settle()
         members = cluster.status()["regions"][0]["replicas"][:3]
@@ -64,4 +78,4 @@ def test_promises_hold_while_a_crowds_leader_and_fronts_fail(tmp_path):
             time.sleep(1.5)
             cluster.run("up")
         trial.assert_safe()
-        trial.assert_healed()
+        trial.assert_healed(weightless)

@@ -80,7 +80,8 @@ def test_a_lorry_is_shown_where_it_is_if_its_first_witnesses_list_a_part(tmp_pat
         if one["length"] > 17 and one not in log.find(scene, LORRY, 1.5)
     ]
     assert len(out_of_place) <= 1, "its track moves over with the first witnesses' next reports"
-    assert "verified" in {one["status"] for one in log.find(log.between(4.5)[0], LORRY, 2.5)}
+    for scene in log.between(2.2):
+        assert "verified" in {one["status"] for one in log.find(scene, LORRY, 2.5)}
 
 
 @pytest.mark.parametrize("omits", [(), VELOCITY])

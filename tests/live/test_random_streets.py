@@ -20,13 +20,13 @@ def harms_in(seed):
     return [*outcome.refuted.values(), *outcome.accused.values()]
 
 
-@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("seed", [*range(4), 808])
 def test_an_honest_street_comes_to_no_harm(seed):
     assert not harms_in(seed)
 
 
 @with_control("FA1: lines of sight begin at a car's middle, and never at a vehicle's back")
-@pytest.mark.parametrize("seed", [808, 918, 1745])
+@pytest.mark.parametrize("seed", [918, 1745])
 def test_a_sensor_at_the_end_of_its_vehicle_does_no_harm(monkeypatch, seed, trigger):
     """In the control, every sensor is in the middle."""
     drawn = layout._sensor

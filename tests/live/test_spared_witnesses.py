@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import pytest
+from open_bug import open_bug
 from street import Box, Car, Street, accused, cars, statuses
 from test_visibility import circle, in_the_dark, lying
 
@@ -98,6 +99,29 @@ def accused_in(folder, vehicle, things, seconds=17):
 
 def changing(vehicle, change, since=10, until=14):
     return replace(vehicle, tells=lambda second, seen: change(seen) if since <= second < until else seen)
+
+
+TOO_SOON = open_bug("Q1: an honest sensor's error can last as long as it takes to catch a liar")
+
+
+@pytest.mark.parametrize(
+    ("range_m", "until", "caught"),
+    [pytest.param(48, 14, False, marks=TOO_SOON), (48, 99, True), (25, 14, True)],
+)
+def test_a_sensor_that_slips_may_lose_a_far_truck_for_a_while(tmp_path, range_m, until, caught):
+    truck = Box("truck", (0, 0), heading=0)
+    vehicle = Car("one", (-range_m, 0))
+    vehicle = changing(vehicle, lambda seen: [one for one in seen if one is not truck], until=until)
+    assert accused_in(tmp_path, slipping(vehicle), [truck], 20) == ({"one"} if caught else set())
+
+
+@pytest.mark.parametrize("lists_her_too", [pytest.param(False, marks=TOO_SOON), True])
+def test_a_sensor_that_slips_may_misplace_a_person_for_a_while(tmp_path, lists_her_too):
+    def change(seen):
+        return [o for o in seen if lists_her_too or o is not PERSON] + [Box("pedestrian", (1, 5.4))]
+
+    vehicle = slipping(changing(Car("one", (-36, 1)), change))
+    assert accused_in(tmp_path, vehicle, [PERSON]) == ({"one"} if lists_her_too else set())
 
 
 @pytest.mark.parametrize("range_m", [54, 30])

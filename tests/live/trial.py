@@ -111,14 +111,15 @@ class Trial:
         assert flagged == flagged_vehicles(self.cluster)
         self.assert_healed()
 
-    def assert_healed(self):
+    def assert_healed(self, weightless=frozenset()):
+        """`weightless` are vehicles that end with no weight even when nothing fails."""
         assert self.calm_from < self.traffic.seconds - 1, "the faults outlasted the recording"
-        self._assert_all_served(max(self.calm_from, self.traffic.seconds - CALM_S), math.inf)
+        self._assert_all_served(max(self.calm_from, self.traffic.seconds - CALM_S), math.inf, weightless)
 
     def assert_healed_within(self, seconds):
         self._assert_all_served(self.calm_from, self.calm_from + seconds)
 
-    def _assert_all_served(self, since, until):
+    def _assert_all_served(self, since, until, weightless=frozenset()):
         start = round(self.record.reports[0]["t"])  # The simulator's is not START.
 
         def timely(one):
@@ -126,17 +127,19 @@ class Trial:
 
         served = {one["vehicle"] for one in self.record.deliveries if timely(one) and promises.is_fresh(one)}
         judged = {vehicle for vehicle, stamps in self.record.stamps().items() if any(map(timely, stamps))}
-        assert served >= set(self.record.group) and judged >= set(self.record.group)
+        lacking = set(self.record.group) - served, set(self.record.group) - judged - weightless
+        assert lacking == (set(), set()), f"not served, and with no weight, since {since:.1f} s: {lacking}"
 
     def assert_every_liar_caught(self):
         assert self.record.down_weighted() == {lie.vehicle for lie in self.traffic.lies}
 
 
-def simulated(folder, scenario, seconds, seed, connected):
+def simulated(folder, scenario, seconds, seed, connected, truth=None):
     """Traffic with the simulator's sensors, whose errors make promise 5 a matter of rates."""
     traffic = SimpleNamespace(city=folder / "city.geojson", reports=folder / "reports.jsonl", seconds=seconds)
     harborline(
         "simulate",
+        *(("--truth", truth) if truth else ()),
         *("--scenario", ROOT / "scenarios" / f"{scenario}.toml", "--set", f"traffic.connected={connected}"),
         *("--seed", seed, "--duration", seconds, "--city", traffic.city, "--reports", traffic.reports),
     )
