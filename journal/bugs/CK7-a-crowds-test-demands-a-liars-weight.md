@@ -4,6 +4,6 @@
 
 **Cause.** It demands that every vehicle has a weight in the last 2 s. Each time that it was printed, the one without was v110, a scripted liar. In a `replay` with no fault, v110 has no weight from 13 s to the end, with 75a7cb21's program too. So the test passes only if a fault disturbs that liar's run.
 
-**Fix.** The test was wrong. It now excuses a scripted liar that also ends with no weight in a replay of the same recording, and at most one. Every other vehicle is asked the same as before.
+**Fix.** The test was wrong. It now excuses a scripted liar that also ends with no weight in a replay of the same recording. A second reader found the old test wrong, and asked for two more checks, which it has: only v110 may be excused, and it too must have a weight after the faults.
 
-**Left.** That liar has no flag 3 s after it lost its weight, which is one of the late catches of the known issues.
+**Left.** That liar's flag is late, which is CK8.
