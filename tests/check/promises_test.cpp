@@ -240,6 +240,15 @@ TEST_F(Promises, ALiveRunOwesTheObjectsOfAnAnsweredReportAndNotOfALostOne) {
   EXPECT_THAT(run.breaches(), IsEmpty());
 }
 
+TEST_F(Promises, NorOneSightingThatMayHaveComeAndGoneInAHoleOfItsLog) {
+  run.options.live = true;
+  run.reports[40].report.objects.push_back({.offset = {-30, 5}});
+  run.scenes.erase(run.scenes.begin() + 10, run.scenes.begin() + 12);
+  EXPECT_THAT(run.breaches(), ElementsAre("object_missing"));
+  run.scenes.erase(run.scenes.begin() + 10);
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
 TEST_F(Promises, VerifyingWithOneWitnessIsABreach) {
   run.scenes[20].scene.objects[0].witnesses = 1;
   EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));

@@ -152,6 +152,17 @@ const DeliveryRecord* CoverCheck::answer_to(const Claims& claims) const {
   return found == answers->second.end() ? nullptr : &*found;
 }
 
+// A scene was cut for the answer, so a live log with none about then has a hole. A sighting that was not
+// repeated may have been shown, and have lapsed, within that.
+bool CoverCheck::lacks_scenes_after(const Claims& claims, const DeliveryRecord& answer) const {
+  const auto recent = recent_.find(answer.segment);
+  const WallTime until = claims.arrives + answer.latency.value_or(0s) + kAppearsWithin + kSceneEvery;
+  return summary_.options.live && recent != recent_.end() &&
+         std::ranges::none_of(recent->second, [&](const Shown& shown) {
+           return shown.objects->time() >= claims.arrives && shown.objects->time() <= until;
+         });
+}
+
 // Empty if the log can't say.
 std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord* answer, Vec2 place,
                                       ObjectClass kind) const {
@@ -184,7 +195,7 @@ std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord
 void CoverCheck::check_shown(const Claims& claims, const DeliveryRecord* answer, Vec2 place,
                              ObjectClass kind) {
   const std::optional<bool> shown = shows(claims, answer, place, kind);
-  if (!shown) return;
+  if (!shown || (!*shown && answer != nullptr && lacks_scenes_after(claims, *answer))) return;
   summary_.accuracy.reported_shown.add(*shown);
   if (*shown) return;
   const LatLon where = city_.plane().to_lat_lon(place);
