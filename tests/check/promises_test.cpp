@@ -244,6 +244,7 @@ TEST_F(Promises, NorOneSightingThatMayHaveComeAndGoneInAHoleOfItsLog) {
   run.options.live = true;
   run.reports[40].report.objects.push_back({.offset = {-30, 5}});
   run.scenes.erase(run.scenes.begin() + 10, run.scenes.begin() + 12);
+  run.scenes[10].scene.time += 60ms;
   EXPECT_THAT(run.breaches(), ElementsAre("object_missing"));
   run.scenes.erase(run.scenes.begin() + 10);
   EXPECT_THAT(run.breaches(), IsEmpty());

@@ -14,6 +14,8 @@ constexpr Duration kSceneEvery = 100ms;
 constexpr Duration kAppearsWithin = 100ms;
 // A live report may take until the deadline to arrive, and the log has only some of the scenes.
 constexpr Duration kShownWithin = kDeadline + kAppearsWithin + kSceneEvery;
+// A sighting that nobody repeats stays for 300 ms, by a clock that may differ a little from the log's.
+constexpr Duration kShownFor = 280ms;
 // A vehicle's last few reports have no delivery if its library refused them.
 constexpr Duration kMayLackDeliveries = 1s;
 constexpr std::size_t kMaxRecentScenes = 64;
@@ -154,13 +156,16 @@ const DeliveryRecord* CoverCheck::answer_to(const Claims& claims) const {
 
 // A scene was cut for the answer, so a live log with none about then has a hole. A sighting that was not
 // repeated may have been shown, and have lapsed, within that.
-bool CoverCheck::lacks_scenes_after(const Claims& claims, const DeliveryRecord& answer) const {
-  const auto recent = recent_.find(answer.segment);
-  const WallTime until = claims.arrives + answer.latency.value_or(0s) + kAppearsWithin + kSceneEvery;
-  return summary_.options.live && recent != recent_.end() &&
-         std::ranges::none_of(recent->second, [&](const Shown& shown) {
-           return shown.objects->time() >= claims.arrives && shown.objects->time() <= until;
-         });
+bool CoverCheck::lapses_in_a_hole(const Claims& claims, const DeliveryRecord& answer, Vec2 place) const {
+  const auto has_hole = [&](SegmentId segment) {
+    const auto recent = recent_.find(segment);
+    return recent == recent_.end() || std::ranges::none_of(recent->second, [&](const Shown& shown) {
+             return shown.objects->time() >= claims.arrives &&
+                    shown.objects->time() <= claims.measured + kShownFor;
+           });
+  };
+  return summary_.options.live && has_hole(answer.segment) &&
+         has_hole(segments_.at(place).value_or(answer.segment));
 }
 
 // Empty if the log can't say.
@@ -195,7 +200,7 @@ std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord
 void CoverCheck::check_shown(const Claims& claims, const DeliveryRecord* answer, Vec2 place,
                              ObjectClass kind) {
   const std::optional<bool> shown = shows(claims, answer, place, kind);
-  if (!shown || (!*shown && answer != nullptr && lacks_scenes_after(claims, *answer))) return;
+  if (!shown || (!*shown && answer != nullptr && lapses_in_a_hole(claims, *answer, place))) return;
   summary_.accuracy.reported_shown.add(*shown);
   if (*shown) return;
   const LatLon where = city_.plane().to_lat_lon(place);

@@ -81,7 +81,7 @@ class CoverCheck {
   };
 
   static int possible_witnesses(const SceneObject& object, std::span<const Listed> by_group);
-  bool lacks_scenes_after(const Claims& claims, const DeliveryRecord& answer) const;
+  bool lapses_in_a_hole(const Claims& claims, const DeliveryRecord& answer, Vec2 place) const;
   void check_shown(const Claims& claims, const DeliveryRecord* answer, Vec2 place, ObjectClass kind);
   void check_scene_followed(const Claims& claims);
   void check_thin_cover(const SceneRecord& record);
