@@ -1,6 +1,7 @@
 """A recording and the archive replay to what scenes showed of unbound senders' lists."""
 
 import json
+import time
 
 from carried_street import carried, play
 from rig import harborline, read_log
@@ -31,7 +32,8 @@ def test_a_person_whom_only_unbound_senders_list_is_replayed_as_unverified(tmp_p
             harborline("replay", "--city", tmp_path / "city.geojson", "--reports", reports, "--out", log)
             assert people_in(log) == {"unverified"}
 
+        time.sleep(2)  # What the play left in the scenes lapses.
         driven = cluster.drive(recorder.path, log).finish()
-        assert {one["vehicle"] for one in driven["delivery"]} == {"enrolled"}
+        assert {one["vehicle"] for one in driven["delivery"]} == {"enrolled"} and not people_in(log)
         acts = json.loads(cluster.run("audit", "--json").stdout)["events"]
         assert not any("unbound" in act.get("subject", "") for act in acts)
