@@ -1,0 +1,18 @@
+# VH2: a sender that gives no heading answers for ground that it has disowned
+
+Found by a tester of the clients and connectors, after 0.6.0.
+
+**Promise.** A sender answers for the ground that its sensors' shapes cover and for no other, a blind region takes from that, and near a group that it lists it answers for no person. Honest vehicles are not flagged.
+
+**How it showed.** A standing CPM sender gives its orientation as unavailable. With a heading, none of these happens.
+
+- It is flagged for hiding a truck in the blind region that each of its messages declares (GA3 again).
+- With sensors to the north and south, it is flagged for a truck to the east (GA5 again).
+- Two such senders list seven people as one group, and the vehicle that lists each of them is flagged for a phantom (VB11 again).
+
+**Cause, from reading.** `reach_of` keeps a partial sector only `if (ahead)`. With no heading it goes on to `field_seen`, which widens the field to all that is listed, at the sector's full range.
+`Survey::view_of` falls back on that field wherever the object is off the ground. The sector has a range whenever the ground covers north, which `search` takes for the heading.
+
+**Tests.** Three in tests/live/test_open_gateway_pacing.py, which are expected to fail.
+
+Open.
