@@ -1,1 +1,1 @@
-harborline_test(calibrate hl_calibrate hl_sim)
+harborline_test(calibrate LONG hl_calibrate hl_sim)

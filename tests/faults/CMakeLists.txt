@@ -1,1 +1,1 @@
-harborline_test(faults fault-testbed)
+harborline_test(faults LONG fault-testbed)

@@ -1,1 +1,1 @@
-harborline_test(scripted_liars hl_check hl_replay hl_sim)
+harborline_test(scripted_liars LONG hl_check hl_replay hl_sim)
