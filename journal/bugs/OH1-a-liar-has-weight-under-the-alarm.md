@@ -12,6 +12,8 @@ Found by a tester of the operator's tools. It is what the fix of RG3 leaves out.
 **Cause.** After a vouch, `replica::loss_shown` sees a loss only up to a receipt's `flags_by`, which `confirm_within` moves for the tables of flags and decisions. The liar's home stored only its pointer and `flagged_version`, or the parked dossier,
 so its receipt shows nothing. The home then wakes its old copy, or creates a dossier, and hands it on. The region that lacks commits quarantines only the dossiers that it had or wakes itself, and believes one that arrives.
 
+If the only command since the flag was a `dossier` that showed it parked at its home, no region raises the alarm at all.
+
 **Test.** `test_a_confirmed_liar_has_no_weight_while_the_alarm_for_its_flag_stands`, in `tests/live/test_open_operators_repairs.py`.
 
 Open.
