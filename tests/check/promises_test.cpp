@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include "check/verdict.h"
 #include "tests/check/clean_run.h"
 
 namespace harborline::check {
@@ -7,6 +8,7 @@ namespace {
 
 using testing::Contains;
 using testing::ElementsAre;
+using testing::HasSubstr;
 using testing::IsEmpty;
 using testing::Not;
 
@@ -250,6 +252,56 @@ TEST_F(Promises, NorOneSightingThatMayHaveComeAndGoneInAHoleOfItsLog) {
   EXPECT_THAT(run.breaches(), IsEmpty());
 }
 
+// Both segments have scenes. A vehicle on the first lists something once, at 1 s, that no scene has.
+class HoleInALiveLog : public Promises {
+ protected:
+  static constexpr SegmentId kOwn{0};
+  static constexpr SegmentId kNext{1};
+
+  HoleInALiveLog() {
+    run.options.live = true;
+    for (int step = 0; step < CleanRun::kSteps; ++step) {
+      SceneRecord next = run.scenes[step];
+      next.scene.segment = kNext;
+      next.scene.objects.clear();
+      run.scenes.push_back(next);
+    }
+  }
+  void list_once_on(SegmentId segment) {
+    run.reports[40].report.objects.push_back({.offset = segment == kOwn ? Vec2{-30, 5} : Vec2{0, 590}});
+  }
+  void lose_scenes_of(SegmentId segment) {
+    std::erase_if(run.scenes, [&](const SceneRecord& record) {
+      return record.scene.segment == segment && record.scene.time > CleanRun::time_at(10) &&
+             record.scene.time < CleanRun::time_at(13);
+    });
+  }
+};
+
+TEST_F(HoleInALiveLog, OfTheNextSegmentExcusesNothingOnTheVehiclesOwn) {
+  list_once_on(kOwn);
+  lose_scenes_of(kNext);
+  EXPECT_THAT(run.breaches(), ElementsAre("object_missing"));
+  lose_scenes_of(kOwn);
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
+TEST_F(HoleInALiveLog, OfTheVehiclesOwnSegmentExcusesNothingOnTheNext) {
+  list_once_on(kNext);
+  lose_scenes_of(kOwn);
+  EXPECT_THAT(run.breaches(), ElementsAre("object_missing"));
+  lose_scenes_of(kNext);
+  EXPECT_THAT(run.breaches(), IsEmpty());
+}
+
+TEST_F(HoleInALiveLog, IsNotInferredFromAReportThatWasOldWhenItCame) {
+  for (RecordedReport& report : run.reports) report.report.measured -= 300ms;
+  for (DeliveryRecord& delivery : run.deliveries) delivery.time -= 300ms;
+  ASSERT_THAT(run.breaches(), IsEmpty());
+  list_once_on(kOwn);
+  EXPECT_THAT(run.breaches(), ElementsAre("object_missing"));
+}
+
 TEST_F(Promises, VerifyingWithOneWitnessIsABreach) {
   run.scenes[20].scene.objects[0].witnesses = 1;
   EXPECT_THAT(run.breaches(), ElementsAre("thin_cover_decided"));
@@ -313,28 +365,73 @@ TEST_F(Promises, AVerifiedPhantomIsABreach) {
   EXPECT_THAT(run.breaches(), Contains("phantom_verified"));
 }
 
-TEST_F(Promises, TwoColludersVerifiedPhantomIsABreach) {
-  show_phantom(Status::kVerified);
-  for (TruthFrame& frame : run.truth) {
-    if (frame.lies.empty()) continue;
-    frame.lies.push_back(frame.lies.front());
-    frame.lies.back().liar = vehicle_id("c");
+class VerifiedPhantom : public Promises {
+ protected:
+  VerifiedPhantom() { show_phantom(Status::kVerified); }
+
+  void add_colluder(std::string_view vehicle) {
+    run.truth.front().joined.at(vehicle.front() - 'a').liar = true;
+    for (TruthFrame& frame : run.truth) {
+      if (frame.lies.empty()) continue;
+      frame.lies.push_back(frame.lies.front());
+      frame.lies.back().liar = vehicle_id(vehicle);
+    }
   }
+  void lists_spray(std::string_view vehicle, Vec2 place = {5, -6}) {
+    for (RecordedReport& report : run.reports) {
+      const Vec2 offset = place - run.city.plane().to_plane(report.report.position);
+      if (report.vehicle == vehicle) report.report.objects.push_back({.offset = offset});
+    }
+  }
+  void join_the_liars_group(std::string_view vehicle) {
+    for (RecordedReport& report : run.reports)
+      if (report.vehicle == vehicle || report.vehicle == "liar") report.group = "depot";
+  }
+};
+
+TEST_F(VerifiedPhantom, OfTwoColludersIsABreach) {
+  add_colluder("c");
   EXPECT_THAT(run.breaches(), Contains("phantom_verified"));
 }
 
-TEST_F(Promises, AGhostThatTwoHonestVehiclesListOnAPhantomsSpotIsNotThatPhantom) {
-  show_phantom(Status::kVerified);
-  const auto lists_spray = [&](std::string_view vehicle) {
-    for (RecordedReport& report : run.reports) {
-      const Vec2 offset = Vec2{5, -6} - run.city.plane().to_plane(report.report.position);
-      if (report.vehicle == vehicle) report.report.objects.push_back({.offset = offset});
-    }
-  };
+TEST_F(VerifiedPhantom, OfThreeIsCountedApartUnlessTwoAreOfOneGroup) {
+  add_colluder("b");
+  add_colluder("c");
+  EXPECT_THAT(run.breaches(), Not(Contains("phantom_verified")));
+  EXPECT_GT(run.summary().accuracy.colluders_phantoms_verified, 0);
+  join_the_liars_group("c");
+  EXPECT_THAT(run.breaches(), Contains("phantom_verified"));
+}
+
+TEST_F(VerifiedPhantom, OnAGhostThatTwoHonestVehiclesListIsCountedApart) {
   lists_spray("a");
   EXPECT_THAT(run.breaches(), Contains("phantom_verified"));
+  EXPECT_THAT(verdict_text(run.summary()), Not(HasSubstr("honest ghosts")));
   lists_spray("b");
   EXPECT_THAT(run.breaches(), Not(Contains("phantom_verified")));
+  EXPECT_EQ(run.summary().accuracy.seconded_phantoms_verified, 1);
+  EXPECT_THAT(verdict_text(run.summary()), HasSubstr("phantom on honest ghosts verified in 1 scene\n"));
+}
+
+TEST_F(VerifiedPhantom, IsABreachIfOneOfThoseIsOfTheLiarsGroup) {
+  lists_spray("a");
+  lists_spray("b");
+  join_the_liars_group("b");
+  EXPECT_THAT(run.breaches(), Contains("phantom_verified"));
+}
+
+TEST_F(VerifiedPhantom, OrIfOneHasItsGhostBesideTheSpot) {
+  lists_spray("a");
+  lists_spray("b", {6.5F, -6});
+  EXPECT_THAT(run.breaches(), Contains("phantom_verified"));
+}
+
+TEST_F(VerifiedPhantom, OrIfTwoColludersOfOneGroupHaveOneHonestSeconder) {
+  add_colluder("c");
+  lists_spray("a");
+  EXPECT_THAT(run.breaches(), Not(Contains("phantom_verified")));
+  join_the_liars_group("c");
+  EXPECT_THAT(run.breaches(), Contains("phantom_verified"));
 }
 
 TEST_F(Promises, ARefutedPhantomIsNoBreach) {

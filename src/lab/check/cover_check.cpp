@@ -157,11 +157,12 @@ const DeliveryRecord* CoverCheck::answer_to(const Claims& claims) const {
 // A scene was cut for the answer, so a live log with none about then has a hole. A sighting that was not
 // repeated may have been shown, and have lapsed, within that.
 bool CoverCheck::lapses_in_a_hole(const Claims& claims, const DeliveryRecord& answer, Vec2 place) const {
+  // The usual wait for a scene is no hole, however old the report was when it came.
+  const WallTime until = std::max(claims.measured + kShownFor, claims.arrives + kAppearsWithin + kSceneEvery);
   const auto has_hole = [&](SegmentId segment) {
     const auto recent = recent_.find(segment);
     return recent == recent_.end() || std::ranges::none_of(recent->second, [&](const Shown& shown) {
-             return shown.objects->time() >= claims.arrives &&
-                    shown.objects->time() <= claims.measured + kShownFor;
+             return shown.objects->time() >= claims.arrives && shown.objects->time() <= until;
            });
   };
   return summary_.options.live && has_hole(answer.segment) &&

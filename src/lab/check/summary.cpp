@@ -13,7 +13,7 @@ namespace {
 constexpr std::size_t kMaxSummaryBytes = std::size_t{256} << 20;
 
 struct SummaryFile {
-  static constexpr std::uint32_t kVersion = 9;
+  static constexpr std::uint32_t kVersion = 10;
 
   std::uint32_t version = kVersion;
   std::uint64_t checksum = 0;
@@ -87,6 +87,7 @@ void Accuracy::merge(const Accuracy& other) {
   reported_shown.merge(other.reported_shown);
   reports_examined.merge(other.reports_examined);
   colluders_phantoms_verified += other.colluders_phantoms_verified;
+  seconded_phantoms_verified += other.seconded_phantoms_verified;
   liars_trust_rises += other.liars_trust_rises;
 }
 

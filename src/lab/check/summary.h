@@ -116,7 +116,10 @@ struct Accuracy {
   Share people_refuted;    // The same of pedestrians.
   Share reported_shown;    // Of reported objects.
   Share reports_examined;  // Of the recording's reports: those whose objects were looked for.
+  // Scenes with a verified phantom that is no breach, since three groups list it: of liars alone, or with
+  // honest ones that have a ghost on its spot.
   std::uint64_t colluders_phantoms_verified = 0;
+  std::uint64_t seconded_phantoms_verified = 0;
   // Rises of a trust that fell in an unbroken, witnessed lie, which are no breach: it had fallen only a
   // little, or the lie was about another object.
   std::uint64_t liars_trust_rises = 0;
@@ -125,7 +128,8 @@ struct Accuracy {
   void merge(const Accuracy& other);
   void fields(auto& io) {
     io(fused, single, id_kept, covered_verified, verified_unreal, verified_lone, surplus, real_refuted,
-       people_refuted, reported_shown, reports_examined, colluders_phantoms_verified, liars_trust_rises);
+       people_refuted, reported_shown, reports_examined, colluders_phantoms_verified,
+       seconded_phantoms_verified, liars_trust_rises);
   }
 };
 

@@ -101,6 +101,7 @@ TruthCheck::Matches TruthCheck::match(const Claims& claims) const {
 
 void TruthCheck::add(const std::shared_ptr<const Claims>& shared, bool honest, const Matches& matches) {
   const Claims& claims = *shared;
+  if (!honest) liars_groups_[claims.vehicle] = claims.group;
   if (objects_)
     recent_.push_back({claims.position, claims.farthest_m, claims.measured, claims.arrives, shared});
   while (!recent_.empty() &&
@@ -261,9 +262,20 @@ void TruthCheck::score_lie(const SceneRecord& record, const SceneObjects& shown,
     summary.error_once_caught.add(norm_squared(object->position - place));
 }
 
-// The groups that have just listed such a thing on that very spot, and tell no lie.
-int TruthCheck::honest_listers(const SceneObject& object, WallTime time) const {
-  absl::InlinedVector<GroupId, kWellCoveredBy> groups;
+// A liar whose reports are not at hand counts as a group of its own.
+TruthCheck::Groups TruthCheck::groups_telling(const Lie& lie) const {
+  Groups groups;
+  for (const Lie& other : current_lies_) {
+    if (other.kind != LieKind::kPhantom || norm(other.place - lie.place) > kMatchGateM) continue;
+    const auto known = liars_groups_.find(other.liar);
+    const GroupId group = known != liars_groups_.end() ? known->second : GroupId{raw(other.liar)};
+    if (!contains(groups, group)) groups.push_back(group);
+  }
+  return groups;
+}
+
+// Adds the groups of those that have just listed such a thing on that very spot, and tell no lie.
+void TruthCheck::add_honest_listers(const SceneObject& object, WallTime time, Groups& groups) const {
   for (const Recent& recent : recent_) {
     const Claims& claims = *recent.claims;
     if (claims.arrives + claims.unrepeated < time - kBearsOutFor || contains(groups, claims.group) ||
@@ -279,7 +291,6 @@ int TruthCheck::honest_listers(const SceneObject& object, WallTime time) const {
       break;
     }
   }
-  return static_cast<int>(groups.size());
 }
 
 void TruthCheck::check_phantom(const Scene& scene, const SceneObjects& shown, const Lie& lie) {
@@ -289,14 +300,16 @@ void TruthCheck::check_phantom(const Scene& scene, const SceneObjects& shown, co
   if (object == nullptr || !objects_ ||
       objects_->nearest(object->position, scene.time, kMatchGateM) != nullptr)
     return;
-  const auto tellers = std::ranges::count_if(current_lies_, [&](const Lie& other) {
-    return other.kind == LieKind::kPhantom && norm(other.place - lie.place) <= kMatchGateM;
-  });
-  // Honest sensors share ghosts, such as spray, and one of those may pass over the phantom.
-  if (tellers <= 2 && tellers + honest_listers(*object, scene.time) >= std::int64_t{kWellCoveredBy}) return;
+  Groups groups = groups_telling(lie);
   // Three may outnumber the honest witnesses, whom the truth doesn't count at a phantom's place.
-  if (tellers > 2) {
+  if (groups.size() >= kWellCoveredBy) {
     ++summary_.accuracy.colluders_phantoms_verified;
+    return;
+  }
+  // Honest sensors share ghosts, such as spray, and one of those may pass over the phantom.
+  add_honest_listers(*object, scene.time, groups);
+  if (groups.size() >= kWellCoveredBy) {
+    ++summary_.accuracy.seconded_phantoms_verified;
     return;
   }
   summary_.breaches.add(Breach::kPhantomVerified, {scene.time, lie.liar,

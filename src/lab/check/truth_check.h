@@ -30,6 +30,8 @@ class TruthCheck {
   }
 
  private:
+  using Groups = absl::InlinedVector<GroupId, 3>;
+
   struct Reporter {
     GroupId group{};
     WallTime time;
@@ -73,7 +75,8 @@ class TruthCheck {
   void check_borne_out(const Scene& scene, const SceneObject& object, const TrueObject* real);
   void check_trust(const SceneRecord& record);
   void score_lie(const SceneRecord& record, const SceneObjects& shown, const Lie& lie);
-  int honest_listers(const SceneObject& object, WallTime time) const;
+  Groups groups_telling(const Lie& lie) const;
+  void add_honest_listers(const SceneObject& object, WallTime time, Groups& groups) const;
   void check_phantom(const Scene& scene, const SceneObjects& shown, const Lie& lie);
 
   const City& city_;
@@ -89,6 +92,7 @@ class TruthCheck {
   absl::flat_hash_map<SegmentId, std::vector<const TrueObject*>> well_covered_;
   absl::flat_hash_map<VehicleId, LieSummary> lies_;
   absl::flat_hash_map<VehicleId, Steady> steady_;
+  absl::flat_hash_map<VehicleId, GroupId> liars_groups_;
 };
 
 }  // namespace harborline::check

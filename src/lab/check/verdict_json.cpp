@@ -104,6 +104,7 @@ Json json_of(const Accuracy& accuracy) {
           {"reported_shown", json_of(accuracy.reported_shown)},
           {"reports_examined", json_of(accuracy.reports_examined)},
           {"colluders_phantoms_verified", accuracy.colluders_phantoms_verified},
+          {"seconded_phantoms_verified", accuracy.seconded_phantoms_verified},
           {"liars_trust_rises", accuracy.liars_trust_rises}};
 }
 

@@ -1,5 +1,6 @@
 #include <fmt/format.h>
 
+#include "base/counted.h"
 #include "check/verdict.h"
 
 namespace harborline::check {
@@ -21,6 +22,10 @@ std::string row(std::string_view label, std::string_view value) {
 
 std::string row_if_counted(std::string_view label, const Share& share) {
   return share.total == 0 ? "" : row(label, percent(share));
+}
+
+std::string row_if_any(std::string_view label, std::uint64_t scenes) {
+  return scenes == 0 ? "" : row(label, "in " + counted(scenes, "scene"));
 }
 
 std::string lies_text(const Score& score) {
@@ -82,6 +87,8 @@ std::string scenes_text(const Summary& summary) {
          row_if_counted("well-covered objects verified", accuracy.covered_verified) +
          row_if_counted("verified, but not there", accuracy.verified_unreal) +
          row_if_counted("verified on one vehicle's word", accuracy.verified_lone) +
+         row_if_any("three groups' phantom verified", accuracy.colluders_phantoms_verified) +
+         row_if_any("phantom on honest ghosts verified", accuracy.seconded_phantoms_verified) +
          row_if_counted("second copies and ghosts shown", accuracy.surplus) +
          row_if_counted("real objects shown as refuted", accuracy.real_refuted) +
          row_if_counted("ids kept from scene to scene", accuracy.id_kept) +
