@@ -2,11 +2,12 @@
 
 import json
 import os
+import re
 import subprocess
 from contextlib import contextmanager
 
 import pytest
-from open_bug import open_bug
+from open_bug import open_bug, require
 from rig import PROGRAM, ROOT, Cluster, eventually, harborline
 
 TOWN = ("--scenario", ROOT / "scenarios" / "town.toml", "--set", 'sensors.make="Acme"')
@@ -46,6 +47,27 @@ def test_a_make_whose_vehicles_are_often_flagged_raises_an_alarm(tmp_path):
         assert not cluster.status()["makes"][0]["alarm"]
 
 
+def is_late_and_no_worse(findings):
+    """Whether a make has passed, or failed only for the trucks and phantoms of G10."""
+    late = "(a hidden truck|a phantom pedestrian) is too seldom caught in time"
+    verdict = f"Promise 5 (holds for this make|FAILS for this make: {late}(; {late})?)"
+    return bool(re.search(rf"^{verdict}\.\n\Z", findings, re.MULTILINE))
+
+
+@pytest.mark.parametrize(
+    ("verdict", "is_known"),
+    [
+        ("FAILS for this make: a hidden truck is too seldom caught in time", True),
+        ("FAILS for this make: too many of its vehicles are accused", False),
+        ("FAILS for this make: a hidden truck is too seldom caught in time; "
+         "a moved car is too seldom caught in time", False),
+        ("is not yet shown for this make: it needs about 3 more hours of driving", False),
+    ],
+)
+def test_no_other_finding_passes_for_the_known_one(verdict, is_known):
+    assert is_late_and_no_worse(f"Promise 5 {verdict}.\n") == is_known
+
+
 @pytest.mark.skipif("HARBORLINE_SLOW" not in os.environ, reason="set HARBORLINE_SLOW: it samples 25 hours")
 @open_bug("G10: under 99% of the planted trucks and phantoms are caught in time")
 def test_a_sound_make_is_admitted_with_a_model_of_its_own(tmp_path):
@@ -53,5 +75,9 @@ def test_a_sound_make_is_admitted_with_a_model_of_its_own(tmp_path):
     with town(tmp_path, "liars=[]", *larger) as cluster:
         proof = json.loads(cluster.run("prove", "--make", "Acme", "--json", check=False, timeout=2400).stdout)
         make = acme(cluster)
+    require(is_late_and_no_worse(proof["findings"]), proof["findings"])
+    shares = [float(each) for each in re.findall(r"([\d.]+)% caught in time", proof["findings"])]
+    require(len(shares) == 3 and min(shares) >= 90, proof["findings"])
+    standing = (False, "Acme") if proof["passed"] else (True, "default")
+    require((make["on_trial"], make["model"]) == standing, make)
     assert proof["passed"], proof["findings"]
-    assert not make["on_trial"] and make["model"] == "Acme"
