@@ -12,4 +12,4 @@ Found by a tester of the clients and connectors, after 0.6.0.
 
 **Cost.** A liar can so go unjudged, with no weight, for 1.1 s in 12.
 
-**Test.** `test_hearsay_of_a_new_sensor_verifies_no_phantom` in tests/live/test_open_gateway_lists.py. It has the first way.
+**Test.** `test_hearsay_of_an_undescribed_sensor_verifies_no_phantom` in tests/live/test_open_gateway_lists.py. It has the first way.

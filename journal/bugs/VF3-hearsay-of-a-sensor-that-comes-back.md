@@ -10,4 +10,4 @@ Found by a tester of the clients and connectors, after 0.6.0.
 
 **Fix.** A sensor stays a relay until a description gives it another type.
 
-**Test.** `test_hearsay_of_a_sensor_that_comes_back_verifies_no_phantom` in tests/live/test_open_gateway_parts.py.
+**Test.** `test_hearsay_of_an_undescribed_sensor_verifies_no_phantom` in tests/live/test_open_gateway_lists.py.

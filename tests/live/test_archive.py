@@ -21,8 +21,8 @@ from trial import end
 
 
 @contextmanager
-def archiving(cluster, path):
-    command = [PROGRAM, "archive", "keep", path, "--dir", cluster.dir]
+def archiving(cluster, path, *limits, program=PROGRAM):
+    command = [program, "archive", "keep", path, "--dir", cluster.dir, *limits]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
         try:
             assert process.stderr.readline() == "archiving\n"

@@ -1,8 +1,5 @@
 """Release 0.6.0 and this one take turns with no break. HARBORLINE_RELEASED is as in test_upgrade.py."""
 
-import signal
-import subprocess
-
 import convoy
 import promises
 from liars import states
@@ -41,13 +38,8 @@ def test_a_cluster_under_load_goes_forward_back_and_forward_again(tmp_path):
 def test_its_backup_and_its_archive_open_whole(tmp_path, city):
     old, archive, backup = released("0.6.0"), tmp_path / "archive", tmp_path / "backup"
     with Cluster(tmp_path, city, nodes=3, program=old) as cluster:
-        command = [old, "archive", "keep", archive, "--dir", cluster.dir]
-        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as keeper:
-            try:
-                assert keeper.stderr.readline() == "archiving\n"
-                convoy.catch_liars(cluster)
-            finally:
-                keeper.send_signal(signal.SIGINT)
+        with archiving(cluster, archive, program=old):
+            convoy.catch_liars(cluster)
         cluster.run("flags confirm", "hider-1", "--reason", "on camera")
         cluster.run("backup", "--out", backup)
         cluster.run("down")

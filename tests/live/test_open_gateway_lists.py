@@ -73,13 +73,15 @@ def test_a_list_in_two_unnumbered_cpms_loses_no_object_and_frames_nobody(tmp_pat
     assert (statuses(log, person, 3), ("honest", "hidden") in log.flagged) == ({"unverified"}, False)
 
 
-@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
-def test_hearsay_of_a_new_sensor_verifies_no_phantom(tmp_path, trigger):
+@pytest.mark.parametrize(
+    "undescribed", [(), range(31), range(20, 31)], ids=["control", "new sensor", "sensor that comes back"]
+)
+def test_hearsay_of_an_undescribed_sensor_verifies_no_phantom(tmp_path, undescribed):
     def relays(second, seen):
         return [thing.told(sensor=1) for thing in seen] + [PERSON.told(sensor=2)] * (second >= 3.1)
 
     def containers(tick):
-        sensors = [OWN] if trigger and tick <= 30 else [OWN, RELAYING]
+        sensors = [OWN] if tick in undescribed else [OWN, RELAYING]
         return {} if tick % 10 else {"sensor_information_container": sensors}
 
     honest = cars((14, 12), (12, -14), tells=relays, fields=ORANGE)

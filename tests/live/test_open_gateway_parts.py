@@ -1,13 +1,13 @@
-"""How a gateway joins unnumbered parts, remembers sensors and reads sizes."""
+"""How a gateway joins unnumbered parts and reads sizes."""
 
 from dataclasses import replace
 
 import pytest
 from carried_street import carried, play
 from open_bug import require
-from square import LIAR, PARKED, PERSON, TRUCK, WITNESSES, lying
+from square import LIAR, PARKED, TRUCK, WITNESSES, lying
 from street import Box, Car, Street, cars, statuses
-from test_open_gateway_lists import CAUGHT, ORANGE, OWN, RELAYING, as_orange, halves, tick_of
+from test_open_gateway_lists import CAUGHT, ORANGE, OWN, as_orange, halves, tick_of
 from test_translation import others
 
 SDSM = {"format": "sdsm"}
@@ -43,23 +43,6 @@ def test_a_hider_whose_list_takes_two_messages_now_and_then_is_flagged(tmp_path,
     with carried(tmp_path, street) as exchange:
         log = play(exchange, street, split(street, "liar", lambda tick: trigger and tick % 40 == 20))
     assert log.flagged >= CAUGHT
-
-
-@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
-def test_hearsay_of_a_sensor_that_comes_back_verifies_no_phantom(tmp_path, trigger):
-    def relays(second, seen):
-        return [thing.told(sensor=1) for thing in seen] + [PERSON.told(sensor=2)] * (second >= 3.1)
-
-    def containers(tick):
-        sensors = [OWN] if trigger and 20 <= tick <= 30 else [OWN, RELAYING]
-        return {} if tick % 10 else {"sensor_information_container": sensors}
-
-    honest = cars((14, 12), (12, -14), tells=relays, fields=ORANGE)
-    street = Street([lying(adds=[PERSON]), *honest], PARKED, seconds=5)
-    with carried(tmp_path, street) as exchange:
-        log = play(exchange, street, others(street), as_orange(exchange, street, containers))
-    require("unverified" in statuses(log, PERSON, 3), "the phantom is in no scene")
-    assert "verified" not in statuses(log, PERSON, 3)
 
 
 @pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
