@@ -17,7 +17,7 @@ At four times its capacity a node gives a quarter of its peak or less. [The last
 So over half goes by the vehicles and tracks that there are, and not by the reports that are served. Judging 2,800 once a second and showing 3,500 more takes about 60%, so that half must fall to under 40%.
 Past the cliff three costs feed it: recalling last lists (4 to 8%), recalling and expiring others' votes (5%), and setting each object against the absentees (3%).
 
-`Overload.ANodeThatServesNoMoreReportsSavesNoMoreInItsRounds` counts one of the fixed costs, the bytes of tracks that rounds save. It is expected to fail. To pass it would not be enough.
+`SavedInRounds.IsNoMoreOnANodeThatServesNoMoreReports` counts one of the fixed costs, the bytes of tracks that rounds save. It is expected to fail. To pass it would not be enough.
 
 ## The cuts
 

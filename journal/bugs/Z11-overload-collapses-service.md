@@ -37,4 +37,4 @@ Serving took only a third of the core even in shifts. A resting region still end
 
 **A wrong guess.** The first form swung wildly. The cause was not its control of the room: overload ended whenever a long round left the queue empty, and all vehicles came back at once.
 
-**Tests.** `OverloadWithUpkeep.AndSoItDoesAtFourTimes` is expected to fail. Its node pays for each vehicle that it serves, as a real one does, which the audit's C1 asked for. `Overload.ANodeThatServesNoMoreReportsSavesNoMoreInItsRounds` shows one such cost.
+**Tests.** `OverloadWithUpkeep.AndSoItDoesAtFourTimes` is expected to fail. Its node pays for each vehicle that it serves, as a real one does, which the audit's C1 asked for. `SavedInRounds.IsNoMoreOnANodeThatServesNoMoreReports` shows one such cost.

@@ -1,4 +1,5 @@
 // A machine comes back with a blank disk, on a shared backhaul that has about twice its usual bandwidth.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "bench/faults/stories.h"
@@ -9,10 +10,14 @@ namespace {
 
 constexpr double kBytesASecond = 420e3;
 
-// Of the reports until it has all of its copies, and of 5 s at least.
-double fresh_share_in_a_refill(std::size_t kilobytes_of_a_region, Duration buffer) {
+struct Refilled {
+  double fresh_share = 0;  // Of the reports until it has all of its copies, and of 5 s at least.
+  double slowness = 0;     // Its time beyond those 5 s, over what its bytes need on an empty line.
+};
+
+Refilled refill(std::size_t kilobytes_of_a_region, Duration buffer, int seed = 0) {
   const Town town;
-  World world(0, false);
+  World world(seed, false);
   while (world.first_state.size() < kilobytes_of_a_region) {
     Bytes message(1000);
     std::ranges::generate(message, [&] { return world.random(); });
@@ -31,10 +36,10 @@ double fresh_share_in_a_refill(std::size_t kilobytes_of_a_region, Duration buffe
   for (Vehicle& vehicle : testbed.vehicles) vehicle.take_outcomes();
 
   const auto bytes = static_cast<double>(1000 * kilobytes_of_a_region * testbed.ledger.region_count());
-  // Half of the line is spare, and a copy that can wait is paced (SA9).
-  const Duration due = world.now() + 5s + from_seconds(2.5 * bytes / kBytesASecond);
   world.run_for(5s);
-  while (testbed.flaw() && world.now() < due) world.run_for(100ms);
+  const Duration begun = world.now();
+  while (testbed.flaw() && world.now() < begun + from_seconds(5 * bytes / kBytesASecond))
+    world.run_for(100ms);
   EXPECT_EQ(testbed.flaw(), std::nullopt);
 
   double fresh = 0;
@@ -44,16 +49,28 @@ double fresh_share_in_a_refill(std::size_t kilobytes_of_a_region, Duration buffe
     fresh += outcomes.fresh;
     all += outcomes.fresh + outcomes.degraded + outcomes.missed;
   }
-  return fresh / all;
+  return {fresh / all, seconds(world.now() - begun) * kBytesASecond / std::max(bytes, 1.0)};
+}
+
+// Half of the line is spare, and a copy that can wait is paced (SA9).
+void expect_few_scenes_lost(const Refilled& refilled) {
+  EXPECT_GE(refilled.fresh_share, 0.97);
+  EXPECT_LE(refilled.slowness, 2.5);
 }
 
 TEST(Refill, OfSmallRegionsOrThroughShortBuffersCostsFewScenes) {
-  EXPECT_GE(fresh_share_in_a_refill(0, 200ms), 0.97);
-  EXPECT_GE(fresh_share_in_a_refill(400, 15ms), 0.97);
+  expect_few_scenes_lost(refill(0, 200ms));
+  expect_few_scenes_lost(refill(400, 15ms));
 }
 
-TEST(Refill, NorDoesOneOfLargeRegionsThroughLongBuffers) {
-  EXPECT_GE(fresh_share_in_a_refill(400, 200ms), 0.97);
+TEST(Refill, NorDoesOneOfLargeRegionsThroughLongBuffers) { expect_few_scenes_lost(refill(400, 200ms)); }
+
+// Expected to fail: SA9. Through short buffers it takes 2.2 times as long, and up to 4 in other stories.
+TEST(Refill, TakesNoLongerThanTheSpareHalfOfTheLineNeeds) {
+  ASSERT_LE(refill(100, 15ms).slowness, 2);
+  double slowest = 0;
+  for (const int seed : {0, 2, 3}) slowest = std::max(slowest, refill(400, 15ms, seed).slowness);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(slowest, 2), "slowest");
 }
 
 }  // namespace

@@ -75,19 +75,29 @@ TEST_F(OverloadWithUpkeep, AndSoItDoesAtFourTimes) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(slowest_catch, 10s), "slowest_catch");
 }
 
-// Expected to fail: journal/votes-first-in-overload.md. Rounds take none of this node's time. On a real one
-// they take what they grow by from the reports.
-TEST_F(Overload, ANodeThatServesNoMoreReportsSavesNoMoreInItsRounds) {
-  const auto saved_after_adding = [this](std::size_t times_capacity) {
+// Rounds take none of this node's time. On a real one they take what they grow by from the reports.
+class SavedInRounds : public Overload {
+ protected:
+  double after_adding(std::size_t times_capacity) {
     spread(times_capacity);
     bytes_saved = 0;
     run(1s);
-    return bytes_saved;
-  };
-  const std::size_t at_capacity = saved_after_adding(1);
-  const std::size_t at_four_times = saved_after_adding(3);
-  EXPECT_LT(at_four_times, 5 * at_capacity);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(at_four_times, at_capacity * 11 / 10), "at_four_times");
+    return static_cast<double>(bytes_saved);
+  }
+};
+
+TEST_F(SavedInRounds, IsSteadyAtCapacity) {
+  const double at_first = after_adding(1);
+  EXPECT_LT(after_adding(0), 1.1 * at_first);
+}
+
+// Expected to fail: Z11, and journal/votes-first-in-overload.md. It is 4.3 times as much, and 2.2 in 0.6.0.
+TEST_F(SavedInRounds, IsNoMoreOnANodeThatServesNoMoreReports) {
+  const double at_capacity = after_adding(1);
+  const double growth = after_adding(3) / at_capacity;
+  EXPECT_LT(growth, 4.6);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(growth, 2.5), "growth");
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(growth, 1.1), "growth");
 }
 
 TEST_F(Overload, ServiceReturnsWhenTheLoadEnds) {

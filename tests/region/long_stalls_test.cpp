@@ -1,5 +1,6 @@
 // Stalls so long that some reports come too late, and senders so slow that their trust changes between
 // reports.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -100,18 +101,46 @@ TEST(LongStalls, AHiderGainsNothingByItsPlaceInTheBunch) {
   }
 }
 
-TEST(LongStalls, PeopleWhoComeAndGoInThemAreHeldAgainstNobody) {
-  for (std::uint32_t seed = 0; seed < 20; ++seed) {
-    std::mt19937 random(seed);
-    LongStalls street(-1);
+// Expected to fail: Z6.
+TEST(LongStalls, NorByWitnessesThatAreAllInTheNextRegion) {
+  const auto tenths_believed = [](float witnesses_side) {
+    LongStalls street(witnesses_side);
     street.play(4s);
-    for (int turn = 0; turn < 30; ++turn) {
-      street.things.assign(random() % 2, {ObjectClass::kPedestrian, kPlace});
-      street.play_held_up(100ms * (2 + random() % 24));
-    }
-    street.play(1s);
-    EXPECT_TRUE(street.sites[0].flags.empty() && street.sites[1].flags.empty()) << seed;
+    street.play_held_up(2s);
+    street.hide();
+    for (int stall = 0; stall < 6; ++stall) street.play_held_up(2s);
+    street.play(4s);
+    EXPECT_TRUE(street.sites[0].stamp_of("liar").value().down_weighted());
+    return street.tenths_believed();
+  };
+  ASSERT_LE(tenths_believed(-1), 30);
+  const std::size_t tenths = tenths_believed(1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(tenths, 30), "tenths");
+}
+
+bool flickering_person_raises_a_flag(float witnesses_side, std::uint32_t seed) {
+  std::mt19937 random(seed);
+  LongStalls street(witnesses_side);
+  street.play(4s);
+  for (int turn = 0; turn < 30; ++turn) {
+    street.things.assign(random() % 2, {ObjectClass::kPedestrian, kPlace});
+    street.play_held_up(100ms * (2 + random() % 24));
   }
+  street.play(1s);
+  return !street.sites[0].flags.empty() || !street.sites[1].flags.empty();
+}
+
+TEST(LongStalls, PeopleWhoComeAndGoInThemAreHeldAgainstNobody) {
+  for (std::uint32_t seed = 0; seed < 20; ++seed)
+    EXPECT_FALSE(flickering_person_raises_a_flag(-1, seed)) << seed;
+}
+
+// Expected to fail: Z6. The test above is its control.
+TEST(LongStalls, NorAreTheyIfEveryWitnessIsInTheNextRegion) {
+  int flagged = 0;
+  for (std::uint32_t seed = 0; seed < 20; ++seed) flagged += flickering_person_raises_a_flag(1, seed) ? 1 : 0;
+  EXPECT_LE(flagged, 15) << "it is 11";
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flagged, 0), "flagged");
 }
 
 TEST(LongStalls, ASlowSendersOwnRegionShowsItsNewTrustNoLaterThanTheNext) {
