@@ -8,4 +8,4 @@
 
 **A first form** looked only at the answering segment, and only for 200 ms. A second reader showed that this could hide a breach. The reader confirmed the hole, and notes that frame 48 came at 299.4 ms, so the lapse is likely and not proven.
 
-**Test.** `Promises.NorOneSightingThatMayHaveComeAndGoneInAHoleOfItsLog`, which failed without the fix. A shorter hole still shows the breach.
+**Test.** `Promises.NorOneSightingThatMayHaveComeAndGoneInAHoleOfItsLog`, which failed without the fix. A shorter hole still shows the breach. `HoleInALiveLog` has the cases of [a later reader](fourth-reading-of-changed-tests.md), who found that a late report was excused with no hole.

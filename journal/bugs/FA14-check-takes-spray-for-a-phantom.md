@@ -8,4 +8,4 @@ Found in the runs of a mixed fleet in rain, and listed among the known issues.
 
 **Fix.** It is no breach if the liars and the honest groups that have just listed such a thing within 1.25 m of it are three together. The check's usual gate of 4 m would have let any neighbour excuse a real breach.
 
-**Test.** `Promises.AGhostThatTwoHonestVehiclesListOnAPhantomsSpotIsNotThatPhantom`. The rain's own run was not repeated.
+**Test.** `VerifiedPhantom` in tests/check/promises_test.cpp. [A later reader](fourth-reading-of-changed-tests.md) made it count groups, and print what it excuses. The rain's own run was not repeated.

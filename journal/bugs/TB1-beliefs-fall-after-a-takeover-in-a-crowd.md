@@ -38,4 +38,4 @@ About 1 belief in 5,000 was a vehicle's that was lost. In the one that we printe
 
 So the staged cases are mended, and the crowd's rate has not measurably changed.
 
-**What is left.** About one vehicle in 20,000 and one person in 2,000 have too low a belief for two rounds. They are shown, as unverified. A track that two misaligned reports draw away is not found again. There is no test of that.
+**What is left.** About one vehicle in 20,000 and one person in 2,000 have too low a belief for two rounds. They are shown, as unverified. A track that two misaligned reports draw away is not found again. tests/live/test_open_crowds.py shows the loss, and is expected to fail.

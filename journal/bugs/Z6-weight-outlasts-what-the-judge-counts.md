@@ -34,7 +34,7 @@ If every witness is in the next region and stalls last over 1.26 s, the liar's w
 Recalling votes by their dates, and not by their arrival, would stretch that bound to 1.7 s, and was not built.
 
 Recalled votes from the next region can also wrong the honest. A person who appears and vanishes on one spot some fifteen times, each time within a stall, got a vehicle flagged in 5 seeds of 10 before these fixes,
-and in 2 after them. With witnesses in its own region that never happened, and only that case is a test.
+and in 2 after them. With witnesses in its own region that never happened. tests/region/long_stalls_test.cpp has both leftovers as expected failures.
 
 ## After
 
