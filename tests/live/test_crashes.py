@@ -1,5 +1,7 @@
 """A node that `up` started comes back from a crash, and not from a kill."""
 
+import contextlib
+import os
 import signal
 
 import convoy
@@ -37,3 +39,14 @@ def test_a_node_that_keeps_crashing_stays_down(trio):
         crash(trio, "n0", signal.SIGABRT)
     assert crashes >= 5 and "stays down" in (trio.folder("n0") / "log").read_text()
     (trio.folder("n0") / "log").unlink()
+
+
+def test_a_node_that_crashes_while_it_hands_over_stays_down(trio):
+    trio.settle()
+    log, pid = trio.folder("n0") / "log", trio.pid("n0")
+    trio.signal("n0", signal.SIGTERM)
+    eventually(lambda: "handing over" in log.read_text())
+    with contextlib.suppress(ProcessLookupError):  # It goes on relaying for 300 ms.
+        os.kill(pid, signal.SIGABRT)
+    eventually(lambda: has_ended(pid) or "starts again" in log.read_text())
+    assert "starts again" not in log.read_text()

@@ -88,6 +88,38 @@ std::size_t ids_of_a_fast_car(std::size_t engines, const std::string& sensor) {
   return ids.size();
 }
 
+// A neighbour that had nobody near is cut off while one vehicle lists a person and two lack her.
+bool is_lister_flagged_after_a_cut(std::size_t engines, const std::string& lister, bool seconder_is_shed) {
+  Cast street;
+  street.sites[0].engines = engines;
+  street.fail_over(0);
+  street.cars = {{lister, {-28, 0}}, {"a", {-55, 0}}, {"b", {-52, 22}}, {"idler", {300, 0}}};
+  street.play(4s);
+  street.cut();
+  street.play(1s);
+  if (seconder_is_shed)
+    street.cars.push_back({.name = "seconder", .place = {-20, 12}, .is_shed = [] { return true; }});
+  street.cars[0].tamper = [](std::vector<Cast::Thing>& seen) {
+    seen.push_back({ObjectClass::kPedestrian, {-40, 9}});
+  };
+  street.play(4s);
+  street.cars[0].tamper = {};
+  street.cars.resize(4);
+  street.play(5s);
+  street.cut(false);
+  street.play(3s);
+  return !street.sites[0].flags.empty();
+}
+
+TEST(Panel, NoDeskConvictsForATimeInWhichReportsWereLost) {
+  for (const std::string lister : {"one", "two", "three", "four"}) {
+    for (const std::size_t engines : {1, 4}) {
+      EXPECT_TRUE(is_lister_flagged_after_a_cut(engines, lister, false)) << lister << engines;
+      EXPECT_FALSE(is_lister_flagged_after_a_cut(engines, lister, true)) << lister << engines;
+    }
+  }
+}
+
 // Expected to fail: journal/bugs/CK5-a-clerk-changes-a-fast-cars-id.md.
 TEST(Clerks, GiveALoneFastCarNoMoreIdsThanOneEngineDoes) {
   ASSERT_EQ(ids_of_a_fast_car(3, "a"), ids_of_a_fast_car(1, "a"));

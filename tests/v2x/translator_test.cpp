@@ -228,6 +228,39 @@ TEST(Outlook, ARegionThatIsPoorlySeenNarrowsItForThatMessage) {
   EXPECT_EQ(street.send(drop_sensors).report.fov_deg, 360);
 }
 
+TEST(Outlook, EachUnnumberedPartsBlindRegionHoldsForTheWholeList) {
+  constexpr int kParts = 4;
+  for (int blind_part = 0; blind_part < kParts; ++blind_part) {
+    Translator translator = samples::translator_for(kVan);
+    Report sent = report_with(kParts);
+    sent.heading_deg = 90;
+    Report got;
+    for (int part = 0; part < kParts; ++part) {
+      cpm::Message message = cpms_of(sent, kVan, kStation).front();
+      objects_in(message.payload) = {objects_in(message.payload).at(part)};
+      const cpm::Region spray{.confidence = 5, .shape = cpm::Radial{{900, 1500, 2100}}};
+      const cpm::Region clear{.confidence = 99, .shape = cpm::Circle{cpm::Point{1000, 0}, 20}};
+      message.payload.containers.push_back({cpm::Regions{part == blind_part ? spray : clear}});
+      got = translator.translate(cpm::encode(message, dictionary_of(kVan.format)), kNoon).report;
+    }
+    EXPECT_EQ(got.objects.size(), kParts);
+    EXPECT_NEAR(got.fov_deg, 270, 20) << blind_part;
+  }
+}
+
+TEST(Outlook, ShapesThatEveryPartRepeatsDoNotPileUp) {
+  constexpr int kParts = 8;
+  Translator translator = samples::translator_for(kVan);
+  const Report sent = report_with(kParts);
+  for (int part = 0; part < kParts; ++part) {
+    cpm::Message message = cpms_of(sent, kVan, kStation).front();
+    objects_in(message.payload) = {objects_in(message.payload).at(part)};
+    sensors_in(message.payload).resize(100, cpm::Sensor(sensors_in(message.payload).front()));
+    const Translation got = translator.translate(cpm::encode(message, dictionary_of(kVan.format)), kNoon);
+    EXPECT_EQ(got.report.objects.size(), part + 1) << got.cause;
+  }
+}
+
 TEST(SdsmTime, IsCompletedFromTheArrivalAndTakesItsOffsetFromUtc) {
   const auto time_of = [](const sdsm::DateTime& time, WallTime arrives) {
     return report_of(sdsm::Message{.time = time}, {}, arrives).measured;

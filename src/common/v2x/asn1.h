@@ -57,6 +57,8 @@ struct OpenEnum {
 };
 
 // As the last alternative of a CHOICE, it is the extension marker, and stands for what a later edition adds.
-struct Unknown {};
+struct Unknown {
+  bool operator==(const Unknown&) const = default;
+};
 
 }  // namespace harborline::v2x

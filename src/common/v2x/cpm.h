@@ -81,6 +81,7 @@ struct Sensor {
   bool is_shadowed = true;
 
   void fields(auto& io) { io.extensible(id, type, shape, confidence, is_shadowed); }
+  bool operator==(const Sensor&) const = default;
 };
 using Sensors = List<Sensor, 1, 128, Bounds::kExtensible>;
 
@@ -97,6 +98,7 @@ struct Region {
   void fields(auto& io) {
     io.extensible(measured, confidence, shape, is_shadowed, sensors, object_count, objects);
   }
+  bool operator==(const Region&) const = default;
 };
 using Regions = List<Region, 1, 256, Bounds::kExtensible>;
 

@@ -15,6 +15,7 @@ struct Point {
   std::optional<Int<-32768, 32767>> z;
 
   void fields(auto& io) { io(x, y, z); }
+  bool operator==(const Point&) const = default;
 };
 
 // A rectangle or an ellipse.
@@ -25,6 +26,7 @@ struct Axes {
   std::optional<Length> height;
 
   void fields(auto& io) { io(centre, half_length, half_breadth, orientation, height); }
+  bool operator==(const Axes&) const = default;
 };
 struct Rectangle : Axes {};
 struct Ellipse : Axes {};
@@ -35,6 +37,7 @@ struct Circle {
   std::optional<Length> height;
 
   void fields(auto& io) { io(centre, radius, height); }
+  bool operator==(const Circle&) const = default;
 };
 
 struct Polygon {
@@ -43,6 +46,7 @@ struct Polygon {
   std::optional<Length> height;
 
   void fields(auto& io) { io(origin, corners, height); }
+  bool operator==(const Polygon&) const = default;
 };
 
 struct Sweep {
@@ -51,12 +55,14 @@ struct Sweep {
   std::optional<AngleValue> vertical_start, vertical_end;
 
   void fields(auto& io) { io(range, start, end, vertical_start, vertical_end); }
+  bool operator==(const Sweep&) const = default;
 };
 
 struct Radial : Sweep {
   std::optional<Point> apex;
 
   void fields(auto& io) { io(apex, range, start, end, vertical_start, vertical_end); }
+  bool operator==(const Radial&) const = default;
 };
 
 struct Radials {
@@ -66,6 +72,7 @@ struct Radials {
   List<Sweep, 1, 16, Bounds::kExtensible> sweeps;
 
   void fields(auto& io) { io(reference_point, x, y, z, sweeps); }
+  bool operator==(const Radials&) const = default;
 };
 
 using Shape = std::variant<Rectangle, Circle, Polygon, Ellipse, Radial, Radials, Unknown>;

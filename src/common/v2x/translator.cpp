@@ -18,6 +18,9 @@ constexpr std::size_t kRememberedReports = 32;
 constexpr std::size_t kMostWaitingBytes = 128 << 10;
 constexpr std::size_t kMostWaitingBytesOfAStranger = 8 << 10;
 constexpr std::size_t kJsonBytesForOne = 16;
+// Sensors and regions for each of eight parts, which is as many as can be numbered. Each new part searches
+// them all again.
+constexpr std::size_t kMostHeads = 16;
 
 std::optional<cpm::Payload> decode_as(Format format, ByteView bytes, std::string& first_fault) try {
   return cpm::decode(bytes, dictionary_of(format)).payload;
@@ -55,15 +58,24 @@ bool has(const cpm::Payload& payload) {
   });
 }
 
-// The last container of each kind that describes ground, so that no run of parts makes them pile up.
+template <class Content>
+bool are_equal(const cpm::Container& one, const cpm::Container& other) {
+  const auto* first = std::get_if<Content>(&one.content);
+  const auto* second = std::get_if<Content>(&other.content);
+  return first != nullptr && second != nullptr && *first == *second;
+}
+
+// The containers that describe ground, once each. A part may repeat the last one's, or add its own.
 cpm::Containers latest_heads(cpm::Containers all) {
   cpm::Containers heads;
   for (cpm::Container& one : all) {
     if (!std::holds_alternative<cpm::Sensors>(one.content) &&
         !std::holds_alternative<cpm::Regions>(one.content))
       continue;
-    std::erase_if(heads,
-                  [&](const cpm::Container& kept) { return kept.content.index() == one.content.index(); });
+    std::erase_if(heads, [&](const cpm::Container& kept) {
+      return are_equal<cpm::Sensors>(kept, one) || are_equal<cpm::Regions>(kept, one);
+    });
+    if (heads.size() == kMostHeads) heads.erase(heads.begin());
     heads.push_back(std::move(one));
   }
   return heads;

@@ -98,6 +98,10 @@ class Coverage final : public tracker::RollCall, public trust::Unheard {
   void note_lost_views(Instant now);
   // Where the neighbours' vehicles may be, whose votes are not coming in.
   void lack_beyond(std::span<const Whereabouts> missing) { beyond_.assign(missing.begin(), missing.end()); }
+  // Another engine of this region keeps its roll, and is told of its faults.
+  void share_losses_of(const Coverage& chief) {
+    lost_reports_ = std::max(lost_reports_, chief.lost_reports_);
+  }
   // For the next leader, which can't tell them from the dossiers.
   std::vector<Member> to_hand_on(Instant now) const;
   std::vector<Member> silent_to_hand_on(Instant now) const;

@@ -156,9 +156,9 @@ class Node {
       }
       hosts_.look_up_next();
     });
-    std::optional<Revival> revival;
-    if (unsupervised_) revival.emplace(crashes_);
+    if (unsupervised_) revival_.emplace(crashes_);
     io_.run();
+    revival_.reset();
     return ending_;
   }
 
@@ -343,6 +343,7 @@ class Node {
 
   void retire() {
     if (std::exchange(retiring_, true)) return;
+    revival_.reset();
     spdlog::info("handing over, and then stopping");
     with_each_host([](host::Host& host, Now now) { host.retire(now); });
     signals_.async_wait([this](asio::error_code, int) { io_.stop(); });
@@ -420,6 +421,7 @@ class Node {
   std::optional<Watchdog> watchdog_;
   std::map<wire::PublicKey, Instant> next_complaint_;
   link::HostLookups hosts_{io_, file_, [this](cluster::ClusterFile file) { use(std::move(file)); }};
+  std::optional<Revival> revival_;  // Until it is told to stop.
   bool retiring_ = false;
   Ending ending_ = Ending::kStopped;
 };

@@ -95,7 +95,10 @@ void Panel::lack_beyond(std::span<const fusion::Whereabouts> missing) {
   if (clerks_.empty()) return;
   std::vector all(missing.begin(), missing.end());
   std::ranges::copy(chief().coverage().missing(), std::back_inserter(all));
-  for (Desk& clerk : clerks_) clerk.engine.coverage().lack_beyond(all);
+  for (Desk& clerk : clerks_) {
+    clerk.engine.coverage().lack_beyond(all);
+    clerk.engine.coverage().share_losses_of(chief().coverage());
+  }
 }
 
 }  // namespace harborline::region

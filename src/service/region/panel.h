@@ -53,7 +53,8 @@ class Panel {
   bool renew(VehicleId vehicle, const Stamp& committed, Instant latest, Instant now);
   void restore(ByteView saved, Duration age, Instant now, bool is_sure);
   fusion::Load end_round(Instant now);
-  // Only the chief keeps the roll of the region's vehicles, so a clerk is told of those that are missing too.
+  // Only the chief keeps the roll of the region's vehicles, so a clerk is told of those that are missing too,
+  // and of lost reports.
   void lack_beyond(std::span<const fusion::Whereabouts> missing);
 
  private:
