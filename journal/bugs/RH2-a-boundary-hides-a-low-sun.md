@@ -1,0 +1,10 @@
+# RH2: a boundary gets an honest vehicle flagged under a low sun
+
+Found by an independent tester of the core, who drew a boundary through the live tests' streets. It takes no fault and no liar, and breaks D24 and D25. It is what is left of RF5.
+
+**How it showed.** Four cars face a low sun, and lose a truck and two cars in the glare. In one region nobody is flagged. With a boundary that leaves one of them on its own side, that one gets two flags for hiding. Three real nodes and `replay` agree.
+In `replay`, a lidar in haze is also flagged if the three that lower their range are beyond a boundary.
+
+**Cause,** from reading. `Visibility::end_round` counts only voices that are not foreign towards `Weather`, and a voice's `Word` carries no `signs`. So each region needs enough dazzled groups of its own, and the sun does not travel with views.
+
+**Open.** The first test of tests/live/test_open_changes_of_leader.py is expected to fail.

@@ -1,0 +1,11 @@
+# RH5: a change of leader near a radio's outage gets an honest vehicle flagged
+
+Found by an independent tester of the core, who played the live tests' streets to a cluster whose leader changed. It breaks promise 5 (D3, T38), and is what is left of DE2.
+
+**How it showed.** The radio of four standing vehicles is out from 5 to 12 s. A walker comes at 7 s, a fifth lists her, and two others hide her. With one leader nobody is flagged.
+If the leader changes, by SIGTERM, a crash or a power cut, at any time from 3 s on, the honest fifth is flagged for a phantom, mostly at 9.8 s. A restart that is over by 3 s does it too, since the region is then handed back.
+
+**Cause,** from reading. `Coverage::silenced_near` counts only witnesses on `silent_` that have a voice. One stays there for its `credit`, which is twice the time for which this leader has heard it, and a save has no credit.
+One that fell silent before the takeover is inherited with no voice, and no time of its last vote.
+
+**Open.** The last test of tests/live/test_open_changes_of_leader.py is expected to fail.
