@@ -1,0 +1,14 @@
+# VH8: an object that is listed again under one date becomes two, and both can be verified
+
+Found by a tester of the clients and connectors, after 0.6.0. It is new since that release.
+
+**Promise.** A scene is never wrong without a mark, and a repeated report counts once.
+
+**How it showed.** A sender lists at 10 Hz and dates each CPM by its last fix, of which it has five a second. A person with one `object_id`, whose place differs by its sensor's noise, was two objects in all 100 scenes.
+With three such senders both were verified in 48 of 100. With four lists to a date she was three. In 0.6.0 she is one in all.
+
+**Cause, from reading.** `Parts::is_new` takes an object for known only if its id and its exact offset are both the same. So a second whole list passes for a further part, and is added to the first. It came with the fixes of VB4 and VC2.
+
+**Test.** `test_a_person_who_is_listed_twice_under_one_date_is_one_object` in tests/live/test_open_gateway_excuses.py, which is expected to fail.
+
+Open.
