@@ -9,3 +9,5 @@ If the leader changes, by SIGTERM, a crash or a power cut, at any time from 3 s 
 One that fell silent before the takeover is inherited with no voice, and no time of its last vote.
 
 **Open.** The last test of tests/live/test_open_changes_of_leader.py is expected to fail.
+
+**It undoes NA2's fix too.** If the leader changes 1.5 s before five honest radios fail, three colluders' phantom car is verified from about 3 s into the outage, for as long as that lasts. With one leader it is not. The first test of tests/live/test_open_forgetful_leaders.py shows it.

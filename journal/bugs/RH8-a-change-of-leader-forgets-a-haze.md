@@ -1,0 +1,10 @@
+# RH8: a change of leader forgets a haze, and flags an honest vehicle
+
+Found by an independent tester of the core. It breaks promise 5 (D3, D25).
+
+**How it showed.** Fog comes, three vehicles lower their range to 25 m, and a lidar loses a truck 30 m off that two radars see. With one leader it is excused. After a change of leader, planned or not, it is flagged in about 2 s: in 5 runs of 5, at any moment of the fog.
+
+**Cause,** from reading. `Weather::Signs::note` takes a range for lowered only if it is under `best_m`, the best that this leader has heard from that group. That is in neither a save nor the dossier, so to a new leader the fog's ranges are the usual ones.
+Vehicles that drive into a region with their ranges already lowered should do the same, which was not tried.
+
+**Open.** `test_a_handover_flags_no_lidar_in_a_haze` in tests/live/test_open_forgetful_leaders.py is expected to fail.
