@@ -43,3 +43,16 @@ def test_a_sender_is_not_flagged_for_a_person_in_the_blind_spot_at_its_side(tmp_
         require(page(PORT)["messages"]["malformed"] == 0, "its messages are refused")
     require("verified" in statuses(log, person, 4), "nobody else sees her")
     assert log.flagged == set()
+
+
+@with_control("VH9: a blind region that ends within 5.75 m of a sender's ends is taken for covered ground")
+def test_a_person_in_two_senders_blind_spots_is_not_refuted(tmp_path, trigger):
+    person = Box("pedestrian", (0, -4.5))
+    blind = cars((0, 0), (0, -9), fields=ORANGE, tells=lambda _, seen: [one for one in seen if one != person])
+    things = [person, Box("pedestrian", (10, 14)), Box("pedestrian", (-20, 3)), *PARKED]
+    street = Street([*blind, Car("honest", (20, -4))], things, seconds=7)
+    containers = blind_circle(6 if trigger else 12)
+    with carried(tmp_path, street) as exchange:
+        log = play(exchange, street, others(street), as_orange(exchange, street, lambda tick: containers))
+        require(page(PORT)["messages"]["malformed"] == 0, "their messages are refused")
+    assert ("refuted" in statuses(log, person, 3), log.flagged) == (False, set())
