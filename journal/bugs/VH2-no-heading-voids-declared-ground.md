@@ -13,6 +13,9 @@ Found by a tester of the clients and connectors, after 0.6.0.
 **Cause, from reading.** `reach_of` keeps a partial sector only `if (ahead)`. With no heading it goes on to `field_seen`, which widens the field to all that is listed, at the sector's full range.
 `Survey::view_of` falls back on that field wherever the object is off the ground. The sector has a range whenever the ground covers north, which `search` takes for the heading.
 
-**Tests.** Three in tests/live/test_open_gateway_pacing.py, which are expected to fail.
+**Fix.** A partial sector with no heading lies nowhere, so its sender answers for its declared ground alone. That holds too where witnesses supply a heading, since the sector was not cut about that one.
+A sender that is enrolled for a field still answers for what its sightings span, if they fit that field.
 
-Open.
+**Cost.** A sender with no heading whose ground is not all round, and that may have turned since it described its sensors, answers for no miss until it has a heading or describes them again. A plain single sector is not partial, and is judged as before.
+
+**Tests.** Three in tests/live/test_open_gateway_pacing.py, and `APartialSectorWithNoHeadingIsOnlyAsWideAsItsEnrolledField` in tests/sight/shadows_test.cpp.

@@ -49,22 +49,20 @@ def test_a_list_whose_parts_are_paced_leaves_its_objects_or_a_mark(tmp_path, tri
     assert (None in statuses(log, people[-1], 3), refused > 25) == (False, False)
 
 
-@with_control("VH2: a node widens the sector of a sender with no heading over its blind region")
-def test_a_sender_with_no_heading_is_not_flagged_for_its_blind_region(tmp_path, trigger):
+def test_a_sender_with_no_heading_is_not_flagged_for_its_blind_region(tmp_path):
     street = Street([UNSEEING, *WITNESSES], [TRUCK, *PARKED], seconds=9)
-    containers = ALL_ROUND | BLIND_TO_THE_TRUCK | facing(NO_HEADING if trigger else 900)
+    containers = ALL_ROUND | BLIND_TO_THE_TRUCK | facing(NO_HEADING)
     with carried(tmp_path, street) as exchange:
         log = play(exchange, street, others(street), as_orange(exchange, street, lambda tick: containers))
     assert log.flagged == set()
 
 
-@with_control("VH2: a node widens the sector of a sender with no heading over the gap between its sensors")
-def test_a_sender_with_no_heading_does_not_answer_for_its_side(tmp_path, trigger):
+def test_a_sender_with_no_heading_does_not_answer_for_its_side(tmp_path):
     def covered(_, seen):
         return [one for one in seen if abs(one.place[0] + 20) < 1.5 * abs(one.place[1])]
 
     sensors = {"sensor_information_container": [sensor(3000, 600), sensor(1200, 2400)]}
-    containers = sensors | facing(NO_HEADING if trigger else 0)
+    containers = sensors | facing(NO_HEADING)
     honest = Car("honest", (-20, 0), facing=(0, 1), tells=covered, fields=ORANGE)
     bystanders = [Box("car", (east, north)) for north in (-24, 24) for east in (-32, 10)]
     street = Street([honest, *cars((-3, -16), (16, -7), (17, 9), (-2, 17))], [TRUCK, *bystanders], seconds=8)
@@ -73,8 +71,7 @@ def test_a_sender_with_no_heading_does_not_answer_for_its_side(tmp_path, trigger
     assert log.flagged == set()
 
 
-@with_control("VH2: a node widens the sector of a sender with no heading over a group that it lists")
-def test_senders_with_no_heading_that_list_a_group_frame_no_witness_of_its_members(tmp_path, trigger):
+def test_senders_with_no_heading_that_list_a_group_frame_no_witness_of_its_members(tmp_path):
     people = [Box("pedestrian", at) for at in [(0, 0), (-5, 5), (-5, -5), (5, 5), (5, -5), (0, 5), (0, -5)]]
 
     def tells(_, seen):
@@ -82,7 +79,7 @@ def test_senders_with_no_heading_that_list_a_group_frame_no_witness_of_its_membe
 
     grouping = cars((-22, 8), (-24, -7), tells=tells, fields=ORANGE)
     street = Street([*grouping, Car("honest", (20, 3))], people + PARKED, seconds=9)
-    containers = ALL_ROUND | facing(NO_HEADING if trigger else 900)
+    containers = ALL_ROUND | facing(NO_HEADING)
     with carried(tmp_path, street) as exchange:
         log = play(exchange, street, others(street), as_orange(exchange, street, lambda tick: containers))
     assert log.flagged == set()

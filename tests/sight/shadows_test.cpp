@@ -121,6 +121,16 @@ TEST(Reach, AnHonestNarrowFieldIsKept) {
   EXPECT_LT(reach_with(100, Vec2{0, 1}, {-45, 0, 45}).inside_deg({10, 0}), 0);
 }
 
+TEST(Reach, APartialSectorWithNoHeadingIsOnlyAsWideAsItsEnrolledField) {
+  const std::vector<Listed> listed{{{-10, -30}, 1, true}, {{10, -30}, 1, true}};
+  const Report report{.heading_deg = kUnknownHeadingDeg, .fov_deg = 120, .sector_is_partial = true};
+  for (const std::optional<Vec2> ahead : {std::optional(Vec2{0, -1}), std::optional<Vec2>()}) {
+    Precedent precedent;
+    EXPECT_LE(reach_of(report, {}, ahead, listed, 0.1F, precedent).inside_deg({0, -10}), 0);
+    EXPECT_GT(reach_of(report, {.min_fov_deg = 90}, ahead, listed, 0.1F, precedent).inside_deg({0, -10}), 10);
+  }
+}
+
 TEST(Reach, AWrongOrUnknownHeadingGivesWayToWhatIsSeen) {
   for (const std::optional<Vec2> ahead : {std::optional(Vec2{0, 1}), std::optional<Vec2>()}) {
     const Reach reach = reach_with(100, ahead, {135, 180, 225});

@@ -164,7 +164,13 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
   reach.room = static_cast<int>(std::lround(precedent.longest) - std::ssize(listed));
   if (report.sector_is_partial) {
     reach.range_m = std::max(report.range_m, profile.min_range_m);
-    if (ahead) return reach;
+    if ((ahead && report.heading()) || reach.half_fov_deg >= 180) return reach;
+    // With no heading its sector lies nowhere. Beside its ground, it answers only for an enrolled field.
+    const Reach seen = field_seen(listed);
+    reach.ahead = seen.ahead;
+    reach.symmetric = false;
+    reach.half_fov_deg = 2 * seen.half_fov_deg <= profile.min_fov_deg ? seen.half_fov_deg : 0;
+    return reach;
   }
   if (reach.half_fov_deg >= 180 || (ahead && widest.second <= reach.half_fov_deg + kSeenPastDeg))
     return reach;
