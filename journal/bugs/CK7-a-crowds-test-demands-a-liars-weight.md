@@ -6,4 +6,4 @@
 
 **Fix.** The test was wrong. It now excuses a scripted liar that also ends with no weight in a replay of the same recording. A second reader found the old test wrong, and asked for two more checks, which it has: only v110 may be excused, and it too must have a weight after the faults.
 
-**Left.** That liar's flag is late, which is CK8.
+That liar's flag was late, which was CK8. With that mended, the test again demands a weight for all.

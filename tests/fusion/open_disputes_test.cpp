@@ -46,6 +46,30 @@ TEST_F(OpenDispute, EndsIfItsWitnessesNoLongerListTheObject) {
   EXPECT_GT(liar().dossier.trust, lowered);
 }
 
+TEST(Motorcycle, AnswersForTheVanBesideIt) {
+  Junction junction;
+  const Vec2 own = junction.liar().place;
+  const Vec2 van = own + Vec2{-2, -3.4F};
+  const Size bike = typical_size(ObjectClass::kMotorcycle);
+  junction.things.push_back({ObjectClass::kCar, van, {}, {5, 2, 2.4F}});
+  for (auto& [name, driver] : junction.drivers) {
+    driver.tamper = [&, place = driver.place](Report& report, int /*round*/) {
+      for (Detection& object : report.objects) {
+        if (object.offset == own - place)
+          std::tie(object.kind, object.size) = std::pair(ObjectClass::kMotorcycle, bike);
+      }
+    };
+  }
+  bool hides = false;
+  junction.liar().tamper = [&](Report& report, int /*round*/) {
+    report.size = bike;
+    if (hides) junction.hide(report, van);
+  };
+  junction.run(4s);
+  hides = true;
+  EXPECT_TRUE(junction.time_to_catch(3s));
+}
+
 TEST(OutageOfFiveSeconds, FreesNoStandingVehicleThatBeginsToHideAPersonInIt) {
   Junction junction;
   junction.things.push_back({ObjectClass::kPedestrian, Junction::kEmptyPlace});

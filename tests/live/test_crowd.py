@@ -6,7 +6,6 @@ import re
 import time
 from contextlib import suppress
 
-from open_bug import with_control
 from rig import DIRECT, Cluster, eventually, harborline, read_log
 from trial import CALM_S, Trial, end, pause, simulated
 
@@ -56,10 +55,7 @@ def liars_that_end_with_no_weight(traffic, truth, log):
 
 
 def test_promises_hold_while_a_crowds_leader_and_fronts_fail(tmp_path):
-    truth = tmp_path / "truth.jsonl"
-    junction = simulated(tmp_path, "intersection", seconds=16, seed=1, connected=180, truth=truth)
-    weightless = liars_that_end_with_no_weight(junction, truth, tmp_path / "calm.jsonl")
-    assert weightless <= {"v110"}
+    junction = simulated(tmp_path, "intersection", seconds=16, seed=1, connected=180)
     with OneCoreCluster(tmp_path, junction.city, nodes=6) as cluster:
         cluster.settle()
         members = cluster.status()["regions"][0]["replicas"][:3]
@@ -79,15 +75,11 @@ def test_promises_hold_while_a_crowds_leader_and_fronts_fail(tmp_path):
             time.sleep(1.5)
             cluster.run("up")
         trial.assert_safe()
-        trial.assert_healed(weightless)
-        # That liar has a weight until 13 s.
-        if trial.calm_from < 12:
-            trial.assert_healed_within(junction.seconds)
+        trial.assert_healed()
 
 
-@with_control("CK8: a liar that moves a connected car in a crowd loses its weight, and its flag waits")
-def test_no_liar_is_left_with_neither_weight_nor_flag(tmp_path, trigger):
-    """The control ends before that lie."""
+def test_no_liar_is_left_with_neither_weight_nor_flag(tmp_path):
+    """Here a motorcycle moves the van beside it."""
     truth = tmp_path / "truth.jsonl"
-    junction = simulated(tmp_path, "intersection", 16 if trigger else 10, seed=1, connected=180, truth=truth)
+    junction = simulated(tmp_path, "intersection", seconds=16, seed=1, connected=180, truth=truth)
     assert not liars_that_end_with_no_weight(junction, truth, tmp_path / "calm.jsonl")

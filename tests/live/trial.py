@@ -111,15 +111,14 @@ class Trial:
         assert flagged == flagged_vehicles(self.cluster)
         self.assert_healed()
 
-    def assert_healed(self, weightless=frozenset()):
-        """`weightless` are vehicles that end with no weight even when nothing fails."""
+    def assert_healed(self):
         assert self.calm_from < self.traffic.seconds - 1, "the faults outlasted the recording"
-        self._assert_all_served(max(self.calm_from, self.traffic.seconds - CALM_S), math.inf, weightless)
+        self._assert_all_served(max(self.calm_from, self.traffic.seconds - CALM_S), math.inf)
 
     def assert_healed_within(self, seconds):
         self._assert_all_served(self.calm_from, self.calm_from + seconds)
 
-    def _assert_all_served(self, since, until, weightless=frozenset()):
+    def _assert_all_served(self, since, until):
         start = round(self.record.reports[0]["t"])  # The simulator's is not START.
 
         def timely(one):
@@ -127,7 +126,7 @@ class Trial:
 
         served = {one["vehicle"] for one in self.record.deliveries if timely(one) and promises.is_fresh(one)}
         judged = {vehicle for vehicle, stamps in self.record.stamps().items() if any(map(timely, stamps))}
-        lacking = set(self.record.group) - served, set(self.record.group) - judged - weightless
+        lacking = set(self.record.group) - served, set(self.record.group) - judged
         assert lacking == (set(), set()), f"not served, and with no weight, since {since:.1f} s: {lacking}"
 
     def assert_every_liar_caught(self):

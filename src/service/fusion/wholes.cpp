@@ -30,6 +30,10 @@ constexpr float kTowingMps = 4;
 constexpr Size kLargestCaravan{8.5F, 2.8F, 3.2F};
 // A box round a part has at least this share of its width and height.
 constexpr float kLeastGirthShare = 0.65F;
+// Of a whole truck. A greater least length takes in tractors, and shelters lies about them.
+constexpr float kNarrowestTruckM = 2.2F;
+constexpr float kShortestTruckM = 4.5F;
+constexpr float kLongestLorryM = 19;
 
 // A box, as the report or the witnesses give it.
 struct Part {
@@ -107,7 +111,7 @@ bool is_hitched_to(const Part& one, const Part& other) {
 }
 
 bool are_linked(const Part& one, const Part& other) {
-  if (!one.is_vehicle())
+  if (!one.is_vehicle() && !other.is_vehicle())
     return norm(one.ground.centre - other.ground.centre) <
            kEmptyM + std::max(one.figure.size.length, other.figure.size.length) / 2;
   if (holds(one, other) || holds(other, one)) return true;
@@ -359,6 +363,37 @@ void look_for_lone_train(Look& look, Vec2 sensor, LookList& looks) {
   if (piece->claim.size.length < kLongestCarM) excuse(look);
 }
 
+// It is as wide as a truck, and too short for one.
+bool is_a_trucks_end(const Figure& figure) {
+  return figure.size.width >= kNarrowestTruckM && figure.size.length < kShortestTruckM &&
+         figure.size.length > 0 && family_of(figure.kind) == Family::kLarge;
+}
+
+// Whether the report's box may be all of the truck whose end others give, or its other end.
+bool may_be_the_rest(Look& listed, Look& of_end, const Figure& seen) {
+  const Vec2 apart = listed.claim.position - seen.position;
+  if (!lists(listed) || norm_squared(apart) > square(kLongestLorryM)) return false;
+  const Part own(listed, listed.claim, seen.axis);
+  const Part end(of_end, seen, own.ground.axis);
+  if (end.ground.axis == Vec2{} || !has_girth_of(own, end) ||
+      std::abs(cross(own.ground.axis, end.ground.axis)) > tracker::kCrossingSine)
+    return false;
+  if (!is_a_trucks_end(own.figure)) return own.ground.size.length <= kLongestLorryM && holds(own, end);
+  return &listed != &of_end && move_alike(seen, own.figure) &&
+         std::abs(cross(apart, end.ground.axis)) < seen.size.width / 2 &&
+         norm(apart) + (seen.size.length + own.figure.size.length) / 2 <= kLongestLorryM;
+}
+
+// Those that see only one end of a truck can't say how long it is, or that it has no other.
+void match_end(Look& look, const Figure& seen, LookList& looks) {
+  const auto is_the_rest = [&](Look& listed) { return may_be_the_rest(listed, look, seen); };
+  if (look.listing == Listing::kNone) {
+    if (std::ranges::any_of(looks.claimed(), is_the_rest)) excuse(look);
+  } else if (look.claim.size.length > seen.size.length && is_the_rest(look)) {
+    accept(look, false, looks);
+  }
+}
+
 bool is_a_whole(const Figure& figure) {
   return tracker::is_group(figure.kind, figure.size) |
          ((size_or_typical(figure.size, figure.kind).length >= kLongestCarM) &
@@ -374,6 +409,7 @@ void match_bodies(LookList& looks, Vec2 sensor, std::span<const std::uint16_t> l
   }
   for (Look& look : looks) {
     const Figure seen = look.likeliest();
+    if (is_a_trucks_end(seen)) match_end(look, seen, looks);
     if (!is_a_whole(seen) && look.reference.size.length <= tracker::kLongestVehicleM) continue;
     const bool shorter = claims(look) && look.claim.size.length < seen.size.length - kEmptyM &&
                          !is_small(family_of(apparent_class(seen.kind, seen.size.length)));
