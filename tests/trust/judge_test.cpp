@@ -487,5 +487,46 @@ TEST(Trust, NorWhileWitnessesKeepContradictingARun) {
   EXPECT_LE(bench.dossier.trust, lowered);
 }
 
+TEST(Trust, NorWhileThatRunIsTooWeakToConvict) {
+  Bench bench;
+  Look look = hidden(agreed(ObjectClass::kCar, {0, 45}, 100));
+  bench.dossier.make_rates[kSlips] = bench.dossier.make_rates[kMissOpen] = 0.1F;
+  bench.play(3);
+  bench.play(0.1, {look});
+  look.before = Before::kUnlisted;
+  bench.play(1, {look});
+  ASSERT_LT(bench.dossier.pairs.at(0).strength, kDrift);
+  bench.dossier.trust = 0.6F;
+  bench.play(1, {look});
+  EXPECT_LE(bench.dossier.trust, 0.6F);
+}
+
+TEST(Trust, NorWhileADisputedCarIsOutOfViewUntilItIsListed) {
+  Bench bench;
+  const Look car = agreed(ObjectClass::kCar, {0, 25}, 100);
+  const Look screen = agreed(ObjectClass::kTruck, {0, 12}, 102);
+  bench.play(3, {car});
+  bench.play(1.5, {hidden(car)});
+  const float lowered = bench.dossier.trust;
+  ASSERT_LT(lowered, 0.75F);
+  bench.play(10, {hidden(car), screen});
+  EXPECT_LE(bench.dossier.trust, lowered);
+  bench.play(2, {car});
+  EXPECT_GT(bench.dossier.trust, lowered);
+}
+
+TEST(Trust, NorUntilAMovedCarHasStayedInItsPlace) {
+  Bench bench;
+  const Look right = altered([](Figure& /*claim*/) {});
+  bench.play(3, {right});
+  bench.play(1.5, {altered([](Figure& claim) { claim.position.y += 3.2F; })});
+  const float lowered = bench.dossier.trust;
+  ASSERT_LT(lowered, 0.75F);
+  bench.play(2, {right});
+  EXPECT_LE(bench.dossier.trust, lowered);
+  bench.play(4, {right});
+  EXPECT_GT(bench.dossier.trust, lowered);
+}
+
 }  // namespace
 }  // namespace harborline::trust

@@ -83,8 +83,7 @@ void update_trust(float agreed_s, Method method, Dossier& dossier) {
   }
   if (!dossier.open_flags.empty()) most = std::min(most, kFlaggedTrust);
   const bool disputed = std::ranges::any_of(dossier.pairs, [](const Pair& pair) {
-    return pair.is_open() ||
-           (pair.uncontradicted_s == 0 && pair.length_s >= kUpheldS && pair.strength > kDrift);
+    return pair.is_open() || (pair.uncontradicted_s == 0 && pair.length_s >= kUpheldS);
   });
   dossier.trust = std::min(most, dossier.trust + (disputed ? 0 : kTrustRisePerS * agreed_s));
 }

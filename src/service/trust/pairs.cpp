@@ -442,8 +442,11 @@ class Update {
     if ((!over || pair.lie == Lie::kMoved) && waiting_.is_still_at_issue(pair) &&
         examination_.unheard.loses_reports_near(pair.position))
       return;
-    if (!examination_.resuming &&
-        (over || (pair.quiet_s > kPairMemoryS && !left_open && examination_.broken_s == 0)))
+    // A noisy sensor's false place comes within its error now and then, so that agreement must last.
+    const bool forgotten = pair.quiet_s > kPairMemoryS;
+    if (!examination_.resuming && (over ? forgotten || pair.lie != Lie::kMoved
+                                        : forgotten && !left_open && examination_.broken_s == 0 &&
+                                              !waiting_.still_lacks(pair, nearest)))
       pair.peak = 0;
     pair.agreed_s += scales_.heard_s * (listed || phantom ? 1 : kUnseenAgreement);
     if (pair.sum() <= 0) pair.kept = pair.agreed_s = 0;

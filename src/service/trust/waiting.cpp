@@ -222,6 +222,12 @@ bool Waiting::is_still_at_issue(const Pair& pair) const {
   return pair.peak > 0 && norm(pair.position - examination_.position) <= kJudgedRangeM;
 }
 
+// A poor view, or a stray sighting nearby, excuses that. It does not show the lie to be over.
+bool Waiting::still_lacks(const Pair& pair, const Look* nearest) const {
+  return nearest != nullptr && nearest->listing == Listing::kNone && is_still_at_issue(pair) &&
+         pair.quiet_s < kLeftOpenS;
+}
+
 // Whether the votes on a disputed object have lapsed, and the vehicle is still there. The object may have
 // gone, but failing radios look the same.
 bool Waiting::is_left_open(const Pair& pair, const Look* nearest) const {

@@ -39,6 +39,7 @@ class Waiting {
   // is kept as far as that allows.
   bool waits(Pair& pair, const Look* nearest) const;
   bool is_still_at_issue(const Pair& pair) const;
+  bool still_lacks(const Pair& pair, const Look* nearest) const;
   bool is_left_open(const Pair& pair, const Look* nearest) const;
 
  private:
