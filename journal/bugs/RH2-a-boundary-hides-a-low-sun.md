@@ -8,3 +8,5 @@ In `replay`, a lidar in haze is also flagged if the three that lower their range
 **Cause,** from reading. `Visibility::end_round` counts only voices that are not foreign towards `Weather`, and a voice's `Word` carries no `signs`. So each region needs enough dazzled groups of its own, and the sun does not travel with views.
 
 **Open.** The first test of tests/live/test_open_changes_of_leader.py is expected to fail.
+
+In `test_a_low_sun_excuses_all_that_face_it`, a boundary through the middle gets three honest vehicles flagged.

@@ -11,3 +11,5 @@ One that fell silent before the takeover is inherited with no voice, and no time
 **Open.** The last test of tests/live/test_open_changes_of_leader.py is expected to fail.
 
 **It undoes NA2's fix too.** If the leader changes 1.5 s before five honest radios fail, three colluders' phantom car is verified from about 3 s into the outage, for as long as that lasts. With one leader it is not. The first test of tests/live/test_open_forgetful_leaders.py shows it.
+
+In the streets of `test_one_of_a_majority_whose_radios_fail_is_not_outvoted`, a change of leader shortly before the radios fail likewise gets the honest `v3` flagged, a real truck refuted, or a phantom verified.
