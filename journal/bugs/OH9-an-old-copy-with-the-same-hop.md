@@ -13,6 +13,9 @@ Then `vouch --all-stuck` brings the home back, and exits with 0. The liar has 0.
 `on_homes_word` takes that for a confirmation. The home never pointed to r8, so telling the earlier holder, as OH5 needs, does not mend this. A claim is the home's own only if the hop and the holder both match.
 From the code, the same holds if the real copy went to a third region, where the second copy is left behind with no weight, and `dossier --restore` does not reach it.
 
+A random test met a worse form, in four runs of four. The real copy was lost in the third region too. The home goes on pointing there, and its search never ends, since the second copy exists. So the vehicle has `null` trust
+for as long as it stays, `status` names it, and `dossier` and `dossier --restore` time out.
+
 **Test.** None is committed, since the live staging showed it in only 6 runs of 7. The vehicle must have been flagged and parked with no command about it since, which would add to the hop.
 
 Open.
