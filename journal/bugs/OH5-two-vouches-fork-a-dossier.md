@@ -11,7 +11,7 @@ The operator vouches for r9 and the vehicle's home r0, and then for `--all-stuck
 The liar has 0.9 and no flag in every scene of r9 for as long as it stays, which was tried for 100 s. `flags list` says confirmed, and `dossier` says 0.2 with one flag, held by r0. `status` has a general alarm from r9, names no vehicle, and no command mends it.
 That showed in 13 runs of 13.
 
-**Control.** If r1 is vouched for before r9, the liar is under 0.5 in r9. With one `--all-stuck`, five runs of five gave it 0.2 after at most two scenes at 0.9, since the home heard of r1 first.
+**Control.** If r1 is vouched for before r9, the liar is under 0.5 in r9. With one `--all-stuck`, five runs of five gave it 0.2 after at most two scenes at 0.9, since the home heard of r1 first. But with 24 vehicles, one `--all-stuck` left such a fork in 2 random runs of 15.
 
 **Cause.** A restarted holder asks each home once (`Custody::ask_homes_again`). A home that has gone back too, and has yet to hear from the real holder, confirms the old hop, and the holder takes that for final.
 When the later copy reaches the home, `keep_parked` or `on_notice` replaces the pointer and tells the earlier holder nothing. That one reminds its home only of flagged dossiers, and the cross-check compares only the home's own copy with the record.
