@@ -1,4 +1,5 @@
 // All in simulated time. The cell itself checks that each report reaches the node as it was sent.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/client/cell.h"
@@ -113,6 +114,21 @@ TEST(Radio, APathThatGetsSlowerSoonPassesForNoFullCell) {
       EXPECT_GE(cell.run(15s).fresh, 0.98) << slower / 1ms << " ms, loss " << loss;
     }
   }
+}
+
+// Expected to fail: what is left of VA7. The control is a path that was always so slow.
+TEST(Radio, NorDoesOneThatAlsoLosesMuch) {
+  const auto scenes_after = [](Duration first_round_trip) {
+    Cell cell({0.1, first_round_trip, {}, 2ms}, 4, 20);
+    cell.run(20s);
+    cell.radio().round_trip = 110ms;
+    cell.run(15s);
+    return cell.run(15s).scenes;
+  };
+  ASSERT_GE(scenes_after(110ms), 0.95);
+  const double scenes = scenes_after(50ms);
+  ASSERT_GE(scenes, 0.7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(scenes, 0.95), "scenes");
 }
 
 TEST(Radio, NorDoesOneThatWasQuickerForAWhile) {

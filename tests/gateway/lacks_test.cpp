@@ -1,4 +1,5 @@
 // What a gateway drops, it tells the regions of.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -100,6 +101,22 @@ TEST_F(AGateway, MarksTheRoadOfASenderWhoseMessageItShedsAndNoOther) {
   std::vector<Parcel> taken;
   inbox.take(1, now_.mono, taken);
   EXPECT_EQ(marked_in(100ms), Roads{3000});
+}
+
+// Expected to fail: what is left of GA24.
+TEST_F(AGateway, MarksTheRoadOfASenderWhoseFirstMessageAfterASilenceItSheds) {
+  const auto marked_after = [&](Duration silence) {
+    hear("a");
+    marked_in(silence);
+    Inbox inbox(commons_.losses);
+    inbox.add(sorter_.sort(messages().front(), "a", {now_.mono - 1s, now_.wall}));
+    std::vector<Parcel> taken;
+    inbox.take(1, now_.mono, taken);
+    return marked_in(2s);
+  };
+  ASSERT_EQ(marked_after(2s), Roads{0});
+  const Roads marked = marked_after(4s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(marked, Roads{0}), "marked");
 }
 
 TEST_F(AGateway, ShowsWhatASignedMessageListsBeforeItsCertificateHasCome) {

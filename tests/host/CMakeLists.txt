@@ -1,1 +1,1 @@
-harborline_test(host hl_host hl_client)
+harborline_test(host hl_host hl_client hl_gateway)

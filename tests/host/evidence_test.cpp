@@ -6,8 +6,11 @@
 #include <random>
 
 #include "client/core.h"
+#include "gateway/shard.h"
+#include "geonet/signer.h"
 #include "host/host.h"
 #include "tests/cluster/sample.h"
+#include "v2x/translator.h"
 
 namespace harborline::host {
 namespace {
@@ -34,58 +37,14 @@ std::shared_ptr<cluster::Cluster> cluster_with_a_gateway() {
   return cluster;
 }
 
-class ACarriedLiar : public testing::Test, Driver {
+// A node with an instant disk. Whatever sends to it has a port, by which it gets its answers.
+class ANode : public testing::Test, Driver {
  protected:
-  struct Client final : client::Driver {
-    Client(ACarriedLiar& its_test, std::size_t seat, client::CoreOptions options)
-        : test(its_test),
-          port(static_cast<std::uint16_t>(test.clients_.size())),
-          core({kGatewaysKey,
-                {{vehicle_in(seat)}, kGatewaysKey.public_key(), {}, true},
-                {test.cluster_->nodes[0].contact()}},
-               *this, std::move(options)) {}
+  virtual void on_answer(std::uint16_t port, ByteView datagram) = 0;
+  virtual void tick() = 0;
 
-    void send(const Endpoint& /*to*/, ByteView datagram) override {
-      test.host_.on_datagram(endpoint_of(port), datagram, {}, test.now_);
-    }
-    std::uint64_t random() override { return test.random(); }
-    void asked_for_originals() override { ++times_asked; }
-
-    ACarriedLiar& test;
-    std::uint16_t port;
-    client::Core core;
-    int times_asked = 0;
-  };
-
-  ACarriedLiar() {
-    for (std::size_t seat = 0; seat < kSeats.size(); ++seat)
-      clients_.emplace_back(*this, seat, client::CoreOptions{});
-    run(1s);
-    for (int round = 0; round < 100 && !has_stored(Table::kFlag); ++round) {
-      for (std::size_t seat = 0; seat < kSeats.size(); ++seat) report(seat, kSeats.at(seat), round >= 20);
-      run(100ms);
-    }
-  }
-
-  void report(std::size_t seat, Vec2 own, bool is_hidden) {
-    Report report = report_at(own);
-    const auto list = [&](ObjectClass kind, Vec2 place) {
-      report.objects.push_back({.kind = kind, .offset = place - own, .velocity = Vec2{}, .heading_deg = 90});
-    };
-    for (const Vec2 other : kSeats) {
-      if (other != kSeats.at(seat)) list(ObjectClass::kCar, other);
-    }
-    if (seat != 0 || !is_hidden) list(ObjectClass::kTruck, kTruck);
-    clients_[seat].core.submit(report, now_.mono, now_);
-  }
-  void bring_a_signed_message() {
-    Client& courier = clients_.emplace_back(
-        *this, 0, client::CoreOptions{.originals = {{now_.wall, Bytes(80, 1), Bytes(80, 2)}}});
-    courier.core.prepare(clients_[1].core.steering(), now_.mono);
-    for (int tries = 0; tries < 5; ++tries) {
-      courier.core.submit(report_at(kSeats[0]), now_.mono, now_);
-      run(100ms);
-    }
+  void take(std::uint16_t port, ByteView datagram) {
+    host_.on_datagram(endpoint_of(port), datagram, {}, now_);
   }
   void revoke() {
     cluster_ = std::make_shared<cluster::Cluster>(*cluster_);
@@ -98,19 +57,26 @@ class ACarriedLiar : public testing::Test, Driver {
         host_.on_message(NodeId{0}, region, message, now_);
       host_.work(now_);
       while (unsynced_) host_.on_synced(*std::exchange(unsynced_, std::nullopt), now_);
-      for (const auto& [port, datagram] : std::exchange(answers_, {}))
-        clients_.at(port).core.on_datagram(datagram, now_.mono);
-      for (Client& client : clients_) client.core.tick(now_.mono);
+      for (const auto& [port, datagram] : std::exchange(answers_, {})) on_answer(port, datagram);
+      tick();
     }
   }
   bool has_stored(Table table) const { return stored_.contains(table); }
-
-  std::deque<Client> clients_;
-
- private:
   Report report_at(Vec2 place) const {
     return {.measured = now_.wall, .position = cluster_->city->plane().to_lat_lon(place), .heading_deg = 90};
   }
+  Report report_of(std::size_t seat, Vec2 own, bool is_hidden) const {
+    Report report = report_at(own);
+    const auto list = [&](ObjectClass kind, Vec2 place) {
+      report.objects.push_back({.kind = kind, .offset = place - own, .velocity = Vec2{}, .heading_deg = 90});
+    };
+    for (const Vec2 other : kSeats) {
+      if (other != kSeats.at(seat)) list(ObjectClass::kCar, other);
+    }
+    if (seat != 0 || !is_hidden) list(ObjectClass::kTruck, kTruck);
+    return report;
+  }
+
   void send_datagrams(const Endpoint& to, ByteView datagrams) override {
     wire::for_each_datagram(
         datagrams, [&](ByteView one) { answers_.emplace_back(to.port, Bytes(one.begin(), one.end())); });
@@ -145,6 +111,107 @@ class ACarriedLiar : public testing::Test, Driver {
              now_};
 };
 
+class ACarriedLiar : public ANode {
+ protected:
+  struct Client final : client::Driver {
+    Client(ACarriedLiar& its_test, std::size_t seat, client::CoreOptions options)
+        : test(its_test),
+          port(static_cast<std::uint16_t>(test.clients_.size())),
+          core({kGatewaysKey,
+                {{vehicle_in(seat)}, kGatewaysKey.public_key(), {}, true},
+                {test.cluster_->nodes[0].contact()}},
+               *this, std::move(options)) {}
+
+    void send(const Endpoint& /*to*/, ByteView datagram) override { test.take(port, datagram); }
+    std::uint64_t random() override { return test.random(); }
+    void asked_for_originals() override { ++times_asked; }
+
+    ACarriedLiar& test;
+    std::uint16_t port;
+    client::Core core;
+    int times_asked = 0;
+  };
+
+  ACarriedLiar() {
+    for (std::size_t seat = 0; seat < kSeats.size(); ++seat)
+      clients_.emplace_back(*this, seat, client::CoreOptions{});
+    run(1s);
+    for (int round = 0; round < 100 && !has_stored(Table::kFlag); ++round) {
+      for (std::size_t seat = 0; seat < kSeats.size(); ++seat) report(seat, kSeats.at(seat), round >= 20);
+      run(100ms);
+    }
+  }
+
+  void report(std::size_t seat, Vec2 own, bool is_hidden) {
+    clients_[seat].core.submit(report_of(seat, own, is_hidden), now_.mono, now_);
+  }
+  void bring_a_signed_message() {
+    Client& courier = clients_.emplace_back(
+        *this, 0, client::CoreOptions{.originals = {{now_.wall, Bytes(80, 1), Bytes(80, 2)}}});
+    courier.core.prepare(clients_[1].core.steering(), now_.mono);
+    for (int tries = 0; tries < 5; ++tries) {
+      courier.core.submit(report_at(kSeats[0]), now_.mono, now_);
+      run(100ms);
+    }
+  }
+  void on_answer(std::uint16_t port, ByteView datagram) override {
+    clients_.at(port).core.on_datagram(datagram, now_.mono);
+  }
+  void tick() override {
+    for (Client& client : clients_) client.core.tick(now_.mono);
+  }
+
+  std::deque<Client> clients_;
+};
+
+// The same street, in signed messages through a gateway. It runs until the liar is flagged.
+class ALiarsGateway : public ANode {
+ protected:
+  struct Gateway final : gateway::Outlet {
+    explicit Gateway(ALiarsGateway& its_test)
+        : test(its_test),
+          commons(kSeats.size(), 0, test.now_.mono),
+          shard(test.key_, {std::vector{test.root_.certificate()}, {}}, commons, *this, test.now_.mono) {}
+
+    void send(const Endpoint& /*to*/, ByteView datagram) override { test.take(0, datagram); }
+    std::uint64_t random() override { return test.random(); }
+    void locate(std::size_t /*member*/, SegmentId /*segment*/, Instant /*now*/) override {}
+
+    ALiarsGateway& test;
+    gateway::Commons commons;
+    gateway::Shard shard;
+  };
+
+  ALiarsGateway() {
+    for (std::size_t seat = 0; seat < kSeats.size(); ++seat)
+      key_.members.push_back({std::to_string(seat), {}, false, {std::to_string(seat)}});
+    start_gateway();
+    run(1s);
+    for (int round = 0; round < 100 && !has_stored(Table::kFlag); ++round) {
+      for (std::size_t seat = 0; seat < kSeats.size(); ++seat) hear(seat, round >= 20);
+      for (int step = 0; step < 50 && !has_stored(Table::kFlag); ++step) run(2ms);
+    }
+  }
+
+  void start_gateway() { gateway_ = std::make_unique<Gateway>(*this); }
+  void hear(std::size_t seat, bool is_hidden) {
+    const Bytes message = v2x::messages_of(report_of(seat, kSeats.at(seat), is_hidden), {}, 1).front();
+    const Bytes packet =
+        pseudonym_.signed_packet(geonet::broadcast_of(message, 1, {}, now_.wall), now_.wall, true);
+    gateway_->shard.take(gateway::Sorter(key_, true).sort(packet, std::to_string(seat), now_), now_);
+  }
+  void on_answer(std::uint16_t /*port*/, ByteView datagram) override {
+    gateway_->shard.on_datagram(datagram, now_);
+  }
+  void tick() override { gateway_->shard.tick(now_); }
+
+  const geonet::Signer root_ = geonet::Signer::root({now_.wall - 1h});
+  const geonet::Signer pseudonym_ = root_.pseudonym({now_.wall - 1h});
+  roster::GatewayKey key_{
+      .secret = kGatewaysKey, .key = kGatewaysKey.public_key(), .seeds = {cluster_->nodes[0].contact()}};
+  std::unique_ptr<Gateway> gateway_;
+};
+
 TEST_F(ACarriedLiar, IsAskedByTheAnswerThatSteersItOn) {
   ASSERT_TRUE(has_stored(Table::kFlag));
   Client& liar = clients_[0];
@@ -167,6 +234,20 @@ TEST_F(ACarriedLiar, ThatIsRevokedAtOnceHasWhatItSignedStored) {
   ASSERT_TRUE(has_stored(Table::kFlag));
   revoke();
   bring_a_signed_message();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_stored(Table::kOriginal)), "kOriginal");
+}
+
+TEST_F(ALiarsGateway, BringsWhatItSigned) {
+  ASSERT_TRUE(has_stored(Table::kFlag));
+  run(5s);
+  EXPECT_TRUE(has_stored(Table::kOriginal));
+}
+
+// An open bug: it had them only in its memory. The last test is its control.
+TEST_F(ALiarsGateway, ThatRestartsAtOnceBringsWhatItSigned) {
+  ASSERT_TRUE(has_stored(Table::kFlag));
+  start_gateway();
+  run(5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_stored(Table::kOriginal)), "kOriginal");
 }
 
