@@ -14,3 +14,5 @@ A CPM's shapes are east and north, so only the declared heading undoes the gatew
 **Also found.** A CPM with no heading had its sector cut about north, and then judged about the heading that its movement gave. The heading is now completed first.
 
 **Tests.** tests/fusion/ground_test.cpp, `Outlook.ASenderThatGivesNoHeadingHasItsSectorAboutTheWayThatItDrives`, and `test_a_hider_of_what_its_rear_sensor_covers_is_flagged`.
+
+What is left has an expected failure: tests/live/test_open_converted_hiders.py.

@@ -20,3 +20,5 @@ A sender attaches its certificate once a second, so no gateway can verify its fi
 **Left.** A sender of which no message has been read in 3 s can't be placed, so its shed messages mark nothing. In a `replay`, an overlong list marks only its sender's segment.
 
 **Tests.** tests/gateway/lacks_test.cpp, `Unbound.AGatewaysWordThatItDroppedSomeMarksScenesThroughATakeover`, and `test_a_stranger_for_whom_there_is_no_room_leaves_its_object_or_a_mark`.
+
+What is left has an expected failure: `AGateway.MarksTheRoadOfASenderWhoseFirstMessageAfterASilenceItSheds`.

@@ -37,3 +37,5 @@ Seeds 9103 to 9105 were run afterwards, before and after:
 Native senders resend, and are judged as before (J51).
 
 **Tests.** tests/fusion/gateway_loss_test.cpp, and `test_messages_that_never_reach_the_gateway_frame_nobody`.
+
+What is left has an expected failure: `ACarriedHiderWhoseMessagesAreLost.IsFlaggedAsSoonAsAnother`.

@@ -21,3 +21,5 @@ On 0.4.0, each of the four old keys got no scene, and both new ones got 15. The 
 
 **Still open.** On 0.3.0, three of those keys got no scene, but the one from the first of the two rekeyings got 15. That release refuses only the keys that it lists, and finds them by counting, while later ones draw a key's number at random.
 So none of its commands can name a key that a later `rekey` wrote. The page says not to go back so far if such a key was stolen or revoked, and the README lists it. Releases before 0.3.0 were not tried.
+
+What is left has an expected failure: tests/live/test_open_old_releases.py.

@@ -17,3 +17,5 @@ A clock that steps forward should also stretch one watch over an outage, which w
 Watches, holes and ages all go by it. Nodes of 0.6.0 tell no time, so with them it stays where the keeper's own clock started it.
 
 **Test.** `test_an_archive_with_a_wrong_clock_marks_the_time_that_it_lacks` and `test_one_start_with_a_wrong_date_empties_no_archive` in `tests/live/test_exports_and_samples.py`, and `tests/console/nodes_clock_test.cpp`.
+
+What is left has an expected failure: tests/live/test_open_old_releases.py.

@@ -28,3 +28,5 @@ An erasure also missed the vehicle's place among a saved round's silent witnesse
 **Test.** `test_no_region_keeps_a_trace_of_an_erased_vehicles_closed_flag` in `tests/live/test_whole_erasures.py`.
 
 **Left.** A leader of 0.6.0 deletes the outcomes, which only `erase` in the middle of a rolling upgrade meets.
+
+What is left has an expected failure: tests/live/test_open_old_releases.py.

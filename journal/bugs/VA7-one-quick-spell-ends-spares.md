@@ -13,3 +13,5 @@ A queue grows, drains or overflows. So a delay that has been level for four spel
 A path that gets slower and also loses over 7% still passes for a full cell, since it sends the same.
 
 **Tests.** `RadioGauge.OneQuickSpellEndsNoSpares`, `Radio.APathThatGetsSlowerSoonPassesForNoFullCell` and `Radio.NorDoesOneThatWasQuickerForAWhile`.
+
+What is left has an expected failure: `Radio.NorDoesOneThatAlsoLosesMuch`.

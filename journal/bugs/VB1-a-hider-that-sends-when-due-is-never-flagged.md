@@ -15,8 +15,22 @@ no such gap, which an uneven rate never gives. By GW2's design it has no weight 
 
 **What failed.** Dating the run by its length took outages in step for a habit, since a run that waits is younger than its misses. The habit is now noted only while nothing is missed or overdue.
 
-**Cost.** By calculation, and not measured: a sender with two messages a second on a path that loses 15 to 30% has no loss to show, and then loses five listings of one object in a row, in up to 0.5% of ten-minute stands. It is then flagged.
+**Cost.** An honest sender that has shown no loss for 20 s, and then loses five or six listings of one object in a row, is flagged. That was calculated as up to 0.5% of ten-minute stands, at two messages a second and 15 to 30% loss.
+
+**Measuring that found a far larger fault.** An exact sender stood for ten minutes among three witnesses, in the unit tests' junction. It sent a truck at the start of each second, and other things a little later. Messages were lost at random. Of 400 stands, so many were flagged:
+
+| second message after | 15% loss | 22% | 30% |
+| --- | --- | --- | --- |
+| 0.3 s, before | 4 | 100 | 331 |
+| 0.3 s, now | 0 | 2 | 36 |
+| 0.5 s, before | 2 | 33 | 233 |
+| 0.5 s, now | 2 | 10 | 56 |
+
+With 0.1 s it was 0, 1 and 3 before. The habit was my first guess, and was wrong: without that rule, the same 10 of 14 stands were flagged.
+`note_lost` took a lost report to lie at least the usual gap from those that came, but the usual gap grows by an eighth with each loss. After two losses it no longer reached the report that was really lost, and one lost listing counted as a second of hiding.
+It now goes by the last gap that the sender really left. The stands that were read among the rest had lost three or more listings in a row, of which only two are excused.
+The first measurement found no flag at all, because the junction numbered the sender's reports, which a gateway's senders can't.
 
 **Left.** A hider that now and then withholds another listing, or sends one empty list, has no weight and no flag, as in GW2.
 
-**Test.** `test_a_hider_that_sends_only_when_an_object_is_due_is_flagged` in tests/live/test_open_gateway_judging.py.
+**Test.** `test_a_hider_that_sends_only_when_an_object_is_due_is_flagged` in tests/live/test_open_gateway_judging.py. tests/fusion/lost_listings_test.cpp has the lossy sender, and expected failures for the cost and for a hider that skips numbers.

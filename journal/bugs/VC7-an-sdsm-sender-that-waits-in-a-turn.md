@@ -13,3 +13,5 @@ Found by a tester of the clients and connectors, after 0.6.0.
 **Cost.** A sender that stops in a sharp turn answers for little or nothing until it drives on. The heading in the scenes still lags.
 
 **Test.** `test_an_sdsm_sender_that_waits_in_a_left_turn_is_not_flagged` in tests/live/test_open_gateway_lists.py.
+
+What is left has an expected failure: tests/live/test_open_converted_hiders.py.

@@ -13,3 +13,5 @@ Found by a tester of the clients and connectors, after 0.6.0.
 **Left.** A hider that splits every true list can have two false ones excused for each. Those deny nothing, and an honest sender that loses parts sends the same.
 
 **Test.** `test_a_hider_whose_list_takes_two_messages_now_and_then_is_flagged` in tests/live/test_open_gateway_parts.py.
+
+What is left has an expected failure: tests/live/test_open_converted_hiders.py.

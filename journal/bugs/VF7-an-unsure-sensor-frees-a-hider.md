@@ -13,3 +13,5 @@ Found by a tester of the clients and connectors, after 0.6.0.
 **Left.** A sender whose only sensor is unsure, and has no shape or a large one, answers for no miss. An honest one sends the same.
 
 **Test.** `test_a_hider_that_lists_far_beyond_its_shapes_is_flagged` in tests/live/test_open_gateway_senders.py.
+
+What is left has an expected failure: tests/live/test_open_converted_hiders.py.

@@ -10,6 +10,8 @@ A hider with twelve such parts was not flagged in 9 s, and one with nine took 8 
 **Cause, from reading.** `Shard::translate` sets a timer for each part that waits, and `end_waits` passes on whatever is waiting when any of them ends. So from 30 ms on, each part becomes a report, which denies nothing.
 That is over a node's 50 a second, and the whole list comes last, when the credit has gone. It is what is left of VF11.
 
-**Test.** `test_a_list_whose_parts_are_paced_leaves_its_objects_or_a_mark` in tests/live/test_open_gateway_pacing.py, which is expected to fail.
+**Fix.** Each part renews the wait, and a timer ends it only if no later part has come. A list whose parts keep coming goes as it stands after 150 ms, so that it is not refused as late.
 
-Open.
+**Cost.** The objects of a paced list's first part are shown up to 150 ms later.
+
+**Tests.** `test_a_list_whose_parts_are_paced_leaves_its_objects_or_a_mark` in tests/live/test_open_gateway_pacing.py, and `AShard.MakesFewReportsOfAListWhosePartsArePaced`.

@@ -9,6 +9,7 @@ was missing for up to 0.8 s, and no scene was marked. That was 35 of 9,820 sight
 
 **Cause, from reading.** `Rumours::hear` files no word for a claim that a track stands for. If that track ends before the stranger's next listing, which may be a second later, nothing is left to show.
 
-**Test.** `test_a_thinned_strangers_car_stays_when_an_enrolled_vehicle_stops_listing_it` in tests/live/test_open_thinned_strangers.py, which is expected to fail.
+**Fix.** Such a word is kept under its track, where it takes none of the room for rumours. If the track stops being shown, its words that have not lapsed become rumours.
+A word stays where it is while the track only moves away from it, since a car that turns between two listings would else be shown twice.
 
-Open.
+**Tests.** `test_a_thinned_strangers_car_stays_when_an_enrolled_vehicle_stops_listing_it` in tests/live/test_open_thinned_strangers.py, and `AThinnedStranger.HasItsObjectsShownOnceWheneverAVehicleStopsListingOne`.

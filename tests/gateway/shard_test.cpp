@@ -98,6 +98,27 @@ TEST_F(AShard, JoinsAStrangersSegmentsButHoldsFewerThanOfItsOwn) {
   EXPECT_EQ(fate_of_first_list(3, "other"), Fate::kSegment);
 }
 
+TEST_F(AShard, MakesFewReportsOfAListWhosePartsArePaced) {
+  const auto reports_of_a_list = [&](int parts, Duration gap) {
+    Report list = v2x::samples::report_with(parts);
+    list.measured = now_.wall;
+    const std::uint64_t before = shard_.tally().unbound_reports;
+    for (const Detection& object : std::exchange(list.objects, {})) {
+      list.objects = {object};
+      take(v2x::messages_of(list, {}, 1).front(), "other");
+      for (Duration waited{}; waited < gap; waited += 1ms) pass(1ms);
+    }
+    for (int step = 0; step < 40; ++step) pass(1ms);
+    return shard_.tally().unbound_reports - before;
+  };
+  reports_of_a_list(16, 0ms);  // It shows how many parts to expect.
+  for (const Duration gap : {0ms, 4ms, 8ms}) {
+    EXPECT_EQ(reports_of_a_list(16, gap), 1) << gap / 1ms;
+    EXPECT_EQ(reports_of_a_list(12, gap), 1) << gap / 1ms;
+  }
+  EXPECT_EQ(reports_of_a_list(16, 25ms), 3) << "no part is held for long";
+}
+
 TEST_F(AShard, ExcusesALossOfItsOwnOrAStallButNotOneSendersLateness) {
   const auto excuses_after = [&](std::initializer_list<const char*> late) {
     const std::uint64_t before = shard_.tally().reports_after_loss;

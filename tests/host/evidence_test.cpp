@@ -164,7 +164,8 @@ class ACarriedLiar : public ANode {
   std::deque<Client> clients_;
 };
 
-// The same street, in signed messages through a gateway. It runs until the liar is flagged.
+// The same street, in signed messages through a gateway. It runs until the liar is flagged. The last
+// answers are lost, so the gateway has yet to hear of that.
 class ALiarsGateway : public ANode {
  protected:
   struct Gateway final : gateway::Outlet {
@@ -189,8 +190,10 @@ class ALiarsGateway : public ANode {
     run(1s);
     for (int round = 0; round < 100 && !has_stored(Table::kFlag); ++round) {
       for (std::size_t seat = 0; seat < kSeats.size(); ++seat) hear(seat, round >= 20);
-      for (int step = 0; step < 50 && !has_stored(Table::kFlag); ++step) run(2ms);
+      is_cut_ = round >= 40;
+      run(100ms);
     }
+    is_cut_ = false;
   }
 
   void start_gateway() { gateway_ = std::make_unique<Gateway>(*this); }
@@ -201,7 +204,7 @@ class ALiarsGateway : public ANode {
     gateway_->shard.take(gateway::Sorter(key_, true).sort(packet, std::to_string(seat), now_), now_);
   }
   void on_answer(std::uint16_t /*port*/, ByteView datagram) override {
-    gateway_->shard.on_datagram(datagram, now_);
+    if (!is_cut_) gateway_->shard.on_datagram(datagram, now_);
   }
   void tick() override { gateway_->shard.tick(now_); }
 
@@ -210,6 +213,7 @@ class ALiarsGateway : public ANode {
   roster::GatewayKey key_{
       .secret = kGatewaysKey, .key = kGatewaysKey.public_key(), .seeds = {cluster_->nodes[0].contact()}};
   std::unique_ptr<Gateway> gateway_;
+  bool is_cut_ = false;
 };
 
 TEST_F(ACarriedLiar, IsAskedByTheAnswerThatSteersItOn) {
@@ -246,6 +250,7 @@ TEST_F(ALiarsGateway, BringsWhatItSigned) {
 // An open bug: it had them only in its memory. The last test is its control.
 TEST_F(ALiarsGateway, ThatRestartsAtOnceBringsWhatItSigned) {
   ASSERT_TRUE(has_stored(Table::kFlag));
+  ASSERT_FALSE(has_stored(Table::kOriginal));
   start_gateway();
   run(5s);
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_stored(Table::kOriginal)), "kOriginal");

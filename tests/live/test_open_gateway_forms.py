@@ -73,7 +73,7 @@ def test_a_strangers_long_list_in_segments_leaves_its_objects_or_a_mark(tmp_path
     assert statuses(log, people[0], 2) != {None}
 
 
-@with_control("VF13: drive drops a recording's partial_sector and ground without a word")
+@with_control("VF13: drive drops a recording's partial_sector and ground, which only a gateway can pass on")
 def test_drive_flags_no_sender_for_what_is_off_its_declared_ground(tmp_path, trigger):
     street = Street([replace(lying(lacks=[TRUCK]), name="honest"), *WITNESSES], [TRUCK, *PARKED], seconds=8)
     narrowed = {"range": 10, "partial_sector": True}
@@ -82,6 +82,7 @@ def test_drive_flags_no_sender_for_what_is_off_its_declared_ground(tmp_path, tri
     if trigger:
         (tmp_path / "sent.jsonl").write_text("".join(json.dumps(one) + "\n" for one in reports))
         with Cluster(tmp_path, tmp_path / "city.geojson", nodes=1) as cluster:
-            cluster.run("drive", "--reports", tmp_path / "sent.jsonl", "--out", tmp_path / "log", check=False)
+            said = cluster.run("drive", "--reports", tmp_path / "sent.jsonl", "--out", tmp_path / "log")
+        require('80 lines without their "partial_sector"' in said.stderr, "it gave no warning")
         flagged = {(flag["vehicle"], flag["kind"]) for flag in read_log(tmp_path / "log")["flag"]}
     assert flagged == set()

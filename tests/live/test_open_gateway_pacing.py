@@ -2,9 +2,10 @@
 
 from dataclasses import replace
 
+import pytest
 from carried_street import PORT, carried, play
 from exchange import page
-from open_bug import require, with_control
+from open_bug import require
 from square import PARKED, TRUCK, WITNESSES, lying
 from street import Box, Car, Street, cars, statuses
 from test_open_gateway_lists import ORANGE, OWN, as_orange
@@ -37,7 +38,7 @@ def paced(exchange, street, count, gap_s):
             for index, (second, send) in enumerate(events) for late_s in [index % count * gap_s]]
 
 
-@with_control("VH1: each part that comes 30 ms after the first is a report, and nodes refuse the whole lists")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_list_whose_parts_are_paced_leaves_its_objects_or_a_mark(tmp_path, trigger):
     people = [Box("pedestrian", (8 * place - 60, 20)) for place in range(12)]
     street = Street([Car("honest", (-20, 0), fields=ORANGE), Car("far", (200, 0))], people, seconds=8)
@@ -85,7 +86,7 @@ def test_senders_with_no_heading_that_list_a_group_frame_no_witness_of_its_membe
     assert log.flagged == set()
 
 
-@with_control("VH3: a later CPM of one date that has no new object is dropped as a copy, with its regions")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_blind_region_in_a_last_cpm_with_no_objects_excuses_a_miss(tmp_path, trigger):
     begun = set()
 

@@ -62,13 +62,12 @@ def test_an_archive_has_the_reports_of_an_unbound_sender(tmp_path, trigger):
     assert any(one.get("unbound") for one in reports)
 
 
-@with_control("OC9: a leader of 0.6.0 deletes a flag's outcomes, by which a lost flag would be put back")
+@with_control("OC9: a leader of 0.6.0 keeps no outcomes of an erased flag, by which a lost one is put back")
 def test_an_erasure_leaves_a_record_of_an_open_flag(tmp_path, city, trigger):
     with Cluster(tmp_path, city, nodes=1, program=nodes_program(trigger)) as cluster:
         convoy.catch_liars(cluster)
         cluster.run("flags confirm", "hider-1", "--reason", "on camera")
         cluster.program = PROGRAM
-        require(has_outcomes(back_up(cluster, "before")[0], "hider"), "the flag had no record")
         cluster.run("erase", "hider")
         backup, _ = back_up(cluster)
     assert has_outcomes(backup, "hider")

@@ -1,11 +1,12 @@
 """What a thinned stranger lists, while enrolled vehicles come and go."""
 
+import pytest
 from carried_street import carried, play
-from open_bug import require, with_control
+from open_bug import require
 from street import Box, Car, Street, statuses
 
 
-@with_control("VH4: a stranger's listing is not kept if a track stands for it, and the track may end first")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_thinned_strangers_car_stays_when_an_enrolled_vehicle_stops_listing_it(tmp_path, trigger):
     parked = Box("car", (0, 12))
 

@@ -53,6 +53,27 @@ TEST_F(Unbound, AnyNumberOfNamesShowAPhantomOnceAndVerifyNothing) {
   }
 }
 
+TEST(AThinnedStranger, HasItsObjectsShownOnceWheneverAVehicleStopsListingOne) {
+  const std::vector<Town::Thing> people{{ObjectClass::kPedestrian, kPlace},
+                                        {ObjectClass::kPedestrian, kPlace + Vec2{1.5F, 0}}};
+  for (int last_step = 12; last_step < 32; ++last_step) {
+    Town town;
+    for (int step = 0; step < 60; ++step) {
+      const bool is_listed = step <= last_step;
+      town.say({vehicle_id("a")}, kPlace + Vec2{60, 0},
+               {people.begin(), people.begin() + (is_listed ? 1 : 0)});
+      for (const int name : {0, 1})
+        town.say({unbound_id(name)}, kPlace + Vec2{-20, 9.0F * static_cast<float>(name)},
+                 step % 10 == name ? people : std::vector<Town::Thing>{});
+      town.wait(100ms);
+      if (step < 3) continue;
+      const auto& objects = town.sites[0].scenes.back().scene.objects;
+      ASSERT_EQ(std::ranges::count(objects, ObjectClass::kPedestrian, &SceneObject::kind), 2)
+          << "in step " << step << ", with the last listing in " << last_step;
+    }
+  }
+}
+
 TEST_F(Unbound, AFloodChangesNothingThatVehiclesShowAndIsLimited) {
   Town quiet;
   quiet.surround_a_truck();

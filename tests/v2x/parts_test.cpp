@@ -14,10 +14,10 @@ struct Splitter {
   void send(std::uint32_t first, std::uint32_t end) {
     Report part{.measured = date};
     for (std::uint32_t id = first; id < end; ++id) part.objects.push_back({.id = id});
-    if (parts.join(part)) lists.push_back(std::move(part));
+    if (parts.join(part, date)) lists.push_back(std::move(part));
   }
   void wait(Duration gap) {
-    if (auto list = parts.stop_waiting()) lists.push_back(std::move(*list));
+    if (auto list = parts.end_wait(date)) lists.push_back(std::move(*list));
     date += gap;
   }
   std::ptrdiff_t denying_with_under(std::size_t objects) const {

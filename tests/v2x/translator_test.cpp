@@ -248,6 +248,30 @@ TEST(Outlook, EachUnnumberedPartsBlindRegionHoldsForTheWholeList) {
   }
 }
 
+TEST(Outlook, ALastPartWithOnlyABlindRegionIsAwaitedAndAListThatLostItDeniesNothing) {
+  Translator translator = samples::translator_for(kVan);
+  Report sent = report_with(3);
+  sent.heading_deg = 90;
+  const auto send = [&](bool is_last) {
+    cpm::Message message = cpms_of(sent, kVan, kStation).front();
+    if (is_last) message.payload.containers.back() = {cpm::Regions{{{}, 5, cpm::Radial{{900, 1500, 2100}}}}};
+    return translator.translate(cpm::encode(message, dictionary_of(kVan.format)), sent.measured);
+  };
+  for (int list = 0; list < 3; ++list, sent.measured += 100ms) {
+    EXPECT_EQ(send(false).outcome, list == 0 ? Translation::kReport : Translation::kSegment);
+    const Report whole = send(true).report;
+    EXPECT_EQ(whole.objects.size(), 3);
+    EXPECT_NEAR(whole.fov_deg, 270, 20);
+    for (const bool is_last : {false, true}) EXPECT_EQ(send(is_last).outcome, Translation::kRepeat);
+    EXPECT_FALSE(translator.take_overdue(sent.measured + 99ms));
+  }
+  send(false);
+  const Report rest =
+      translator.take_overdue(sent.measured + 99ms).value_or(std::pair<Translation, WallTime>{}).first.report;
+  EXPECT_EQ(rest.objects.size(), 3);
+  EXPECT_EQ(rest.range_m, 0);
+}
+
 TEST(Outlook, ShapesThatEveryPartRepeatsDoNotPileUp) {
   constexpr int kParts = 8;
   Translator translator = samples::translator_for(kVan);

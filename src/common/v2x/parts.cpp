@@ -38,7 +38,8 @@ bool Parts::is_continued_by(const Report& part) const {
 }
 
 bool Parts::may_lack_a_part(const Report& list, int parts) const {
-  return excuses_ > 0 && parts < split_parts_ && list.objects.size() < whole_objects_ &&
+  const bool has_less = list.objects.size() < whole_objects_ || (whole_had_regions_ && !has_regions_);
+  return excuses_ > 0 && parts < split_parts_ && has_less &&
          (excused_since_ < kExcusesInARow || std::chrono::abs(list.measured - whole_at_) < kLongestExcuse);
 }
 
@@ -49,6 +50,7 @@ void Parts::conclude(Report& list, int parts) {
     deny_nothing(list);
   } else {
     std::tie(whole_objects_, whole_at_, excused_since_) = std::tuple(list.objects.size(), list.measured, 0);
+    whole_had_regions_ = has_regions_;
   }
 }
 
@@ -61,7 +63,12 @@ std::optional<Report> Parts::stop_waiting() {
   return list;
 }
 
-bool Parts::join(Report& part) {
+std::optional<Report> Parts::end_wait(WallTime part_came) {
+  const bool is_over = part_came == last_came_ || part_came + kLongestWait - waiting_since_ >= kLongestHold;
+  return is_over ? stop_waiting() : std::nullopt;
+}
+
+bool Parts::join(Report& part, WallTime came, bool has_regions) {
   // A straggler can't be completed, and one stray date must not make stragglers of all that follow.
   if (part.measured < date_ && date_ - part.measured < 1s) {
     if (split_parts_ > 1) deny_nothing(part);
@@ -71,8 +78,12 @@ bool Parts::join(Report& part) {
   if (std::exchange(date_, part.measured) != part.measured) {
     earlier = stop_waiting();
     parts_ = passed_on_ = 0;
+    has_regions_ = false;
     objects_.clear();
   }
+  if (!waiting_) waiting_since_ = came;
+  last_came_ = came;
+  has_regions_ |= has_regions;
   std::erase_if(part.objects, [this](const Detection& one) { return !is_new(one); });
   objects_.insert(objects_.end(), part.objects.begin(), part.objects.end());
   if (++parts_ > 1) {

@@ -81,6 +81,16 @@ cpm::Containers latest_heads(cpm::Containers all) {
   return heads;
 }
 
+// Regions hold for one list alone, so they make a part of it though it has no objects. Sensors are
+// remembered.
+bool adds_regions(const cpm::Payload& part, const cpm::Containers& heads) {
+  return heads.size() < kMostHeads && std::ranges::any_of(part.containers, [&](const cpm::Container& one) {
+           return std::holds_alternative<cpm::Regions>(one.content) &&
+                  std::ranges::none_of(
+                      heads, [&](const cpm::Container& kept) { return are_equal<cpm::Regions>(kept, one); });
+         });
+}
+
 // A roadside unit that wraps a message anew gives its own fix.
 void complete_from(const geonet::Fix& fix, Report& report) {
   // An antenna is on its vehicle, and a fix may be a few tenths of a second old.
@@ -129,7 +139,7 @@ Translation SenderTranslator::translate(const Envelope& envelope, WallTime arriv
       throw Error("it is enrolled as {}, and the message is of another format", name_of(outfit_.format));
     }
     outfit_.format == Format::kSdsm ? translate_sdsm(envelope, arrives, is_timely, result)
-                                    : translate_cpm(envelope, is_timely, result);
+                                    : translate_cpm(envelope, arrives, is_timely, result);
   } catch (const Error& fault) {
     result.outcome = Translation::kRefused;
     result.cause = fault.what();
@@ -157,15 +167,16 @@ cpm::Payload SenderTranslator::decode_cpm(const Envelope& envelope, Translation&
   return std::move(*payload);
 }
 
-std::optional<Translation> SenderTranslator::stop_waiting() {
-  auto list = parts_.stop_waiting();
+std::optional<Translation> SenderTranslator::end_wait(WallTime part_came) {
+  auto list = parts_.end_wait(part_came);
   if (!list) return std::nullopt;
   Translation result;
   finish(std::move(*list), result);
   return result;
 }
 
-void SenderTranslator::translate_cpm(const Envelope& envelope, IsTimely is_timely, Translation& result) {
+void SenderTranslator::translate_cpm(const Envelope& envelope, WallTime arrives, IsTimely is_timely,
+                                     Translation& result) {
   cpm::Payload payload = decode_cpm(envelope, result);
   result.flaw = Translation::kUnusable;
   const bool may_continue = !payload.management.segment && time_of(payload) == parts_.date();
@@ -180,14 +191,15 @@ void SenderTranslator::translate_cpm(const Envelope& envelope, IsTimely is_timel
   if (!whole) return;
   if (!is_enrolled_) outfit_.station = has<cpm::FromVehicle>(*whole) ? Station::kVehicle : Station::kRoadside;
   knows_sensors_ |= has<cpm::Sensors>(*whole);
+  const bool adds_ground = may_continue && adds_regions(*whole, heads_);
   if (may_continue) whole->containers.insert(whole->containers.begin(), heads_.begin(), heads_.end());
   Report report = cpms_.report_of(*whole, outfit_, [&](Report& read) { add_motion(envelope, read); });
   if (may_continue) {
-    if (parts_.is_continued_by(report)) std::erase(passed_on_, report.measured);
+    if (adds_ground || parts_.is_continued_by(report)) std::erase(passed_on_, report.measured);
     if (!admits(report.measured, is_timely, result)) return;
   }
   note_passed_on(report.measured);
-  const bool joins = parts_.join(report);
+  const bool joins = parts_.join(report, arrives, has<cpm::Regions>(*whole));
   if (time_of(*whole) == parts_.date()) heads_ = latest_heads(std::move(whole->containers));
   if (joins) finish(std::move(report), result);
 }
@@ -205,7 +217,7 @@ void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives
   if (!admits(report.measured, is_timely, result)) return;
   note_passed_on(report.measured);
   add_motion(envelope, report);
-  if (parts_.join(report)) finish(std::move(report), result);
+  if (parts_.join(report, arrives)) finish(std::move(report), result);
 }
 
 bool SenderTranslator::admits(WallTime date, IsTimely is_timely, Translation& result) const {
@@ -269,7 +281,7 @@ std::optional<std::pair<Translation, WallTime>> Translator::take_overdue(WallTim
   while (!waits_.empty() && waits_.front().first <= now) {
     const auto [due, index] = waits_.front();
     waits_.pop_front();
-    if (auto result = senders_[index].stop_waiting()) {
+    if (auto result = senders_[index].end_wait(due - Parts::kLongestWait)) {
       result->sender = index;
       return std::pair(std::move(*result), due);
     }

@@ -36,9 +36,10 @@ class SenderTranslator {
   explicit SenderTranslator(const std::optional<Outfit>& outfit);
 
   Translation translate(const Envelope& envelope, WallTime arrives, IsTimely is_timely);
-  // Whether a list waits for a part that may never come. Call stop_waiting within Parts::kLongestWait.
+  // Whether a list waits for a part that may never come. If so, call end_wait after
+  // Parts::kLongestWait, with the time at which the message arrived.
   bool is_waiting() const { return parts_.is_waiting(); }
-  std::optional<Translation> stop_waiting();
+  std::optional<Translation> end_wait(WallTime part_came);
 
   const Outfit& outfit() const { return outfit_; }
   std::size_t incomplete_lists() const { return segments_.incomplete(); }
@@ -48,7 +49,7 @@ class SenderTranslator {
 
  private:
   cpm::Payload decode_cpm(const Envelope& envelope, Translation& result);
-  void translate_cpm(const Envelope& envelope, IsTimely is_timely, Translation& result);
+  void translate_cpm(const Envelope& envelope, WallTime arrives, IsTimely is_timely, Translation& result);
   void translate_sdsm(const Envelope& envelope, WallTime arrives, IsTimely is_timely, Translation& result);
   bool admits(WallTime date, IsTimely is_timely, Translation& result) const;
   void note_passed_on(WallTime date);

@@ -200,6 +200,7 @@ void FullList::note_lost(const View& view, const tracker::Tracker& tracker) {
   const Duration usual = std::exchange(
       usual_gap_,
       std::clamp(std::min(gap_, usual_gap_ + usual_gap_ / kGapGrowth), kShortestInterval, kLongestInterval));
+  if (gap_ <= usual_gap_) shortest_gap_ = usual_gap_;
   if (2 * gap_ < 3 * usual || gap_ > 2 * kLongestInterval) return;
 
   after_gap_ = date_;
@@ -209,8 +210,8 @@ void FullList::note_lost(const View& view, const tracker::Tracker& tracker) {
     const Duration period = std::max(period_of(last.claim), usual);
     dues_.push_back({last, last_date - from_seconds(last.claim.age_s) + period, period});
   }
-  const Instant first_lost = last_date + usual;
-  const Instant last_lost = std::max(view.measured - usual, first_lost);
+  const Instant first_lost = last_date + shortest_gap_;
+  const Instant last_lost = std::max(view.measured - shortest_gap_, first_lost);
   for (Due& due : dues_) {
     if (due.lost == kMostLostListings || last_lost < due.next - kEarly || first_lost > due.next + kLate)
       continue;

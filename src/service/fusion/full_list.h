@@ -115,6 +115,8 @@ class FullList {
   Instant silent_to_ = tracker::kLongAgo;
   Duration habitual_gap_ =
       tracker::kShortestInterval;  // A mean in which each gap weighs as much as it lasts.
+  // The last that was no longer than usual. Lost reports may have been so near to those that came.
+  Duration shortest_gap_ = tracker::kShortestInterval;
   Duration usual_gap_ = tracker::kLongestInterval;
   std::vector<Loss> losses_;
   Instant after_losses_in_step_ = tracker::kLongAgo;

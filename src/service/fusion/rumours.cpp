@@ -53,25 +53,68 @@ void Rumours::find_tracks(ObjectClass kind, Vec2 place, Instant time, tracker::T
 }
 
 // A track stands for one claim of a list, the nearest first.
-std::vector<std::optional<std::size_t>> Rumours::neighbours_of(const tracker::View& view,
-                                                               tracker::Tracks& tracks, Instant now) {
-  std::vector<std::optional<std::size_t>> neighbours;
+std::vector<Rumours::Company> Rumours::company_of(const tracker::View& view, tracker::Tracks& tracks,
+                                                  Instant now) {
+  std::vector<Company> company;
   std::vector<std::tuple<float, std::size_t, tracker::Slot>> pairs;
   for (const tracker::Claim& claim : view.claims) {
     find_tracks(claim.kind, claim.position, view.measured, tracks, now);
     for (const tracker::Slot slot : near_)
-      pairs.emplace_back(norm_squared(tracks.position(slot, view.measured) - claim.position),
-                         neighbours.size(), slot);
-    neighbours.emplace_back(near_.size());
+      pairs.emplace_back(norm_squared(tracks.position(slot, view.measured) - claim.position), company.size(),
+                         slot);
+    company.push_back({.neighbours = near_.size()});
   }
   std::ranges::sort(pairs);
   std::vector<tracker::Slot> taken;
   for (const auto& [apart_m2, index, slot] : pairs) {
-    if (!neighbours[index] || contains(taken, slot)) continue;
-    neighbours[index].reset();
+    if (company[index].own != tracker::kNoSlot || contains(taken, slot)) continue;
+    company[index] = {slot, company[index].neighbours - 1};
     taken.push_back(slot);
   }
-  return neighbours;
+  return company;
+}
+
+void Rumours::cover(const Word& word, Company company, const tracker::Tracks& tracks, Instant now) {
+  Cover& under = covers_[company.own];
+  under.generation = tracks[company.own].generation;
+  under.neighbours = company.neighbours;
+  under.renewed = now;
+  auto place = std::ranges::find(under.words, word.sender, &Word::sender);
+  if (place == under.words.end())
+    place = std::ranges::find_if(under.words, [now](const Word& one) { return one.has_lapsed(now); });
+  if (place != under.words.end()) {
+    *place = word;
+  } else if (under.words.size() < kMostWords) {
+    under.words.push_back(word);
+  }
+}
+
+void Rumours::uncover(const tracker::Tracks& tracks, Instant now) {
+  std::erase_if(covers_, [&](const auto& entry) {
+    const Cover& under = entry.second;
+    if (now - under.renewed > kLongestLife) return true;
+    if (tracks.holds(entry.first, under.generation) && tracker::shows(tracks[entry.first], now)) return false;
+    if (under.words.size() == kMostWords) lacks_until_ = now + kLongestLife;
+    for (const Word& word : under.words) {
+      if (!word.has_lapsed(now)) refile(word, under.neighbours, now);
+    }
+    return true;
+  });
+}
+
+// Its sender may have a word for the same object from another list, for which no track stood.
+void Rumours::refile(const Word& word, std::size_t neighbours, Instant now) {
+  for (Rumour& rumour : rumours_) {
+    const auto own = std::ranges::find(rumour.words, word.sender, &Word::sender);
+    if (own == rumour.words.end() || own->seen == word.seen ||
+        !confusable(own->claim.kind, word.claim.kind) ||
+        norm_squared(own->place_at(now) - word.place_at(now)) >= square(kRejoinedWithinM))
+      continue;
+    if (own->seen < word.seen) std::tie(*own, rumour.neighbours) = std::pair(word, neighbours);
+    return;
+  }
+  const bool may_begin = std::ranges::count(rumours_, word.sender, &Rumour::begun_by) < kMostOfOneSender;
+  if (Rumour* rumour = file(word, kNoList, may_begin, now)) rumour->neighbours = neighbours;
 }
 
 // In the list's own order, a claim could take the rumour of its neighbour, and would not be shown.
@@ -157,6 +200,7 @@ bool Rumours::hear(tracker::View& view, const Area& area, tracker::Tracks& track
   std::erase_if(rumours_, [now](const Rumour& rumour) {
     return std::ranges::all_of(rumour.words, [now](const Word& word) { return word.has_lapsed(now); });
   });
+  uncover(tracks, now);
   bool whole = 0 == std::erase_if(view.claims, [&](const tracker::Claim& claim) {
                  return norm_squared(claim.position - view.standpoint) > square(kFarthestM);
                });
@@ -167,21 +211,24 @@ bool Rumours::hear(tracker::View& view, const Area& area, tracker::Tracks& track
     const auto own = std::ranges::find(rumour.words, sender, &Word::sender);
     if (own != rumour.words.end()) own->heard = view.measured;
   }
-  const auto all_neighbours = neighbours_of(view, tracks, now);
+  const auto company = company_of(view, tracks, now);
   for (const std::size_t index : nearest_first(view)) {
     tracker::Claim claim = view.claims[index];
-    const std::optional<std::size_t> neighbours = all_neighbours[index];
-    if (!is_in(area, claim, claim.position) || !neighbours) continue;
+    if (!is_in(area, claim, claim.position)) continue;
     if (!claim.has_heading) {
       claim.heading =
           norm_squared(claim.velocity) > 1 ? heading_from_degrees(heading_of(claim.velocity)) : view.ahead;
+    }
+    if (company[index].own != tracker::kNoSlot) {
+      cover({claim, view.measured, sender}, company[index], tracks, now);
+      continue;
     }
     const std::size_t before = rumours_.size();
     Rumour* rumour = file({claim, view.measured, sender}, lists_, begun < kMostOfOneSender, now);
     begun += rumours_.size() > before ? 1 : 0;
     whole &= rumour != nullptr;
     if (rumour == nullptr) continue;
-    rumour->neighbours = *neighbours;
+    rumour->neighbours = company[index].neighbours;
     rumour->list = lists_;
   }
   return whole;
@@ -190,6 +237,7 @@ bool Rumours::hear(tracker::View& view, const Area& area, tracker::Tracks& track
 bool Rumours::add_to(std::vector<SceneObject>& objects, const Area& area, tracker::Tracks& tracks,
                      Instant now) {
   regroup(now);
+  uncover(tracks, now);
   const auto tracked = std::ssize(objects);
   for (Rumour& rumour : rumours_) {
     const Word& word = rumour.words.front();

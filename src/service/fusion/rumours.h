@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "model/scene.h"
 #include "tracker/tracks.h"
 
@@ -44,9 +46,24 @@ class Rumours {
     std::size_t neighbours = 0;  // Tracks that are near it, and that its list has too.
   };
 
-  // For each claim, nothing if a track shows it, or else how many are near it.
-  std::vector<std::optional<std::size_t>> neighbours_of(const tracker::View& view, tracker::Tracks& tracks,
-                                                        Instant now);
+  // The words that a track stands for. It may end before their senders list the object again.
+  struct Cover {
+    std::uint16_t generation = 0;
+    std::vector<Word> words;
+    std::size_t neighbours = 0;
+    Instant renewed;
+  };
+  // The tracks near a claim.
+  struct Company {
+    tracker::Slot own = tracker::kNoSlot;  // That shows it.
+    std::size_t neighbours = 0;            // The rest.
+  };
+
+  std::vector<Company> company_of(const tracker::View& view, tracker::Tracks& tracks, Instant now);
+  void cover(const Word& word, Company company, const tracker::Tracks& tracks, Instant now);
+  // Files the words whose tracks are no longer shown.
+  void uncover(const tracker::Tracks& tracks, Instant now);
+  void refile(const Word& word, std::size_t neighbours, Instant now);
   std::vector<std::size_t> nearest_first(const tracker::View& view) const;
   Rumour* match(const Word& word, std::uint64_t list, Instant now);
   // Null if there is no room for it.
@@ -56,6 +73,7 @@ class Rumours {
   void find_tracks(ObjectClass kind, Vec2 place, Instant time, tracker::Tracks& tracks, Instant now);
 
   std::vector<Rumour> rumours_;
+  std::map<tracker::Slot, Cover> covers_;
   Instant lacks_until_;
   std::uint64_t lists_ = 0;
   std::vector<tracker::Slot> near_;

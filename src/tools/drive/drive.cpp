@@ -82,6 +82,11 @@ class Run {
     if (reader_.unbound_lines() > 0)
       fmt::print(stderr, "It passed over {} of unbound senders, which only a gateway can carry.\n",
                  counted(reader_.unbound_lines(), "line"));
+    if (partial_sectors_ > 0)
+      fmt::print(stderr,
+                 "It sent {} without their \"partial_sector\", which only a gateway can pass on. So a sender "
+                 "may be flagged for what lies off its declared ground. `replay` goes by that ground.\n",
+                 counted(partial_sectors_, "line"));
     return log_.is_whole() && left_out_ == 0;
   }
 
@@ -142,6 +147,7 @@ class Run {
     }
     const VehicleId vehicle = garage_.enrol(recorded);
     recorded.report.measured += shift_;
+    partial_sectors_ += recorded.report.sector_is_partial ? 1 : 0;
     fleet_.submit(vehicle, std::move(recorded.report), due);
   }
 
@@ -187,6 +193,7 @@ class Run {
   Duration shift_{};  // From the recording's time of day to this machine's.
   records::BrokenLines broken_lines_;
   std::uint64_t left_out_ = 0;  // Sound lines, for their vehicles' names or enrolments.
+  std::uint64_t partial_sectors_ = 0;
   Tally tally_;
 };
 

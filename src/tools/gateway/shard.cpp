@@ -328,7 +328,7 @@ Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
             fmt::format("station {} is bound to no vehicle, and there is no room for more such",
                         parcel.envelope.station_id)};
   if (sender.translator.is_waiting()) {
-    waits_.emplace_back(parcel.arrived, sender.key);
+    waits_.push_back({parcel.arrived, time_.time_at(now_), sender.key});
     sender.trail.keep(dated);
   }
   if (translation.outcome == Translation::kReport) {
@@ -400,11 +400,12 @@ Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sen
 }
 
 void Shard::end_waits() {
-  for (; !waits_.empty() && now_.mono - waits_.front().first >= v2x::Parts::kLongestWait;
+  for (; !waits_.empty() && now_.mono - waits_.front().arrived >= v2x::Parts::kLongestWait;
        waits_.pop_front()) {
-    const auto known = senders_.find(waits_.front().second);
-    auto translation = known != senders_.end() ? known->second->translator.stop_waiting() : std::nullopt;
-    if (translation) report(*translation, waits_.front().first, *known->second);
+    const auto known = senders_.find(waits_.front().sender);
+    auto translation =
+        known != senders_.end() ? known->second->translator.end_wait(waits_.front().came) : std::nullopt;
+    if (translation) report(*translation, waits_.front().arrived, *known->second);
   }
 }
 
@@ -552,7 +553,7 @@ void Shard::tick(Now now) {
 
 Instant Shard::next_deadline() const {
   return std::min({sweep_at_, couriers_.next_deadline(), lacks_.next_due(),
-                   waits_.empty() ? sweep_at_ : waits_.front().first + v2x::Parts::kLongestWait,
+                   waits_.empty() ? sweep_at_ : waits_.front().arrived + v2x::Parts::kLongestWait,
                    alarms_.empty() ? sweep_at_ : alarms_.top().first});
 }
 

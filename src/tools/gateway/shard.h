@@ -48,6 +48,12 @@ class Shard {
     Fate fate{};
     std::string cause;
   };
+  // A part that left its list waiting.
+  struct Wait {
+    Instant arrived;
+    WallTime came;  // As its translator was told.
+    SenderKey sender;
+  };
   using Alarm = std::pair<Instant, wire::RunId>;
 
   Outcome receive(const Parcel& parcel);
@@ -91,8 +97,8 @@ class Shard {
   absl::flat_hash_map<std::size_t, std::unique_ptr<Sender>> at_roads_;  // Listeners that tell of those.
   absl::flat_hash_map<wire::RunId, Sender*> by_run_;
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;
-  std::deque<std::pair<Instant, SenderKey>> waits_;  // When lists began to wait for a part.
-  std::vector<wire::PublicKey> revoked_keys_;        // The most that any sender has learnt of.
+  std::deque<Wait> waits_;
+  std::vector<wire::PublicKey> revoked_keys_;  // The most that any sender has learnt of.
   Couriers couriers_{outlet_};
   Complaints complaints_;
   Tally tally_;

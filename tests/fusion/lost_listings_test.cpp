@@ -1,4 +1,4 @@
-// Open bugs of thinned senders whose messages are lost, or seem to be.
+// Thinned senders whose messages are lost, or seem to be.
 #include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
@@ -15,22 +15,36 @@ void run_a_round(Junction& junction, bool liar_is_heard) {
   junction.run(100ms);
 }
 
-// Expected to fail: VB1. It sends twice a second, and the truck is in the first message.
-TEST(ACarriedSenderThatPausesByHabit, IsNotFlaggedForSixLostListingsOfATruck) {
-  const auto is_flagged = [](int first_lost_round) {
-    Junction junction;
-    Driver& honest = junction.liar();
-    honest.identity.thinned = honest.identity.carried = true;
-    honest.tamper = [](Report& report, int round) {
-      std::erase_if(report.objects, [&](const Detection& one) {
-        return (one.kind == ObjectClass::kTruck || one.offset.x < 8) != (round % 10 == 0);
-      });
+// An honest sender lists the truck at the start of each second, and most other things so many rounds later.
+bool is_flagged_for_losses(int later, int rounds, const std::function<bool(int round)>& is_lost) {
+  Junction junction;
+  Driver& honest = junction.liar();
+  honest.identity.thinned = honest.identity.carried = true;
+  honest.tamper = [](Report& report, int round) {
+    std::erase_if(report.objects, [&](const Detection& one) {
+      return (one.kind == ObjectClass::kTruck || one.offset.x < 8) != (round % 10 == 0);
+    });
+  };
+  for (int round = 0; round < rounds; ++round)
+    run_a_round(junction, (round % 10 == 0 || round % 10 == later) && !is_lost(round));
+  return !junction.flags.empty();
+}
+
+TEST(ACarriedSenderOfTwoMessagesASecond, IsNotFlaggedForLosingEachInTurn) {
+  for (const int later : {1, 2, 3, 4, 5}) {
+    const auto is_lost = [=](int round) {
+      return round % 50 == 20 + later || round % 50 == 30 + later || round % 50 == 40;
     };
-    for (int round = 0; round < 400; ++round) {
-      const bool is_lost = round == first_lost_round || (round >= 300 && round < 360 && round % 10 == 0);
-      run_a_round(junction, (round % 10 == 0 || round % 10 == 3) && !is_lost);
-    }
-    return !junction.flags.empty();
+    EXPECT_FALSE(is_flagged_for_losses(later, 600, is_lost)) << later;
+  }
+}
+
+// Expected to fail: the cost of VB1's fix.
+TEST(ACarriedSenderOfTwoMessagesASecond, IsNotFlaggedForSixLostListingsOfATruck) {
+  const auto is_flagged = [](int first_lost) {
+    return is_flagged_for_losses(3, 400, [=](int round) {
+      return round == first_lost || (round >= 300 && round < 360 && round % 10 == 0);
+    });
   };
   ASSERT_FALSE(is_flagged(200)) << "an earlier loss shows that its path loses messages";
   const bool flagged = is_flagged(300);
