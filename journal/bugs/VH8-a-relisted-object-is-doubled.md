@@ -9,6 +9,9 @@ With three such senders both were verified in 48 of 100. With four lists to a da
 
 **Cause, from reading.** `Parts::is_new` takes an object for known only if its id and its exact offset are both the same. So a second whole list passes for a further part, and is added to the first. It came with the fixes of VB4 and VC2.
 
-**Test.** `test_a_person_who_is_listed_twice_under_one_date_is_one_object` in tests/live/test_open_gateway_excuses.py, which is expected to fail.
+**Fix.** An object of the same id and class is known if it is as near as noise and movement allow for the time since the date's first message. So is one with no id whose box would overlap a known one.
+The id alone would not do, since a sender that numbers each part anew would lose objects.
 
-Open.
+**Left.** With no ids, or with both lists delivered at once, an object whose two places differ by over 0.6 of its width is still two in that report.
+
+**Tests.** `test_a_person_who_is_listed_twice_under_one_date_is_one_object` in tests/live/test_open_gateway_excuses.py, and tests/v2x/parts_test.cpp, where what is left is a neighbour that must be kept.

@@ -3,6 +3,7 @@
 import random
 from dataclasses import replace
 
+import pytest
 from carried_street import carried, play, write_senders
 from open_bug import require, with_control
 from square import LIAR, PARKED, TRUCK, WITNESSES, lying
@@ -64,7 +65,7 @@ def test_a_sender_with_a_least_range_is_not_judged_by_half_a_list(tmp_path, monk
     assert log.flagged == set()
 
 
-@with_control("VH8: an object that is listed again under one date is taken for a second, whatever its id")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_person_who_is_listed_twice_under_one_date_is_one_object(tmp_path, monkeypatch, trigger):
     person = Box("pedestrian", (3, 7))
     senders = cars((-20, 0), (-6, 18), (16, 11), fields=ORANGE, tells=lambda second, seen: [person])

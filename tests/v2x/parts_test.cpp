@@ -48,6 +48,28 @@ TEST(Parts, AListThatLostAPartIsShownAndSeldomJudgedAtAnyRate) {
   }
 }
 
+TEST(Parts, AnObjectThatIsListedAgainUnderOneDateCountsOnceAndItsNeighbourIsKept) {
+  const auto count_with = [](Detection first, Vec2 step, Duration later) {
+    Parts parts;
+    Report list{.measured = from_unix_seconds(1'800'000'000), .objects = {first}};
+    Report next = list;
+    next.objects.front().offset += step;
+    const WallTime came = list.measured;
+    parts.join(list, came);
+    return parts.is_continued_by(next, came + later) && parts.join(next, came + later) ? next.objects.size()
+                                                                                       : 1;
+  };
+  const Detection person{.id = 7, .kind = ObjectClass::kPedestrian};
+  const Detection nameless{.kind = ObjectClass::kPedestrian};
+  EXPECT_EQ(count_with(person, {0.2F, 0}, 0ms), 1);
+  EXPECT_EQ(count_with(person, {1.2F, 0}, 100ms), 1);
+  EXPECT_EQ(count_with({.id = 7, .kind = ObjectClass::kCar, .velocity = Vec2{20, 0}}, {6, 0}, 300ms), 1);
+  EXPECT_EQ(count_with(nameless, {0.2F, 0}, 100ms), 1);
+  EXPECT_EQ(count_with(person, {0.7F, 0}, 8ms), 2);
+  EXPECT_EQ(count_with(person, {5, 0}, 100ms), 2);
+  EXPECT_EQ(count_with(nameless, {0.7F, 0}, 100ms), 2);
+}
+
 TEST(Parts, OneSplitListExcusesOnlyTwoShortOnes) {
   Splitter sender;
   sender.send(0, 30);

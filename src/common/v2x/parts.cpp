@@ -17,6 +17,12 @@ constexpr int kMostExcuses = 8;
 // After a whole list, so many may be excused in a row, or all for this long.
 constexpr int kExcusesInARow = 2;
 constexpr Duration kLongestExcuse = 450ms;
+// No two objects of a kind are nearer than this share of their width. One with the same id may be further
+// off, the later it comes. More of any of these shows a relisted object twice more seldom, and drops more
+// neighbours from a sender that reuses ids.
+constexpr float kOverlap = 0.6F;
+constexpr float kNoiseMps = 20;
+constexpr float kMostNoiseM = 2;
 
 void deny_nothing(Report& list) {
   list.range_m = 0;
@@ -26,15 +32,24 @@ void deny_nothing(Report& list) {
 
 }  // namespace
 
-bool Parts::is_new(const Detection& object) const {
+// A sender that dates its lists by its last fix gives several whole ones a date. An id alone does not show
+// that, since another sender may number each part's objects anew.
+bool Parts::is_new(const Detection& object, WallTime came) const {
+  const auto later_s = static_cast<float>(seconds(std::clamp<Duration>(came - first_came_, {}, 1s)));
+  const float noise_m = object.id ? std::min(kNoiseMps * later_s, kMostNoiseM) : 0;
+  const float moved_m = object.id ? (speed_mps_ + norm(object.velocity.value_or(Vec2{}))) * later_s : 0;
+  const float own_room_m =
+      kOverlap * std::min(size_or_typical(object.size, object.kind).width, typical_size(object.kind).width);
   return std::ranges::none_of(objects_, [&](const Detection& known) {
-    return known.id == object.id && known.offset == object.offset;
+    return known.id == object.id && (known.offset == object.offset ||
+                                     (known.kind == object.kind &&
+                                      norm(known.offset - object.offset) < own_room_m + noise_m + moved_m));
   });
 }
 
-bool Parts::is_continued_by(const Report& part) const {
+bool Parts::is_continued_by(const Report& part, WallTime came) const {
   return part.measured == date_ && objects_.size() < kMostObjects &&
-         std::ranges::any_of(part.objects, [this](const Detection& one) { return is_new(one); });
+         std::ranges::any_of(part.objects, [&](const Detection& one) { return is_new(one, came); });
 }
 
 bool Parts::may_lack_a_part(const Report& list, int parts) const {
@@ -79,12 +94,14 @@ bool Parts::join(Report& part, WallTime came, bool has_regions) {
     earlier = stop_waiting();
     parts_ = passed_on_ = 0;
     has_regions_ = false;
+    first_came_ = came;
+    speed_mps_ = std::abs(part.speed().value_or(0));
     objects_.clear();
   }
   if (!waiting_) waiting_since_ = came;
   last_came_ = came;
   has_regions_ |= has_regions;
-  std::erase_if(part.objects, [this](const Detection& one) { return !is_new(one); });
+  std::erase_if(part.objects, [&](const Detection& one) { return !is_new(one, came); });
   objects_.insert(objects_.end(), part.objects.begin(), part.objects.end());
   if (++parts_ > 1) {
     part.objects = objects_;

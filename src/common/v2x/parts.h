@@ -17,7 +17,7 @@ class Parts {
 
   WallTime date() const { return date_; }
   // Whether it is of the latest date, and has an object that no earlier part had.
-  bool is_continued_by(const Report& part) const;
+  bool is_continued_by(const Report& part, WallTime came) const;
   // True if the part has become a list to pass on, which may be the one before. One that adds to a list that
   // has already gone is dated 1 ms later, since a node takes one report of each date.
   bool join(Report& part, WallTime came, bool has_regions = false);
@@ -28,11 +28,13 @@ class Parts {
 
  private:
   std::optional<Report> stop_waiting();
-  bool is_new(const Detection& object) const;
+  bool is_new(const Detection& object, WallTime came) const;
   bool may_lack_a_part(const Report& list, int parts) const;
   void conclude(Report& list, int parts);
 
   WallTime date_;
+  WallTime first_came_;
+  float speed_mps_ = 0;  // Its sender's.
   std::vector<Detection> objects_;
   int parts_ = 0;
   int passed_on_ = 0;  // Of this date.

@@ -195,7 +195,7 @@ void SenderTranslator::translate_cpm(const Envelope& envelope, WallTime arrives,
   if (may_continue) whole->containers.insert(whole->containers.begin(), heads_.begin(), heads_.end());
   Report report = cpms_.report_of(*whole, outfit_, [&](Report& read) { add_motion(envelope, read); });
   if (may_continue) {
-    if (adds_ground || parts_.is_continued_by(report)) std::erase(passed_on_, report.measured);
+    if (adds_ground || parts_.is_continued_by(report, arrives)) std::erase(passed_on_, report.measured);
     if (!admits(report.measured, is_timely, result)) return;
   }
   note_passed_on(report.measured);
@@ -213,7 +213,7 @@ void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives
     outfit_.station =
         message.equipment.value == sdsm::Message::kRoadside ? Station::kRoadside : Station::kVehicle;
   Report report = report_of(message, outfit_, arrives);
-  if (parts_.is_continued_by(report)) std::erase(passed_on_, report.measured);
+  if (parts_.is_continued_by(report, arrives)) std::erase(passed_on_, report.measured);
   if (!admits(report.measured, is_timely, result)) return;
   note_passed_on(report.measured);
   add_motion(envelope, report);
