@@ -90,6 +90,30 @@ TEST_F(AnArchive, KeepsWhatTheNodesDatedAMonthBackUntilItIsOldByItsOwnClock) {
   EXPECT_EQ(Archive(path_, Archive::kRead).extent().value().from, kStart + 5s);
 }
 
+TEST_F(AnArchive, DropsWhatItStoredUnderADateFarAheadOnceWhatFollowedIsOld) {
+  constexpr Duration kYear = 365 * 24h;
+  for (const Duration nodes_lead : {0 * kYear, kYear}) {
+    std::filesystem::remove(path_);
+    const Span misdated{kStart + nodes_lead, kStart + nodes_lead + 5s};
+    const Block block{kFirstRegion[0], misdated, pack_reports(reports_in(misdated)), Bytes(1)};
+    Archive(path_, Archive::kWrite).add(misdated, {&block, 1}, {}, {}, {}, kYear - nodes_lead);
+    const auto kept = [&] { return Archive(path_, Archive::kRead).reports(kFirstRegion, misdated).size(); };
+    add({kStart + 5s, kStart + 10s});
+    add({kStart + 6 * 24h, kStart + 6 * 24h + 5s});
+    EXPECT_EQ(kept(), 50);
+    add({kStart + 7 * 24h + 10s, kStart + 7 * 24h + 15s});
+    EXPECT_EQ(kept(), 0);
+    EXPECT_EQ(Archive(path_, Archive::kRead).extent().value().from, kStart + 6 * 24h);
+  }
+}
+
+TEST_F(AnArchive, KeepsWhatCameBeforeASpellOfDatesFarBehind) {
+  add({kStart, kStart + 5s});
+  for (const Duration behind : {9000 * 24h, 30 * 24h, 10 * 24h, 1h, 0h})
+    add({kStart + 5s - behind, kStart + 10s - behind});
+  EXPECT_EQ(Archive(path_, Archive::kRead).reports(kFirstRegion, {kStart, kStart + 5s}).size(), 50);
+}
+
 TEST_F(AnArchive, DropsWhatItStoredFirstWhenItIsFullWhateverTheDates) {
   for (int step = 0; step < 30; ++step) {
     const WallTime from = kStart + step * 5s - (step < 25 ? 0h : 1h);
