@@ -13,4 +13,5 @@ A later `gateways add --independent`, with the same list, exits with 0. Each bus
 
 **Test.** `test_a_rekeyed_group_verifies_nothing_once_its_gateway_is_independent`, in `tests/live/test_open_operators_repairs.py`.
 
-Open.
+**Fix.** An `enrol`, a `rekey` or a senders' list that states the group of a vehicle which has it from a gateway notes an act with the ending of OF1, and any such act makes the group the vehicle's own.
+The test is now a plain one, and `Restoring.AGroupThatIsStatedAfterAGatewayGaveItOutlastsThatGatewaysIndependence` has all three ways. What 0.6.0 was told in those ways left no trace.

@@ -13,4 +13,4 @@ After a restore from every backup that is left, the lost pseudonym can be bound 
 
 **Test.** `test_a_backup_spares_the_last_copy_of_a_ledger_that_was_begun_again`, in `tests/live/test_open_operators_repairs.py`.
 
-Open.
+**Fix.** An earlier backup with any bindings is also kept if the two differ in their acts `ledger_restored`. The test is now a plain one.

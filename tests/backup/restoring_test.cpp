@@ -374,6 +374,25 @@ TEST_F(Restoring, AnIndependentGatewaysSuccessorMakesNoGroupUnasked) {
   EXPECT_EQ(file().cluster->vehicles.at(vehicle_id(car)).group, "");
 }
 
+TEST_F(Restoring, AGroupThatIsStatedAfterAGatewayGaveItOutlastsThatGatewaysIndependence) {
+  std::vector<convert::Sender> senders;
+  for (const char* name : {"enrolled", "rekeyed", "listed", "blank"})
+    senders.push_back({.application = {.name = name}});
+  const auto add = [&](bool independent) {
+    binding::add_gateway(directory(), {.name = "depot", .senders = senders, .independent = independent},
+                         path("keys"));
+  };
+  add(false);
+  admin::rekey(directory(), {{.name = "rekeyed", .group = "depot"}, {.name = "blank"}}, path("keys"));
+  admin::enrol(directory(), {{.name = "enrolled", .group = "depot"}, {.name = "blank"}}, path("keys"));
+  senders[2].application.group = "depot";
+  add(false);
+  senders[2].application.group.reset();
+  add(true);
+  for (const std::string name : {"enrolled", "rekeyed", "listed", "blank"})
+    EXPECT_EQ(file().cluster->vehicles.at(vehicle_id(name)).group, name == "blank" ? "" : "depot") << name;
+}
+
 TEST_F(Restoring, NoOperatorsKeyIsWrittenOverAnothers) {
   const cluster::Directory home(path("omar"));
   admin::add_operator(directory(), "omar", {}, home);

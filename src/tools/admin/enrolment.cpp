@@ -8,6 +8,7 @@
 #include "base/progress.h"
 #include "base/replace_file.h"
 #include "base/whole_number.h"
+#include "cluster/cluster_codec.h"
 #include "cluster/revocations.h"
 #include "model/unbound.h"
 #include "wire/key_file.h"
@@ -61,7 +62,36 @@ std::vector<Issued> issue(Publication& next, const std::vector<cluster::Enrolmen
   return issued;
 }
 
+std::set<VehicleId> grouped_by_gateways(const cluster::Cluster& cluster) {
+  std::set<VehicleId> vehicles;
+  for (const auto& [key, gateway] : cluster.gateways) vehicles.merge(grouped_by(&gateway, cluster));
+  return vehicles;
+}
+
 }  // namespace
+
+std::set<VehicleId> grouped_by(const cluster::Gateway* gateway, const cluster::Cluster& cluster) {
+  if (gateway == nullptr || !gateway->group) return {};
+  std::set<std::uint64_t> changes;
+  for (const cluster::Act& act : cluster.history) {
+    if ((act.kind == cluster::kGatewayAdded || act.kind == cluster::kGatewayChanged) &&
+        act.subject == gateway->name)
+      changes.insert(act.version);
+  }
+  std::map<VehicleId, std::uint64_t> joined_in;
+  for (const cluster::Act& act : cluster::whole_history(cluster)) {
+    const VehicleId vehicle = vehicle_id(act.subject);
+    const auto enrolment = gateway->vehicles.contains(vehicle) ? names_in(act) : std::nullopt;
+    if (enrolment) joined_in.try_emplace(vehicle, act.version);
+    if (enrolment && act.detail.ends_with(kOwnGroup)) joined_in[vehicle] = 0;
+    if (enrolment && enrolment->group != gateway->group) joined_in.erase(vehicle);
+  }
+  std::set<VehicleId> vehicles;
+  for (const auto& [vehicle, version] : joined_in) {
+    if (changes.contains(version)) vehicles.insert(vehicle);
+  }
+  return vehicles;
+}
 
 void require_no_other_key(const std::filesystem::path& file, std::string_view kind) {
   for (const std::string_view other : {"authority", "operator", "node", "gateway", "vehicle"}) {
@@ -109,6 +139,7 @@ Enrolled enrol(const cluster::Directory& directory, const std::vector<Applicatio
   const cluster::Issuer issuer(directory.authority(), next.before().cluster);
   const std::vector<cluster::Enrolment> enrolments = enrolments_of(vehicles, next.registry());
   require_no_other_keys(enrolments, folder);
+  const std::set<VehicleId> grouped = grouped_by_gateways(next.draft());
   bool any_new = false;
   bool any_changed = false;
   for (std::size_t index = 0; index < vehicles.size(); ++index) {
@@ -121,10 +152,12 @@ Enrolled enrol(const cluster::Directory& directory, const std::vector<Applicatio
     if (next.draft().is_revoked(id, issuer.key_of(enrolment).public_key()))
       throw Error("{}\"{}\" is revoked: use `rekey` to admit it again", vehicles[index].origin,
                   enrolment.name);
-    if (known == enrolment && next.draft().vehicles.contains(id)) continue;
+    const bool adopts_group = vehicles[index].group && grouped.contains(id);
+    if (known == enrolment && next.draft().vehicles.contains(id) && !adopts_group) continue;
     (known && known != enrolment ? any_changed : any_new) = true;
     next.draft().vehicles[id] = enrolment;
-    next.note(cluster::kEnrolled, enrolment.name, description_of(enrolment));
+    next.note(cluster::kEnrolled, enrolment.name,
+              description_of(enrolment) + std::string(adopts_group ? kOwnGroup : ""));
   }
   make_folders(folder);
   // A newcomer's certificate says all that a node needs, so with too few nodes in reach its listing can wait
@@ -179,6 +212,7 @@ Enrolled rekey(const cluster::Directory& directory, const std::vector<Applicatio
   std::vector<cluster::Enrolment> enrolments = enrolments_of(vehicles, next.registry());
   require_no_other_keys(enrolments, folder);
   const std::set<VehicleId> erased = cluster::erased_in(next.draft());
+  const std::set<VehicleId> grouped = grouped_by_gateways(next.draft());
   for (std::size_t index = 0; index < vehicles.size(); ++index) {
     cluster::Enrolment& enrolment = enrolments[index];
     const VehicleId id = vehicle_id(enrolment.name);
@@ -196,7 +230,9 @@ Enrolled rekey(const cluster::Directory& directory, const std::vector<Applicatio
     enrolment.key_number = static_cast<std::uint32_t>(wire::random_number());
     next.draft().sole_keys[id] = issuer.key_of(enrolment).public_key();
     next.draft().vehicles[id] = enrolment;
-    next.note(cluster::kRekey, enrolment.name, description_of(enrolment));
+    const bool adopts_group = vehicles[index].group && grouped.contains(id);
+    next.note(cluster::kRekey, enrolment.name,
+              description_of(enrolment) + std::string(adopts_group ? kOwnGroup : ""));
   }
   require_whole_fleets(next.draft());
   // The new keys are on disk before the old ones are shut out, and wait aside until then.

@@ -17,6 +17,12 @@ struct Enrolled {
   std::optional<Published> published;
 };
 
+// Ends the detail of an act whose group might otherwise pass for one that a gateway gave.
+inline constexpr std::string_view kOwnGroup = ", in a group of its own enrolment";
+
+// Those whose present group came with a change of this gateway, and has not been stated for them since.
+std::set<VehicleId> grouped_by(const cluster::Gateway* gateway, const cluster::Cluster& cluster);
+
 // Throws Error if writing a key of this kind there would destroy one of another.
 void require_no_other_key(const std::filesystem::path& file, std::string_view kind);
 

@@ -2,6 +2,7 @@
 
 #include "admin/last_copy.h"
 #include "base/error.h"
+#include "binding/bind.h"
 #include "cluster/cluster_codec.h"
 #include "cluster/cluster_file.h"
 #include "custody/custody.h"
@@ -39,6 +40,17 @@ std::vector<admin::RecordMark> marks_in(const Backup& backup, const wire::Public
   return marks;
 }
 
+// A ledger that was begun again soon has as many entries.
+bool has_lost_bindings(const Backup& earlier, const Backup& backup, const wire::PublicKey& authority) {
+  const auto losses_before = [&](const Backup& one) {
+    return std::ranges::count(
+        cluster::whole_history(*cluster::open_cluster(one.cluster_file, authority).cluster),
+        binding::kLedgerRestored, &cluster::Act::kind);
+  };
+  return earlier.ledger_entries > backup.ledger_entries ||
+         (earlier.ledger_entries > 0 && losses_before(earlier) != losses_before(backup));
+}
+
 }  // namespace
 
 void keep_if_last_copy(const std::filesystem::path& file, const Backup& backup,
@@ -47,7 +59,7 @@ void keep_if_last_copy(const std::filesystem::path& file, const Backup& backup,
   bool has_more = true;  // As one of another cluster has.
   try {
     earlier = read_backup(file);
-    has_more = earlier->ledger_entries > backup.ledger_entries ||
+    has_more = has_lost_bindings(*earlier, backup, cluster.authority) ||
                admin::has_lost_any(marks_in(*earlier, cluster.authority), marks_in(backup, cluster.authority),
                                    cluster);
   } catch (const Error&) {

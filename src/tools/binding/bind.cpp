@@ -10,7 +10,6 @@
 namespace harborline::binding {
 namespace {
 
-constexpr const char* kLedgerRestored = "ledger_restored";
 constexpr std::size_t kMaxDoubtfulHashes = 1024;
 
 // Returns how many vehicles it names. The rows of a vehicle with a `missed` withdrawal may have the stolen

@@ -7,6 +7,9 @@
 
 namespace harborline::binding {
 
+// The act of going on with a ledger that has lost entries.
+inline constexpr const char* kLedgerRestored = "ledger_restored";
+
 // Throws Error if the cluster has known a later one, unless the risk is accepted that a
 // pseudonym which this one lacks is bound a second time.
 void require_latest(const Ledger& ledger, admin::Publication& next, admin::Risk risk);

@@ -43,32 +43,6 @@ std::optional<std::string> group_for(const GatewayApplication& application, cons
   return grouped == enrolments.end() ? application.name : grouped->group;
 }
 
-// Ends the detail of an act that shares its version with a change of a gateway, which did not give the group.
-constexpr std::string_view kOwnGroup = ", in a group of its own enrolment";
-
-// Those whose present group came with a change of this gateway, and not from `enrol` or `rekey`.
-std::set<VehicleId> grouped_by(const cluster::Gateway* gateway, const cluster::Cluster& cluster) {
-  if (gateway == nullptr || !gateway->group) return {};
-  std::set<std::uint64_t> changes;
-  for (const cluster::Act& act : cluster.history) {
-    if ((act.kind == cluster::kGatewayAdded || act.kind == cluster::kGatewayChanged) &&
-        act.subject == gateway->name)
-      changes.insert(act.version);
-  }
-  std::map<VehicleId, std::uint64_t> joined_in;
-  for (const cluster::Act& act : cluster::whole_history(cluster)) {
-    const VehicleId vehicle = vehicle_id(act.subject);
-    const auto enrolment = gateway->vehicles.contains(vehicle) ? admin::names_in(act) : std::nullopt;
-    if (enrolment) joined_in.try_emplace(vehicle, act.detail.ends_with(kOwnGroup) ? 0 : act.version);
-    if (enrolment && enrolment->group != gateway->group) joined_in.erase(vehicle);
-  }
-  std::set<VehicleId> vehicles;
-  for (const auto& [vehicle, version] : joined_in) {
-    if (changes.contains(version)) vehicles.insert(vehicle);
-  }
-  return vehicles;
-}
-
 // A group that the gateway gave is the gateway's to change. Any other takes a `rekey`, as it does in `enrol`.
 void enrol(admin::Publication& next, const admin::Application& application, cluster::Enrolment enrolment,
            const std::optional<std::string>& old_group, const std::optional<std::string>& new_group) {
@@ -81,16 +55,17 @@ void enrol(admin::Publication& next, const admin::Application& application, clus
   if (known && ((keeps_group && known->group != enrolment.group) || known->profile != enrolment.profile))
     throw Error("{}\"{}\" is enrolled with another group or profile: use `rekey`", application.origin,
                 enrolment.name);
-  if (std::exchange(next.draft().vehicles[id], enrolment) != enrolment)
+  if (std::exchange(next.draft().vehicles[id], enrolment) != enrolment || (has_own_group && old_group))
     next.note(cluster::kEnrolled, enrolment.name,
-              admin::description_of(enrolment) + std::string(has_own_group ? kOwnGroup : ""));
+              admin::description_of(enrolment) + std::string(has_own_group ? admin::kOwnGroup : ""));
 }
 
 // Enrolments that have waited for a publication go out with this one.
 void mark_postponed(cluster::Cluster& draft) {
   for (cluster::Act& act : draft.history) {
     const auto enrolment = act.version > draft.version ? admin::names_in(act) : std::nullopt;
-    if (enrolment && !enrolment->group.empty()) act.detail += kOwnGroup;
+    if (enrolment && !enrolment->group.empty() && !act.detail.ends_with(admin::kOwnGroup))
+      act.detail += admin::kOwnGroup;
   }
 }
 
@@ -160,7 +135,7 @@ AddedGateway add_gateway(const cluster::Directory& directory, const GatewayAppli
                          issuer.seeds_from(gateway.key_number),
                          {},
                          roads_of(*next.draft().city)};
-  const std::set<VehicleId> grouped = grouped_by(before, next.draft());
+  const std::set<VehicleId> grouped = admin::grouped_by(before, next.draft());
   mark_postponed(next.draft());
   const std::optional<std::string> old_group = before != nullptr ? before->group : std::nullopt;
   for (std::size_t index = 0; index < enrolments.size(); ++index) {
