@@ -16,4 +16,11 @@ If the only command since the flag was a `dossier` that showed it parked at its 
 
 **Test.** `test_a_confirmed_liar_has_no_weight_while_the_alarm_for_its_flag_stands`, in `tests/live/test_open_operators_repairs.py`.
 
-Open.
+**Fix.** A receipt from before a vouch that lost any commit is kept as a doubt. If any region has lost records before all have been seen sound, the doubt is shown too, so the home and the holders give no weight either.
+Doubts are in the file `receipts`, so the order of the vouches does not matter. No alarm arises where there was none.
+
+**Not built.** A home could count a flagged vehicle's pointer as a flag. Then each vouch that lost a move of such a vehicle would need a second, and an earlier holder would still be missed.
+
+**Left.** A home that is vouched for first gives weight until the region with the record is vouched for, since nothing shows the loss before that.
+
+The test is now a plain one. `ReceiptBooks` has the orders of the vouches.

@@ -14,4 +14,4 @@ The new receipt has a higher epoch, so it replaces the one that showed the loss.
 
 **Test.** `test_a_second_vouch_that_loses_a_listed_flag_raises_the_alarm`, in `tests/live/test_open_operators_repairs.py`.
 
-Open.
+**Fix.** A leader that has missed a vouch is excused only if it has had no later one of its own. The test is now a plain one.

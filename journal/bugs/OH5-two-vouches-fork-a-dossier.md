@@ -21,4 +21,11 @@ A home could tell the holder that it pointed to whenever a later hop comes from 
 
 **Test.** `test_a_confirmed_liar_has_no_weight_once_every_region_is_vouched_for`, in `tests/live/test_open_vouched_forks.py`.
 
-Open.
+**Fix.** A home that was vouched for, or lacks commits, tells the region that it pointed to whenever a later hop replaces the pointer. It repeats that until the region answers that it has no earlier copy, and no transfer to it is open.
+The region parks its copy, as in OF4, and the vehicle's next report fetches the real one. The two letters are new, and 0.6.0 ignores them. Nothing changes at a home that has had no vouch.
+
+**Not built.** A home that answers no claim while it awaits holders would be asked for ever while one region is stuck, and would still hand out copies (OH8). Reminders of every dossier would add to a calm cluster's traffic.
+
+**Left.** Until the real holder's region is served again, the old copy has weight. The home keeps whom it has to tell in memory, so an old copy stays if its region is cut off until the home changes leader.
+
+The test is now a plain one.

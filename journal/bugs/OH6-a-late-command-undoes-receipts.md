@@ -13,4 +13,5 @@ The flag is open again, and can be worked off. `status` has no alarm.
 
 **Test.** `test_a_reader_that_ends_late_undoes_no_receipt`, in `tests/live/test_open_vouched_forks.py`.
 
-Open.
+**Fix.** A command reads the file again in its turn to write it, and replaces only the receipts that its own have outdated.
+The test is now a plain one, and `ReceiptBooks.TheOneThatEndsLastUndoesNoLaterReceiptOfAnother` failed without the fix too.

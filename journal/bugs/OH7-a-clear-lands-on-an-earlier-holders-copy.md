@@ -14,4 +14,6 @@ While the vehicle stays in r9 it has 0.9 there, which is OH5. Without the confir
 
 **Test.** `test_no_clear_lands_on_an_earlier_holders_old_copy`, in `tests/live/test_open_unheard_holders.py`.
 
-Open.
+**Fix.** After a vouch, a home waits for every region before it passes a clear on, as it does for its own copy. After a plain restart its pointers are sound, and it does not wait.
+
+**Cost.** After a vouch, while another region is down, no flag of that home's vehicles can be cleared, wherever the dossier is. The test is now a plain one.

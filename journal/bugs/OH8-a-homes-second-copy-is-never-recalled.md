@@ -15,4 +15,6 @@ If it had passed one region fewer, the two copies' hops are equal, and a reminde
 
 **Test.** `test_a_confirmed_liar_has_no_weight_though_its_home_handed_out_another_copy`, in `tests/live/test_open_unheard_holders.py`.
 
-Open.
+**Fix.** That of OH5. The test is now a plain one.
+
+**Left.** With equal hops, neither copy displaces the other. The vehicle then has no weight in that region until it has been silent there for 10 s.

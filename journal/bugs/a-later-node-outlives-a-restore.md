@@ -6,6 +6,12 @@ It was a known issue, found by reading.
 
 **Cause.** The restore has never seen its key, so it signs no dismissal for it, and the new nodes refuse its calls unread.
 
-**Open.** No fix was tried. Such a node could also take a wide succession that names its own id as its dismissal, but nodes show none to a caller that they don't know.
+**Fix.** A restore has the authority sign an *ending* for each earlier incarnation that it knows of, which is named by the time of the restore that began it. A node that is refused calls again as a messenger, with its warrant.
+If a node that it does not know answers, it asks for its own incarnation's ending, and stops for good if it gets one. The field is new, and 0.6.0 keeps and ignores it.
 
-**Test.** `tests/live/test_open_later_nodes.py` is expected to fail.
+**Options.** A wide succession that names the node's id is public, and ids are given out again after a forgotten restore, so a replay could stop a sound node. Exchanging the files would give the new one to a stolen key whose revocation was lost,
+and after a forgotten restore the old file could rule, and stop the new nodes.
+
+**Left.** A node of 0.6.0 has no warrant, and does not ask.
+
+**Test.** `tests/live/test_open_later_nodes.py` was an expected failure, and is now a plain test.

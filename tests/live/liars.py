@@ -35,5 +35,9 @@ def catch(cluster, names, lie=hides, seconds=6.5, east=100, witnesses=4):
 
 
 def states(cluster):
-    flags = json.loads(cluster.run("flags list", "--json").stdout)["flags"]
-    return {flag["id"]: flag["state"] for flag in flags}
+    """Every region must answer, though some may be under the alarm."""
+    done = cluster.run("flags list", "--json", check=False)
+    assert done.returncode != 2, done.stderr
+    answer = json.loads(done.stdout)
+    assert (answer["silent_regions"], done.returncode) == ([], int("lost_records" in answer)), done.stdout
+    return {flag["id"]: flag["state"] for flag in answer["flags"]}

@@ -1,15 +1,15 @@
-"""An open bug of a restore that has never heard of a node."""
+"""A restore that has never heard of a node."""
 
 import time
 
+import pytest
 from machines import Machines
-from open_bug import with_control
 from test_backup import back_up, keep_only_the_authority, restore
 
 STOPS_WITHIN_S = 10
 
 
-@with_control("a restore can sign no dismissal for a node that was added after the backup")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_an_old_node_stops_once_it_reaches_the_restored_cluster(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=3) as cluster:
         backup, _ = back_up(cluster)

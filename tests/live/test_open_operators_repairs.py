@@ -1,9 +1,9 @@
-"""What receipts, gateways' groups and the last copy of a ledger still miss."""
+"""Receipts across vouches, gateways' groups, and the last copy of a ledger."""
 
 import convoy
+import pytest
 from liars import states
 from machines import Machines
-from open_bug import with_control
 from test_after_operators import is_alarmed
 from test_binding import add, bind
 from test_lost_dossiers import stand
@@ -20,7 +20,7 @@ def confirm_a_liar_and_vouch_for_n0(cluster):
     return vouch
 
 
-@with_control("OH1: only the region that had the flag's record takes weight away, and not the liar's home")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_confirmed_liar_has_no_weight_while_the_alarm_for_its_flag_stands(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=3) as cluster:
         if trigger:
@@ -31,7 +31,7 @@ def test_a_confirmed_liar_has_no_weight_while_the_alarm_for_its_flag_stands(tmp_
         assert all(trust < 0.5 for trust, _ in stamps)
 
 
-@with_control("OH2: a receipt shows no loss to a copy that has missed an earlier vouch")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_second_vouch_that_loses_a_listed_flag_raises_the_alarm(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=3) as cluster:
         cluster.stop("n0")
@@ -42,7 +42,7 @@ def test_a_second_vouch_that_loses_a_listed_flag_raises_the_alarm(tmp_path, city
         assert "hider-1" in states(cluster) or is_alarmed(cluster) or vouch.returncode != 0
 
 
-@with_control("OH3: a group that `rekey` states passes for the gateway's, if the gateway gave it first")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_rekeyed_group_verifies_nothing_once_its_gateway_is_independent(trio, tmp_path, trigger):
     fleet = "name,group\n" + "".join(f"{name},transit\n" for name in convoy.CONNECTED)
     senders = "".join(f"{name},sdsm\n" for name in convoy.CONNECTED)
@@ -56,7 +56,7 @@ def test_a_rekeyed_group_verifies_nothing_once_its_gateway_is_independent(trio, 
     assert statuses == {"unverified"}
 
 
-@with_control("OH4: a backup compares only the counts of two ledgers")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_backup_spares_the_last_copy_of_a_ledger_that_was_begun_again(trio, tmp_path, trigger):
     add(trio, "city", "v0,cpm-cdd241\nv1,cpm-cdd241\n")
     bind(trio, "v0,0123456789abcdef,2200-01-01\n")

@@ -7,9 +7,9 @@ from contextlib import contextmanager
 from types import SimpleNamespace
 
 import convoy
+import pytest
 from liars import catch, states
 from machines import Machines
-from open_bug import with_control
 from rig import read_log
 from test_after_operators import dossier
 from test_open_vouched_forks import REGIONS, home_of, standing
@@ -50,7 +50,7 @@ def standing_meanwhile(cluster, name, east):
         drive.process.communicate()
 
 
-@with_control("OH8: the region that got the home's old copy never hears of the later one")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_confirmed_liar_has_no_weight_though_its_home_handed_out_another_copy(tmp_path, trigger):
     with six_nodes(tmp_path) as (cluster, cast):
         cluster.stop(*cast.old)
@@ -69,7 +69,7 @@ def test_a_confirmed_liar_has_no_weight_though_its_home_handed_out_another_copy(
         assert not weights
 
 
-@with_control("OH7: a home passes a clear on to an earlier holder, without waiting for the other regions")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_no_clear_lands_on_an_earlier_holders_old_copy(tmp_path, trigger):
     with six_nodes(tmp_path) as (cluster, cast):
         flag = f"{cast.name}-1"

@@ -1,4 +1,4 @@
-"""What vouches for old copies leave wrong."""
+"""Vouches for old copies, one region after another."""
 
 import hashlib
 import itertools
@@ -7,9 +7,9 @@ import subprocess
 import time
 
 import convoy
+import pytest
 from liars import catch, states
 from machines import Machines
-from open_bug import with_control
 from recordings import write
 from rig import eventually, read_log
 from test_after_operators import dossier, is_alarmed
@@ -30,7 +30,7 @@ def standing(cluster, name, east, seconds):
     return cluster.drive(path, path.with_suffix(".log"))
 
 
-@with_control("OH5: an earlier holder that its home has answered never hears of the later copy")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_confirmed_liar_has_no_weight_once_every_region_is_vouched_for(tmp_path, trigger):
     with Machines(tmp_path, convoy.write_city(tmp_path / "city.geojson", REGIONS), nodes=6) as cluster:
         status = cluster.status()
@@ -67,7 +67,7 @@ def test_a_confirmed_liar_has_no_weight_once_every_region_is_vouched_for(tmp_pat
         assert all(trust < 0.5 for trust in trusts - {None})
 
 
-@with_control("OH6: a command that ends saves its own receipts over later ones")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_reader_that_ends_late_undoes_no_receipt(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=3) as cluster:
         leader = cluster.segment("road-0")["leader"]

@@ -4,6 +4,8 @@
 
 #include "custody/limits.h"
 #include "region/keys.h"
+#include "schema/message.h"
+#include "schema/stored_flags.h"
 #include "tests/region/street.h"
 #include "trust/decisions.h"
 
@@ -121,6 +123,32 @@ TEST_P(SalvageTest, NorTheClearOfTheSameLieCaughtAgain) {
   ASSERT_EQ(std::pair(flagged.open_flags.size(), cleared.flags), std::pair(std::size_t{1}, 0U));
   ASSERT_TRUE(is_absorbed());
   EXPECT_EQ(ask().stamp(), cleared);
+}
+
+TEST_P(SalvageTest, ItBringsBackNoTestimonyOfAWitnessThatWasErasedAndAdmittedAgain) {
+  lose_flag();
+  const auto flag_in = [&](ByteView stored) {
+    return schema::read_flag({Table::kFlag, raw(liar)}, stored).value().flag;
+  };
+  std::vector<VehicleId> witnesses;
+  const auto parts = schema::parse<pb::Salvage>(salvage).value();
+  for (const pb::Salvage::Part& part : parts.parts()) {
+    if (part.vehicle() == raw(liar)) witnesses = flag_in(schema::bytes_in(part.flags(0))).witnessed_by;
+  }
+  ASSERT_GE(witnesses.size(), 2);
+  for (Site& each : sites)
+    each.region->set_readmitted({{witnesses[0], now.wall}, {witnesses[1], now.wall - 1h}});
+  ASSERT_TRUE(is_absorbed());
+  const Bytes stored = site.committed.at(Archive::flag_key(liar, lost.open_flags.at(0).key()));
+  EXPECT_EQ(flag_in(stored).witnessed_by, std::vector(witnesses.begin() + 1, witnesses.end()));
+}
+
+TEST_P(SalvageTest, NorTheRecordOfSuchAVehiclesFlagWhichStays) {
+  lose_flag();
+  for (Site& each : sites) each.region->set_readmitted({{liar, now.wall}});
+  ASSERT_TRUE(is_absorbed());
+  EXPECT_EQ(ask().open_flags.size(), 1);
+  EXPECT_EQ(records(), 0);
 }
 
 TEST_P(SalvageTest, AStepOfTrustComesBack) {

@@ -44,10 +44,17 @@ int open_draft(const std::string& path) {
 }  // namespace
 
 void replace_file(const std::filesystem::path& path, ByteView content, Readers readers) {
+  update_file(
+      path, [content] { return content; }, readers);
+}
+
+void update_file(const std::filesystem::path& path, const std::function<ByteView()>& content_now,
+                 Readers readers) {
   const std::string suffix = ".harborline-draft";
   const std::string draft =
       path.parent_path() / (path.filename().string().substr(0, NAME_MAX - suffix.size()) + suffix);
   const int file = open_draft(draft);
+  const ByteView content = file >= 0 ? content_now() : ByteView{};
   errno = file < 0 ? errno : ENOSPC;  // A short write sets none.
   const bool written = file >= 0 && fchmod(file, readers == Readers::kAll ? 0644 : 0600) == 0 &&
                        write(file, content.data(), content.size()) == std::ssize(content) &&

@@ -45,6 +45,7 @@ Json chosen_flags(const Arguments& arguments, console::Desk& desk) {
   std::erase_if(answer["flags"].get_ref<Json::array_t&>(),
                 [&](const Json& flag) { return !arguments.filter.accepts(flag); });
   if (answer["flags"].empty()) arguments.filter.require_known(desk);
+  for (const RegionId region : ledger.lost) answer["lost_records"].push_back(region_name(region));
   return answer;
 }
 

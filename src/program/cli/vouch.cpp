@@ -36,12 +36,20 @@ int run(Options& options) {
 
   options.outcome["regions"] = nlohmann::json::array();
   if (outcomes.empty()) options.outcome.say("Every region is served, so there is nothing to vouch for.");
-  for (const auto& [region, served, refusal, restarted_in] : outcomes) {
+  for (const auto& [region, served, refusal, restarted_in, lacks_commits, had_copy] : outcomes) {
     const std::string name = region_name(region);
-    options.outcome["regions"].push_back(
-        {{"region", name}, {"vouched", refusal.empty()}, {"served", served}, {"refusal", refusal}});
+    options.outcome["regions"].push_back({{"region", name},
+                                          {"vouched", refusal.empty()},
+                                          {"served", served},
+                                          {"lost_records", lacks_commits},
+                                          {"refusal", refusal}});
     const char* result =
         served ? "served again" : "vouched for, and still not served: see `harborline status`";
+    if (lacks_commits) {
+      result =
+          "served again, but it has lost records, so flags may be missing and its vehicles have no weight. "
+          "Compare with your last audit export, and then vouch again";
+    }
     options.outcome.say(fmt::format("{}: {}", name, refusal.empty() ? result : refusal));
   }
   options.outcome["doubts"] = doubts;
@@ -51,7 +59,10 @@ int run(Options& options) {
                     "every region is served: {}",
                     fmt::join(doubts, "; ")));
   }
-  const auto is_mended = [](const admin::Vouched& each) { return each.served && each.refusal.empty(); };
+  // With no copy, an empty region is all that could be asked for.
+  const auto is_mended = [](const admin::Vouched& each) {
+    return each.served && each.refusal.empty() && !(each.lacks_commits && each.had_copy);
+  };
   return options.outcome.print(doubts.empty() && std::ranges::all_of(outcomes, is_mended) ? 0 : 1);
 }
 

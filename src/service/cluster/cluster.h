@@ -137,7 +137,8 @@ struct Cluster {
   // The signed bytes have the name of a vehicle that is erased, which only the authority can mend. It is not
   // stored.
   bool has_erased_name = false;
-  std::uint32_t incarnation = 0;  // Rises with each restore from a backup.
+  std::uint32_t incarnation = 0;                // Rises with each restore from a backup.
+  std::map<WallTime, wire::Signature> endings;  // See ending.h. 0.6.0 gives none.
 
   // Brings `placement` in line with the city and the active nodes, moving as little as it can.
   void place_regions();

@@ -214,6 +214,11 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
   for (const VehicleId vehicle : cluster.erased_as_default) message.add_erased_as_default(raw(vehicle));
   for (const std::uint64_t hash : cluster.withdrawn) message.add_withdrawn(hash);
   message.set_incarnation(cluster.incarnation);
+  for (const auto& [began, signature] : cluster.endings) {
+    pb::Ending& entry = *message.add_endings();
+    entry.set_began_us(schema::microseconds_of(began));
+    entry.set_signature(field_of(signature));
+  }
   message.set_hold_all_flags(cluster.hold_all_flags);
   for (const auto& [id, name] : cluster.trial_makes) message.add_trial_makes(name);
   for (const auto& [id, name] : cluster.trial_groups) message.add_trial_groups(name);
@@ -272,6 +277,8 @@ std::optional<Content> decode_content(ByteView bytes, std::shared_ptr<const Byte
     cluster.erased_as_default.insert(VehicleId{vehicle});
   cluster.withdrawn.insert(message.withdrawn().begin(), message.withdrawn().end());
   cluster.incarnation = message.incarnation();
+  for (const pb::Ending& entry : message.endings())
+    cluster.endings[schema::time_of(entry.began_us())] = key_in<wire::Signature>(entry.signature());
   cluster.hold_all_flags = message.hold_all_flags();
   for (const std::string& name : message.trial_makes()) cluster.trial_makes[make_id(name)] = name;
   for (const std::string& name : message.trial_groups()) cluster.trial_groups[group_id(name, {})] = name;

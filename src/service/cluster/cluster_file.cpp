@@ -10,6 +10,7 @@
 #include "base/error.h"
 #include "base/socket_address.h"
 #include "cluster/cluster_codec.h"
+#include "cluster/ending.h"
 #include "cluster/revocations.h"
 #include "cluster/succession.h"
 #include "cluster/warrant.h"
@@ -152,6 +153,7 @@ Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority) {
     node.warrant = node.is_revoked() ? std::nullopt : std::optional(warrant_for(node.key, authority));
   }
   for (auto& [key, signature] : cluster.dismissals) signature = wire::dismiss(authority, key).signature;
+  sign_endings(cluster, authority);
   Envelope origin = cluster.origin ? parts_of(*cluster.origin).front() : Envelope{};
   if (origin.format == kPositionalFormat) origin.content = {};
   const Bytes content = encode_content(cluster, origin.content);

@@ -401,6 +401,14 @@ std::vector<Erasure> erasures_in(const Cluster& cluster) {
   return erasures;
 }
 
+std::map<VehicleId, WallTime> readmitted_in(const Cluster& cluster) {
+  std::map<VehicleId, WallTime> erased_at;
+  for (const Erasure& erasure : erasures_in(cluster)) {
+    if (erasure.before != WallTime::max()) erased_at[erasure.vehicle] = erasure.before;
+  }
+  return erased_at;
+}
+
 bool names_any(const Cluster& cluster, const std::set<VehicleId>& vehicles) {
   const auto names_one = [&](const Act& act) {
     const auto vehicle = vehicle_of(act);

@@ -38,6 +38,8 @@ struct Erasure {
 };
 // Each vehicle's latest.
 std::vector<Erasure> erasures_in(const Cluster& cluster);
+// Their times, for the vehicles that have been admitted again.
+std::map<VehicleId, WallTime> readmitted_in(const Cluster& cluster);
 // Takes out erased vehicles' enrolments, and their names from the history.
 void forget_erased(Cluster& cluster);
 

@@ -132,6 +132,8 @@ std::optional<Received> Custody::receive(RegionId from, const pb::Letter& letter
   }
   for (const pb::Claim& claim : letter.noted().claims()) on_homes_word(from, claim, false);
   for (const pb::Claim& claim : letter.reminder().claims()) on_homes_word(from, claim, true);
+  if (letter.has_displaced()) on_displaced(from, letter.displaced());
+  for (const pb::Claim& claim : letter.given_up().claims()) on_given_up(from, claim);
   for (const pb::Search::Sought& sought : letter.search().sought()) on_search(from, sought, now);
   for (const pb::Search::Sought& sought : letter.absent().sought()) on_absent(from, sought, now);
   return std::nullopt;
@@ -141,6 +143,7 @@ void Custody::tick(Instant now) {
   absl::erase_if(busy_, [this](RegionId peer) { return channels_.at(peer).idle(); });
   for (const RegionId peer : busy_) channels_.at(peer).tick(now, letters_);
   send_due_notices(now);
+  tell_displaced(now);
   continue_searches(now);
   departures_.expire(now);
   if (now < next_reminders_) return;
@@ -271,6 +274,19 @@ void Custody::on_homes_word(RegionId from, const pb::Claim& claim, bool is_remin
   holding.set_flagged_version(std::max(holding.flagged_version(), claim.flagged_version()));
   holding.set_noted(true);
   store_holding(vehicle);
+}
+
+void Custody::on_displaced(RegionId from, const pb::Claims& claims) {
+  ClaimBook given_up;
+  for (const pb::Claim& claim : claims.claims()) {
+    const VehicleId vehicle{claim.vehicle()};
+    if (hop_of(vehicle).value_or(claim.hop()) >= claim.hop()) {
+      given_up[{from, vehicle}] = claim;
+    } else if (!superseded_.contains(vehicle)) {
+      on_homes_word(from, claim, false);
+    }
+  }
+  send_claims(given_up, &pb::Letter::mutable_given_up);
 }
 
 void Custody::send_due_notices(Instant now) {

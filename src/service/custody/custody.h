@@ -48,6 +48,9 @@ class Custody {
 
   // The state may be an old one, so the homes' answers that it has stored may be out of date.
   void ask_homes_again(Instant now);
+  // This home may have gone back, and have confirmed or handed out old copies. So whenever it hears of a
+  // later one, it tells the region that it pointed to until that has none.
+  void doubt_pointers() { doubts_pointers_ = true; }
   // For a peer whose state may be old.
   pb::Sequences settled_with(RegionId peer) const;
   pb::Letter claims_for(RegionId peer) const;
@@ -142,6 +145,7 @@ class Custody {
   void send(VehicleId vehicle, Hop hop, pb::Parcel::Purpose purpose, ByteView dossier, RegionId to);
   std::optional<Received> on_transfer(RegionId from, const pb::Transfer& transfer);
   void on_homes_word(RegionId from, const pb::Claim& claim, bool is_reminder);
+  void on_displaced(RegionId from, const pb::Claims& claims);
   void send_due_notices(Instant now);
   void remind_homes();
   void send_claims(const ClaimBook& book, pb::Claims* (pb::Letter::*kind)());
@@ -156,6 +160,9 @@ class Custody {
   void on_notice(RegionId from, const pb::Claim& claim);
   void on_still_resident(RegionId from, const pb::Claim& claim);
   void send_reminders();
+  void note_displaced(VehicleId vehicle, Hop later);
+  void tell_displaced(Instant now);
+  void on_given_up(RegionId from, const pb::Claim& claim);
 
   // search.cpp
   bool has_any_copy(VehicleId vehicle) const;
@@ -174,6 +181,8 @@ class Custody {
   std::map<RegionId, Channel> channels_;
   absl::btree_set<RegionId> busy_;  // Channels that may not be idle. The rest cost nothing in a round.
   absl::btree_map<VehicleId, Unanswered> unanswered_;  // Held, synced, and not yet noted by the home.
+  bool doubts_pointers_ = false;
+  absl::btree_map<std::pair<RegionId, VehicleId>, Unanswered> displaced_;
   Departures departures_;
   Instant next_reminders_;
   absl::btree_map<VehicleId, Search> searches_;

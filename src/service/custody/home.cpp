@@ -1,6 +1,7 @@
 // A region's part as the home of dossiers. Two copies of one meet here only after a region was rolled back.
 // The higher hop then wins, and takes on the other's flags.
 #include "custody/custody.h"
+#include "custody/limits.h"
 #include "schema/message.h"
 
 namespace harborline::custody {
@@ -54,6 +55,7 @@ void Custody::point_to(RegionId holder, VehicleId vehicle, Hop hop) {
     note_rollback();
     send(vehicle, record.hop(), pb::Parcel::MERGE, schema::bytes_in(record.dossier()), holder);
   }
+  if (record.holder() != raw(holder)) note_displaced(vehicle, hop);
   record.set_hop(hop);
   record.set_holder(raw(holder));
   record.clear_flagged_version();
@@ -69,6 +71,7 @@ void Custody::keep_parked(VehicleId vehicle, Hop hop, ByteView dossier) {
                          ? schema::field_of(dossier)
                          : schema::field_of(is_later ? merge_(dossier, kept) : merge_(kept, dossier)));
   if (is_later) {
+    note_displaced(vehicle, hop);
     record.set_hop(hop);
     record.clear_holder();
     record.clear_flagged_version();
@@ -115,6 +118,30 @@ void Custody::send_reminders() {
     }
   }
   send_claims(due, &pb::Letter::mutable_reminder);
+}
+
+void Custody::note_displaced(VehicleId vehicle, Hop later) {
+  const pb::Home& record = homes_.at(vehicle);
+  if (doubts_pointers_ && record.has_holder() && is_peer(record.holder()))
+    displaced_[{static_cast<RegionId>(record.holder()), vehicle}] = {claim_of(vehicle, later, 0),
+                                                                     Instant::min()};
+}
+
+void Custody::tell_displaced(Instant now) {
+  ClaimBook due;
+  for (auto& [about, waiting] : displaced_) {
+    if (now < waiting.send_at) continue;
+    due[about] = waiting.claim;
+    waiting.send_at = now + kRenoticeAfter;
+  }
+  send_claims(due, &pb::Letter::mutable_displaced);
+}
+
+// While a transfer to that region is open, the old copy may be on its way there.
+void Custody::on_given_up(RegionId from, const pb::Claim& claim) {
+  const auto found = displaced_.find({from, VehicleId{claim.vehicle()}});
+  if (found != displaced_.end() && found->second.claim.hop() == claim.hop() && channel(from).idle())
+    displaced_.erase(found);
 }
 
 }  // namespace harborline::custody

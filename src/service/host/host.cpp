@@ -140,7 +140,11 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
   const float range_m = context_.cluster->longest_range_m();
   for (const auto& [region, leadership] : leaderships_) leadership->region().expect_range(range_m);
   const std::set<VehicleId> erased = cluster::erased_in(*context_.cluster);
-  for (const auto& [region, leadership] : leaderships_) leadership->region().set_erased(erased);
+  const std::map<VehicleId, WallTime> readmitted = cluster::readmitted_in(*context_.cluster);
+  for (const auto& [region, leadership] : leaderships_) {
+    leadership->region().set_erased(erased);
+    leadership->region().set_readmitted(readmitted);
+  }
   if (new_map_or_model) {
     // A new epoch starts the region afresh from its committed state, on the new map and model.
     for (const auto& [region, leadership] : leaderships_) {

@@ -68,6 +68,7 @@ Leadership::Leadership(Services services, RegionId id, Epoch epoch, Duration rou
   if (const auto past = region_.inherited_past()) services.clock.note_past(*past, now.mono);
   region_.expect_range(services.context.cluster->longest_range_m());
   region_.set_erased(cluster::erased_in(*services.context.cluster));
+  region_.set_readmitted(cluster::readmitted_in(*services.context.cluster));
   answerer_.arrange(region_, now.mono);
 }
 

@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "base/contains.h"
+#include "cluster/ending.h"
 #include "cluster/fences.h"
 
 namespace harborline::link {
@@ -107,18 +108,18 @@ void Mesh::dial(NodeId id, Peer& peer) {
   }
   const bool is_messenger = caller.warrant.has_value();
   const auto on_linked = [this, id, callee, is_messenger](Socket socket, const Agreement& agreement) {
+    const bool is_heir = agreement.peer != callee->key;
+    if (is_messenger && is_heir) return ask_if_ended(id, std::move(socket), agreement);
     if (is_messenger) return link_for_files(id, std::move(socket), agreement, "its cluster file is old");
-    if (agreement.peer != callee->key)
-      return link_for_files(id, std::move(socket), agreement, "it has been replaced");
+    if (is_heir) return link_for_files(id, std::move(socket), agreement, "it has been replaced");
     add_link(id, std::nullopt, std::move(socket), agreement);
   };
   const auto on_failed = [this, id, &peer, is_messenger](const std::string& cause) {
     peer.has_refused = cause == kKeyRefused && !is_messenger;
     fail_dial(id, cause);
   };
-  // An heir may be of a restored cluster, to which this end's file is no news.
-  const auto takes_heir = [this, &peer, is_messenger](const wire::Succession& succession) {
-    return !is_messenger && !peer.for_files && is_unknown_heir(succession);
+  const auto takes_heir = [this, &peer](const wire::Succession& succession) {
+    return !peer.for_files && is_unknown_heir(succession);
   };
   peer.dial = std::make_shared<Dial>(io_, caller, callee, Dial::Handlers{on_linked, on_failed, takes_heir});
   peer.dial->start(peer.failed_at ? *peer.failed_at + kRedialInterval - read_clocks().mono : 0us);
@@ -158,6 +159,23 @@ void Mesh::link_for_files(NodeId id, Socket socket, const Agreement& agreement, 
                                                 Connection::Handlers{on_message, on_end});
   peer.for_files->start();
   exchange_.announce(*peer.for_files);
+}
+
+// Neither lists the other, so one of them may be from before a restore. Their files stay apart, since the
+// one from before may have the higher version.
+void Mesh::ask_if_ended(NodeId id, Socket socket, const Agreement& agreement) {
+  Peer& peer = peers_.at(id);
+  const auto on_message = [this](Connection& connection, const Message& message) {
+    if (message.kind == MessageKind::kDismissal) exchange_.hear(connection, message);
+  };
+  const auto on_end = [&peer](Connection&, const std::string&) { peer.for_files.reset(); };
+  const auto connection = peer.for_files = std::make_shared<Connection>(
+      std::move(socket), agreement, tolerance_, Connection::Handlers{on_message, on_end});
+  connection->start();
+  connection->send(
+      {.kind = MessageKind::kDismissal, .body = encode(cluster::incarnation_began(*file_.cluster))});
+  connection->flush();
+  fail_dial(id, "what answers at its address is of another cluster file");
 }
 
 void Mesh::admit(NodeId from, std::uint16_t lane, Socket socket, const Agreement& agreement) {

@@ -96,6 +96,7 @@ class Mesh {
   void fail_dial(NodeId id, const std::string& cause);
   bool is_unknown_heir(const wire::Succession& succession) const;
   void link_for_files(NodeId id, Socket socket, const Agreement& agreement, const char* why);
+  void ask_if_ended(NodeId id, Socket socket, const Agreement& agreement);
   void add_link(NodeId id, std::optional<std::uint16_t> callers_lane, Socket socket,
                 const Agreement& agreement);
   void on_closed(NodeId id, const Connection& connection, const std::string& cause);

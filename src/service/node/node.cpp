@@ -9,6 +9,7 @@
 #include "base/cores.h"
 #include "base/replace_file.h"
 #include "cluster/change.h"
+#include "cluster/ending.h"
 #include "cluster/fences.h"
 #include "cluster/succession.h"
 #include "cluster/warrant.h"
@@ -309,7 +310,9 @@ class Node {
   }
 
   void consider(const wire::Signature& dismissal) {
-    if (cluster::is_dismissal(dismissal, self_.key, file_.cluster->authority)) stop_for_good();
+    if (cluster::is_dismissal(dismissal, self_.key, file_.cluster->authority) ||
+        cluster::is_ending_of(*file_.cluster, dismissal))
+      stop_for_good();
   }
 
   void use(cluster::ClusterFile file) {

@@ -1,5 +1,6 @@
 #include "node/sessions.h"
 
+#include "base/codec.h"
 #include "host/permissions.h"
 
 namespace harborline::node {
@@ -80,6 +81,13 @@ void Sessions::admit_messenger(link::Admitted caller) {
   const auto on_message = [this](link::Connection& connection, const link::Message& message) {
     if (message.kind == link::MessageKind::kHaveCluster || message.kind == link::MessageKind::kCluster)
       exchange_.hear(connection, message);
+    if (message.kind != link::MessageKind::kDismissal) return;
+    // It asks whether its incarnation has ended.
+    const auto& endings = file_.cluster->endings;
+    const auto ending = endings.find(decode<WallTime>(message.body).value_or(WallTime::max()));
+    if (ending == endings.end()) return connection.abort("it is not in the cluster file");
+    connection.part({.kind = link::MessageKind::kDismissal, .body = ending->second},
+                    "it is from before a restore");
   };
   const auto on_closed = [this](link::Connection& connection, const std::string&) {
     messengers_.erase(connection.shared_from_this());

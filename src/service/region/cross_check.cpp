@@ -77,6 +77,8 @@ CrossCheck::CrossCheck(RegionId self, std::size_t region_count, const Restart& r
       region_count_(region_count),
       restarted_in_(restart.epoch),
       is_due_(decode<Epoch>(value_of(state, kCrossCheckedKey)).value_or(Epoch{}) < restart.epoch) {
+  const auto vouch = state.lower_bound({Table::kVouch, raw(restart.epoch)});
+  follows_vouch_ = is_due_ && vouch != state.end() && vouch->first.table == Table::kVouch;
   const auto later_vouch = state.upper_bound({Table::kVouch, raw(restart.epoch)});
   loss_is_accepted_ = later_vouch != state.end() && later_vouch->first.table == Table::kVouch;
   if (const ByteView loss = value_of(state, {Table::kAcceptedLoss});

@@ -27,6 +27,8 @@ class CrossCheck {
   CrossCheck(RegionId self, std::size_t region_count, const Restart& restart, const State& state);
 
   bool is_open() const { return is_open_; }
+  // That takeover, or one since, rested on a vouch. So any pointer to a holder may be an old one.
+  bool follows_vouch() const { return follows_vouch_; }
   // An operator has accepted a loss since that takeover, so the loss itself is no news.
   bool loss_is_accepted() const { return loss_is_accepted_; }
   // Whether the home must keep weight from a dossier of its own state, because an accepted loss may have left
@@ -75,6 +77,7 @@ class CrossCheck {
   Epoch restarted_in_{};
   bool is_due_ = false;
   bool is_open_ = false;
+  bool follows_vouch_ = false;
   bool loss_is_accepted_ = false;
   Bytes unchecked_loss_;  // When it was accepted, if no check has finished since.
   bool has_stopped_waiting_ = false;

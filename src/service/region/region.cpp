@@ -81,6 +81,7 @@ void Region::restore(const State& committed, Now now) {
   // While nobody has weight anyway, it waits for the operator's vouch, which may mend much.
   if (!lacks_commits_) cross_check_ = {setup_.id, setup_.city.region_count(), setup_.restart, committed};
   if (cross_check_.is_open()) custody_.ask_homes_again(now.mono);
+  if (lacks_commits_ || cross_check_.follows_vouch()) custody_.doubt_pointers();
   holdings_.restore(committed, custody_, lacks_commits_, now.mono);
   for (const auto& [vehicle, resident] : holdings_.in_order()) quarantine_until_checked(vehicle, *resident);
   archive_ = Archive(committed);

@@ -119,6 +119,8 @@ class Region {
   // As in region/salvage.h. True once every holder has stored its part. It sends nothing before `work`.
   bool take_salvage(ByteView salvage, Instant now);
   void set_erased(const std::set<VehicleId>& erased) { archive_.set_erased(erased); }
+  // When those were erased that have a key again. A salvage may be from before that.
+  void set_readmitted(std::map<VehicleId, WallTime> erased_at) { readmitted_ = std::move(erased_at); }
   const Holdings& holdings() const { return holdings_; }
   const fusion::Load& load() const { return load_; }
   // A time of day that the last leader knew to have come.
@@ -255,6 +257,7 @@ class Region {
   CrossCheck cross_check_;
   std::vector<VehicleId> withheld_;  // Their dossiers are doubted for as long as the cross-check says.
   Salvages salvages_;
+  std::map<VehicleId, WallTime> readmitted_;
   Admission admission_;
   Post post_;
   Neighbours neighbours_;

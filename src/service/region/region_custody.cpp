@@ -78,8 +78,13 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
   pb::ForHolder& message = *envelope.mutable_for_holder();
   const VehicleId vehicle{message.vehicle()};
   Resident* resident = custody_.is_superseded(vehicle) ? nullptr : holdings_.find(vehicle);
+  const auto wait_for_holders = [&] {
+    cross_check_.hurry(now.mono);
+    if (unfetched_.size() < kMostUnfetched) unfetched_.emplace_back(envelope, now.mono);
+  };
   if (resident == nullptr) {
     if (const auto onward = likely_holder ? likely_holder : custody_.towards_holder(vehicle)) {
+      if (cross_check_.follows_vouch() && awaits_holders(message)) return wait_for_holders();
       const bool holder_missed =
           message.hops() > 1 || (message.has_stray() && message.stray().origin() == raw(*onward));
       if (holder_missed) custody_.search_for(vehicle, now.mono);
@@ -111,11 +116,7 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
       quarantine_until_checked(vehicle, *resident);
     }
   }
-  if (resident != nullptr && awaits_holders(message)) {
-    cross_check_.hurry(now.mono);
-    if (unfetched_.size() < kMostUnfetched) unfetched_.emplace_back(envelope, now.mono);
-    return;
-  }
+  if (resident != nullptr && awaits_holders(message)) return wait_for_holders();
   if (message.has_inquiry()) open_inquiry(vehicle, message.inquiry(), resident, now.mono);
   if (resident == nullptr) return;
   if (message.has_stray()) take_stray(message.stray(), vehicle, *resident, now);

@@ -37,8 +37,14 @@ void Region::absorb_salvaged(const pb::Salvaged& salvaged, Resident* resident, N
     if (absorb(part, resident->dossier)) {
       resident->unsynced = sync_now_ = true;
       resident->last_report = now.mono;
-      if (archive_.erased().contains(VehicleId{part.vehicle()})) flags.clear();
-      for (FlagEvidence& evidence : flags) archive_.add(std::move(evidence));
+      for (FlagEvidence& evidence : flags) {
+        std::set<VehicleId> erased = archive_.erased();
+        for (const auto& [vehicle, erased_at] : readmitted_) {
+          if (evidence.flag.time < erased_at) erased.insert(vehicle);
+        }
+        leave_out(erased, evidence);
+        if (!erased.contains(evidence.flag.vehicle)) archive_.add(std::move(evidence));
+      }
     }
     if (resident->synced != resident->dossier.stamp()) return;
   }

@@ -24,12 +24,15 @@ bool has_vouch(const pb::Lineage& one, const pb::Lineage& but_not_in, const auto
 Loss loss_shown(const pb::Receipt& given, pb::Receipt known) {
   const Version seen = version_in(known.committed()).value_or(Version{});
   const auto any = [](const Takeover&) { return true; };
-  // A restore says what it loses, and a leader that has missed a vouch is fenced.
-  if (incarnation_of(read(given.committed().version()).epoch) != incarnation_of(seen.epoch) ||
-      has_vouch(known.lineage(), given.lineage(), any))
+  const Epoch epoch = read(given.committed().version()).epoch;
+  const bool is_vouched_for = has_vouch(given.lineage(), known.lineage(), any);
+  // A restore says what it loses, and a leader that has missed a vouch is fenced, unless it has had a later
+  // one.
+  if (incarnation_of(epoch) != incarnation_of(seen.epoch) ||
+      (has_vouch(known.lineage(), given.lineage(), any) && !(is_vouched_for && epoch > seen.epoch)))
     return Loss::kNone;
   // A vouch often loses the last rounds, as its operator is told. That it has lost a flag is news.
-  if (has_vouch(given.lineage(), known.lineage(), any)) {
+  if (is_vouched_for) {
     const auto lacks_flags = [&](const Takeover& vouch) {
       return read(vouch.adopted()) < read(known.flags_by());
     };
@@ -50,6 +53,16 @@ ReceiptNews news_in(ByteView receipt, ByteView kept) {
   if (loss == Loss::kAlarming && !given.lacks_commits()) return ReceiptNews::kShowsLoss;
   const bool is_further = read(given.committed().version()) > read(known.committed().version());
   return loss != Loss::kNone || is_further ? ReceiptNews::kReplaces : ReceiptNews::kNone;
+}
+
+bool owns_to_loss(ByteView receipt) {
+  return schema::parse<pb::Receipt>(receipt).value_or(pb::Receipt{}).lacks_commits();
+}
+
+Bytes as_if_flagged(ByteView receipt) {
+  auto widened = schema::parse<pb::Receipt>(receipt).value_or(pb::Receipt{});
+  *widened.mutable_flags_by() = widened.committed().version();
+  return schema::serialize(widened);
 }
 
 // A commit that only opened an epoch is nothing to lose.

@@ -12,5 +12,9 @@ enum class ReceiptNews : std::uint8_t {
 };
 
 ReceiptNews news_in(ByteView receipt, ByteView kept);
+// Whether its region lacked commits, and waited for an operator to accept that.
+bool owns_to_loss(ByteView receipt);
+// One that shows a loss even if a vouch has lost no flag of this region's own.
+Bytes as_if_flagged(ByteView receipt);
 
 }  // namespace harborline::replica

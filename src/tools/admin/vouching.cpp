@@ -108,6 +108,16 @@ std::string offer(link::OperatorClient& client, const Survey& survey, const host
   return failed != nullptr ? failed->cause : "";
 }
 
+// A leader that a receipt has shown a loss stands again before it says so.
+void note_losses(link::OperatorClient& client, std::span<Vouched> outcomes) {
+  const Survey survey = survey_until(client, kRestartTimeout, [&](const Survey& latest) {
+    return std::ranges::all_of(outcomes, [&](const Vouched& each) {
+      return !each.served || latest.regions[raw(each.region)].leader;
+    });
+  });
+  for (Vouched& each : outcomes) each.lacks_commits = each.served && lacks_commits(survey, each.region);
+}
+
 }  // namespace
 
 std::optional<std::string> sign_of_a_cut(const Survey& survey, const NodeView& vouched, const Route& route) {
@@ -143,12 +153,16 @@ std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> r
   if (std::ranges::any_of(regions, accepts_loss)) put_back_flags();
   std::vector<Vouched> outcomes;
   outcomes.reserve(regions.size());
-  for (const RegionId region : regions)
-    outcomes.push_back({region, false, offer(client, survey, sign(region))});
+  for (const RegionId region : regions) {
+    const auto is_kept = [](const Copy& copy) { return !copy.status->blank; };
+    outcomes.push_back({.region = region,
+                        .refusal = offer(client, survey, sign(region)),
+                        .had_copy = std::ranges::any_of(copies_of(survey, region), is_kept)});
+  }
   std::vector<RegionView> asked_in = survey.regions;
   const Survey last = survey_until(client, kRestartTimeout, [&](const Survey& latest) {
     bool is_done = true;
-    for (auto& [region, served, refusal, restarted_in] : outcomes) {
+    for (auto& [region, served, refusal, restarted_in, lacks, had_copy] : outcomes) {
       const RegionView& view = latest.regions[raw(region)];
       served = view.leader && !(accepts_loss(region) && lacks_commits(latest, region));
       // Only a leader can accept a loss, and the one that was asked may have been replaced.
@@ -158,13 +172,14 @@ std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> r
     }
     return is_done;
   });
-  for (auto& [region, served, refusal, restarted_in] : outcomes) {
+  for (auto& [region, served, refusal, restarted_in, lacks, had_copy] : outcomes) {
     if (!served && refusal.empty()) refusal = obstacle_in(last, region);
     if (served && refusal.empty() && !accepts_loss(region)) restarted_in = last.regions[raw(region)].epoch;
   }
   // With nothing to vouch for, it finishes what an earlier vouch could not.
   const auto was_taken = [](const Vouched& each) { return each.served && each.refusal.empty(); };
   if (outcomes.empty() || std::ranges::any_of(outcomes, was_taken)) put_back_flags();
+  if (std::ranges::any_of(outcomes, was_taken)) note_losses(client, outcomes);
   return outcomes;
 }
 

@@ -9,6 +9,8 @@ struct Vouched {
   bool served = false;
   std::string refusal;                  // Why no replica took the vouch, if none did.
   std::optional<Epoch> restarted_in{};  // If it was stuck, and the vouch has ended that.
+  bool lacks_commits = false;           // So its vehicles have no weight until another vouch.
+  bool had_copy = false;                // If not, it began empty.
 };
 
 // Gives every vehicle its open flags back. A region may have lost any dossier, as its home or as its holder.

@@ -11,6 +11,7 @@
 #include "base/replace_file.h"
 #include "base/utc.h"
 #include "binding/bind.h"
+#include "cluster/ending.h"
 #include "cluster/revocations.h"
 #include "custody/custody.h"
 #include "host/eraser.h"
@@ -205,6 +206,7 @@ void restore(admin::Publication& next, const Backup& backup, const std::vector<c
   draft.version += kVersionLeap;
   draft.incarnation = incarnation_after(draft, backup);
   const WallTime now = std::max(read_clocks().wall, backup.began);
+  cluster::end_incarnations(draft);
   next.note(cluster::kClusterRestored, "", loss_since(backup, now));
   next.once_stored([&directory = next.directory(), note_file] { leave_note(directory, note_file); });
 

@@ -12,6 +12,7 @@
 #include "cluster/revocations.h"
 #include "console/flag_id.h"
 #include "region/archive.h"
+#include "replica/receipt.h"
 
 namespace harborline::console {
 namespace {
@@ -107,7 +108,7 @@ bool Desk::fill_in(host::RegionFlags& flags) const {
   return false;
 }
 
-Desk::Answered Desk::ask_for_flags(Instant deadline) {
+Desk::Answered Desk::ask_for_flags(Instant deadline, std::set<RegionId>& lost) {
   // A short question first tells a node that is silent from one whose long answer is on its way.
   const auto ask = [&](NodeId node) {
     if (flag_client().ask(node, host::AskStatus{}, kAttempt).empty()) return std::vector<link::Reply>{};
@@ -132,6 +133,7 @@ Desk::Answered Desk::ask_for_flags(Instant deadline) {
         const RegionId region = flags.region;
         if (!flags.lacks_quorum || !sure.contains(region)) leaders_[region] = node;
         if (!flags.lacks_quorum) sure.insert(region);
+        if (!flags.lacks_quorum && replica::owns_to_loss(lane->receipts[region])) lost.insert(region);
         answered.emplace(region, std::move(flags));
       }
     }
@@ -141,12 +143,13 @@ Desk::Answered Desk::ask_for_flags(Instant deadline) {
 
 Ledger Desk::ledger(Wait wait) {
   Answered answered;
+  std::set<RegionId> lost;
   std::vector<RegionId> silent;
   for (std::size_t region = 0; region < city().region_count(); ++region)
     silent.push_back(static_cast<RegionId>(region));
   const Instant deadline = read_clocks().mono + patience_;
   persist(wait == Wait::kOneRound ? 0s : patience_, [&] {
-    Answered latest = ask_for_flags(deadline);
+    Answered latest = ask_for_flags(deadline, lost);
     // A deposed leader goes on answering, so what is in doubt never replaces what was sure.
     for (const auto& [region, flags] : latest) {
       auto [earlier, end] = answered.equal_range(region);
@@ -171,6 +174,7 @@ Ledger Desk::ledger(Wait wait) {
   }
   const auto cluster = flag_client().cluster();
   Ledger ledger = join(answered, std::move(silent), cluster->hold_all_flags);
+  ledger.lost = std::move(lost);
   // What a silent region last said may be from before an erasure.
   if (!ledger.silent.empty()) leave_out(cluster::erased_in(*cluster), ledger);
   return ledger;
@@ -194,12 +198,13 @@ std::optional<Answer> Desk::ask_leader(RegionId region, const link::Question& qu
     return leaders_.at(region);
   };
   std::optional<Answer> answer;
+  std::set<RegionId> lost;
   const Instant deadline = read_clocks().mono + patience_;
   persist(patience_, [&] {
     for (link::Reply& reply : client_.ask(leader(), question, kAttempt)) {
       if (auto* found = std::get_if<Answer>(&reply)) answer = std::move(*found);
     }
-    if (!answer) ask_for_flags(deadline);  // The region may have a new leader.
+    if (!answer) ask_for_flags(deadline, lost);  // The region may have a new leader.
     return answer.has_value();
   });
   return answer;

@@ -68,7 +68,7 @@ class Desk {
   link::OperatorClient& flag_client() { return own_flag_client_ ? *own_flag_client_ : client_; }
   host::AskFlags question_for(NodeId node);
   bool fill_in(host::RegionFlags& flags) const;
-  Answered ask_for_flags(Instant deadline);
+  Answered ask_for_flags(Instant deadline, std::set<RegionId>& lost);
   template <class Answer>
   std::optional<Answer> ask_leader(RegionId region, const link::Question& question);
   std::optional<FetchedDossier> inquire(VehicleId vehicle, const link::Question& question,

@@ -40,6 +40,7 @@ struct Ledger {
   std::vector<std::pair<RegionId, host::Access>> accesses;  // Only once Desk::add_accesses has asked.
   std::vector<RegionId> silent;                 // These did not answer, so flags or events may be missing.
   std::map<VehicleId, std::uint32_t> in_force;  // As the holders count the flags of vehicles that drive.
+  std::set<RegionId> lost;  // These have lost records, and no operator has accepted that yet.
 
   const LedgerFlag* find(VehicleId vehicle, FlagKey key) const;
   // Of the flags whose state is sure.

@@ -38,9 +38,13 @@ std::string state_of(const Json& flag) {
 }
 
 // It goes with the table, so that a copy in a file is not taken for whole.
-std::string silence_note(const Json& answer) {
+std::string note_on_gaps(const Json& answer) {
   const std::string silent = plain(answer.value("silent_regions", Json()));
-  return silent.empty() ? "" : fmt::format("Incomplete: no answer from {}.\n", silent);
+  const std::string lost = plain(answer.value("lost_records", Json()));
+  return (silent.empty() ? "" : fmt::format("Incomplete: no answer from {}.\n", silent)) +
+         (lost.empty()
+              ? ""
+              : fmt::format("Incomplete: records were lost in {}. See `harborline status`.\n", lost));
 }
 
 // The objects' values, under their keys.
@@ -98,11 +102,11 @@ std::string flags_table(const Json& flags) {
                       plain(flag["make"]), plain(flag["segment"]), plain(flag["region"]), state_of(flag)});
     }
   }
-  return (rows.size() > 1 ? columns(std::move(rows)) : "No flags.\n") + silence_note(flags);
+  return (rows.size() > 1 ? columns(std::move(rows)) : "No flags.\n") + note_on_gaps(flags);
 }
 
 std::string groups_table(const Json& groups) {
-  return (groups["groups"].empty() ? "No flags.\n" : table_of(groups["groups"])) + silence_note(groups);
+  return (groups["groups"].empty() ? "No flags.\n" : table_of(groups["groups"])) + note_on_gaps(groups);
 }
 
 std::string outcomes_table(const Json& outcomes) {
@@ -115,7 +119,7 @@ std::string outcomes_table(const Json& outcomes) {
                                      : fmt::format("not {}: {}", decision, plain(outcome["failure"]))});
   }
   return (rows.empty() ? "No held or open flags match.\n" : columns(std::move(rows))) +
-         silence_note(outcomes);
+         note_on_gaps(outcomes);
 }
 
 std::string evidence_report(const Json& evidence) {
