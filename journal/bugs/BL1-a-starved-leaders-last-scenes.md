@@ -22,3 +22,5 @@ With two such clusters on one core, 2 runs of 8, of ten kills each, had holes of
 A lane whose oldest unsent reply is 150 ms old now hands over what it has, and pauses until that is sent, for 4 ms at most. Writing the feed from the lanes was set aside, since sealing it would then delay every scene.
 
 **Cost.** While the main thread is busy for long, as with a large cluster file, a watched lane pauses for about 5 ms in 150.
+
+A starved node's lanes pause for the thread that sends its feed. tests/live/test_starved_feed.py lets that thread run only when another yields. The feed then ends 0.1 to 0.2 s before the answers, and 4.1 s before them without the pauses.
