@@ -7,8 +7,9 @@ In each of nine runs cars were then refuted, and in three `v1` was flagged for a
 
 **Control.** With no change of leader nothing is refuted and nobody flagged, in nine runs. Nor with velocities, in two.
 
-**Cause.** Not traced. A new leader has the tracks, but not each sender's last sightings, from which their velocities come.
+**Cause.** The platoon is not tracked under any leader. Each first sighting begins a standing track, and the next sender's sighting of another car may land on it. Such a track gains witnesses, and is then refuted, since its cars have driven on.
+A takeover only deals the sightings to the tracks anew. Of 18 platoons with 20 runs each, five had flags only with a takeover. One, at 17 m/s and 15 m apart, had flags in every run with no fault.
 
-**Fix.** None yet.
+**Fix.** None yet. It takes a tracker that follows a row of like cars from sightings that are a second apart, or a judge that counts no miss against a sighting whose velocity is unknown.
 
-**Test.** None, since the flag comes in only some runs.
+**Tests.** The two of tests/region/platoon_test.cpp are expected to fail.

@@ -12,5 +12,10 @@ The same happens on three nodes with the refusal for an erased vehicle, once `re
 That was safe while a refused order could never become valid. Three refusals now pass by themselves: a home that awaits a region, an erased vehicle, and a region that lacks commits (not tried).
 [OA7](OA7-a-viewer-clears-through-a-paused-node.md) was the same mistake for roles.
 
-**Open.** A refusal could count as a decision that came first, or an order could expire. At the least, a refusal after an unanswered turn is "may or may not".
-`test_a_clear_that_was_refused_is_not_carried_out_once_the_cause_has_passed` in `tests/live/test_open_late_orders.py` is expected to fail.
+**Fix.** A decision goes first to the node that has just answered about the dossier, so one that is paused or cut off gets no copy. If a turn still goes unanswered, a later refusal adds that the order "may or may not be on the record later".
+
+Counting a refusal as a decision was not built, since two of the three are given at a copy that may be old, and its count decides a merge. An order that expires needs a new message, and a clock that all its nodes trust.
+
+**Left.** A node that stalls between the question and the order still passes it on later. The operator has then been told so, and a hold stops it.
+
+**Tests.** tests/live/test_open_late_orders.py, which failed without the fix. The power cut's form passed once by hand. The added sentence has no test: among random pauses, 14 of 325 refusals had it.

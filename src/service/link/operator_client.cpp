@@ -391,13 +391,23 @@ Answers OperatorClient::ask_all(const Question& question, Duration timeout) {
   }
 }
 
+// A node that is paused or cut off keeps an order, and may pass it on when the cause of a refusal is over.
 std::optional<Reply> OperatorClient::ask_any(const Question& question, Duration timeout) {
   const Instant deadline = read_clocks().mono + timeout;
   const std::vector<NodeId> nodes = worker_->nodes();
-  for (std::size_t turn = wire::random_number() % nodes.size();
-       read_clocks().mono < deadline && !worker_->is_revoked(); ++turn) {
-    auto replies = ask(nodes[turn % nodes.size()], question, std::min(kTurn, deadline - read_clocks().mono));
-    if (!replies.empty()) return std::move(replies.front());
+  const bool is_order =
+      std::holds_alternative<host::ClearFlags>(question) || std::holds_alternative<host::HoldFlag>(question);
+  const auto proved = is_order ? std::ranges::find(nodes, last_to_answer_.load()) : nodes.end();
+  const std::size_t first =
+      proved != nodes.end() ? proved - nodes.begin() : wire::random_number() % nodes.size();
+  for (std::size_t turn = first; read_clocks().mono < deadline && !worker_->is_revoked(); ++turn) {
+    const NodeId node = nodes[turn % nodes.size()];
+    auto replies = ask(node, question, std::min(kTurn, deadline - read_clocks().mono));
+    if (replies.empty()) continue;
+    last_to_answer_ = node;
+    if (auto* failed = std::get_if<host::Failed>(&replies.front()); failed && is_order && turn != first)
+      failed->cause += ". An earlier try had no answer, so it may or may not be on the record later";
+    return std::move(replies.front());
   }
   return std::nullopt;
 }

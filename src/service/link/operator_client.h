@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <map>
 
@@ -57,7 +58,8 @@ class OperatorClient {
                          Stall stall = Stall::kWaitOut);
   // Asks all at once. Nodes that gave no answer are left out.
   std::map<NodeId, std::vector<Reply>> ask_all(const Question& question, Duration timeout);
-  // Asks one node after another until one replies. The question must be safe to repeat.
+  // Asks one node after another until one replies. The question must be safe to repeat. A decision on
+  // a flag goes first to the node that replied last, and its refusal says so if another may still have it.
   std::optional<Reply> ask_any(const Question& question, Duration timeout);
   // Whether a node has ever shown that this operator's key is revoked or, at the last try, some node refused
   // it and none accepted it.
@@ -78,6 +80,7 @@ class OperatorClient {
   class Worker;
   std::filesystem::path directory_;
   std::unique_ptr<Worker> worker_;
+  std::atomic<NodeId> last_to_answer_{};  // Of those that ask_any has asked.
 };
 
 }  // namespace harborline::link
