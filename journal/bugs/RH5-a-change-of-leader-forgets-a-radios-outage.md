@@ -8,8 +8,14 @@ If the leader changes, by SIGTERM, a crash or a power cut, at any time from 3 s 
 **Cause,** from reading. `Coverage::silenced_near` counts only witnesses on `silent_` that have a voice. One stays there for its `credit`, which is twice the time for which this leader has heard it, and a save has no credit.
 One that fell silent before the takeover is inherited with no voice, and no time of its last vote.
 
-**Open.** The last test of tests/live/test_open_changes_of_leader.py is expected to fail.
-
-**It undoes NA2's fix too.** If the leader changes 1.5 s before five honest radios fail, three colluders' phantom car is verified from about 3 s into the outage, for as long as that lasts. With one leader it is not. The first test of tests/live/test_open_forgetful_leaders.py shows it.
+**It undoes NA2's fix too.** If the leader changes 1.5 s before five honest radios fail, three colluders' phantom car is verified from about 3 s into the outage, for as long as that lasts. With one leader it is not.
 
 In the streets of `test_one_of_a_majority_whose_radios_fail_is_not_outvoted`, a change of leader shortly before the radios fail likewise gets the honest `v3` flagged, a real truck refuted, or a phantom verified.
+
+**Fix.** A witness that the last leader was hearing begins with full credit. One that only an earlier leader has heard counts in `silenced_near`, by the time of its last report. Saving each credit would have enlarged every round.
+
+**Cost.** Three that stop together just before a takeover can delay an inventor's flag for up to 10 s, as they can under one leader. So can an accomplice that first turns up just before one, and reports once more after it.
+
+**Left,** from reading. A neighbour's witnesses still begin with no credit. Inherited senders that are slower than 4 Hz may not seem to have stopped together, and inherited members of one group count apart.
+
+**Tests.** `InheritedSilence` tries 37 moments for the takeover, and 32 of them failed without the fix. The tester's two tests are now plain ones.

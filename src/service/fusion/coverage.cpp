@@ -68,6 +68,8 @@ void Coverage::expect(const Member& member, Instant now) {
   hear(member, now);
   roll_[member.vehicle].member.lost_word = lost_word;
   if (member.lacks_dossier) roll_[member.vehicle].dossier_due = now;
+  // How long the last leader had heard it is not saved, and no accomplice can bring a takeover about.
+  if (lost_word != LostWord::kNone) roll_[member.vehicle].credit = kRememberedFor;
 }
 
 void Coverage::inherit_silent(const Member& member, Instant now) {
@@ -236,28 +238,38 @@ bool Coverage::loses_reports_near(Vec2 place) const {
 // Vehicles park one by one, so several that stop sending together have lost their radio. A group is one
 // witness.
 int Coverage::silenced_near(Vec2 place, float ago_s) const {
-  std::vector<const Witness*> silent;
+  struct Silence {
+    const Witness* witness;
+    Instant voted, overdue, knew_until;
+  };
+  std::vector<Silence> silent;
   for (const Silent& one : silent_) {
     const auto found = roll_.find(one.vehicle);
-    if (found != roll_.end() && found->second.has_voice && now_ > found->second.overdue &&
-        norm(one.place - place) <= kTrackingMarginM)
-      silent.push_back(&found->second);
+    if (found == roll_.end() || norm(one.place - place) > kTrackingMarginM) continue;
+    const Witness& witness = found->second;
+    if (witness.has_voice && now_ > witness.overdue) {
+      silent.push_back({&witness, witness.voted, witness.overdue, witness.knew_until});
+    } else if (witness.lost_word(now_) != LostWord::kNone) {
+      // Only an earlier leader has heard it, and its interval is not known.
+      const Instant last = witness.heard - witness.member.silent;
+      silent.push_back({&witness, last, last + tracker::kShortestInterval + tracker::kVoteGrace, last});
+    }
   }
-  const auto counts = [&](const Witness* witness) {
-    const Duration silence = now_ - witness->voted;
+  const auto counts = [&](const Silence& one) {
+    const Member& member = one.witness->member;
     int together = 0;
-    const auto completes_an_outage = [&](const Witness* other) {
-      return other->voted <= witness->overdue && witness->voted <= other->overdue &&
-             ++together == kLeastInOutage;
+    const auto completes_an_outage = [&](const Silence& other) {
+      return other.voted <= one.overdue && one.voted <= other.overdue && ++together == kLeastInOutage;
     };
-    return now_ - witness->knew_until + tracker::kShortestInterval >= from_seconds(ago_s) &&
-           Whereabouts::after(silence, witness->member.place, witness->member.speed_mps, 0).reaches(place) &&
+    return now_ > one.overdue && now_ - one.knew_until + tracker::kShortestInterval >= from_seconds(ago_s) &&
+           Whereabouts::after(now_ - one.voted, member.place, member.speed_mps, 0).reaches(place) &&
            std::ranges::any_of(silent, completes_an_outage);
   };
   std::vector<GroupId> groups;
-  return static_cast<int>(std::ranges::count_if(silent, [&](const Witness* witness) {
-    if (!counts(witness) || (witness->group && contains(groups, *witness->group))) return false;
-    if (witness->group) groups.push_back(*witness->group);
+  return static_cast<int>(std::ranges::count_if(silent, [&](const Silence& one) {
+    const std::optional<GroupId>& group = one.witness->group;
+    if (!counts(one) || (group && contains(groups, *group))) return false;
+    if (group) groups.push_back(*group);
     return true;
   }));
 }
