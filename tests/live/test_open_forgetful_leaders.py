@@ -2,6 +2,7 @@
 
 from dataclasses import replace
 
+import pytest
 import test_lists_without_senders as sparing
 from open_bug import with_control
 from street import Box, Car, Shaped, Street, accused, cars, statuses
@@ -11,7 +12,7 @@ from test_open_changes_of_leader import play
 from test_visibility import PARKED
 
 
-@with_control("RH5: a new leader soon stops waiting for witnesses whose radios are out")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_handover_before_an_outage_of_most_witnesses_radios_verifies_no_phantom(tmp_path, trigger):
     phantom = Box("car", (0, 0))
     honest = cars((-14, -2), (15, 2), (2, -15), (-2, 16), (-16, -9))
