@@ -2,6 +2,7 @@
 
 import signal
 
+import pytest
 import test_motion as motion
 from lateness import give_up
 from open_bug import require, with_control
@@ -64,7 +65,7 @@ def test_a_handover_verifies_no_car_of_a_platoon_as_standing(tmp_path, trigger):
     assert not [one for one in lane if one["status"] == "verified" and abs(one["v_east"] - 14) > 4]
 
 
-@with_control("RH5: a new leader does not know that the seconders' radio is out")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_handover_in_an_outage_of_its_seconders_radio_flags_no_honest_vehicle(tmp_path, trigger):
     lister, silent, hiders = in_an_outage(4, 2, back_s=12)
     silent = [lying(one, adds=[PERSON], since=7) for one in silent]
