@@ -7,4 +7,8 @@ and both regions' scenes show the phantom, unverified. If two or five reports a 
 
 **Cause,** from reading. `Engine::show` renews `track.seen` for what only an overtaken report lists, since witnesses look only for what has lately been seen. `Engine::show_view`, which a neighbour uses, does not, and `Region::fuse_view` sends no answer for a view that has no vote.
 
-**Open.** The second test of tests/live/test_open_changes_of_leader.py is expected to fail.
+**Fix.** `show_view` renews such tracks as `show` does, so the neighbour's witnesses look for them, and their misses come back with their own views.
+
+**Left.** A phantom beyond the holder's tracked area still gets no denial from an overtaken report.
+
+**Test.** The second of tests/live/test_open_changes_of_leader.py.

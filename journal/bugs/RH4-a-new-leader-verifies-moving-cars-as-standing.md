@@ -7,4 +7,6 @@ Each such object stands for 0.4 s while its car drives on by over 5 m, and that 
 
 **Cause,** from reading. `is_borne_out` withholds a track whose velocity's variance is large. A save has no such variance, and `restore_tracks` gives every track `has_velocity`, so the 0 that stood for "unknown" comes back as a known one.
 
-**Open.** The third test of tests/live/test_open_changes_of_leader.py is expected to fail.
+**Fix.** A save lists the tracks whose velocity is only a guess (`guessed`, about a byte each), and they are restored with that doubt. 0.6.0 ignores the field, and its own saves lack it, so a takeover from or by it is as before.
+
+**Tests.** The third of tests/live/test_open_changes_of_leader.py, and `AVelocityThatWasOnlyAGuessIsRestoredAsOne` in tests/tracker/tracker_test.cpp.

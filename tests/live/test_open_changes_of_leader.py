@@ -14,16 +14,14 @@ from test_spared_witnesses import PARKED, PERSON, in_an_outage
 from test_visibility import FACING_WEST, dazzled, lying
 
 
-@with_control("RH2: a region counts only its own vehicles towards a low sun")
-def test_a_boundary_gets_nobody_flagged_who_looks_into_a_low_sun(tmp_path, trigger):
+def test_a_boundary_gets_nobody_flagged_who_looks_into_a_low_sun(tmp_path):
     vehicles = cars(*FACING_WEST, (6, 24), (12, 28), (4, -24), (12, -28))
     others = [Box("car", place) for place in ((41, 27), (36, -31), (0, 8.5), (0, -8))]
     street = Street(dazzled(vehicles), [Box("truck", (0, 0), heading=0), *others], 12)
-    assert not accused(divided(street, 20.3, 1 + trigger).replay(tmp_path))
+    assert not accused(divided(street, 20.3, 2).replay(tmp_path))
 
 
-@with_control("RH3: a neighbour's witnesses never answer for what only an overtaken report lists")
-def test_a_phantom_in_one_overtaken_report_a_second_is_caught_across_a_boundary(tmp_path, trigger):
+def test_a_phantom_in_one_overtaken_report_a_second_is_caught_across_a_boundary(tmp_path):
     def is_false(second):
         return motion.tick(second) % 10 == 1
 
@@ -32,7 +30,7 @@ def test_a_phantom_in_one_overtaken_report_a_second_is_caught_across_a_boundary(
 
     liar = motion.lying(motion.RING[0], adds=Box("pedestrian", (0, 0)), when=is_false)
     street = Street([liar, *motion.RING[1:]], motion.PARKED, 20)
-    log = divided(street, -10, 1 + trigger).replay(tmp_path, motion.delayed(street.reports(), delay_s))
+    log = divided(street, -10, 2).replay(tmp_path, motion.delayed(street.reports(), delay_s))
     assert accused(log) == {"v0"}
 
 
@@ -55,11 +53,10 @@ def play(folder, sketch, handover_s):
     give_up("a busy machine kept changing the leader")
 
 
-@with_control("RH4: a new leader takes a restored track's unknown velocity for a known one")
-def test_a_handover_verifies_no_car_of_a_platoon_as_standing(tmp_path, trigger):
+def test_a_handover_verifies_no_car_of_a_platoon_as_standing(tmp_path):
     senders = cars((0, 0), (9, 24), (18, -2), (27, 26), omits=VELOCITY,
                    sends=lambda second: motion.tick(second) % 5 == 0)
-    log = play(tmp_path, Street(senders, motion.platoon(70, 20), seconds=7), 3.2 * trigger)
+    log = play(tmp_path, Street(senders, motion.platoon(70, 20), seconds=7), 3.2)
     lane = motion.in_lane(log, 0)
     require(lane, "the platoon is not shown")
     assert not [one for one in lane if one["status"] == "verified" and abs(one["v_east"] - 14) > 4]

@@ -199,6 +199,21 @@ TEST_F(TrackerTest, ADoubtedEchoDoesNotStandInForItsObjectWhenRestoredTracksAreD
   EXPECT_GT(tracks[send(1, {seen}).at(0)].belief.committed, 0.9F);
 }
 
+TEST_F(TrackerTest, AVelocityThatWasOnlyAGuessIsRestoredAsOne) {
+  const std::array known{true, false, true, false};
+  for (float east = 0; const bool has_velocity : known) {
+    Claim claim = car({east += 20, 0});
+    claim.has_velocity = has_velocity;
+    tracks[add(claim)].belief.working = {.affirmed = kExistenceMemory};
+  }
+  Bytes saved;
+  save_tracks(tracks, now, saved);
+  ASSERT_TRUE(tracker.restore(saved, 0ms, now));
+  for (std::size_t index = 0; index < known.size(); ++index)
+    EXPECT_EQ(tracks[tracks.in_id_order()[index]].covariance.velocity < square(kUnknownVelocityMps),
+              known[index]);
+}
+
 TEST_F(TrackerTest, AVeryLargeBoxIsRestoredWhole) {
   Claim crane = car({60, 0});
   crane.size = {56, 20, 3.4F};

@@ -28,6 +28,11 @@ constexpr float kRecalledWithinM = 3 * trust::kLookRangeM;
 thread_local Looks looks;
 thread_local tracker::View foreign_view;
 
+// Witnesses look only for what has lately been seen.
+void have_looked_for(tracker::Track& track, const tracker::View& shown) {
+  if (shown.instant() - track.seen > tracker::kGoneAfter) track.seen = shown.instant();
+}
+
 Load load_of(const trust::Verdict& verdict, const trust::Dossier& dossier) {
   const auto second_tier =
       static_cast<std::uint32_t>(std::ranges::count_if(dossier.pairs, &trust::Pair::second_tier));
@@ -230,8 +235,7 @@ bool Engine::show(const Arrival& arrival, Instant now) {
       tracker::Track& track = tracker_.tracks()[claim.slot];
       if (track.tally.reporters > 0) continue;
       unanswered.push_back(track.id);
-      // Witnesses look only for what has lately been seen.
-      if (last_view_.instant() - track.seen > tracker::kGoneAfter) track.seen = last_view_.instant();
+      have_looked_for(track, last_view_);
     }
   }
   return has_unvoted;
@@ -320,6 +324,10 @@ void Engine::show_view(VehicleId vehicle, GroupId group, ByteView view, Instant 
   if (!read_view(vehicle, group, measured, view, foreign_view)) return;
   tracker_.show(foreign_view, now);
   FullList::keep_shown(foreign_view, tracker_.tracks());
+  for (const tracker::Claim& claim : foreign_view.claims) {
+    if (claim.slot != tracker::kNoSlot && tracker_.tracks()[claim.slot].tally.reporters == 0)
+      have_looked_for(tracker_.tracks()[claim.slot], foreign_view);
+  }
 }
 
 void Engine::restamp(VehicleId vehicle, const Stamp& committed) {

@@ -45,7 +45,8 @@ struct Row {
   }
 };
 
-void restore(const Row& row, Vec2 position, bool misdated, Duration age, Instant now, Tracks& tracks) {
+void restore(const Row& row, Vec2 position, bool misdated, bool guessed, Duration age, Instant now,
+             Tracks& tracks) {
   const auto trait = [&](int bit) { return (row.traits >> bit & 1) != 0; };
   const bool plausible = age.count() >= 0 && age <= kOutageLifetime;
   const Instant saved = plausible ? now - age : now;
@@ -57,7 +58,7 @@ void restore(const Row& row, Vec2 position, bool misdated, Duration age, Instant
        .object = ObjectId{row.id},
        .kind = schema::enum_of<ObjectClass>(row.traits & 7),
        .heading = row.heading,
-       .has_velocity = true,
+       .has_velocity = !guessed,
        .has_heading = trait(3),
        .own_body = !trait(5)},
       row.heading, saved);
@@ -150,6 +151,7 @@ void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
   Bytes rows;
   Writer writer(rows);
   Row last;
+  std::uint32_t last_guessed = 0;
   for (const Slot slot : tracks.in_id_order()) {
     const Track& track = tracks[slot];
     const Existence::Packed existence = track.belief.working.packed();
@@ -171,6 +173,8 @@ void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
                existence,
                static_cast<std::uint8_t>(std::clamp<std::int64_t>((now - track.seen) / kAgeStep, 0, 255))});
     if (track.needs_dating()) saved.add_misdated(row.id);
+    if (track.covariance.velocity > square(kUnknownVelocityMps) && !track.tally.ballot.bears_out(kVelocity))
+      saved.add_guessed(row.id - std::exchange(last_guessed, row.id));
     last = row;
   }
   saved.set_last_id(raw(tracks.ids().last()));
@@ -186,6 +190,8 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
   tracks.prune_none_before(now + kOutageLifetime);
   const absl::flat_hash_set<std::uint32_t> misdated(message->misdated().begin(), message->misdated().end());
   auto coarse = message->coarse().begin();
+  auto guessed = message->guessed().begin();
+  std::uint32_t last_guessed = 0;
   Reader reader(schema::bytes_in(message->tracks()));
   constexpr auto kFarthest = static_cast<std::int64_t>(kMaxCoordinateM * kStepsPerM);
   const auto is_near = [](const Row& row) {
@@ -201,8 +207,10 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
     if (!is_near(row)) return false;
     if (coarse != message->coarse().end() && *coarse >> 8 == row.id)
       row.size.coarse = static_cast<std::uint8_t>(*coarse++);
+    const bool is_guessed = guessed != message->guessed().end() && last_guessed + *guessed == row.id;
+    if (is_guessed) last_guessed += *guessed++;
     restore(row, Vec2{static_cast<float>(row.x), static_cast<float>(row.y)} * (1 / kStepsPerM),
-            misdated.contains(row.id), age, now, tracks);
+            misdated.contains(row.id), is_guessed, age, now, tracks);
     last = row;
   }
   return true;

@@ -83,6 +83,11 @@ struct Word {
   void fields(auto& io) { io(make, answers, claimed_m, people_m, shown_people_m, troubled_rounds, on_trial); }
 };
 
+// It follows the word of a group that has at least this say for a low sun on some point, in these steps.
+using Dazzle = std::array<std::int8_t, Weather::kPoints>;
+constexpr float kToldDazzle = 0.25F;
+constexpr float kDazzleSteps = 100;
+
 // The angles from a bearing to the nearest of those that are at least so far off: clockwise, and
 // anticlockwise.
 HARBORLINE_VECTORISED std::array<float, 2> gaps_among(std::span<const int> bearings, const float* ranges_m,
@@ -364,12 +369,19 @@ void Visibility::tell(const Voice& voice) {
     word.answers[kind] = polls_[kind].answer_of(own_->seat);
   Writer writer(word_);
   writer(word);
+  if (std::ranges::max(voice.signs.dazzle) < kToldDazzle) return;
+  Dazzle dazzle;
+  std::ranges::transform(voice.signs.dazzle, dazzle.begin(),
+                         [](float say) { return static_cast<std::int8_t>(say * kDazzleSteps); });
+  writer(dazzle);
 }
 
 void Visibility::hear(GroupId group, Vec2 place, ByteView packed) {
   Word word;
   Reader reader(packed);
   reader(word);
+  Dazzle dazzle{};
+  if (!reader.rest().empty()) reader(dazzle);
   if (!reader.ok()) return;
   seat(group);
   own_->polled_until = std::max(own_->polled_until, round_);
@@ -384,6 +396,8 @@ void Visibility::hear(GroupId group, Vec2 place, ByteView packed) {
   voice.lacks_any.until = round_ + word.troubled_rounds;
   voice.on_trial = word.on_trial;
   voice.foreign = true;
+  std::ranges::transform(dazzle, voice.signs.dazzle.begin(),
+                         [](std::int8_t steps) { return static_cast<float>(steps) / kDazzleSteps; });
   for (std::size_t kind = 0; kind < polls_.size(); ++kind) polls_[kind].set(own_->seat, word.answers[kind]);
 }
 
@@ -540,8 +554,12 @@ void Visibility::hear(const Visibility& other) {
 void Visibility::end_round() {
   if (round_ % kPollRounds == 0) {
     for (const Voice& voice : voices_) {
-      if (round_ < voice.heard_until && !voice.on_trial && !voice.foreign)
+      if (round_ >= voice.heard_until || voice.on_trial) continue;
+      if (voice.foreign) {
+        weather_.count_sides(voice.signs, voice.make);
+      } else {
         weather_.count(voice.signs, voice.make);
+      }
     }
     weather_.end_count(kPollRounds * kReportS);
   }

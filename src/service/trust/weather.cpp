@@ -62,6 +62,10 @@ void Weather::count(const Signs& group, MakeId make) {
   counting_.groups += 1;
   counting_.hazy += group.hazy_s > 0 ? 1 : 0;
   counting_.reaches_m += group.hazy_s > 0 ? group.reach_m : 0;
+  count_sides(group, make);
+}
+
+void Weather::count_sides(const Signs& group, MakeId make) {
   ByPoint& sums = dazzle_[make];
   std::ranges::transform(sums, group.dazzle, sums.begin(), std::plus{});
 }

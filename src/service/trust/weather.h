@@ -33,6 +33,8 @@ class Weather {
 
   // A count takes each group that has a say, and then ends.
   void count(const Signs& group, MakeId make);
+  // The same for a group that a neighbour judges, which has a say on the sun alone.
+  void count_sides(const Signs& group, MakeId make);
   void end_count(float step_s);
 
   // The sun stands on one bearing for the whole city, so vehicles carry it from judge to judge.
