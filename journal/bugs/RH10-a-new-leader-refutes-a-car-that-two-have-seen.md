@@ -6,4 +6,6 @@ Found by an independent tester of the core. It breaks F1, for 0.1 to 0.4 s.
 
 **Cause,** from reading. `Parties::settle` shields a track only from its eighth round under this leader, and a save has no `rounds_unrefutable`. But a miss of an inherited track refutes at once.
 
-**Open.** It shows in too few scenes for a test that never fails. To repeat it, play that street to three nodes and stop the leader with SIGTERM at 4.8 s.
+**Fix.** A restored track that was believed is shielded from refutation for 4 s, as if its witnesses had just seen it. The cost is that a believed object that has gone stays unverified, and is not refuted, for that long after a takeover.
+
+**Test.** `ARestoredTrackIsShieldedFromRefutationOnlyIfItWasBelieved` in tests/tracker/tracker_test.cpp. The tester's street, on three nodes, refuted nothing.

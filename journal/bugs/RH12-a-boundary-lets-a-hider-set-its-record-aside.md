@@ -6,4 +6,6 @@ Found by an independent tester of the core. It takes no fault, and breaks promis
 
 **Cause,** from reading. A voice's `Word` carries `troubled_rounds` and not `lacks_only`. So a foreign witness's trouble spoils the calm of the very vehicle that caused it.
 
-**Open.** tests/live/test_open_jumping_hider.py is expected to fail.
+**Fix.** A word's postscript, which also carries its say on the sun (RH2), names that vehicle.
+
+**Test.** `test_a_hider_cannot_set_its_own_record_aside_beyond_a_boundary` in tests/live/test_open_jumping_hider.py.

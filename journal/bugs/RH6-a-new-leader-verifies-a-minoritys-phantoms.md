@@ -7,4 +7,7 @@ About 0.2 s after half or more of the changes of leader, up to five are verified
 
 **Cause,** from reading. The phantoms hide each other from the honest, so their beliefs are high, and only `rests_on_outvoted` withholds them. A save has the belief and not that mark, and a restored track can be verified before the disputes have been counted again.
 
-**Open.** It shows in too few scenes for a test that never fails. To repeat it, play that street to three nodes and stop the leader with SIGTERM 2.5 s into the lie.
+**Fix.** A save lists the tracks that rest on outvoted witnesses. A new leader keeps that mark for 1.3 s, while it counts who loses again.
+The mark alone was not enough: the first round found the liars' accounts not yet outvoted, and cleared it.
+
+**Test.** `WhatRestedOnOutvotedWitnessesStillDoesWhenItIsRestored` in tests/tracker/tracker_test.cpp. The tester's street, on three nodes, verified no phantom in 12 takeovers.

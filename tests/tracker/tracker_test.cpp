@@ -214,6 +214,31 @@ TEST_F(TrackerTest, AVelocityThatWasOnlyAGuessIsRestoredAsOne) {
               known[index]);
 }
 
+TEST_F(TrackerTest, WhatRestedOnOutvotedWitnessesStillDoesWhenItIsRestored) {
+  for (const float east : {0.0F, 20.0F}) {
+    Track& track = tracks[add(car({east, 0}))];
+    track.belief.working = {.affirmed = kExistenceMemory};
+    track.rests_on_outvoted = east > 0;
+  }
+  Bytes saved;
+  save_tracks(tracks, now, saved);
+  ASSERT_TRUE(tracker.restore(saved, 0ms, now));
+  end_round();
+  EXPECT_FALSE(tracks[tracks.in_id_order()[0]].rests_on_outvoted);
+  EXPECT_TRUE(tracks[tracks.in_id_order()[1]].rests_on_outvoted);
+}
+
+TEST_F(TrackerTest, ARestoredTrackIsShieldedFromRefutationOnlyIfItWasBelieved) {
+  tracks[add(car({0, 0}))].belief.working = {.affirmed = kExistenceMemory};
+  tracks[add(car({20, 0}))].belief.working = {.denied = kExistenceMemory};
+  Bytes saved;
+  save_tracks(tracks, now, saved);
+  ASSERT_TRUE(tracker.restore(saved, 0ms, now));
+  end_round();
+  EXPECT_GT(tracks[tracks.in_id_order()[0]].rounds_unrefutable, 0);
+  EXPECT_EQ(tracks[tracks.in_id_order()[1]].rounds_unrefutable, 0);
+}
+
 TEST_F(TrackerTest, AVeryLargeBoxIsRestoredWhole) {
   Claim crane = car({60, 0});
   crane.size = {56, 20, 3.4F};

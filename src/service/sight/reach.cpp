@@ -163,7 +163,9 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
                                 static_cast<float>(listed.size()), kShortestFullList});
   reach.room = static_cast<int>(std::lround(precedent.longest) - std::ssize(listed));
   if (report.sector_is_partial) {
-    reach.range_m = std::max(report.range_m, profile.min_range_m);
+    // With neither range nor field, its gateway says that the list may lack a part. No sender can claim that.
+    const bool excused = report.range_m == 0 && report.fov_deg == 0;
+    reach.range_m = excused ? 0 : std::max(report.range_m, profile.min_range_m);
     if ((ahead && report.heading()) || reach.half_fov_deg >= 180) return reach;
     // With no heading its sector lies nowhere. Beside its ground, it answers only for an enrolled field.
     const Reach seen = field_seen(listed);

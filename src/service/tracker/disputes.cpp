@@ -1,13 +1,6 @@
 #include "tracker/disputes.h"
 
 namespace harborline::tracker {
-namespace {
-
-// A loss counts for so long. More rides out a longer lapse of the deniers' votes, and costs more after an
-// honest slip.
-constexpr std::uint8_t kRoundsOutvoted = 13;
-
-}  // namespace
 
 bool is_outvoted(const Track& track) {
   const Ballot& ballot = track.tally.ballot;
@@ -23,9 +16,12 @@ void carry_disputes_over(const Accounts& accounts, Tracks& tracks) {
     for (const Account& account : accounts.of(slot, track))
       (account.outvoted ? outvoted : others) += !account.on_trial;
     const bool denied = outvoted >= 2 && (track.tally.ballot.missed > 0 || track.rests_on_outvoted);
-    track.rounds_outvoted = others >= 2 ? 0
-                            : denied    ? kRoundsOutvoted
-                                        : std::max(track.rounds_outvoted - 1, 0);
+    // A new leader has yet to count who lost.
+    const bool counted =
+        !track.inherited || !track.rests_on_outvoted || track.rounds >= kRoundsToBeHeard + kRoundsOutvoted;
+    track.rounds_outvoted = others >= 2 && counted ? 0
+                            : denied               ? kRoundsOutvoted
+                                                   : std::max(track.rounds_outvoted - 1, 0);
     track.rests_on_outvoted = track.rounds_outvoted > 0;
   }
 }

@@ -7,6 +7,10 @@
 
 namespace harborline::tracker {
 
+// A loss counts for so long. More rides out a longer lapse of the deniers' votes, and costs more after an
+// honest slip.
+inline constexpr std::uint8_t kRoundsOutvoted = 13;
+
 // Honest witnesses lose one count now and then, as when most of the others list a lorry in parts.
 inline constexpr int kLeastLosses = 2;
 

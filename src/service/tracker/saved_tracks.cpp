@@ -4,6 +4,7 @@
 
 #include "base/codec.h"
 #include "schema/message.h"
+#include "tracker/disputes.h"
 #include "tracker/saved_tracks.pb.h"
 
 namespace harborline::tracker {
@@ -82,6 +83,8 @@ void restore(const Row& row, Vec2 position, bool misdated, bool guessed, Duratio
   }
   const Existence existence = Existence::of(row.existence);
   track.belief = {existence, existence.mean(), row.existence, true, true};
+  // Its witnesses may have shielded it, and two that lose it just now can't show that they did.
+  if (existence.mean() > kVerifiedAbove) track.rounds_unrefutable = kCorroboration / kShortestInterval + 1;
   tracks.update_shape(slot, now);
 }
 
@@ -173,6 +176,7 @@ void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
                existence,
                static_cast<std::uint8_t>(std::clamp<std::int64_t>((now - track.seen) / kAgeStep, 0, 255))});
     if (track.needs_dating()) saved.add_misdated(row.id);
+    if (track.rests_on_outvoted) saved.add_outvoted(row.id);
     if (track.covariance.velocity > square(kUnknownVelocityMps) && !track.tally.ballot.bears_out(kVelocity))
       saved.add_guessed(row.id - std::exchange(last_guessed, row.id));
     last = row;
@@ -212,6 +216,12 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
     restore(row, Vec2{static_cast<float>(row.x), static_cast<float>(row.y)} * (1 / kStepsPerM),
             misdated.contains(row.id), is_guessed, age, now, tracks);
     last = row;
+  }
+  for (const std::uint32_t id : message->outvoted()) {
+    const Slot slot = tracks.find(ObjectId{id});
+    if (slot == kNoSlot) continue;
+    tracks[slot].rests_on_outvoted = true;
+    tracks[slot].rounds_outvoted = kRoundsOutvoted;
   }
   return true;
 }

@@ -83,9 +83,14 @@ struct Word {
   void fields(auto& io) { io(make, answers, claimed_m, people_m, shown_people_m, troubled_rounds, on_trial); }
 };
 
-// It follows the word of a group that has at least this say for a low sun on some point, in these steps.
-using Dazzle = std::array<std::int8_t, Weather::kPoints>;
-constexpr float kToldDazzle = 0.25F;
+// It follows a word only if it has something to say.
+struct Postscript {
+  std::optional<std::array<std::int8_t, Weather::kPoints>> dazzle;
+  std::optional<VehicleId> lacks_only;
+
+  void fields(auto& io) { io(dazzle, lacks_only); }
+};
+constexpr float kToldDazzle = 0.25F;  // Of a say for a low sun, on any point. Less makes more views longer.
 constexpr float kDazzleSteps = 100;
 
 // The angles from a bearing to the nearest of those that are at least so far off: clockwise, and
@@ -369,19 +374,20 @@ void Visibility::tell(const Voice& voice) {
     word.answers[kind] = polls_[kind].answer_of(own_->seat);
   Writer writer(word_);
   writer(word);
-  if (std::ranges::max(voice.signs.dazzle) < kToldDazzle) return;
-  Dazzle dazzle;
-  std::ranges::transform(voice.signs.dazzle, dazzle.begin(),
-                         [](float say) { return static_cast<std::int8_t>(say * kDazzleSteps); });
-  writer(dazzle);
+  Postscript more{.lacks_only = word.troubled_rounds > 0 ? voice.lacks_only : std::nullopt};
+  if (std::ranges::max(voice.signs.dazzle) >= kToldDazzle) {
+    std::ranges::transform(voice.signs.dazzle, more.dazzle.emplace().begin(),
+                           [](float say) { return static_cast<std::int8_t>(say * kDazzleSteps); });
+  }
+  if (more.dazzle || more.lacks_only) writer(more);
 }
 
 void Visibility::hear(GroupId group, Vec2 place, ByteView packed) {
   Word word;
   Reader reader(packed);
   reader(word);
-  Dazzle dazzle{};
-  if (!reader.rest().empty()) reader(dazzle);
+  Postscript more;
+  if (!reader.rest().empty()) reader(more);
   if (!reader.ok()) return;
   seat(group);
   own_->polled_until = std::max(own_->polled_until, round_);
@@ -396,8 +402,9 @@ void Visibility::hear(GroupId group, Vec2 place, ByteView packed) {
   voice.lacks_any.until = round_ + word.troubled_rounds;
   voice.on_trial = word.on_trial;
   voice.foreign = true;
-  std::ranges::transform(dazzle, voice.signs.dazzle.begin(),
-                         [](std::int8_t steps) { return static_cast<float>(steps) / kDazzleSteps; });
+  voice.lacks_only = more.lacks_only;
+  for (std::size_t point = 0; point < kPoints; ++point)
+    voice.signs.dazzle[point] = more.dazzle ? static_cast<float>((*more.dazzle)[point]) / kDazzleSteps : 0;
   for (std::size_t kind = 0; kind < polls_.size(); ++kind) polls_[kind].set(own_->seat, word.answers[kind]);
 }
 
