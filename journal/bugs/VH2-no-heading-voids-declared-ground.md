@@ -16,6 +16,7 @@ Found by a tester of the clients and connectors, after 0.6.0.
 **Fix.** A partial sector with no heading lies nowhere, so its sender answers for its declared ground alone. That holds too where witnesses supply a heading, since the sector was not cut about that one.
 A sender that is enrolled for a field still answers for what its sightings span, if they fit that field.
 
-**Cost.** A sender with no heading whose ground is not all round, and that may have turned since it described its sensors, answers for no miss until it has a heading or describes them again. A plain single sector is not partial, and is judged as before.
+**Left.** A sender that may have turned since it described its sensors answers only for what they cover all round. If that is nothing, it answers for what its sightings span, as it did before, and so perhaps for a gap between its sensors.
+At first it then answered for nothing, which let colluders' phantom be verified before such witnesses (VJ1).
 
 **Tests.** Three in tests/live/test_open_gateway_pacing.py, and `APartialSectorWithNoHeadingIsOnlyAsWideAsItsEnrolledField` in tests/sight/shadows_test.cpp.

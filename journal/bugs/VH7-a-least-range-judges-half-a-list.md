@@ -8,6 +8,8 @@ Found by a tester of the clients and connectors, after 0.6.0.
 
 **Cause, from reading.** `deny_nothing` says so by a range of 0, and `reach_of` raises any range to the enrolled least. That is meant for a sender's claims, but this one is the gateway's. A long object's excuse travels the same way, which was not tried.
 
-**Test.** `test_a_sender_with_a_least_range_is_not_judged_by_half_a_list` in tests/live/test_open_gateway_excuses.py, which is expected to fail.
+**Fix.** The gateway gives such a list neither range nor field. No declared ground comes to that, since one that is blind everywhere has a field of 360 degrees. `reach_of` lets that alone stand against an enrolled range.
 
-Open.
+**Left.** A long object's excuse is still overruled. A sender with a least range now has the same excuses for split lists as any other (VF2).
+
+**Tests.** `test_a_sender_with_a_least_range_is_not_judged_by_half_a_list` in tests/live/test_open_gateway_excuses.py, and `AnEnrolledRangeOverrulesADeclaredGroundButNotAGatewaysExcuse` in tests/sight/shadows_test.cpp.

@@ -5,7 +5,7 @@ import signal
 import pytest
 import test_motion as motion
 from lateness import give_up
-from open_bug import require, with_control
+from open_bug import require
 from rig import Cluster, read_log
 from sketch import START, Log
 from street import VELOCITY, Box, Street, accused, cars

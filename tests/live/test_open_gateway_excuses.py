@@ -50,11 +50,10 @@ def test_a_thinned_sender_that_loses_a_part_of_three_lists_is_not_flagged(tmp_pa
     assert log.flagged == set()
 
 
-@with_control("VH7: a part of a list denies nothing by its range of 0, which `min_range_m` overrules")
-def test_a_sender_with_a_least_range_is_not_judged_by_half_a_list(tmp_path, monkeypatch, trigger):
+def test_a_sender_with_a_least_range_is_not_judged_by_half_a_list(tmp_path, monkeypatch):
     def with_least_range(path, *given):
         head, *rows = write_senders(path, *given).read_text().splitlines()
-        path.write_text(f"{head},min_range_m\n" + "".join(f"{row},{40 * trigger}\n" for row in rows))
+        path.write_text(f"{head},min_range_m\n" + "".join(f"{row},40\n" for row in rows))
         return path
 
     monkeypatch.setattr("carried_street.write_senders", with_least_range)

@@ -25,7 +25,7 @@ constexpr float kNoiseMps = 20;
 constexpr float kMostNoiseM = 2;
 
 void deny_nothing(Report& list) {
-  list.range_m = 0;
+  list.range_m = list.fov_deg = 0;
   list.sector_is_partial = true;
   list.ground = {};
 }
