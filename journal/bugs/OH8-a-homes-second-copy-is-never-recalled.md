@@ -17,4 +17,4 @@ If it had passed one region fewer, the two copies' hops are equal, and a reminde
 
 **Fix.** That of OH5. The test is now a plain one.
 
-**Left.** With equal hops, neither copy displaces the other. The vehicle then has no weight in that region until it has been silent there for 10 s.
+Equal hops are OH9.

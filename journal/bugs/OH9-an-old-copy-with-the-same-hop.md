@@ -18,4 +18,9 @@ for as long as it stays, `status` names it, and `dossier` and `dossier --restore
 
 **Test.** None is committed, since the live staging showed it in only 6 runs of 7. The vehicle must have been flagged and parked with no command about it since, which would add to the hop.
 
-Open.
+**Fix.** A claim to the home's own hop from any region but its holder is answered with the next hop, so that copy is parked.
+The home can't tell which is real. The rival's displaces the other as in OH5, takes on its flags, and has no weight until `dossier --restore`, which now reaches it.
+
+**Failed.** Giving a parked copy the next hop, so that it wins, failed `AnOldCopyThatOutrunsAParkedOneTakesOnItsFlags`: a rival that moves on ties again each time.
+
+Three tests of `TwoCopies`, in `tests/custody/custody_test.cpp`, have the three forms, and failed without the fix.

@@ -320,5 +320,82 @@ TEST(RolledBackHome, LearnsAgainOfAFlaggedDossierThatStaysWhereItIs) {
   }
 }
 
+// Region 0 is the vehicle's home. Flag 1 is in both copies of its dossier, and 2 in the real one alone.
+class TwoCopies : public testing::Test {
+ protected:
+  TwoCopies() {
+    regions.wake(0, vehicle);
+    regions[0].held[vehicle] = {1};
+    move(0, 1);
+  }
+  void move(int from, int to) {
+    regions.release(from, vehicle, to);
+    regions.run_rounds(5);
+  }
+  void put_back(int index, const State& state) {
+    regions[index].state = state;
+    regions.take_over(index);
+  }
+  // Each region parks what is superseded. Gives the dossier, of which there must be one.
+  Bytes settled() {
+    for (int round = 0; round < 50; ++round) {
+      for (int index = 0; index < regions.count(); ++index) {
+        if (regions.custody(index).is_superseded(vehicle)) regions.park(index, vehicle);
+      }
+      regions.run_rounds(1);
+    }
+    regions.wake(0, vehicle);
+    const int holder = raw(regions.custody(0).towards_holder(vehicle).value());
+    for (int index = 0; index < regions.count(); ++index)
+      EXPECT_EQ(regions[index].held.contains(vehicle), index == holder) << index;
+    return regions[holder].held[vehicle];
+  }
+
+  const VehicleId vehicle{4};
+  Regions regions{4};
+};
+
+TEST_F(TwoCopies, MergeThoughTheOldOneHasMovedOnToTheHopOfTheParkedOne) {
+  const State old = regions[1].state;
+  regions[1].held[vehicle] = {1, 2};
+  regions.park(1, vehicle);
+  regions.run_rounds(5);
+  put_back(1, old);
+  move(1, 2);
+  EXPECT_TRUE(contains(settled(), 2));
+}
+
+TEST_F(TwoCopies, MergeThoughTheyHaveGoneToTwoRegionsWithOneHop) {
+  const State old = regions[1].state;
+  regions[1].held[vehicle] = {1, 2};
+  move(1, 3);
+  put_back(1, old);
+  move(1, 2);
+  EXPECT_TRUE(contains(settled(), 2));
+}
+
+TEST_F(TwoCopies, TheHomeFindsTheOldOneIfTheRealOneOfThatHopIsLost) {
+  const State old = regions[1].state;
+  move(1, 3);
+  put_back(3, {});
+  put_back(1, old);
+  move(1, 2);
+  EXPECT_TRUE(contains(settled(), 1));
+}
+
+TEST_F(TwoCopies, AHomeThatHasGoneBackRecallsTheOldOneThoughLettersAreLost) {
+  const std::array old{regions[0].state, regions[1].state};
+  regions[1].held[vehicle] = {1, 2};
+  move(1, 3);
+  for (const int index : {0, 1}) put_back(index, old.at(index));
+  regions.custody(0).doubt_pointers();
+  regions.custody(0).receive(Regions::id(3), regions.custody(3).claims_for(Regions::id(0)), regions.now);
+  regions.tick(100ms);
+  regions.post.clear();
+  EXPECT_TRUE(contains(settled(), 2));
+  regions.tick(kRemindEvery);
+  EXPECT_TRUE(regions.post.empty());
+}
+
 }  // namespace
 }  // namespace harborline::custody

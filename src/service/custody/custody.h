@@ -157,6 +157,8 @@ class Custody {
   void keep_parked(VehicleId vehicle, Hop hop, ByteView dossier);
   void store_home(VehicleId vehicle);
   void leave_parked_to_shelf();
+  bool is_rival(RegionId from, const pb::Claim& claim) const;
+  void recall_rival(RegionId from, VehicleId vehicle);
   void on_notice(RegionId from, const pb::Claim& claim);
   void on_still_resident(RegionId from, const pb::Claim& claim);
   void send_reminders();

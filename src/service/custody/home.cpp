@@ -89,11 +89,27 @@ void Custody::store_home(VehicleId vehicle) {
   writes_[{is_parked ? Table::kParked : Table::kHome, raw(vehicle)}] = schema::serialize(record);
 }
 
+// No two regions hold one hop, and none holds the hop at which a dossier is parked.
+bool Custody::is_rival(RegionId from, const pb::Claim& claim) const {
+  const pb::Home& record = homes_.at(VehicleId{claim.vehicle()});
+  return claim.hop() == record.hop() && (!record.has_holder() || record.holder() != raw(from));
+}
+
+// The rival is told of a later hop, so it parks its copy. That takes on the flags of the parked one, or
+// displaces the other holder's.
+void Custody::recall_rival(RegionId from, VehicleId vehicle) {
+  note_rollback();
+  doubt_pointers();
+  const pb::Home& record = homes_.at(vehicle);
+  open_.noted[{from, vehicle}] = claim_of(vehicle, record.hop() + 1, record.flagged_version());
+}
+
 void Custody::on_notice(RegionId from, const pb::Claim& claim) {
   const VehicleId vehicle{claim.vehicle()};
   if (home(vehicle) != self_ || !fetch(vehicle)) return;
   if (!homes_.contains(vehicle) || claim.hop() > homes_.at(vehicle).hop())
     point_to(from, vehicle, claim.hop());
+  if (is_rival(from, claim)) return recall_rival(from, vehicle);
   if (is_superseded(vehicle)) note_rollback();
   pb::Home& record = homes_.at(vehicle);
   if (claim.hop() == record.hop() && claim.flagged_version() > record.flagged_version()) {
@@ -106,7 +122,8 @@ void Custody::on_notice(RegionId from, const pb::Claim& claim) {
 void Custody::on_still_resident(RegionId from, const pb::Claim& claim) {
   if (!fetch(VehicleId{claim.vehicle()})) return;
   const auto record = homes_.find(VehicleId{claim.vehicle()});
-  if (record == homes_.end() || claim.hop() > record->second.hop()) on_notice(from, claim);
+  if (record == homes_.end() || claim.hop() > record->second.hop() || is_rival(from, claim))
+    on_notice(from, claim);
 }
 
 void Custody::send_reminders() {
