@@ -61,3 +61,14 @@ Clearing only the flag that the operator saw was weighed. It mends a later flag,
 **Cost.** After a power cut, while one region stays stuck, no earlier flag of a dossier that is at its home can be cleared. Holds and confirmations work, and a `vouch` for that region ends it.
 
 **Test.** `OldCopyTest.AfterARestartAClearIsRefusedAndNotAuditedWhileTheRealHolderIsCutOff`. The two tests of a clear that reaches an old copy stay, for leaders of 0.6.0, and now stage a home that has not restarted.
+
+## The tests, seen to fail
+
+Each part of the fix was undone in turn.
+
+| undone | what failed in `OldCopyTest` |
+| --- | --- |
+| A home's own copy can be superseded | `TheHomeLeavesDecisionsToTheRealHolder`, and the test of a restart |
+| A clear waits for the holders | Both tests with the real holder cut off, and `AClearThatWaitsIsDroppedIfItsOperatorLosesTheRoleMeanwhile` |
+| It waits for a silent region too | The test of a restart |
+| A clear wins the merge | `AClearThatTheHomeTookWhileTheHolderWasDownReachesTheHolder` |

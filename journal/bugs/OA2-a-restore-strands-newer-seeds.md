@@ -15,3 +15,10 @@ Sending one at random for each datagram mended the first case, and was dropped b
 **Left.** A vehicle none of whose seeds is among the first 32 nodes after the backup needs `--cluster` or a new file.
 
 **Test.** `tests/backup/found_again_test.cpp`, and `test_a_vehicle_that_knows_only_nodes_from_after_the_backup_is_served` in `tests/live/test_after_a_restore.py`.
+
+## Why a bound stays
+
+This is by reasoning. A released library changes a seed only for a notice that the authority has signed and that names the seed's id. A notice has room for 16 ids, and nodes can't sign, so the restore must sign beforehand for every id that the lost
+cluster may have given out, of which it knows nothing. It can't name all ids: notices are public and never expire, so one that named a present or future node would let anybody take that seed from every vehicle.
+So the ids must be divided into old and new at some number, and a cluster that had gone past it defeats the restore. A larger number than 32 only moves the bound, and lengthens each stray vehicle's search in proportion.
+A notice that names an incarnation and no ids would end it for future libraries and files. That is a new message to vehicles, and was not built.

@@ -13,3 +13,9 @@ Found by a tester of 0.6.0.
 A second reader, keys, found no fix within today's format. One is still untried: a format that signs salted hashes of the names, so that a node could drop a name and keep the signature.
 
 **Test.** `test_status_tells_of_a_name_that_a_late_erasure_leaves_until_a_publication` in `tests/live/test_after_a_restore.py`.
+
+## Why no node can mend it
+
+A node must keep the restored file's signed bytes, to prove its peers' keys at its next start and to pass them on, and the name is among those bytes. The erasure comes in an old file, from an operator who has no `authority.key`. So the name can go only once the authority signs again.
+Having `status` or `audit` publish in the authority's directory would pass the test. It was declined, since a command that only reads would then sign from a directory that may be stale, and nothing would change until somebody ran one there.
+The format with salted hashes is still untried. It can't help a file or a backup of 0.6.0.

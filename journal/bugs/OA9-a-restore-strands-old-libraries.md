@@ -21,3 +21,9 @@ So the script asks the impossible of every released cluster, and a declined desi
 **What is done.** `restore` says that such vehicles need new files, and `enrol` writes files that work.
 
 **Tests.** `test_a_library_that_takes_no_notices_is_served_with_a_new_file` in `tests/live/test_after_a_restore.py`, and the expected failure in `tests/live/test_open_restores.py`.
+
+## Could a restore give those vehicles files that work?
+
+It was tried with the library of 0.4.0, by writing the vehicle's file again in its place just after the restore. The running program got no scene in 12 s, and was served once it was restarted.
+That library reads its file once, in the client's constructor, and after that takes only datagrams that are sealed under a key from that file. So a restore has no way to reach a running one, even on its own machine.
+What a restore could do is write the files, which `enrol --csv` does in one command, as the restore says. Somebody must still carry each to its vehicle and restart the program.

@@ -23,3 +23,10 @@ A lost ledger and `bind --force`, with no restore, did the same in one run.
 
 `OpenLedgerBugs` in tests/backup/restoring_test.cpp shows what is left, and is expected to fail.
 Numbering each vehicle's first new row after a loss would mend it, and was not built: the next routine batch would shut a whole fleet out until its gateways had the new files. A withdrawal that counts only from the new expiry is untried.
+
+## An attempt at the rest
+
+Numbering every new row in a cluster that may have lost some was built and run. The expected failure passed, and `Restoring.ALedgerThatWasBegunAgainKeepsItsRowsAndGainsTheBackups` failed: a routine new pseudonym now counts as a withdrawal, so a later merge drops sound bindings. It was not kept.
+
+No rule in `bind` can do better. Whether or not the pseudonym was bound after the backup, the restored directory and nodes are the same, and so is the command. Only the gateway has the row, and it takes the new expiry with its new bindings.
+Nodes that refuse old bindings from a given time on would be a new field and a new rule at the door, and are untried.

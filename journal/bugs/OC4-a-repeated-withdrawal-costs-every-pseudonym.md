@@ -21,3 +21,9 @@ The fields are new, and earlier releases ignore them. `ActsSurvive.AndSoDoTheRep
 **Test.** `test_a_withdrawal_that_is_repeated_after_a_restore_leaves_the_other_pseudonyms` in `tests/live/test_acts_after_a_restore.py`.
 
 `OpenLedgerBugs` in tests/backup/restoring_test.cpp shows what is left, and is expected to fail.
+
+## An attempt at the rest, and why none can work
+
+Taking a later number for a repeat, if the old file names no pseudonym, was built and run. The expected failure passed, and a stolen pseudonym came back into force.
+A file of 0.6.0 has only the vehicle and a number, so it is the same whichever pseudonym was withdrawn. Whatever spares the others after a true repeat also spares the stolen one when the later withdrawal was of another.
+`Restoring.ALaterWithdrawalHidesNoneOfAnOldReleaseThatWasLost` has that second history, and failed with the attempt.

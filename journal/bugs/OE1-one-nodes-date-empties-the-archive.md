@@ -20,3 +20,5 @@ Each watch now notes when it was stored by the keeper's clock, and must be old b
 **Cost.** What is stored while the keeper's date is ahead stays that much longer.
 
 **Tests.** `AnArchive.KeepsWhatTheNodesDatedAMonthBackUntilItIsOldByItsOwnClock` and `DropsWhatItStoredFirstWhenItIsFullWhateverTheDates`.
+
+Each was seen to fail with its part undone: the first with no test of the keeper's date, and the second with a full archive dropping by date.

@@ -17,3 +17,11 @@ The ledgers then look like two that have diverged, where dropping the mark would
 **Test.** `test_a_restore_withdraws_no_pseudonym_that_was_extended` in tests/live/test_operators_repairs.py, and the four `Restoring.AnOldReleases...`. Each fails without the fix.
 
 `OpenLedgerBugs` in tests/backup/restoring_test.cpp shows what is left, and is expected to fail.
+
+## An attempt at the rest
+
+Dropping the mark whenever the other copy's number is no lower was built and run. The expected failure passed, and a stolen pseudonym came back into force.
+The merge sees an earlier, past expiry under a lower number, and a later expiry under a higher one. An extension gives that. So does a withdrawal, if an older copy of the ledger has since been used to withdraw another.
+`Restoring.AnOldCopyOfTheLedgerWithALaterWithdrawalRevivesNoneOfAnOldReleasesBackup` has that history, and failed with the attempt. So the two ledgers alone can't decide it, and the safe side costs the vehicle one pseudonym.
+
+Untried: 0.6.0's numbers are times, so a row that expired after its vehicle's last withdrawal need not be marked. That would narrow the case, and leave the one in the test.

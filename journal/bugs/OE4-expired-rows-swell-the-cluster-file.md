@@ -17,3 +17,9 @@ If a list did not fit and the ledger is lost again, the vehicle loses all its ps
 **Test.** `test_expired_rows_do_not_swell_the_cluster_file` in tests/live/test_operators_repairs.py, and the two `Restoring.*OfExpiredRows*`. Each fails without the fix.
 
 `OpenLedgerBugs` in tests/backup/restoring_test.cpp shows what is left, and is expected to fail.
+
+## An attempt at the rest, and why a bound stays
+
+Lifting the limit of 1,024 was built and run. The expected failure passed, and both tests of the file's size failed, which is this bug again.
+Once the ledger and its backups are gone, only the cluster file can tell those rows from new pseudonyms, which takes some bytes for each. A list may have millions of rows, and the file must stay small enough to carry a revocation. So there is a limit, whatever its value.
+A backup that was taken after the list has every row, and a restore merges them.

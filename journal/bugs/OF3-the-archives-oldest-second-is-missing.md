@@ -15,3 +15,5 @@ Found by a tester of the operator's tools.
 
 **Fix.** Dropping a watch moves the start of the next to the end of the dropped blocks, and a hole that reaches beyond its watch stays. `AnArchive.DoesNotClaimTheTimeThatWentWithADroppedWatchAndKeepsItsLongHoles` shows both.
 A new table, `notes`, which 0.6.0 ignores, remembers under which time a moved watch's blocks are filed.
+
+That test was seen to fail with either part undone: the moved start, and the hole that stays.

@@ -19,3 +19,5 @@ after ten seconds, which merged the two. Since OC11 it keeps one that is behind.
 
 **Fix.** A dossier that is behind waits for an operator only at its home. Any other region hands it there once its vehicle is silent, and the home either holds it, so that the alarm names it, or merges it into the real copy.
 A region that the home tells of a later hop now parks its copy at once, so a vehicle that never leaves is mended too, which it was not in 0.6.0. `CrossCheckTest.AHolderThatHasGoneBackGivesUpItsOldCopyThoughTheVehicleStays` shows that.
+
+That test was seen to fail when a region does not take its copy for superseded. `ADossierThatIsBehindWaitsForAnOperatorAtItsHome` failed when one that is behind waits anywhere.

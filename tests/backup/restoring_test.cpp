@@ -305,6 +305,36 @@ TEST_F(Restoring, ShortListsOfExpiredRowsDoNotAddUpInTheClusterFile) {
   EXPECT_LT(file().bytes->size(), before + 20'000);
 }
 
+// The old file is that of OC4, but for the pseudonym that it does not name.
+TEST_F(Restoring, ALaterWithdrawalHidesNoneOfAnOldReleaseThatWasLost) {
+  bind(kOther, 1h);
+  bind(kStolen, 1h);
+  const Backup backup = back_up();
+  bind(kOther, -1h);
+  publish([](Publication& next) {
+    next.draft().withdrawal_runs.clear();
+    next.draft().withdrawn.clear();
+  });
+  const cluster::ClusterFile old = lose_all();
+  restore(backup, {});
+  bind(kStolen, -1h);
+  directory().keep(old);
+  EXPECT_EQ(count_of_bindings(), 0U);
+}
+
+// The two ledgers are those of OE3, but the later expiry is the earlier entry.
+TEST_F(Restoring, AnOldCopyOfTheLedgerWithALaterWithdrawalRevivesNoneOfAnOldReleasesBackup) {
+  bind(kOther, 1h);
+  bind(kStolen, 1h);
+  std::filesystem::copy(directory().ledger_path(), path("copy"));
+  bind(kOther, -3h);
+  make_ledger_old(read_clocks().wall - 3h);
+  binding::Ledger copy(path("copy"));
+  copy.enter({kStolen, vehicle_id(car), read_clocks().wall - 10h});
+  copy.merge(directory().ledger_path(), read_clocks().wall);
+  EXPECT_THAT(copy.in_force(read_clocks().wall), testing::IsEmpty());
+}
+
 // Open bugs of the ledger. The parameter is the trigger, without which each must pass.
 class OpenLedgerBugs : public Restoring, public testing::WithParamInterface<bool> {
  protected:
