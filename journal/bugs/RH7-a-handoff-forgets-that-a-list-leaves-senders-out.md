@@ -6,4 +6,8 @@ Found by an independent tester of the core. It takes no fault and no liar, and b
 
 **Cause.** `omits_senders` is in `Engine::Resident`, which is kept beside the dossier and goes with neither a handoff nor a takeover. A vehicle crosses a boundary about every 20 s.
 
-**Open.** Two tests of tests/live/test_open_forgetful_leaders.py are expected to fail, one for each way.
+**Fix.** The dossier has the rule, in an added field, until the vehicle lists a sender. That it has listed one is still known to one leader alone. Storing that too would let one mistaken match end the excuse for good.
+
+**Cost.** A list that has shown the rule, and never lists a sender, keeps its excuse from region to region.
+
+**Tests.** The two of tests/live/test_open_forgetful_leaders.py on a list that never has a sender, one for each way.

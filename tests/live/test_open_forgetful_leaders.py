@@ -37,17 +37,17 @@ def list_without_senders(speed):
     return Street([lister, truck, *gone, *cars((38, 5), (38, -5), **moving)], sparing.PARKED, 10)
 
 
-@with_control("RH7: the dossier does not say that its vehicle leaves senders out")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_handover_flags_no_list_that_never_has_a_sender(tmp_path, trigger):
     assert not play(tmp_path, list_without_senders(0), 3 * trigger).caught()
 
 
-@with_control("RH7: the dossier does not say that its vehicle leaves senders out")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_boundary_flags_no_list_that_never_has_a_sender(tmp_path, trigger):
     assert not accused(divided(list_without_senders(3), -9, 1 + trigger).replay(tmp_path))
 
 
-@with_control("RH8: a new leader does not know that the ranges were lowered")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_handover_flags_no_lidar_in_a_haze(tmp_path, trigger):
     (lidar,) = in_fog([Car("lidar", (-30, 8))], 25, SINCE)
     assert not play(tmp_path, hazy_street(lidar, Box("truck", (0, 0)), 3), 4 * trigger).caught()

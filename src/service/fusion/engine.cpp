@@ -138,7 +138,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
                                  .walls = &resident.walls,
                                  .unheard = coverage_};
   source.examine(examination, view, tracker_.tracks(), dossier, upsets_, now);
-  if (resident.omits_senders == true) looks.excuse_senders();
+  bool& omits_senders = dossier.precedent.omits_senders;
+  if (omits_senders) looks.excuse_senders();
   trust::follow_body(examination, resident.body);
   examination.fit = trust::fit_of(examination.looks);
   examination.contestable = lacks_witnesses || examination.broken_s > 0 ||
@@ -154,8 +155,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::D
   resident.clips.lapse_unnamed_refutations(dossier.pairs);
   if (resident.inquest) examination.absence = coverage_.review(*resident.inquest, now);
   trust::Verdict verdict = judge_.judge(examination, dossier);
-  if (looks.lists_a_sender()) resident.omits_senders = false;
-  if (!resident.omits_senders && looks.leaves_senders_out()) resident.omits_senders = true;
+  resident.has_listed_a_sender |= looks.lists_a_sender();
+  omits_senders = !resident.has_listed_a_sender && (omits_senders || looks.leaves_senders_out());
   if (std::ranges::none_of(dossier.pairs, &trust::Pair::pending)) resident.inquest.reset();
   if (const auto& run = verdict.pending)
     resident.inquest = coverage_.open_inquest(run->first, now - from_seconds(run->second));

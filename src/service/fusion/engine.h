@@ -143,8 +143,8 @@ class Engine {
     trust::StandingWalls walls;
     trust::ClutterMemory clutter;
     std::vector<ObjectId> unanswered;
-    std::optional<Inquest> inquest;     // Into its pending run.
-    std::optional<bool> omits_senders;  // As a rule. Never, once it has listed one here.
+    std::optional<Inquest> inquest;    // Into its pending run.
+    bool has_listed_a_sender = false;  // So it can't show here that it omits them as a rule.
   };
 
   void keep_last_word(VehicleId vehicle);

@@ -67,7 +67,9 @@ struct Precedent {
   float inward_large_m = 0;
   float inward_m = 0;
   Lapses lapses{};
-  Sun sun{};  // As its last judge knew it.
+  Sun sun{};                   // As its last judge knew it.
+  float usual_range_m = 0;     // That it claims in clear air. It outlasts a fog.
+  bool omits_senders = false;  // Its lists leave out connected vehicles as a rule.
 };
 
 // What the report claims, widened to the enrolled profile and to all that the vehicle goes on seeing. `ahead`

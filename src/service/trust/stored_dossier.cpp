@@ -126,6 +126,19 @@ HARBORLINE_VECTORISED void write_in_order(const std::string& places, std::string
   }
 }
 
+void write(const sight::Precedent& precedent, pb::Dossier& out) {
+  out.set_confirmed_m(shortened(precedent.confirmed_m, Rounding::kUp));
+  out.set_longest_list(shortened(precedent.longest, Rounding::kUp));
+  out.set_claimed_m(precedent.claimed_m);
+  out.set_claimed_half_deg(precedent.claimed_half_deg);
+  out.set_inward_large_m(precedent.inward_large_m);
+  out.set_inward_m(precedent.inward_m);
+  out.set_lapses(sight::packed(precedent.lapses));
+  if (const sight::Sun& sun = precedent.sun; sun != sight::Sun{}) out.set_sun(sun.data(), sun.size());
+  out.set_usual_range_m(shortened(precedent.usual_range_m));
+  out.set_omits_senders(precedent.omits_senders);
+}
+
 // Damaged state must not put a number that isn't one into the judge.
 class Numbers {
  public:
@@ -216,7 +229,8 @@ std::optional<Dossier> read(const pb::Dossier& in) {
                   .precedent = {numbers.from_zero(in.confirmed_m()), numbers.from_zero(in.longest_list()),
                                 numbers.from_zero(in.claimed_m()), numbers.from_zero(in.claimed_half_deg()),
                                 numbers.from_zero(in.inward_large_m()), numbers.from_zero(in.inward_m()),
-                                sight::lapses_in(in.lapses()), sun_in(in.sun())},
+                                sight::lapses_in(in.lapses()), sun_in(in.sun()),
+                                numbers.from_zero(in.usual_range_m()), in.omits_senders()},
                   .judged = schema::time_of(in.judged_us()),
                   .counted_beyond = schema::duration_of(in.counted_beyond_us()),
                   .unsampled_s = numbers.from_zero(in.unsampled_s())};
@@ -334,17 +348,10 @@ Bytes stored(const Dossier& dossier) {
   out.set_lied_s(dossier.lied_s);
   out.set_history(dossier.history);
   out.set_behind(dossier.behind);
-  out.set_confirmed_m(shortened(dossier.precedent.confirmed_m, Rounding::kUp));
-  out.set_longest_list(shortened(dossier.precedent.longest, Rounding::kUp));
   write_in_order(dossier.last_list.places, *out.mutable_last_list());
   out.set_last_list_age_s(dossier.last_list.age_s);
   out.set_last_list_is_whole(dossier.last_list.is_whole);
-  out.set_claimed_m(dossier.precedent.claimed_m);
-  out.set_claimed_half_deg(dossier.precedent.claimed_half_deg);
-  out.set_inward_large_m(dossier.precedent.inward_large_m);
-  out.set_inward_m(dossier.precedent.inward_m);
-  out.set_lapses(sight::packed(dossier.precedent.lapses));
-  if (const sight::Sun& sun = dossier.precedent.sun; sun != sight::Sun{}) out.set_sun(sun.data(), sun.size());
+  write(dossier.precedent, out);
   if (!dossier.unknown_fields.empty()) out.MergeFromString(dossier.unknown_fields);
 
   Bytes bytes(kMagic.size() + out.ByteSizeLong());

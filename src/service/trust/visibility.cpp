@@ -354,6 +354,7 @@ void Visibility::close(const Examination& examination, Dossier& dossier) {
   }
   voice.signs.note_sides(std::span(seen_m_).last<kPoints>(), farthest_m, step_s);
   dossier.precedent.sun = weather_.sun();
+  voice.signs.note_claim(voice.claimed_m, step_s, dossier.precedent.usual_range_m);
   voice.signs.note(seen_m_[kFog], voice.claimed_m, examination.looks.claimed().size(),
                    (told_kinds & (1U << raw(Family::kCar) | 1U << kFog)) != 0, step_s);
   if (round_ >= own_->told_until) tell(voice);

@@ -19,6 +19,9 @@ constexpr float kLoweredShare = 0.8F;
 constexpr float kGroupsPerHazy = 4.5F;
 constexpr float kSureShare = 0.5F;  // Of their mean reach. More catches farther hiders, and accuses more.
 constexpr float kThickestM = 10;
+// Slower remembers a longer fog, and takes a range that is lowered for good for a haze for longer.
+constexpr float kUsualFadesMps = 0.01F;
+constexpr float kLongestUsualM = kJudgedRangeM / kLoweredShare;
 
 // A group is dazzled once it has lacked something beyond all that it lists on that side for this long.
 // Nearer lacks, and those hardly beyond a sighting, are mostly a matter of traffic.
@@ -36,8 +39,13 @@ constexpr float kSunStandsS = 60;
 
 }  // namespace
 
+void Weather::Signs::note_claim(float claimed_m, float step_s, float& usual_m) {
+  usual_m = std::max(usual_m - kUsualFadesMps * step_s, std::min(claimed_m, kLongestUsualM));
+  best_m = std::max(best_m, kLoweredShare * usual_m);
+}
+
 void Weather::Signs::note(float seen_m, float claimed_m, std::size_t listed, bool lacks, float step_s) {
-  best_m = std::max({best_m, kLoweredShare * claimed_m, seen_m});
+  best_m = std::max(best_m, seen_m);
   reach_m = std::min(seen_m, claimed_m);
   hazy_s = lacks || claimed_m < std::min(best_m, kJudgedRangeM) ? kHazyS : hazy_s - step_s;
   if (reach_m >= kClearAirM || listed >= kLongList) hazy_s = 0;

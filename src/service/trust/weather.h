@@ -22,10 +22,12 @@ class Weather {
   struct Signs {
     // `seen_m` is to its farthest confirmed sighting, and with `lacks` it has a lapse for vehicles.
     void note(float seen_m, float claimed_m, std::size_t listed, bool lacks, float step_s);
+    // `usual_m` is kept in the vehicle's dossier, so that a judge who comes later knows a lowered range too.
+    void note_claim(float claimed_m, float step_s, float& usual_m);
     // The ranges are to the farthest known objects that it lists and lacks, between each point and the next.
     void note_sides(std::span<const float, kPoints> seen_m, const ByPoint& lacked_m, float step_s);
 
-    float best_m = 0;  // That it has claimed or shown here.
+    float best_m = 0;  // That it usually claims, or has shown here.
     float reach_m = 0;
     float hazy_s = 0;  // For which it is still taken to be in haze.
     ByPoint dazzle{};  // Its say for a low sun on each point, up to 1. It is negative where it sees far.
