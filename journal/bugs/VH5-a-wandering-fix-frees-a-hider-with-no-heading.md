@@ -8,6 +8,8 @@ Found by a tester of the clients and connectors, after 0.6.0.
 
 **Cause, from reading.** `CpmReader::read_sensors` clears `has_not_turned_` at 0.5 m/s. `Motion` takes that speed from two fixes 0.4 s apart, so noise exceeds it, and `forget_bearings` leaves no ground until the next description.
 
-**Test.** `test_a_standing_hider_with_no_heading_and_a_wandering_fix_is_flagged` in tests/live/test_open_gateway_excuses.py, which is expected to fail.
+**Fix.** A vehicle turns only as it goes. So the bearings hold until it is 1 m from where it described its sensors, whatever its speed seems to be. That also ends them for one that creeps at under 0.5 m/s, which kept them for ever.
 
-Open.
+**Left.** A fix that wanders by over 1 m between two descriptions still passes for a turn.
+
+**Test.** `test_a_standing_hider_with_no_heading_and_a_wandering_fix_is_flagged` in tests/live/test_open_gateway_excuses.py.

@@ -11,6 +11,8 @@ Before four such honest witnesses, three colluders' phantom was verified in 70 o
 **Cause, from reading.** Any speed over 0.5 m/s ends `has_not_turned_` (VH5). `Vista::forget_bearings` then turns each blind region into a ring, though a region's bearings are those of this very message.
 `reach_of` no longer falls back on what the sender's sightings span. VH2's entry gives that cost for hiders, but not for scenes.
 
-**Fix.** None yet.
+**Fix.** `forget_bearings` cuts down only what the remembered sensors cover, and leaves this message's blind regions where they are. With VH5's fix, it is also called only once the sender has gone 1 m.
 
-**Tests.** Two in tests/live/test_open_gateway_regions.py, which are expected to fail.
+**Left.** A sender with no heading that has gone over 1 m since it described its sensors answers only for what they cover all round.
+
+**Tests.** The two of tests/live/test_open_gateway_regions.py on senders with no heading.

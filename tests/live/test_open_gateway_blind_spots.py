@@ -3,7 +3,7 @@
 import pytest
 from carried_street import PORT, carried, play
 from exchange import page
-from open_bug import require, with_control
+from open_bug import require
 from square import PARKED
 from street import Box, Car, Street, cars, statuses
 from test_open_gateway_lists import ORANGE, OWN, as_orange
@@ -26,7 +26,7 @@ def blind_circle(radius_m):
     return ALL_ROUND | {"perception_region_container": [region]}
 
 
-@with_control("VH9: a gap that ends within 5.75 m of a sender's ends is taken for covered ground")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 @pytest.mark.parametrize("ground", [gap_to_the_south, blind_circle])
 def test_a_sender_is_not_flagged_for_a_person_in_the_blind_spot_at_its_side(tmp_path, ground, trigger):
     person = Box("pedestrian", (0, -4.5))
@@ -45,7 +45,7 @@ def test_a_sender_is_not_flagged_for_a_person_in_the_blind_spot_at_its_side(tmp_
     assert log.flagged == set()
 
 
-@with_control("VH9: a blind region that ends within 5.75 m of a sender's ends is taken for covered ground")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_person_in_two_senders_blind_spots_is_not_refuted(tmp_path, trigger):
     person = Box("pedestrian", (0, -4.5))
     blind = cars((0, 0), (0, -9), fields=ORANGE, tells=lambda _, seen: [one for one in seen if one != person])

@@ -13,7 +13,7 @@ from test_open_gateway_pacing import ALL_ROUND, NO_HEADING, facing, paced
 from test_translation import orange_object, others, sensor
 
 
-@with_control("VH5: a wandering fix passes for a turn, so its sensors' bearings are forgotten")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_standing_hider_with_no_heading_and_a_wandering_fix_is_flagged(tmp_path, trigger):
     dice, wander_m = random.Random(3), 0.2 if trigger else 0
 

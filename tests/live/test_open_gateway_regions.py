@@ -4,6 +4,7 @@ import random
 from collections import Counter
 from dataclasses import replace
 
+import pytest
 from carried_street import carried, play
 from open_bug import require, with_control
 from square import BYSTANDERS, LIAR, PARKED, PERSON, SINCE, TRUCK, WITNESSES, lying
@@ -47,7 +48,7 @@ def with_late_regions(folder, street, every):
         return play(exchange, street, others(street), events)
 
 
-@with_control("VJ1: with no heading, a blind region on one side excuses misses at that range on every side")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_creeping_hider_with_no_heading_and_a_blind_region_behind_it_is_flagged(tmp_path, trigger):
     def containers(tick):
         return facing(NO_HEADING) | blind([(-25, 0)], 15) | ({} if tick % 10 else ALL_ROUND)
@@ -59,7 +60,7 @@ def test_a_creeping_hider_with_no_heading_and_a_blind_region_behind_it_is_flagge
     assert log.flagged >= CAUGHT
 
 
-@with_control("VJ1: with no heading, a wandering fix and a blind region elsewhere, a witness denies nothing")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_witnesses_with_no_heading_and_a_blind_region_elsewhere_verify_no_phantom(tmp_path, trigger):
     dice, wander_m = random.Random(3), 0.2 if trigger else 0
     places = {car.name: car.place for car in CARRIED}

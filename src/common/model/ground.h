@@ -1,6 +1,7 @@
 // The ground that a sender of standard messages says it perceives, where one sector can't tell it.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <vector>
 
@@ -17,6 +18,9 @@ struct Ground {
   // With these, the longest report still fits a request.
   static constexpr std::size_t kMostSwaths = 216;
   static constexpr std::size_t kMostCrowds = 64;
+
+  // Sensors sit at a vehicle's ends, so a gap this near to its centre does not end its sector.
+  static constexpr float beside_m(float length_m) { return std::max(length_m, 4.5F) / 2 + 5.75F; }
 
   // The same stretch of some neighbouring rays.
   struct Swath {

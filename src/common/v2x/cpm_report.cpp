@@ -19,7 +19,9 @@ constexpr float kObjectsWeighed = 32;
 constexpr Duration kCrowdLasts = 1100ms;
 constexpr float kCrowdMarginM = 2;
 constexpr float kSameCrowdM = 0.5F;
-constexpr float kStandsBelowMps = 0.5F;
+// A vehicle turns only as it goes, and by about 10 degrees in this way. Less takes a wandering fix for a
+// turn.
+constexpr float kStandsWithinM = 1;
 constexpr std::size_t kMostCrowds = 256;
 
 template <class Content>
@@ -129,7 +131,8 @@ Outlook CpmReader::read_sensors(const cpm::Payload& payload, const Outfit& outfi
   }
   // Its list would be left empty, and so deny all that others see.
   if (only_relays_) refuse("its list is fused from others' messages");
-  has_not_turned_ &= std::abs(report.speed().value_or(0)) < kStandsBelowMps;
+  if (unturned_at_ && norm(step_between(*unturned_at_, report.position)) > kStandsWithinM)
+    unturned_at_.reset();
   // Sensors turn with their vehicle, which leaves its sector as it was.
   const std::optional<float> heading_deg = is_fixed ? 0 : report.heading();
   if (of_sensors.is_empty() && heading_deg && !searched_heading_deg_) of_sensors = searched_;
@@ -138,7 +141,7 @@ Outlook CpmReader::read_sensors(const cpm::Payload& payload, const Outfit& outfi
     vista_ = search(of_sensors, outfit, centre, report);
     searched_ = of_sensors;
     searched_heading_deg_ = heading_deg;
-    has_not_turned_ = !heading_deg;
+    unturned_at_ = heading_deg ? std::nullopt : std::optional(report.position);
   }
   return of_sensors;
 }
@@ -164,7 +167,8 @@ std::optional<Vista> CpmReader::read_regions(const cpm::Payload& payload, Outloo
   Vista vista = search(now, outfit, centre, report);
   if (is_from_memory && vista_) {
     vista.has_more |= vista_->has_more;
-    for (int ray = 0; ray < kRays; ++ray) vista.metres[ray] |= vista_->metres[ray];
+    for (int ray = 0; ray < kRays; ++ray)
+      vista.metres[ray] = (vista.metres[ray] | vista_->metres[ray]) & ~vista_->gap_metres[ray];
     std::ranges::transform(vista.farthest_m, vista_->farthest_m, vista.farthest_m.begin(), std::ranges::max);
   }
   return vista;
@@ -181,7 +185,7 @@ void CpmReader::take_sector(Vista vista, bool is_fixed, Report& report) {
   }
   report.sector_is_partial = unexplained_ < 0.5F;
   if (!report.sector_is_partial) return;
-  if (!is_fixed && !report.heading() && !(vista_ && has_not_turned_)) vista.forget_bearings();
+  if (!is_fixed && !report.heading() && !(vista_ && unturned_at_)) vista.forget_bearings();
   Ground ground{vista.swaths(is_fixed ? rounded(vista.sector.heading_deg / Ground::kRayDeg, 0, kRays) : 0)};
   for (const Crowd& crowd : crowds_) {
     const Vec2 offset = step_between(report.position, crowd.place);

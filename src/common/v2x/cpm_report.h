@@ -54,7 +54,8 @@ class CpmReader {
   std::optional<Vista> vista_;
   Outlook searched_{{}};  // For that, when its sender had this heading.
   std::optional<float> searched_heading_deg_;
-  bool has_not_turned_ = false;  // Since a search with no heading, whose rays count from north.
+  // Where it has stood since a search with no heading, whose rays count from north.
+  std::optional<LatLon> unturned_at_;
   // The ids of its sensors that were others' messages when they were last described.
   std::bitset<256> relaying_;
   bool describes_a_relay_ = false;

@@ -109,7 +109,10 @@ void read(const Field& field, cpm::Shape& shape) {
     read_members(radial, {"shape_reference_point"}, it.apex);
   } else if (radials) {
     auto& it = shape.emplace<cpm::Radials>();
-    read_members(radials, {"x_coordinate", "y_coordinate", "radial_shapes_list"}, it.x, it.y, it.sweeps);
+    std::optional<cpm::Byte> trailer;
+    read_members(radials, {"ref_point_id", "x_coordinate", "y_coordinate", "radial_shapes_list"}, trailer,
+                 it.x, it.y, it.sweeps);
+    it.reference_point = trailer.value_or(0);
     for (cpm::Sweep& sweep : it.sweeps)
       std::tie(sweep.start, sweep.end) =
           std::pair(mirrored(cpm::Angle{sweep.end}).value, mirrored(cpm::Angle{sweep.start}).value);

@@ -13,9 +13,7 @@ namespace harborline::v2x {
 namespace {
 
 constexpr float kRayDeg = Ground::kRayDeg;
-// Sensors sit at a vehicle's ends, so the ground within this of those is not asked about.
-constexpr float kBesideM = 5.75F;
-constexpr float kShortestBodyM = 4.5F;
+constexpr float kHalfWidthM = 1;
 // Nothing could stand unseen in a narrower gap between two shapes.
 constexpr float kSeamM = 0.5F;
 // An object's centre may lie this far outside the ground on which it is seen.
@@ -28,7 +26,11 @@ constexpr float kSlackDeg = 0.3F;
 constexpr std::size_t kMostPatches = 256;
 constexpr std::size_t kMostCorners = 64;
 
-float near_m(float length_m) { return std::max(length_m, kShortestBodyM) / 2 + kBesideM; }
+// How far a ray runs under its sender, where nothing stands.
+float under_body_m(float length_m, int ray) {
+  const Vec2 way = direction_of(kRayDeg * static_cast<float>(ray));
+  return 1 / std::max(std::abs(way.x) / kHalfWidthM, 2 * std::abs(way.y) / std::max(length_m, 1.0F));
+}
 
 // The ray just anticlockwise of a place.
 int ray_before(Vec2 offset, float heading_deg) {
@@ -95,9 +97,10 @@ void Vista::cover_only(std::span<const Ground::Swath> swaths) {
   }
 }
 
+// What is blind comes from the message in hand, so its bearings hold however the sender has turned.
 void Vista::forget_bearings() {
   std::uint64_t all_round = UINT64_MAX;
-  for (int ray = 0; ray < kRays; ++ray) all_round &= metres[ray] & ~blind_metres[ray];
+  for (int ray = 0; ray < kRays; ++ray) all_round &= metres[ray];
   metres.fill(all_round);
 }
 
@@ -223,7 +226,7 @@ std::array<float, kRays> Outlook::reaches_m(Vec2 apex, float length_m, float hea
       joined = {from_m <= joined.to_m + kSeamM ? joined.from_m : from_m, std::max(joined.to_m, to_m)};
       vista.metres[ray] |= metres_between(std::ceil(joined.from_m), std::floor(joined.to_m));
       vista.farthest_m[ray] = joined.to_m;
-      const float reached_m = std::max(reaches[ray], near_m(length_m));
+      const float reached_m = std::max(reaches[ray], Ground::beside_m(length_m));
       if (from_m <= reached_m + kSeamM && to_m >= reached_m) reaches[ray] = std::min(to_m, kMaxOffsetM);
     }
     stretches.clear();
@@ -242,8 +245,9 @@ std::array<float, kRays> Outlook::reaches_m(Vec2 apex, float length_m, float hea
       for (const auto [from_m, to_m] : stretches) {
         is_met |= to_m > 0;
         blind(ray, from_m, to_m);
-        const bool is_beside = stretches.front().from_m < length_m / 2 && to_m < near_m(length_m);
+        const bool is_beside = stretches.front().from_m < length_m / 2 && to_m < Ground::beside_m(length_m);
         if (!is_beside) reaches[ray] = std::clamp(from_m, 0.0F, reaches[ray]);
+        vista.has_more |= is_beside && to_m > under_body_m(length_m, ray);
       }
     }
     if (is_met) return;
@@ -305,7 +309,7 @@ Vista Outlook::vista_from(Vec2 apex, float length_m, std::optional<float> headin
   const auto is_area = [](const Patch& one) { return !one.corners.empty() || one.along_m != one.across_m; };
   if (!heading_deg && std::ranges::any_of(seen_, is_area)) {
     for (std::uint64_t& ray : vista.metres) {
-      const bool adjoins = static_cast<float>(std::countr_zero(ray)) <= near_m(length_m);
+      const bool adjoins = static_cast<float>(std::countr_zero(ray)) <= Ground::beside_m(length_m);
       ray = adjoins ? ray & ~(ray + (ray & -ray)) : 0;
     }
   }
@@ -329,7 +333,12 @@ Vista Outlook::vista_from(Vec2 apex, float length_m, std::optional<float> headin
     const bool is_within = std::abs(std::remainder(heading_of_ray(ray) - best.heading_deg, 360.0F)) <=
                            best.fov_deg / 2 + kSlackDeg;
     vista.has_more |=
-        vista.farthest_m[ray] > std::max(is_within ? best.range_m : 0, near_m(length_m)) + kSeamM;
+        vista.farthest_m[ray] > std::max(is_within ? best.range_m : 0, Ground::beside_m(length_m)) + kSeamM;
+    if (!is_within || best.range_m == 0) continue;
+    const std::uint64_t gaps = metres_between(0, std::floor(Ground::beside_m(length_m))) & ~vista.metres[ray];
+    if (gaps == 0) continue;
+    vista.gap_metres[ray] = gaps;
+    vista.has_more |= static_cast<float>(std::bit_width(gaps)) > std::ceil(under_body_m(length_m, ray));
   }
   return vista;
 }

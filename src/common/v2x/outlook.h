@@ -21,12 +21,13 @@ inline constexpr int kRays = Ground::kRays;
 // What a sender's ground comes to, from its centre.
 struct Vista {
   // The sender answers for every miss in its sector, so this is the largest that lies wholly within the
-  // ground.
+  // ground, but for gaps beside the sender.
   Sector sector;
-  bool has_more = false;                            // Ground, outside that.
+  bool has_more = false;                            // Ground outside that, or a gap in it beside the sender.
   std::array<float, kRays> farthest_m{};            // That it may list anything.
   std::array<std::uint64_t, kRays> metres{};        // A bit for each that a shape covers wholly.
   std::array<std::uint64_t, kRays> blind_metres{};  // And for each that a blind region touches.
+  std::array<std::uint64_t, kRays> gap_metres{};    // And for each of the sector's that no shape covers.
 
   bool explains(Vec2 offset, float heading_deg) const;
   // With their rays counted from this one.

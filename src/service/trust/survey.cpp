@@ -132,6 +132,13 @@ std::optional<sight::Depth> depth_on_ground(const Examination& examination, cons
                                                                              : std::nullopt;
 }
 
+// A sector passes over the gaps beside its sender, which only the ground shows. So there it counts for no
+// more than an enrolled range.
+bool is_told_by_ground_alone(const Examination& examination, float range_m) {
+  return range_m < Ground::beside_m(examination.report.size.length) + kRangeMarginM &&
+         range_m >= examination.sender.profile.min_range_m;
+}
+
 // A vote on what many see changes nothing, so such a view is worked out only where it may be evidence.
 bool matters(const Look& missed, bool near_a_pair) {
   const bool lingers = (missed.age_s < kVotedOnForS) | missed.awaited | (missed.reporters > 0);
@@ -221,7 +228,8 @@ Survey::Sight Survey::view_of(const Examination& examination, std::size_t index,
   if (const auto depth = depth_on_ground(examination, figure)) {
     inside_deg = std::max(inside_m > kRangeMarginM ? inside_deg : 0, depth->across_deg);
     inside_m = depth->along_m;
-  } else if ((inside_m < kRangeMarginM && examination.report.ground.is_given()) ||
+  } else if ((examination.report.ground.is_given() &&
+              (inside_m < kRangeMarginM || is_told_by_ground_alone(examination, range_m))) ||
              (inside_deg > kFieldMarginDeg ? !reach_.is_shown(offset, listed_)
                                            : blind_deg > kWidestSpannedDeg) ||
              (blind_deg > kWidestSpannedDeg && reach_.inside_deg(offset - mounting_.front()) < 0)) {
