@@ -68,8 +68,11 @@ def test_a_flag_that_only_its_dossier_showed_is_not_lost_in_silence(tmp_path, ci
 @with_control("OJ4: a decision by id moves only one region's receipt, so no doubt reaches the liar's home")
 def test_a_liar_that_was_confirmed_by_its_id_has_no_weight_under_the_alarm(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=3) as cluster:
+        receipts = (cluster.dir / "receipts").read_bytes()
+        time.sleep(3)  # Every disk has what they show.
         cluster.stop("n0")
         convoy.catch_liars(cluster)
+        (cluster.dir / "receipts").write_bytes(receipts)  # Real vehicles, unlike `drive`, bring none.
         cluster.run("flags confirm", "hider-1", "--reason", "on camera")
         if not trigger:
             states(cluster)
