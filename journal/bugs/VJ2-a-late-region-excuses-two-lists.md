@@ -10,6 +10,6 @@ Before four such honest witnesses, three colluders' phantom was verified in 26 o
 
 **Cause, from reading.** The CPM earns two excuses. `Parts::may_lack_a_part` spends them on the next two lists, since `whole_had_regions_` holds, and `deny_nothing` voids all of their ground, and not only that of the last regions.
 
-**Fix.** None yet.
+**Fix.** A part with no objects earns no excuse. One list is excused for lacking it, and only after four in a row have had it. So at most one list in five denies nothing, and a sender that loses that part twice within five lists is judged by the second as it stands.
 
-**Tests.** Two in tests/live/test_open_gateway_regions.py, which are expected to fail.
+**Tests.** Two in tests/live/test_open_gateway_regions.py.

@@ -8,6 +8,8 @@ Found by a tester of fixes, after 0.6.0. It is a regression of b11ca211, the fix
 
 **Cause, from reading.** `latest_heads` now keeps up to 16 containers, and `translate_cpm` puts them all before each new part. `Outlook::append` refuses the sum as if it were one message's, and the part's objects go with it.
 
-**Fix.** None yet.
+**Fix.** A part whose shapes are too many together with the earlier ones' is read by itself, and the list then denies nothing.
 
-**Test.** `test_parts_that_each_give_their_own_regions_leave_their_objects_or_a_mark` in tests/live/test_open_gateway_regions.py, which is expected to fail.
+**Cost.** Such a sender answers for no miss, as one does that declares itself blind.
+
+**Test.** `test_parts_that_each_give_their_own_regions_leave_their_objects_or_a_mark` in tests/live/test_open_gateway_regions.py.

@@ -9,6 +9,6 @@ At 80 km/h, 15 ms between parts was enough for 46 of 60. With distinct ids, or b
 
 **Cause, from reading.** `Parts::is_new` allows an object of a known id the sum of both speeds, in any direction, and 20 m/s of noise. That is 4.7 m after 75 ms, though parts of one date are of one instant, and these cars keep pace with their sender.
 
-**Fix.** None yet.
+**Fix.** Movement counts only along the object's own velocity, or that relative to its sender. A sender that gives one id to two objects of a date that are 15 m apart has its ids ignored for 5 s.
 
-**Test.** `test_a_car_in_the_next_lane_with_an_earlier_parts_id_is_shown` in tests/live/test_open_renumbered_parts.py, which is expected to fail.
+**Test.** `test_a_car_in_the_next_lane_with_an_earlier_parts_id_is_shown` in tests/live/test_open_renumbered_parts.py.

@@ -81,14 +81,14 @@ def test_witnesses_with_no_heading_and_a_blind_region_elsewhere_verify_no_phanto
     assert "verified" not in statuses(log, PERSON, SINCE)
 
 
-@with_control("VJ2: a CPM with only regions excuses the next two lists that have none")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_hider_that_sends_a_region_after_each_third_list_is_flagged_in_time(tmp_path, trigger):
     liar = lying(lacks=[TRUCK], liar=replace(LIAR, fields=ORANGE))
     street = Street([liar, *WITNESSES], [TRUCK, *PARKED], seconds=SINCE + 4)
     assert with_late_regions(tmp_path, street, 3 if trigger else 1).flagged >= CAUGHT
 
 
-@with_control("VJ2: a CPM with only regions keeps the next two lists from denying anything")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_witnesses_that_send_a_region_after_each_third_list_verify_no_phantom(tmp_path, trigger):
     street = Street([*COLLUDERS, *CARRIED], BYSTANDERS, seconds=7)
     log = with_late_regions(tmp_path, street, 3 if trigger else 1)
@@ -96,7 +96,7 @@ def test_witnesses_that_send_a_region_after_each_third_list_verify_no_phantom(tm
     assert "verified" not in statuses(log, PERSON, SINCE)
 
 
-@with_control("VJ3: the regions of a list's parts count together against one message's 256 shapes")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_parts_that_each_give_their_own_regions_leave_their_objects_or_a_mark(tmp_path, trigger):
     def containers(part):
         return ALL_ROUND | blind([(3 * place - 60, -20 - 4 * part * trigger) for place in range(40)], 1)

@@ -1,14 +1,15 @@
 """A sender that numbers the objects of each part of a list anew."""
 
+import pytest
 from carried_street import carried, play
-from open_bug import require, with_control
+from open_bug import require
 from street import VELOCITY, Box, Car, Street, statuses
 from test_open_gateway_lists import ORANGE
 from test_open_gateway_pacing import paced
 from test_translation import orange_object, others
 
 
-@with_control("VJ5: a later part's object passes for a known one of its id, though it is a lane away")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_car_in_the_next_lane_with_an_earlier_parts_id_is_shown(tmp_path, monkeypatch, trigger):
     def moving(one):
         velocity = {f"{axis}_velocity": {"value": round(100 * one[key])} for axis, key in zip("xy", VELOCITY)}

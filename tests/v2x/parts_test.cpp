@@ -66,6 +66,7 @@ TEST(Parts, AnObjectThatIsListedAgainUnderOneDateCountsOnceAndItsNeighbourIsKept
   EXPECT_EQ(count_with({.id = 7, .kind = ObjectClass::kCar, .velocity = Vec2{20, 0}}, {6, 0}, 300ms), 1);
   EXPECT_EQ(count_with(nameless, {0.2F, 0}, 100ms), 1);
   EXPECT_EQ(count_with(person, {0.7F, 0}, 8ms), 2);
+  EXPECT_EQ(count_with({.id = 7, .kind = ObjectClass::kCar, .velocity = Vec2{30, 0}}, {0, 3.5F}, 90ms), 2);
   EXPECT_EQ(count_with(person, {5, 0}, 100ms), 2);
   EXPECT_EQ(count_with(nameless, {0.7F, 0}, 100ms), 2);
 }

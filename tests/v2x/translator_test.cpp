@@ -257,7 +257,7 @@ TEST(Outlook, ALastPartWithOnlyABlindRegionIsAwaitedAndAListThatLostItDeniesNoth
     if (is_last) message.payload.containers.back() = {cpm::Regions{{{}, 5, cpm::Radial{{900, 1500, 2100}}}}};
     return translator.translate(cpm::encode(message, dictionary_of(kVan.format)), sent.measured);
   };
-  for (int list = 0; list < 3; ++list, sent.measured += 100ms) {
+  for (int list = 0; list < 4; ++list, sent.measured += 100ms) {
     EXPECT_EQ(send(false).outcome, list == 0 ? Translation::kReport : Translation::kSegment);
     const Report whole = send(true).report;
     EXPECT_EQ(whole.objects.size(), 3);
@@ -270,6 +270,10 @@ TEST(Outlook, ALastPartWithOnlyABlindRegionIsAwaitedAndAListThatLostItDeniesNoth
       translator.take_overdue(sent.measured + 99ms).value_or(std::pair<Translation, WallTime>{}).first.report;
   EXPECT_EQ(rest.objects.size(), 3);
   EXPECT_EQ(rest.range_m, 0);
+  sent.measured += 100ms;
+  send(false);
+  const auto next = translator.take_overdue(sent.measured + 99ms);
+  EXPECT_TRUE(next && next->first.report.range_m > 0) << "only one list is excused";
 }
 
 TEST(Outlook, ShapesThatEveryPartRepeatsDoNotPileUp) {

@@ -23,6 +23,13 @@ constexpr Duration kLongestExcuse = 450ms;
 constexpr float kOverlap = 0.6F;
 constexpr float kNoiseMps = 20;
 constexpr float kMostNoiseM = 2;
+// Two objects of one id and date are surely two if they are this far apart.
+constexpr float kSurelyTwoM = 15;
+// One list is excused for the lack of a part with only regions, once so many in a row have had one. Fewer
+// rides out more losses, and lets more lists deny nothing.
+constexpr int kBarePartIsUsualAfter = 4;
+
+}  // namespace
 
 void deny_nothing(Report& list) {
   list.range_m = list.fov_deg = 0;
@@ -30,20 +37,34 @@ void deny_nothing(Report& list) {
   list.ground = {};
 }
 
-}  // namespace
-
 // A sender that dates its lists by its last fix gives several whole ones a date. An id alone does not show
 // that, since another sender may number each part's objects anew.
 bool Parts::is_new(const Detection& object, WallTime came) const {
-  const auto later_s = static_cast<float>(seconds(std::clamp<Duration>(came - first_came_, {}, 1s)));
-  const float noise_m = object.id ? std::min(kNoiseMps * later_s, kMostNoiseM) : 0;
-  const float moved_m = object.id ? (speed_mps_ + norm(object.velocity.value_or(Vec2{}))) * later_s : 0;
-  const float own_room_m =
-      kOverlap * std::min(size_or_typical(object.size, object.kind).width, typical_size(object.kind).width);
+  const bool is_named = object.id && std::chrono::abs(date_ - reused_id_at_) > kHabitLasts;
+  const auto later_s =
+      is_named ? static_cast<float>(seconds(std::clamp<Duration>(came - first_came_, {}, 1s))) : 0;
+  const float width_m =
+      std::min(size_or_typical(object.size, object.kind).width, typical_size(object.kind).width);
+  const float within_m = kOverlap * width_m + std::min(kNoiseMps * later_s, kMostNoiseM);
+  const Vec2 velocity = object.velocity.value_or(Vec2{});
   return std::ranges::none_of(objects_, [&](const Detection& known) {
-    return known.id == object.id && (known.offset == object.offset ||
-                                     (known.kind == object.kind &&
-                                      norm(known.offset - object.offset) < own_room_m + noise_m + moved_m));
+    if (known.id != object.id) return false;
+    const Vec2 step = object.offset - known.offset;
+    const auto is_along = [&](Vec2 way) {
+      const float share = way == Vec2{} ? 0 : std::clamp(dot(step, way) / norm_squared(way), 0.0F, 1.0F);
+      return norm(step - way * share) < within_m;
+    };
+    // Its offsets may count from the sender's last fix, or from where the sender now is.
+    return step == Vec2{} || (known.kind == object.kind &&
+                              (is_along(velocity * later_s) || is_along((velocity - velocity_) * later_s)));
+  });
+}
+
+bool Parts::reuses_an_id(const Report& part) const {
+  return std::ranges::any_of(objects_, [&](const Detection& known) {
+    return known.id && std::ranges::any_of(part.objects, [&](const Detection& one) {
+             return one.id == known.id && norm(one.offset - known.offset) > kSurelyTwoM;
+           });
   });
 }
 
@@ -53,8 +74,7 @@ bool Parts::is_continued_by(const Report& part, WallTime came) const {
 }
 
 bool Parts::may_lack_a_part(const Report& list, int parts) const {
-  const bool has_less = list.objects.size() < whole_objects_ || (whole_had_regions_ && !has_regions_);
-  return excuses_ > 0 && parts < split_parts_ && has_less &&
+  return excuses_ > 0 && parts < split_parts_ && list.objects.size() < whole_objects_ &&
          (excused_since_ < kExcusesInARow || std::chrono::abs(list.measured - whole_at_) < kLongestExcuse);
 }
 
@@ -63,9 +83,10 @@ void Parts::conclude(Report& list, int parts) {
     --excuses_;
     ++excused_since_;
     deny_nothing(list);
+  } else if ((parts == 1 || !has_bare_part_) && lists_with_bare_part_ == kBarePartIsUsualAfter) {
+    deny_nothing(list);
   } else {
     std::tie(whole_objects_, whole_at_, excused_since_) = std::tuple(list.objects.size(), list.measured, 0);
-    whole_had_regions_ = has_regions_;
   }
 }
 
@@ -92,20 +113,23 @@ bool Parts::join(Report& part, WallTime came, bool has_regions) {
   std::optional<Report> earlier;
   if (std::exchange(date_, part.measured) != part.measured) {
     earlier = stop_waiting();
+    lists_with_bare_part_ =
+        has_bare_part_ && parts_ > 1 ? std::min(lists_with_bare_part_ + 1, kBarePartIsUsualAfter) : 0;
     parts_ = passed_on_ = 0;
-    has_regions_ = false;
+    has_bare_part_ = false;
     first_came_ = came;
-    speed_mps_ = std::abs(part.speed().value_or(0));
+    velocity_ = part.heading() ? direction_of(part.heading_deg) * part.speed().value_or(0) : Vec2{};
     objects_.clear();
   }
   if (!waiting_) waiting_since_ = came;
   last_came_ = came;
-  has_regions_ |= has_regions;
+  if (reuses_an_id(part)) reused_id_at_ = date_;
   std::erase_if(part.objects, [&](const Detection& one) { return !is_new(one, came); });
   objects_.insert(objects_.end(), part.objects.begin(), part.objects.end());
+  has_bare_part_ |= has_regions && part.objects.empty();
   if (++parts_ > 1) {
+    if (!part.objects.empty()) excuses_ = std::min(excuses_ + kExcusesForAPart, kMostExcuses);
     part.objects = objects_;
-    excuses_ = std::min(excuses_ + kExcusesForAPart, kMostExcuses);
   }
   if (parts_ >= split_parts_ || std::chrono::abs(date_ - split_at_) > kHabitLasts)
     std::tie(split_parts_, split_at_) = std::pair(parts_, date_);

@@ -4,9 +4,13 @@
 
 namespace harborline::v2x {
 
+// For a list that may lack objects, or regions.
+void deny_nothing(Report& list);
+
 // Joins the unnumbered messages of one date. None says that another will follow. So a list that has fewer
 // parts than its sender's have lately had waits a moment for the rest. If that does not come, and the list
-// has shrunk or lost its regions, a part may have been lost. It then shows its objects and denies none.
+// has shrunk or lacks its usual part with regions, a part may have been lost. It then shows its objects and
+// denies none.
 class Parts {
  public:
   // Longer joins parts that come further apart, and delays a list that has no more.
@@ -29,16 +33,19 @@ class Parts {
  private:
   std::optional<Report> stop_waiting();
   bool is_new(const Detection& object, WallTime came) const;
+  bool reuses_an_id(const Report& part) const;
   bool may_lack_a_part(const Report& list, int parts) const;
   void conclude(Report& list, int parts);
 
   WallTime date_;
   WallTime first_came_;
-  float speed_mps_ = 0;  // Its sender's.
+  Vec2 velocity_;          // Its sender's.
+  WallTime reused_id_at_;  // When it last gave one id to two objects of a date.
   std::vector<Detection> objects_;
   int parts_ = 0;
-  int passed_on_ = 0;  // Of this date.
-  bool has_regions_ = false;
+  int passed_on_ = 0;             // Of this date.
+  bool has_bare_part_ = false;    // With regions, and no objects.
+  int lists_with_bare_part_ = 0;  // In a row, before this one.
   std::optional<Report> waiting_;
   WallTime waiting_since_;
   WallTime last_came_;
@@ -46,7 +53,6 @@ class Parts {
   WallTime split_at_;
   int excuses_ = 0;                // Lists that may yet deny nothing. Only splitting a list earns them.
   std::size_t whole_objects_ = 0;  // Of the last list that was taken for whole.
-  bool whole_had_regions_ = false;
   WallTime whole_at_;
   int excused_since_ = 0;
 };

@@ -175,6 +175,25 @@ std::optional<Translation> SenderTranslator::end_wait(WallTime part_came) {
   return result;
 }
 
+// The shapes of all its parts may be more than can be searched. Its objects must show all the same.
+Report SenderTranslator::read_cpm(const cpm::Payload& payload, std::size_t inherited,
+                                  const Envelope& envelope) {
+  const auto read = [&](const cpm::Payload& part) {
+    return cpms_.report_of(part, outfit_, [&](Report& report) { add_motion(envelope, report); });
+  };
+  try {
+    return read(payload);
+  } catch (const Error&) {
+    if (inherited == 0) throw;
+  }
+  cpm::Payload own = payload;
+  own.containers.erase(own.containers.begin(),
+                       own.containers.begin() + static_cast<std::ptrdiff_t>(inherited));
+  Report report = read(own);
+  deny_nothing(report);
+  return report;
+}
+
 void SenderTranslator::translate_cpm(const Envelope& envelope, WallTime arrives, IsTimely is_timely,
                                      Translation& result) {
   cpm::Payload payload = decode_cpm(envelope, result);
@@ -193,7 +212,7 @@ void SenderTranslator::translate_cpm(const Envelope& envelope, WallTime arrives,
   knows_sensors_ |= has<cpm::Sensors>(*whole);
   const bool adds_ground = may_continue && adds_regions(*whole, heads_);
   if (may_continue) whole->containers.insert(whole->containers.begin(), heads_.begin(), heads_.end());
-  Report report = cpms_.report_of(*whole, outfit_, [&](Report& read) { add_motion(envelope, read); });
+  Report report = read_cpm(*whole, may_continue ? heads_.size() : 0, envelope);
   if (may_continue) {
     if (adds_ground || parts_.is_continued_by(report, arrives)) std::erase(passed_on_, report.measured);
     if (!admits(report.measured, is_timely, result)) return;

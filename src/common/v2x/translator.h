@@ -49,6 +49,8 @@ class SenderTranslator {
 
  private:
   cpm::Payload decode_cpm(const Envelope& envelope, Translation& result);
+  // Its first containers are `inherited` from earlier parts.
+  Report read_cpm(const cpm::Payload& payload, std::size_t inherited, const Envelope& envelope);
   void translate_cpm(const Envelope& envelope, WallTime arrives, IsTimely is_timely, Translation& result);
   void translate_sdsm(const Envelope& envelope, WallTime arrives, IsTimely is_timely, Translation& result);
   bool admits(WallTime date, IsTimely is_timely, Translation& result) const;
