@@ -1,7 +1,7 @@
 """A sender with no heading that moves too slowly to be given one."""
 
+import pytest
 from carried_street import carried, play
-from open_bug import with_control
 from square import TRUCK
 from street import Box, Car, Street, cars
 from test_open_gateway_lists import ORANGE, as_orange
@@ -9,7 +9,7 @@ from test_open_gateway_pacing import NO_HEADING, facing
 from test_translation import others, sensor
 
 
-@with_control("VJ7: with neither heading nor ground, a sender answers for the gap between its sensors")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_creeping_sender_with_no_heading_does_not_answer_for_its_side(tmp_path, trigger):
     def covered(_, seen):
         return [one for one in seen if abs(one.place[0] + 20) < 1.5 * abs(one.place[1])]
