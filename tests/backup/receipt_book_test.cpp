@@ -1,7 +1,6 @@
 #include "link/receipt_book.h"
 
 #include "replica/messages.pb.h"
-#include "replica/receipt.h"
 #include "schema/message.h"
 #include "tests/backup/site.h"
 
@@ -19,6 +18,11 @@ class ReceiptBooks : public testing::Test, protected Site {
     receipt.mutable_committed()->mutable_version()->set_epoch(1);
     receipt.mutable_committed()->mutable_version()->set_sequence(sequence);
     return schema::serialize(receipt);
+  }
+  static Bytes flagged(std::uint64_t sequence) {
+    auto with_flag = schema::parse<replica::pb::Receipt>(receipt(sequence)).value();
+    *with_flag.mutable_flags_by() = with_flag.committed().version();
+    return schema::serialize(with_flag);
   }
   // From a leader that was vouched for with the copy of that sequence.
   static Bytes after_vouch(std::uint64_t sequence) {
@@ -53,22 +57,31 @@ TEST_F(ReceiptBooks, TheOneThatEndsLastUndoesNoLaterReceiptOfAnother) {
 }
 
 TEST_F(ReceiptBooks, AVouchThatLostRoundsIsNewsOnceALaterOneHasLostAFlag) {
-  count_shown({{kOne, replica::as_if_flagged(receipt(9))}, {kOther, receipt(9)}});
+  count_shown({{kOne, flagged(9)}, {kOther, receipt(9)}});
   EXPECT_EQ(count_shown({{kOther, after_vouch(5)}}), 0);
   EXPECT_EQ(count_shown({{kOne, after_vouch(5)}, {kOther, after_vouch(5)}}), 2);
 }
 
 TEST_F(ReceiptBooks, ButNotIfEveryRegionWasSoundInBetween) {
-  const Bytes flagged = replica::as_if_flagged(receipt(9));
-  count_shown({{kOne, flagged}, {kOther, receipt(9)}});
+  count_shown({{kOne, flagged(9)}, {kOther, receipt(9)}});
   EXPECT_EQ(count_shown({{kOther, after_vouch(5)}}), 0);
-  EXPECT_EQ(count_shown({{kOne, flagged}, {kOther, after_vouch(5)}}), 0);
+  EXPECT_EQ(count_shown({{kOne, flagged(9)}, {kOther, after_vouch(5)}}), 0);
   EXPECT_EQ(count_shown({{kOne, after_vouch(5)}, {kOther, after_vouch(5)}}), 1);
 }
 
-TEST_F(ReceiptBooks, NorIfItLostNothing) {
-  count_shown({{kOne, replica::as_if_flagged(receipt(9))}, {kOther, receipt(9)}});
-  EXPECT_EQ(count_shown({{kOne, after_vouch(5)}, {kOther, after_vouch(9)}}), 1);
+TEST_F(ReceiptBooks, SoIsAVouchThatMayHaveLostWhatNoCommandSaw) {
+  count_shown({{kOne, flagged(9)}, {kOther, receipt(9)}});
+  EXPECT_EQ(count_shown({{kOne, after_vouch(5)}, {kOther, after_vouch(9)}}), 2);
+}
+
+TEST_F(ReceiptBooks, OneThatEndsAfterAVouchKeepsTheReceiptThatShowsItsLoss) {
+  count_shown({{kOne, receipt(1)}});
+  {
+    link::ReceiptBook slow(directory());
+    slow.take({{kOne, flagged(9)}});
+    EXPECT_EQ(count_shown({{kOne, after_vouch(5)}}), 0);
+  }
+  EXPECT_EQ(count_shown({{kOne, after_vouch(5)}}), 1);
 }
 
 }  // namespace

@@ -44,7 +44,8 @@ host::Receipts ReceiptBook::take(const host::Receipts& given) {
     looks_[region] = {now, news == ReceiptNews::kShowsLoss || replica::owns_to_loss(receipt)};
     if (news == ReceiptNews::kShowsLoss) to_show[region] = kept;
     if (news != ReceiptNews::kReplaces) continue;
-    if (Bytes doubt = replica::as_if_flagged(kept); news_in(receipt, doubt) == ReceiptNews::kShowsLoss)
+    if (Bytes doubt = replica::as_if_flagged(kept);
+        !kept.empty() && news_in(receipt, doubt) == ReceiptNews::kShowsLoss)
       kept_.doubts[region] = std::move(doubt);
     kept = receipt;
     unsaved_.insert(region);
@@ -68,7 +69,7 @@ bool ReceiptBook::is_all_sound() const {
   });
 }
 
-// Another command may have saved later ones meanwhile.
+// Another command may have saved later ones meanwhile, or ones from after a loss that only these can show.
 void ReceiptBook::save() try {
   if (unsaved_.empty()) return;
   saved_at_ = read_clocks().mono;
@@ -77,7 +78,8 @@ void ReceiptBook::save() try {
     Pages saved = read();
     for (auto& [region, receipt] : saved.latest) {
       Bytes& own = kept_.latest[region];
-      if (!unsaved_.contains(region) || news_in(own, receipt) != ReceiptNews::kReplaces)
+      if (!unsaved_.contains(region) || (news_in(own, receipt) != ReceiptNews::kReplaces &&
+                                         news_in(receipt, own) != ReceiptNews::kShowsLoss))
         own = std::move(receipt);
     }
     if (!is_all_sound()) kept_.doubts.merge(saved.doubts);

@@ -61,7 +61,7 @@ bool owns_to_loss(ByteView receipt) {
 
 Bytes as_if_flagged(ByteView receipt) {
   auto widened = schema::parse<pb::Receipt>(receipt).value_or(pb::Receipt{});
-  *widened.mutable_flags_by() = widened.committed().version();
+  widened.mutable_flags_by()->set_epoch(UINT32_MAX);
   return schema::serialize(widened);
 }
 

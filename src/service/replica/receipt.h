@@ -14,7 +14,7 @@ enum class ReceiptNews : std::uint8_t {
 ReceiptNews news_in(ByteView receipt, ByteView kept);
 // Whether its region lacked commits, and waited for an operator to accept that.
 bool owns_to_loss(ByteView receipt);
-// One that shows a loss even if a vouch has lost no flag of this region's own.
+// One to which any later vouch is a loss, since a flag may have come after it was given.
 Bytes as_if_flagged(ByteView receipt);
 
 }  // namespace harborline::replica
