@@ -24,3 +24,5 @@ Doubts are in the file `receipts`, so the order of the vouches does not matter. 
 **Left.** A home that is vouched for first gives weight until the region with the record is vouched for, since nothing shows the loss before that.
 
 The test is now a plain one. `ReceiptBooks` has the orders of the vouches.
+
+OJ4 widens the doubts, and OJ3 is what they still miss.

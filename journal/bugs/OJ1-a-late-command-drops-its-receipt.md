@@ -12,3 +12,5 @@ The pager then ends. The flag is gone, and no alarm is ever raised. Before the f
 **Cause.** A short command saves its receipts only at its end. `ReceiptBook::save` then prefers the file's, which the vouch has made later, without asking whether its own shows a loss in that.
 
 **Test.** `test_a_flag_that_a_reader_still_shows_is_not_lost_in_silence`, in `tests/live/test_open_repairs_of_repairs.py`.
+
+**Fix.** A command also keeps its own receipt if the saved one lacks what that shows. The test is now a plain one, and `ReceiptBooks.OneThatEndsAfterAVouchKeepsTheReceiptThatShowsItsLoss` failed without the fix too.

@@ -11,3 +11,5 @@ Found by a tester of the fixes. It comes from the fix of [OH7](OH7-a-clear-lands
 **Cause.** `CrossCheck::were_raised_meanwhile` knows only the flags that the home raised itself. The home now also holds back the clears that it used to pass on.
 
 **Test.** `test_a_flag_from_after_the_vouch_can_be_cleared_while_another_region_is_stuck`, in `tests/live/test_open_repairs_of_repairs.py`.
+
+**Open.** The fix of OH7 stays, since a refused clear is safer than one that the audit has and the dossier lacks. The runbook now gives the cost. The home would have to learn from the holder which flags that has raised since, which is untried.

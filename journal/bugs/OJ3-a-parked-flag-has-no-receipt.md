@@ -12,3 +12,5 @@ That exits with 0, `status` has no alarm, and the liar has a trust of 0.9 and no
 **Cause.** `dossier` gets only the home's receipt, whose `flags_by` moves for the home's own records of flags. It becomes a doubt, which no other region's loss bears out.
 
 **Test.** `test_a_flag_that_only_its_dossier_showed_is_not_lost_in_silence`, in `tests/live/test_open_repairs_of_repairs.py`.
+
+**Open.** No fix was tried. A home's `flags_by` would have to move when it stores a dossier that has a new flag, which its replica can't see today.

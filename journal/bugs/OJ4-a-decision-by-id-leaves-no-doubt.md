@@ -12,3 +12,8 @@ OH1's test lists the flags after it confirms one.
 **Cause.** A decision by id gets only the holder's receipt. The home's is from before the flag, so its vouch seems to have lost nothing, and leaves no doubt.
 
 **Test.** `test_a_liar_that_was_confirmed_by_its_id_has_no_weight_under_the_alarm`, in `tests/live/test_open_repairs_of_repairs.py`.
+
+**Fix.** Any vouch since a region's last receipt leaves a doubt, whether or not it is known to have lost a commit. The test is now a plain one.
+A test of `ReceiptBooks` demanded no doubt in that case. It now demands one, and failed without the fix.
+
+**Cost.** If one region has lost a flag, every region that was vouched for with it needs the second vouch.

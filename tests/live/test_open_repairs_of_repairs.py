@@ -4,6 +4,7 @@ import subprocess
 import time
 
 import convoy
+import pytest
 from liars import catch, states
 from machines import Machines
 from open_bug import with_control
@@ -21,7 +22,7 @@ def vouch_for_n0_alone(cluster):
     vouch(cluster, "--all-stuck", check=False)
 
 
-@with_control("OJ1: a command that ends after a vouch throws away the receipt that shows the loss")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_flag_that_a_reader_still_shows_is_not_lost_in_silence(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=3) as cluster:
         cluster.stop("n0")
@@ -65,7 +66,7 @@ def test_a_flag_that_only_its_dossier_showed_is_not_lost_in_silence(tmp_path, ci
         assert is_alarmed(cluster)
 
 
-@with_control("OJ4: a decision by id moves only one region's receipt, so no doubt reaches the liar's home")
+@pytest.mark.parametrize("trigger", [False, True])
 def test_a_liar_that_was_confirmed_by_its_id_has_no_weight_under_the_alarm(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=3) as cluster:
         receipts = (cluster.dir / "receipts").read_bytes()
