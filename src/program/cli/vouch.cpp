@@ -59,9 +59,10 @@ int run(Options& options) {
                     "every region is served: {}",
                     fmt::join(doubts, "; ")));
   }
-  // With no copy, an empty region is all that could be asked for.
-  const auto is_mended = [](const admin::Vouched& each) {
-    return each.served && each.refusal.empty() && !(each.lacks_commits && each.had_copy);
+  // If a region had no copy, the alarm is what was asked for, and it spreads to the others.
+  const bool had_copies = std::ranges::all_of(outcomes, &admin::Vouched::had_copy);
+  const auto is_mended = [had_copies](const admin::Vouched& each) {
+    return each.served && each.refusal.empty() && !(each.lacks_commits && had_copies);
   };
   return options.outcome.print(doubts.empty() && std::ranges::all_of(outcomes, is_mended) ? 0 : 1);
 }
