@@ -69,6 +69,8 @@ def test_a_flag_that_only_its_dossier_showed_is_not_lost_in_silence(tmp_path, ci
 @pytest.mark.parametrize("trigger", [False, True])
 def test_a_liar_that_was_confirmed_by_its_id_has_no_weight_under_the_alarm(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=3) as cluster:
+        convoy.drive_honestly(cluster, 1).finish()  # A region that is only just founded gives no receipt.
+        cluster.settle()
         receipts = (cluster.dir / "receipts").read_bytes()
         time.sleep(3)  # Every disk has what they show.
         cluster.stop("n0")
