@@ -16,7 +16,8 @@ Found by a tester of the clients and connectors, after 0.6.0.
 **Fix.** A partial sector with no heading lies nowhere, so its sender answers for its declared ground alone. That holds too where witnesses supply a heading, since the sector was not cut about that one.
 A sender that is enrolled for a field still answers for what its sightings span, if they fit that field.
 
-**Left.** A sender that may have turned since it described its sensors answers only for what they cover all round. If that is nothing, it answers for what its sightings span, as it did before, and so perhaps for a gap between its sensors.
-At first it then answered for nothing, which let colluders' phantom be verified before such witnesses (VJ1).
+**Left.** A sender that may have turned since it described its sensors answers only for what they cover all round. That can be nothing, so such a hider goes free, and such witnesses refute no phantom (VJ1).
+
+**An attempt that failed.** In 769e9cb8 it then answered for what its sightings span. That flagged an honest sender for a gap between its sensors (VJ7), and is undone.
 
 **Tests.** Three in tests/live/test_open_gateway_pacing.py, and `APartialSectorWithNoHeadingIsOnlyAsWideAsItsEnrolledField` in tests/sight/shadows_test.cpp.

@@ -8,6 +8,6 @@ Found by a tester of fixes, after 0.6.0. 354ca72d had mended it with VH2, and 76
 
 **Cause, from reading.** It may have turned, so `Vista::forget_bearings` leaves it no ground. `reach_of` then takes all that its sightings span, ahead and behind, for its field, and that holds one of its gaps.
 
-**Fix.** Since e1335866 a sender keeps its bearings for a metre of travel, and this no longer shows at 1 to 4.8 m/s, or with that noise. `reach_of` still falls back on the sightings' span when no ground is left.
+**Fix.** Since e1335866 a sender keeps its bearings for a metre of travel, and this no longer shows at 1 to 4.8 m/s, or with that noise. The fallback on the sightings' span is undone too: it could still accuse a faster sender, and VJ1's tests pass without it.
 
 **Test.** `test_a_creeping_sender_with_no_heading_does_not_answer_for_its_side` in tests/live/test_open_creeping_gaps.py.

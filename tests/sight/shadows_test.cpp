@@ -123,22 +123,12 @@ TEST(Reach, AnHonestNarrowFieldIsKept) {
 
 TEST(Reach, APartialSectorWithNoHeadingIsOnlyAsWideAsItsEnrolledField) {
   const std::vector<Listed> listed{{{-10, -30}, 1, true}, {{10, -30}, 1, true}};
-  Report report{.heading_deg = kUnknownHeadingDeg, .fov_deg = 120, .sector_is_partial = true};
-  report.ground.swaths = {{0, 12, 0, 60}};
+  const Report report{.heading_deg = kUnknownHeadingDeg, .fov_deg = 120, .sector_is_partial = true};
   for (const std::optional<Vec2> ahead : {std::optional(Vec2{0, -1}), std::optional<Vec2>()}) {
     Precedent precedent;
     EXPECT_LE(reach_of(report, {}, ahead, listed, 0.1F, precedent).inside_deg({0, -10}), 0);
     EXPECT_GT(reach_of(report, {.min_fov_deg = 90}, ahead, listed, 0.1F, precedent).inside_deg({0, -10}), 10);
   }
-}
-
-TEST(Reach, WithNeitherHeadingNorGroundItIsWhatTheSightingsSpan) {
-  const std::vector<Listed> listed{{{-10, -30}, 1, true}, {{10, -30}, 1, true}};
-  const Report report{.heading_deg = kUnknownHeadingDeg, .fov_deg = 120, .sector_is_partial = true};
-  Precedent precedent;
-  const Reach reach = reach_of(report, {}, std::nullopt, listed, 0.1F, precedent);
-  EXPECT_GT(reach.inside_deg({0, -10}), 10);
-  EXPECT_LT(reach.inside_deg({0, 10}), 0);
 }
 
 TEST(Reach, AnEnrolledRangeOverrulesADeclaredGroundButNotAGatewaysExcuse) {

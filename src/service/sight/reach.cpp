@@ -167,13 +167,11 @@ Reach reach_of(const Report& report, const SensorProfile& profile, std::optional
     const bool excused = report.range_m == 0 && report.fov_deg == 0;
     reach.range_m = excused ? 0 : std::max(report.range_m, profile.min_range_m);
     if (excused || (ahead && report.heading()) || reach.half_fov_deg >= 180) return reach;
-    // With no heading its sector lies nowhere. Beside its ground, it answers only for an enrolled field. If a
-    // turn has left it no ground either, it answers for what its sightings span.
+    // With no heading its sector lies nowhere. Beside its ground, it answers only for an enrolled field.
     const Reach seen = field_seen(listed);
-    const bool spans = !report.ground.is_given() || 2 * seen.half_fov_deg <= profile.min_fov_deg;
     reach.ahead = seen.ahead;
     reach.symmetric = false;
-    reach.half_fov_deg = spans ? seen.half_fov_deg : 0;
+    reach.half_fov_deg = 2 * seen.half_fov_deg <= profile.min_fov_deg ? seen.half_fov_deg : 0;
     return reach;
   }
   if (reach.half_fov_deg >= 180 || (ahead && widest.second <= reach.half_fov_deg + kSeenPastDeg))
