@@ -1,0 +1,10 @@
+# RW3: a sun that is outvoted at home shines in the next region
+
+Found by an independent tester, in the change for RH2, of which it is a regression. It takes no fault, and breaks promise 5 (B9).
+
+**How it showed.** Three vehicles list nothing far to their west. Eight beside them see far that way, so their region finds no sun, and flags the three. A lone vehicle in the next region, about 90 or 140 m from them, then hides a truck to its west, and is not flagged in 12 s.
+With one region, with two of the three, or before RH2's change, it is flagged in 2.3 s.
+
+**Cause.** `Visibility::tell` adds a group's say on the sun only if it is for one. So a neighbour counts every say for a sun, and none against it. The sun then stands for 60 s.
+
+**Test.** tests/live/test_open_suns_across_boundaries.py.
