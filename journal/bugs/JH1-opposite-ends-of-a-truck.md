@@ -17,3 +17,5 @@ A bound of 5.25 m that also took boxes with no class left 11 streets with an acc
 A real special vehicle of an end's size can be stretched to 19 m with no flag, or hidden by one that lists another in line with it.
 
 **Tests.** tests/live/test_ends_of_trucks.py. `test_nor_are_those_whose_boxes_are_longer` is expected to fail.
+
+**Test of what is left.** `test_a_lie_about_a_short_wide_truck_is_caught` in tests/live/test_open_remainders.py is expected to fail. Both lies go free at a length of 4.2 m, and are caught at 4.8 m.

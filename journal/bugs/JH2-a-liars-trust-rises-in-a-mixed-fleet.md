@@ -18,3 +18,5 @@ No catch changed on those seeds. The cost is that an honest vehicle keeps a lowe
 **Left.** Four of the seven still rise, once each. The judge then has nothing against them: the lie is out of view, or others list something there. An honest vehicle that has had a ghost sends the same reports, and must recover. `check` knows the lie from the truth, so it counts them, and we left it as strict as it was.
 
 **Tests.** `NorWhileThatRunIsTooWeakToConvict`, `NorWhileADisputedCarIsOutOfViewUntilItIsListed` and `NorUntilAMovedCarHasStayedInItsPlace` in tests/trust/judge_test.cpp.
+
+**Test of what is left.** `OpenCosts.ALiarsTrustDoesNotRiseWhileOthersListSomethingOnItsPhantomsSpot` in tests/trust/open_costs_test.cpp is expected to fail. It gives the judge looks that an honest vehicle could give too, so it records a limit that the judge alone may be unable to lift. The lie that is out of view has no test.

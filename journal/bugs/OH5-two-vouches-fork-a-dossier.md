@@ -29,3 +29,5 @@ The region parks its copy, as in OF4, and the vehicle's next report fetches the 
 **Left.** Until the real holder's region is served again, the old copy has weight. The home keeps whom it has to tell in memory, so an old copy stays if its region is cut off until the home changes leader.
 
 The test is now a plain one.
+
+**Test of what is left.** `OpenCosts.AnOldCopyIsRecalledThoughItsRegionIsCutOffUntilItsHomeChangesLeader` in tests/custody/open_costs_test.cpp is expected to fail. It shows that the old copy is not recalled within two minutes. It runs custody alone, so it shows no weight in a scene.

@@ -15,3 +15,5 @@ We did not pass on a region's verdict instead, since three colluders' false sun 
 **Left.** Haze is still counted among a region's own groups alone. Three colluders of one make can now fake a sun in the regions that get their views too.
 
 **Test.** The first of tests/live/test_open_changes_of_leader.py.
+
+**Test of what is left.** `test_a_boundary_flags_no_lidar_in_a_haze` in tests/live/test_open_remainders.py is expected to fail.

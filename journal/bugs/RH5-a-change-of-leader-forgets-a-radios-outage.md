@@ -19,3 +19,5 @@ In the streets of `test_one_of_a_majority_whose_radios_fail_is_not_outvoted`, a 
 **Left,** from reading. A neighbour's witnesses still begin with no credit. Inherited senders that are slower than 4 Hz may not seem to have stopped together, and inherited members of one group count apart.
 
 **Tests.** `InheritedSilence` tries 37 moments for the takeover, and 32 of them failed without the fix. The tester's two tests are now plain ones.
+
+**Test of what is left.** `OpenCosts.ATakeoverBeforeAnOutageOfANeighboursWitnessesFlagsNobodyHonest` in tests/region/open_takeovers_test.cpp is expected to fail. With a neighbour's witnesses, the honest vehicle is flagged if the takeover comes up to 3 s before their outage. Slow senders and groups were not tried.

@@ -21,3 +21,5 @@ A sender that is enrolled for a field still answers for what its sightings span,
 **An attempt that failed.** In 769e9cb8 it then answered for what its sightings span. That flagged an honest sender for a gap between its sensors (VJ7), and is undone.
 
 **Tests.** Three in tests/live/test_open_gateway_pacing.py, and `APartialSectorWithNoHeadingIsOnlyAsWideAsItsEnrolledField` in tests/sight/shadows_test.cpp.
+
+**Test of what is left.** `test_a_creeping_hider_with_no_heading_that_described_its_sensors_once_is_flagged` in tests/live/test_open_remainders.py is expected to fail.

@@ -15,3 +15,5 @@ The id alone would not do, since a sender that numbers each part anew would lose
 **Left.** With no ids, or with both lists delivered at once, an object whose two places differ by over 0.6 of its width is still two in that report.
 
 **Tests.** `test_a_person_who_is_listed_twice_under_one_date_is_one_object` in tests/live/test_open_gateway_excuses.py, and tests/v2x/parts_test.cpp, where what is left is a neighbour that must be kept.
+
+**Test of what is left.** `OpenCosts.APersonWhoIsListedAgainIsOneWithNoIdOrIfBothListsComeAtOnce` in tests/v2x/open_costs_test.cpp is expected to fail.

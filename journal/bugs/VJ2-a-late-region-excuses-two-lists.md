@@ -13,3 +13,5 @@ Before four such honest witnesses, three colluders' phantom was verified in 26 o
 **Fix.** A part with no objects earns no excuse. One list is excused for lacking it, and only after four in a row have had it. So at most one list in five denies nothing, and a sender that loses that part twice within five lists is judged by the second as it stands.
 
 **Tests.** Two in tests/live/test_open_gateway_regions.py.
+
+**Test of what is left.** `test_a_sender_that_loses_its_blind_region_twice_in_five_lists_is_not_flagged` in tests/live/test_open_remainders.py is expected to fail. An honest sender that keeps losing two in five is flagged for a truck in its blind region.

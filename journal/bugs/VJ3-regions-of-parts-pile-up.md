@@ -13,3 +13,5 @@ Found by a tester of fixes, after 0.6.0. It is a regression of b11ca211, the fix
 **Cost.** Such a sender answers for no miss, as one does that declares itself blind.
 
 **Test.** `test_parts_that_each_give_their_own_regions_leave_their_objects_or_a_mark` in tests/live/test_open_gateway_regions.py.
+
+**Test of what is left.** `test_a_hider_whose_parts_each_give_their_own_regions_is_flagged` in tests/live/test_open_remainders.py is expected to fail.

@@ -11,4 +11,4 @@ In replays of 100 such rhythms, three were a second later than before, one was 0
 
 **Fix.** None.
 
-**Test.** None in the suite, since the catch was late before too.
+**Test.** `test_a_thinned_hider_gains_no_second_from_its_rhythm` in tests/live/test_open_remainders.py is expected to fail. It asks for the 3.2 s that 0.6.0 took, and not for 3 s (J51).

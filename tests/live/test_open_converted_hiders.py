@@ -31,12 +31,14 @@ def through_sdsms(folder, reports, **outfit):
 
 
 def through_cpms(folder, reports, containers, **outfit):
+    """A report may have `containers` of its own besides."""
+
     def captured(report):
         place = {"latitude": round(1e7 * report["lat"]), "longitude": round(1e7 * report["lon"])}
         head = {"reference_time": round(1000 * (report["t"] - ITS_EPOCH)), "reference_position": place}
         body = {"station_id": 0, "management_container": head,
                 "perceived_object_container": list(map(orange_object, report["objects"]))} | containers
-        message = {"message_type": "cpm", "version": "2.1.1", "message": body}
+        message = {"message_type": "cpm", "version": "2.1.1", "message": body | report.get("containers", {})}
         return {"arrives": report["t"], "hex": json.dumps(message).encode().hex()}
 
     return convert(folder, "--messages", map(captured, reports), **outfit)
