@@ -8,7 +8,7 @@ Found by a tester of fixes, after 0.6.0. It is what was left of VJ7. 354ca72d ha
 
 **Cause.** A metre past its description, `Vista::forget_bearings` leaves it no ground. `reach_of` then takes all that its sightings span for its field, since `spans` holds for a report with no ground. A build from before 769e9cb8, with VH5's fix, does not flag it.
 
-**Also seen.** The same sender is flagged if it stands, describes its sensors once a second, and has 1 m of noise in its fix, though not with 0.6 m. That build does so too, so this has another cause, which was not traced.
+**Left.** VW4.
 
 **Fix.** 130cba2a holds such a sender to no field.
 

@@ -1,5 +1,7 @@
 """What lies just past a small blind spot, and a sender with no heading that has lost its bearings."""
 
+import random
+
 import pytest
 from carried_street import carried, play
 from open_bug import require, with_control
@@ -38,6 +40,32 @@ def test_a_creeping_sender_that_seldom_describes_its_sensors_does_not_answer_for
     honest = Car("honest", (-20, -4), (0, 1), ORANGE, covered, facing=(0, 1))
     bystanders = [Box("car", (east, north)) for north in (-24, 24) for east in (-32, 10)]
     street = Street([honest, *cars((-3, -16), (16, -7), (17, 9), (-2, 17))], [TRUCK, *bystanders], seconds=9)
+    with carried(tmp_path, street) as exchange:
+        log = play(exchange, street, others(street), as_orange(exchange, street, containers))
+    assert log.flagged == set()
+
+
+@with_control("VW4: a wandering fix makes a sender with no heading answer for the gap between its sensors")
+def test_a_standing_sender_with_a_poor_fix_does_not_answer_for_its_side(tmp_path, trigger):
+    dice = random.Random(3)
+
+    def wandering(second, report):
+        if "format" not in report:
+            return report
+        at = street.ground.under(-20 + dice.gauss(0, 1), -4 + dice.gauss(0, 1))
+        return report | {"lat": at.lat, "lon": at.lon}
+
+    def covered(_, seen):
+        return [one for one in seen if abs(one.place[0] + 20) < 1.5 * abs(one.place[1])]
+
+    def containers(tick):
+        sensors = {"sensor_information_container": [sensor(3000, 600), sensor(1200, 2400)]}
+        return facing(NO_HEADING) | ({} if trigger and tick % 10 else sensors)
+
+    honest = Car("honest", (-20, -4), (0, 0), ORANGE, covered, facing=(0, 1))
+    bystanders = [Box("car", (east, north)) for north in (-24, 24) for east in (-32, 10)]
+    street = Street([honest, *cars((-3, -16), (16, -7), (17, 9), (-2, 17))], [TRUCK, *bystanders], seconds=9,
+                    edit=wandering)
     with carried(tmp_path, street) as exchange:
         log = play(exchange, street, others(street), as_orange(exchange, street, containers))
     assert log.flagged == set()
