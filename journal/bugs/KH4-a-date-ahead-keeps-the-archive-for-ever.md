@@ -6,10 +6,10 @@ A cost of OE1's fix, reproduced by keys4 in a test of the archive's file.
 
 **Cause.** A watch must be old by both clocks' dates.
 
-**Fix.** A watch is older than any that was stored after it. So when one has just come of age, the earlier ones go whose dates are either old or still to come.
+**An attempt that failed,** in a478ad1d. A watch is older than any that was stored after it. So when one has just come of age, the earlier ones go whose dates are either old or still to come.
 
 **Options.** Setting future dates back to the present, or dropping all that came before any old watch, is simpler. But then a moment with a date far behind, as when a machine starts in 1970, empties the archive. That is why the later watch must have come of age within the last hour.
 
-**Cost.** A date that was ahead by less than `--max-days` still adds that much.
+**Open.** Two dates that were behind then emptied the archive (VW3). Losing records is worse than keeping them too long, so it is undone.
 
-**Tests.** `AnArchive.DropsWhatItStoredUnderADateFarAheadOnceWhatFollowedIsOld` failed without the fix. `KeepsWhatCameBeforeASpellOfDatesFarBehind` guards against those options.
+**Tests.** `AnArchive.DropsWhatItStoredUnderADateFarAheadOnceWhatFollowedIsOld` is expected to fail. `KeepsWhatCameBeforeASpellOfDatesFarBehind` guards against those options.

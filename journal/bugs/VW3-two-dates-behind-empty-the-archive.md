@@ -8,6 +8,6 @@ Found by a tester of fixes, after 0.6.0. It is a regression of a478ad1d, the fix
 
 **Cause, from reading.** `is_misdated` takes a watch that has just come of age for proof that so much time has passed, and drops all earlier ones whose dates are still to come. A step forward by `--max-days`, or up to an hour more, looks the same.
 
-**Not fixed.**
+**Fix.** That commit is undone, and KH4 is open again.
 
-**Test.** `test_two_dates_that_are_behind_drop_nothing_recent` in tests/live/test_open_archive_dates.py, expected to fail.
+**Test.** `test_two_dates_that_are_behind_drop_nothing_recent` in tests/live/test_open_archive_dates.py.

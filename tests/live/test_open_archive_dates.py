@@ -6,8 +6,9 @@ import subprocess
 import time
 
 import convoy
+import pytest
 from machines import Machines
-from open_bug import require, with_control
+from open_bug import require
 from rig import PROGRAM, harborline
 from test_client_clock import SHIFTED_CLOCK, preloadable
 
@@ -28,7 +29,7 @@ def has_scenes(path):
     return '"frame"' in harborline("archive", "show", path, "--segment", "road-0", check=False).stdout
 
 
-@with_control("VW3: a step of a date that is behind passes for the ageing of all that was stored before")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_two_dates_that_are_behind_drop_nothing_recent(tmp_path, city, trigger):
     path, clock = tmp_path / "archive", {"LD_PRELOAD": str(preloadable(tmp_path, SHIFTED_CLOCK))}
     with Machines(tmp_path, city, nodes=1) as cluster:

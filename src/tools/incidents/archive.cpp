@@ -23,8 +23,6 @@ using schema::time_of;
 constexpr int kFormat = 1;
 // No watch is this long. It only spares a search for old ones the rest of the table.
 constexpr Duration kMostTrimmed = 1h;
-// Longer allows for a keeper that was stopped, and takes more steps of its clock for the passing of time.
-constexpr Duration kJustOfAge = 1h;
 constexpr int kKindOfFile = 0x48424152;
 
 // `watch` is when the archive began to gather that block or hole, by its own clock. Blocks leave by that, so
@@ -47,8 +45,7 @@ constexpr const char* kNotes =
     "CREATE TABLE IF NOT EXISTS notes (row INTEGER PRIMARY KEY, to_us INTEGER, filed_under INTEGER, "
     "stored_us INTEGER)";
 constexpr const char* kNotedWatches =
-    "SELECT watches.rowid AS rowid, coalesce(filed_under, watch), coalesce(stored_us, watch) AS stored FROM "
-    "watches "
+    "SELECT watches.rowid, coalesce(filed_under, watch) FROM watches "
     "LEFT JOIN notes ON row = watches.rowid AND notes.to_us = watches.to_us";
 
 // Null for a reader. Two writers would each store every scene.
@@ -189,15 +186,7 @@ void Archive::add(Span watched, std::span<const Block> blocks, std::span<const H
       "coalesce(stored_us, watch) <= {} ORDER BY watch",
       row, microseconds_of(watched.from - limits.age + kMostTrimmed),
       microseconds_of(watched.from - limits.age), stored - limits.age.count());
-  // A date that has yet to come says nothing, but a watch is older than one that was stored after it. That
-  // one must have just come of age, or it may be the one whose date is wrong.
-  const std::string is_misdated = fmt::format(
-      "WHERE watches.rowid < (SELECT rowid FROM ({} {} LIMIT 1) WHERE stored > {}) AND "
-      "coalesce(filed_under, watch) NOT BETWEEN {} AND {} AND coalesce(stored_us, watch) NOT BETWEEN {} AND "
-      "{}",
-      kNotedWatches, is_old, stored - (limits.age + kJustOfAge).count(), watch - limits.age.count() + 1,
-      watch, stored - limits.age.count() + 1, stored);
-  while (drop_first(is_misdated, watched.from) || drop_first(is_old, watched.from)) {
+  while (drop_first(is_old, watched.from)) {
   }
   std::uint64_t coming = 0;
   for (const Block& block : blocks) coming += block.reports.size() + block.scenes.size();
