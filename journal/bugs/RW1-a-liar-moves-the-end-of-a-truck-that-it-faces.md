@@ -6,4 +6,6 @@ Found by an independent tester, in the change for JH1, of which it is a regressi
 
 **Cause.** `may_be_the_rest` takes any end in line and within 19 m for the other end of the same truck. It does not ask which end the sensor faces.
 
+**Fix.** The end that it lists must be no farther from its sensor than the one that it lacks.
+
 **Test.** The first of tests/live/test_open_ends_of_trucks.py.

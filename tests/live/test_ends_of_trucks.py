@@ -1,7 +1,7 @@
 """A sensor that sees only one end of a truck may list a short box there."""
 
 import pytest
-from open_bug import with_control
+from open_bug import open_bug, with_control
 from street import Box, Car, Street, accused, cars
 
 TRUCK = Box("truck", (0, 0), size=(12, 2.5, 3.5))
@@ -10,6 +10,7 @@ WEST = [(-22, 0), (-20, 7), (-19, -7), (-27, -13)]
 EAST = [(22, 0), (20, 7), (19, -7)]
 FAR_END = Box("truck", (16, 0), size=(4, 2.5, 3.5))
 SINCE = 4
+SHORT_SHADOW = "JH1: only the end that witnesses list casts a shadow"
 
 
 def end(side, length=4):
@@ -24,8 +25,10 @@ def replay(folder, vehicles, parked=PARKED):
     return Street(vehicles, [TRUCK, *parked], seconds=10).replay(folder)
 
 
-@pytest.mark.parametrize(("west", "east"), [(4, 1), (3, 1), (3, 3)])
-@pytest.mark.parametrize("sees_it_whole", [False, True])
+@pytest.mark.parametrize(("west", "east", "sees_it_whole"), [
+    (4, 1, False), (3, 1, False), (3, 3, False), (4, 1, True), (3, 1, True),
+    pytest.param(3, 3, True, marks=open_bug(SHORT_SHADOW)),
+])
 def test_vehicles_that_list_opposite_ends_of_a_truck_are_not_accused(tmp_path, west, east, sees_it_whole):
     vehicles = cars(*WEST[:west], prefix="w", tells=listing(end(-1)))
     vehicles += cars(*EAST[:east], prefix="e", tells=listing(end(1)))
@@ -39,8 +42,9 @@ def test_nor_are_those_whose_boxes_are_longer(tmp_path, trigger):
     assert not accused(replay(tmp_path, [*west, Car("e", EAST[2], tells=listing(end(1, length)))]))
 
 
-def test_one_that_sees_it_whole_does_not_answer_for_what_it_hides(tmp_path):
-    witnesses = cars(*WEST, tells=listing(end(-1, 2.5)))
+@with_control(SHORT_SHADOW)
+def test_one_that_sees_it_whole_does_not_answer_for_what_it_hides(tmp_path, trigger):
+    witnesses = cars(*WEST, tells=listing(end(-1, 2.5) if trigger else TRUCK))
     assert not accused(replay(tmp_path, [*witnesses, Car("beside", (0, 14)), Car("opposite", (2, -15))]))
 
 

@@ -1,11 +1,11 @@
-"""Where witnesses list only one end of a truck, a liar may say what it likes about the rest."""
+"""Where witnesses list only one end of a truck, a liar still answers for the rest."""
 
-from open_bug import with_control
+import pytest
 from street import Box, Car, Street, accused, cars
 from test_ends_of_trucks import PARKED, SINCE, TRUCK, WEST, end, listing
 
 
-@with_control("RW1: any end in line excuses a miss of the end that the liar faces")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_liar_that_moves_the_end_that_it_faces_is_caught(tmp_path, trigger):
     moved = Box("truck", (9, 0), size=(4, 2.5, 3.5))
 
@@ -16,7 +16,7 @@ def test_a_liar_that_moves_the_end_that_it_faces_is_caught(tmp_path, trigger):
     assert accused(Street(vehicles, [TRUCK, *PARKED], 12).replay(tmp_path)) == {"liar"}
 
 
-@with_control("RW2: an end that is stretched over empty road is accepted, and casts a shadow")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_liar_that_hides_a_person_behind_a_stretched_end_is_caught(tmp_path, trigger):
     person = Box("pedestrian", (-12, -4))
     told = Box("truck", (-11, 0), size=(18, 2.5, 3.5)) if trigger else end(-1)

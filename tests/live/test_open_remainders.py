@@ -4,7 +4,7 @@ import math
 from dataclasses import replace
 
 import pytest
-from open_bug import require, with_control
+from open_bug import open_bug, require, with_control
 from square import BYSTANDERS, LIAR, PARKED, SINCE, TRUCK, WITNESSES, lying
 from street import Box, Car, Street, accused
 from test_mixed_fleet import hazy_street
@@ -18,8 +18,10 @@ from test_visibility import SINCE as FOG_COMES
 from test_visibility import in_fog
 
 
-@with_control("JH1: a wide truck of under 4.5 m is taken for one end of a longer one")
-@pytest.mark.parametrize("lie", ["stretched", "hidden"])
+@pytest.mark.parametrize(("lie", "trigger"), [
+    ("hidden", False), ("hidden", True), ("stretched", False),
+    pytest.param("stretched", True, marks=open_bug("JH1: a wide truck of under 4.5 m passes for an end")),
+])
 def test_a_lie_about_a_short_wide_truck_is_caught(tmp_path, lie, trigger):
     """The hider lists a second one truly, which stands in line with it."""
     size = (4.2 if trigger else 4.8, 2.5, 3.5)

@@ -1,12 +1,12 @@
-"""A region hears its neighbour's vehicles that speak for a low sun, and not those that speak against it."""
+"""A region hears its neighbour's vehicles that speak for a low sun, and also those that speak against it."""
 
-from open_bug import with_control
+import pytest
 from street import Box, Car, Street, accused, cars
 from test_open_boundaries import divided
 from test_visibility import AGAINST_THE_SUN, FACING_WEST, dazzled, lying
 
 
-@with_control("RW3: three that are outvoted in their own region make a sun in the next")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_three_that_fail_to_fake_a_sun_free_no_hider_beyond_a_boundary(tmp_path, trigger):
     fakers = dazzled(cars(*FACING_WEST[:3], prefix="faker"))
     clear = cars((30, -14), (34, -2), (31, 16), (38, 11), (6, 24), (12, 28), (4, -24), (12, -28))

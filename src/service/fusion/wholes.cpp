@@ -369,8 +369,8 @@ bool is_a_trucks_end(const Figure& figure) {
          figure.size.length > 0 && family_of(figure.kind) == Family::kLarge;
 }
 
-// Whether the report's box may be all of the truck whose end others give, or its other end.
-bool may_be_the_rest(Look& listed, Look& of_end, const Figure& seen) {
+// Whether the report's box may be all of the truck whose end others give, or the end that its sensor faces.
+bool may_be_the_rest(Look& listed, Look& of_end, const Figure& seen, Vec2 sensor) {
   const Vec2 apart = listed.claim.position - seen.position;
   if (!lists(listed) || norm_squared(apart) > square(kLongestLorryM)) return false;
   const Part own(listed, listed.claim, seen.axis);
@@ -380,17 +380,20 @@ bool may_be_the_rest(Look& listed, Look& of_end, const Figure& seen) {
     return false;
   if (!is_a_trucks_end(own.figure)) return own.ground.size.length <= kLongestLorryM && holds(own, end);
   return &listed != &of_end && move_alike(seen, own.figure) &&
+         norm_squared(listed.claim.position - sensor) <= norm_squared(seen.position - sensor) &&
          std::abs(cross(apart, end.ground.axis)) < seen.size.width / 2 &&
          norm(apart) + (seen.size.length + own.figure.size.length) / 2 <= kLongestLorryM;
 }
 
-// Those that see only one end of a truck can't say how long it is, or that it has no other.
-void match_end(Look& look, const Figure& seen, LookList& looks) {
-  const auto is_the_rest = [&](Look& listed) { return may_be_the_rest(listed, look, seen); };
+// Those that see only one end of a truck can't say how long it is, or that it has no other. Nor do they bear
+// out the rest of it, so that excuses no miss.
+void match_end(Look& look, const Figure& seen, Vec2 sensor, LookList& looks) {
+  const auto is_the_rest = [&](Look& listed) { return may_be_the_rest(listed, look, seen, sensor); };
   if (look.listing == Listing::kNone) {
     if (std::ranges::any_of(looks.claimed(), is_the_rest)) excuse(look);
   } else if (look.claim.size.length > seen.size.length && is_the_rest(look)) {
-    accept(look, false, looks);
+    look.listing = Listing::kExcused;
+    look.claim = {};
   }
 }
 
@@ -409,7 +412,7 @@ void match_bodies(LookList& looks, Vec2 sensor, std::span<const std::uint16_t> l
   }
   for (Look& look : looks) {
     const Figure seen = look.likeliest();
-    if (is_a_trucks_end(seen)) match_end(look, seen, looks);
+    if (is_a_trucks_end(seen)) match_end(look, seen, sensor, looks);
     if (!is_a_whole(seen) && look.reference.size.length <= tracker::kLongestVehicleM) continue;
     const bool shorter = claims(look) && look.claim.size.length < seen.size.length - kEmptyM &&
                          !is_small(family_of(apparent_class(seen.kind, seen.size.length)));

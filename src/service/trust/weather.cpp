@@ -37,6 +37,10 @@ constexpr float kSightFadesS = 10;
 // Longer bridges emptier streets, and excuses hiders for longer once the sun has gone.
 constexpr float kSunStandsS = 60;
 
+void add(const Weather::ByPoint& says, Weather::ByPoint& sums) {
+  std::ranges::transform(sums, says, sums.begin(), std::plus{});
+}
+
 }  // namespace
 
 void Weather::Signs::note_claim(float claimed_m, float step_s, float& usual_m) {
@@ -70,23 +74,23 @@ void Weather::count(const Signs& group, MakeId make) {
   counting_.groups += 1;
   counting_.hazy += group.hazy_s > 0 ? 1 : 0;
   counting_.reaches_m += group.hazy_s > 0 ? group.reach_m : 0;
+  add(group.dazzle, own_dazzle_[make]);
   count_sides(group, make);
 }
 
-void Weather::count_sides(const Signs& group, MakeId make) {
-  ByPoint& sums = dazzle_[make];
-  std::ranges::transform(sums, group.dazzle, sums.begin(), std::plus{});
-}
+void Weather::count_sides(const Signs& group, MakeId make) { add(group.dazzle, dazzle_[make]); }
 
 void Weather::end_count(float step_s) {
   for (std::size_t point = 0; point < kPoints; ++point) {
     // Each make is counted apart, or radars would outvote the cameras.
-    const bool shown =
-        std::ranges::any_of(dazzle_, [&](const auto& make) { return make.second[point] > kLeastGroups; });
+    const auto shows = [&](const auto& make) { return make.second[point] > kLeastGroups; };
+    // A neighbour's streets may be in the shade, so its says take no sun away that is shown here.
+    const bool shown = std::ranges::any_of(own_dazzle_, shows) || std::ranges::any_of(dazzle_, shows);
     sun_s_[point] = shown ? kSunStandsS : std::max(sun_s_[point] - step_s, 0.0F);
     sun_[point] = static_cast<std::uint8_t>(sun_s_[point]);
   }
   dazzle_.clear();
+  own_dazzle_.clear();
   counted_ = std::exchange(counting_, {});
 }
 

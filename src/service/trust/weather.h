@@ -53,7 +53,8 @@ class Weather {
   };
 
   Count counting_, counted_;
-  absl::flat_hash_map<MakeId, ByPoint> dazzle_;  // Of the count so far.
+  absl::flat_hash_map<MakeId, ByPoint> dazzle_;      // Of the count so far.
+  absl::flat_hash_map<MakeId, ByPoint> own_dazzle_;  // The same, of those that are judged here.
   ByPoint sun_s_{};
   sight::Sun sun_{};  // The same, rounded down.
 };
