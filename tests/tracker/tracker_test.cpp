@@ -228,6 +228,24 @@ TEST_F(TrackerTest, WhatRestedOnOutvotedWitnessesStillDoesWhenItIsRestored) {
   EXPECT_TRUE(tracks[tracks.in_id_order()[1]].rests_on_outvoted);
 }
 
+TEST_F(TrackerTest, ARestoredTracksWitnessesClearItOnlyOnceTheirLossesCouldHaveBeenCounted) {
+  Track& doubted = tracks[add(car({20, 0}))];
+  doubted.belief.working = {.affirmed = kExistenceMemory};
+  doubted.rests_on_outvoted = true;
+  Bytes saved;
+  save_tracks(tracks, now, saved);
+  ASSERT_TRUE(tracker.restore(saved, 0ms, now));
+  const auto is_doubted_after = [&](int rounds) {
+    for (int round = 0; round < rounds; ++round) {
+      for (const std::uint64_t vehicle : {1, 2}) send(vehicle, {car({20, 0})});
+      end_round();
+    }
+    return tracks[tracks.in_id_order()[0]].rests_on_outvoted;
+  };
+  EXPECT_TRUE(is_doubted_after(10));
+  EXPECT_FALSE(is_doubted_after(10));
+}
+
 TEST_F(TrackerTest, ARestoredTrackIsShieldedFromRefutationOnlyIfItWasBelieved) {
   tracks[add(car({0, 0}))].belief.working = {.affirmed = kExistenceMemory};
   tracks[add(car({20, 0}))].belief.working = {.denied = kExistenceMemory};
