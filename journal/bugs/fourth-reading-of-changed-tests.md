@@ -36,3 +36,18 @@ Each now has a strict expected failure with a control. All were still true.
 | Z6, both halves | tests/region/long_stalls_test.cpp | A hider is believed for 3.5 s, against 1.6. A flickering person raises a flag in 11 seeds of 20, where the entry had 2 of 10. |
 | SA9's two that fetch | tests/faults/catching_up_test.cpp | Of 45 s, 13 have under 90% fresh scenes, and none if there is nothing to fetch. On so narrow a line, one that fetches disturbs a few too. |
 | Z11's saved bytes | `SavedInRounds` in tests/host/overload_test.cpp | It had an expected failure, but no control, and nothing showed the rise since 0.6.0. The ceiling went from 5 to 4.6. |
+
+## Later changes
+
+Another reader, who wrote none of these, compared them with 65b322b3. Of these checks, only `states` was there then.
+
+| change | verdict |
+| --- | --- |
+| test_ends_of_trucks.py (fe9acc73) | **Looser than the commit before, as far as RW2's fix forces.** Two plain cases are now strict expected failures, on the same streets and assertions, and both do fail. Each has a control, and the README lists the cost under JH1. |
+| RW1 to RW3, and the hider in test_open_remainders.py (fe9acc73) | **Stricter.** Four expected failures are plain tests, and pass. |
+| archive_test.cpp and VW3's test (392f2c94) | **Forced by undoing KH4's fix.** archive.cpp is as at 65b322b3. KH4's test is a strict expected failure. Its check of the extent went, which that bug fails too, and a control came. VW3's test is plain. |
+| shadows_test.cpp (130cba2a) | **Forced by the undoing.** The test that went asserted the rule that was undone, and the other is as before 769e9cb8. The hider that this frees has VH2's expected failure. |
+| `states` in tests/live/liars.py | **Slightly looser than at 65b322b3.** It demanded exit code 0, and now takes 1 if the answer has `lost_records`, which KH1 forces under the alarm. But every caller gets that leave, also where no alarm is due. The alarm passed unnoticed before too, and a silent region still fails. |
+| `ReceiptBooks.NorIfItLostNothing` | **Reversed, not loosened.** It was newer than 65b322b3. Its successor demands an exact count after the same vouches. OJ4 shows that the old demand gave a liar weight, and records the cost. Two other tests still demand no needless alarm. |
+
+The tests of the first two rows and VH2's were run, and so were the `ReceiptBooks`. The others were only read.

@@ -1,5 +1,7 @@
 #include "link/receipt_book.h"
 
+#include <gtest/gtest-spi.h>
+
 #include "replica/messages.pb.h"
 #include "schema/message.h"
 #include "tests/backup/site.h"
@@ -34,6 +36,35 @@ class ReceiptBooks : public testing::Test, protected Site {
     vouch.mutable_adopted()->set_epoch(1);
     vouch.mutable_adopted()->set_sequence(sequence);
     return schema::serialize(receipt);
+  }
+  // From disks that were put back, under the alarm until an operator accepts it in that epoch.
+  static Bytes from_copies(std::uint64_t nonce, std::optional<std::uint32_t> accepted_in) {
+    replica::pb::Receipt receipt;
+    const auto take_over = [&](std::uint32_t epoch, replica::pb::Lineage::Ground ground) {
+      replica::pb::Lineage::Takeover& takeover = *receipt.mutable_lineage()->add_takeovers();
+      takeover.set_epoch(epoch);
+      takeover.set_nonce(nonce + epoch);
+      takeover.set_ground(ground);
+      *takeover.mutable_adopted() = receipt.committed().version();
+      receipt.mutable_committed()->mutable_version()->set_epoch(epoch);
+      receipt.mutable_committed()->set_nonce(takeover.nonce());
+    };
+    take_over(2, replica::pb::Lineage::RESTARTED);
+    if (accepted_in) take_over(*accepted_in, replica::pb::Lineage::RECOVERED);
+    receipt.mutable_lineage()->set_forgiven_below(accepted_in.value_or(0));
+    receipt.set_lacks_commits(!accepted_in);
+    return schema::serialize(receipt);
+  }
+  // The same copies are started twice, and each time their loss is accepted.
+  std::size_t count_shown_after_accepting(std::uint32_t first_in, std::uint32_t second_in) const {
+    count_shown({{kOne, from_copies(10'000, first_in)}});
+    {
+      link::ReceiptBook vouch(directory());
+      vouch.take({{kOther, receipt(1)}});
+      vouch.take({{kOne, from_copies(20'000, std::nullopt)}});
+      vouch.take({{kOne, from_copies(20'000, second_in)}});
+    }
+    return count_shown({{kOne, from_copies(20'000, second_in)}});
   }
   std::size_t count_shown(const host::Receipts& given) const {
     return link::ReceiptBook(directory()).take(given).size();
@@ -82,6 +113,16 @@ TEST_F(ReceiptBooks, OneThatEndsAfterAVouchKeepsTheReceiptThatShowsItsLoss) {
     EXPECT_EQ(count_shown({{kOne, after_vouch(5)}}), 0);
   }
   EXPECT_EQ(count_shown({{kOne, after_vouch(5)}}), 1);
+}
+
+TEST_F(ReceiptBooks, ALossThatWasAcceptedIsNotShownAgain) {
+  EXPECT_EQ(count_shown_after_accepting(1004, 1004), 0);
+}
+
+// Expected to fail: journal/bugs/KH5-an-accepted-loss-alarms-again.md
+TEST_F(ReceiptBooks, NorIfTheLostHistoryHadReachedAHigherEpoch) {
+  const std::size_t shown = count_shown_after_accepting(1005, 1004);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 0), "shown");
 }
 
 }  // namespace

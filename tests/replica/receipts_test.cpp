@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "replica/receipt.h"
@@ -75,6 +76,34 @@ TEST_P(Receipts, ShowThatAVouchHasLostAFlagButNotThatItHasLostRounds) {
   rig.at(0).vouch(kRegion, "ada", "burnt", {rig.now(), {}});
   rig.run(3s);
   EXPECT_EQ(news_in(receipt_of(0), kept), loses_flag ? ReceiptNews::kShowsLoss : ReceiptNews::kReplaces);
+}
+
+// Expected to fail: journal/bugs/KH5-an-accepted-loss-alarms-again.md
+TEST_P(Receipts, ShowNoLossOfAFlagThatAVouchHasKeptThoughTheLeaderHadChanged) {
+  const bool leader_changes = GetParam() % 2 == 1;  // The control has one leader.
+  const Key flag{GetParam() >= 2 ? Table::kClearance : Table::kFlag, 1};
+  rig.expects_loss = true;
+  rig.put(flag, Bytes{1});
+  rig.run(1s);
+  copies.at(0) = rig.disk(0);
+  rig.run(1s);
+  if (leader_changes) restart(false);
+  const Bytes kept = receipt();
+  ASSERT_FALSE(kept.empty());
+  for (int node = 0; node < 3; ++node) rig.kill(node);
+  rig.disk(0) = copies.at(0);
+  rig.start(0);
+  rig.run(1s);
+  rig.at(0).vouch(kRegion, "ada", "burnt", {rig.now(), {}});
+  rig.run(3s);
+  ASSERT_FALSE(receipt_of(0).empty());
+  ASSERT_TRUE(rig.at(0).state(kRegion).contains(flag));
+  const ReceiptNews news = news_in(receipt_of(0), kept);
+  if (leader_changes) {
+    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(news, ReceiptNews::kReplaces), "news");
+  } else {
+    EXPECT_EQ(news, ReceiptNews::kReplaces);
+  }
 }
 
 INSTANTIATE_TEST_SUITE_P(Restarts, Receipts, testing::Range(0, 4));
