@@ -1,7 +1,5 @@
 #include "link/receipt_book.h"
 
-#include <gtest/gtest-spi.h>
-
 #include "replica/messages.pb.h"
 #include "schema/message.h"
 #include "tests/backup/site.h"
@@ -119,10 +117,8 @@ TEST_F(ReceiptBooks, ALossThatWasAcceptedIsNotShownAgain) {
   EXPECT_EQ(count_shown_after_accepting(1004, 1004), 0);
 }
 
-// Expected to fail: journal/bugs/KH5-an-accepted-loss-alarms-again.md
 TEST_F(ReceiptBooks, NorIfTheLostHistoryHadReachedAHigherEpoch) {
-  const std::size_t shown = count_shown_after_accepting(1005, 1004);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(shown, 0), "shown");
+  EXPECT_EQ(count_shown_after_accepting(1005, 1004), 0);
 }
 
 }  // namespace

@@ -77,6 +77,7 @@ void ReceiptBook::save() try {
   const auto merged = [&] {
     Pages saved = read();
     for (auto& [region, receipt] : saved.latest) {
+      if (receipt == in_file_[region]) continue;  // `take` has weighed that one already.
       Bytes& own = kept_.latest[region];
       if (!unsaved_.contains(region) || (news_in(own, receipt) != ReceiptNews::kReplaces &&
                                          news_in(receipt, own) != ReceiptNews::kShowsLoss))
@@ -87,6 +88,7 @@ void ReceiptBook::save() try {
     return ByteView(content);
   };
   update_file(path_, merged, Readers::kAll);
+  in_file_ = kept_.latest;
   unsaved_.clear();
 } catch (const Error&) {
   return;  // A directory that can't be written still serves every command.

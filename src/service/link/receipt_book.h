@@ -39,6 +39,7 @@ class ReceiptBook {
   wire::PublicKey authority_;  // A new cluster in the same directory has another.
   std::mutex mutex_;
   Pages kept_;
+  host::Receipts in_file_ = kept_.latest;  // As last read or written.
   std::map<RegionId, Look> looks_;
   std::set<RegionId> unsaved_;
   Instant saved_at_ = read_clocks().mono;
