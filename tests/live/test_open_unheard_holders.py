@@ -46,7 +46,7 @@ def standing_meanwhile(cluster, name, east):
     try:
         yield drive
     finally:
-        drive.process.send_signal(signal.SIGINT)
+        drive.process.send_signal(signal.SIGTERM)
         drive.process.communicate()
 
 

@@ -58,7 +58,7 @@ def test_a_confirmed_liar_has_no_weight_once_every_region_is_vouched_for(tmp_pat
             cluster.run("vouch", "--all-stuck", "--reason", "three cabinets burnt out")
             time.sleep(4)
         finally:
-            drive.process.send_signal(signal.SIGINT)
+            drive.process.send_signal(signal.SIGTERM)
             drive.process.communicate()
         scenes = read_log(drive.log)["scene"][-20:]
         trusts = {one["trust"] for scene in scenes for one in scene["vehicles"]}
