@@ -8,5 +8,6 @@ With one region, with two of the three, or before RH2's change, it is flagged in
 **Cause.** `Visibility::tell` adds a group's say on the sun only if it is for one. So a neighbour counts every say for a sun, and none against it. The sun then stands for 60 s.
 
 **Fix.** A group's say against a sun is told too. That alone let shaded neighbours take a region's own sun away, and three honest cars were flagged. So a sun stands if a region's own vehicles show it, or all do together.
+Telling every such say made most views longer, which failed a seed of `CatchingUp` on its narrow line. So they are told only while one of the region's groups speaks for a sun.
 
 **Test.** tests/live/test_open_suns_across_boundaries.py.

@@ -91,7 +91,7 @@ struct Postscript {
   void fields(auto& io) { io(dazzle, lacks_only); }
 };
 constexpr float kToldDazzle = 0.25F;    // Of a say for a low sun, on any point. Less makes more views longer.
-constexpr float kToldSighting = 0.05F;  // The same against one.
+constexpr float kToldSighting = 0.05F;  // The same against one, which is told only beside a say for one.
 constexpr float kDazzleSteps = 100;
 
 // The angles from a bearing to the nearest of those that are at least so far off: clockwise, and
@@ -378,7 +378,7 @@ void Visibility::tell(const Voice& voice) {
   writer(word);
   Postscript more{.lacks_only = word.troubled_rounds > 0 ? voice.lacks_only : std::nullopt};
   if (std::ranges::max(voice.signs.dazzle) >= kToldDazzle ||
-      std::ranges::min(voice.signs.dazzle) <= -kToldSighting) {
+      (weather_.most_dazzle() >= kToldDazzle && std::ranges::min(voice.signs.dazzle) <= -kToldSighting)) {
     std::ranges::transform(voice.signs.dazzle, more.dazzle.emplace().begin(),
                            [](float say) { return static_cast<std::int8_t>(say * kDazzleSteps); });
   }

@@ -74,6 +74,7 @@ void Weather::count(const Signs& group, MakeId make) {
   counting_.groups += 1;
   counting_.hazy += group.hazy_s > 0 ? 1 : 0;
   counting_.reaches_m += group.hazy_s > 0 ? group.reach_m : 0;
+  counting_.most_dazzle = std::max(counting_.most_dazzle, std::ranges::max(group.dazzle));
   add(group.dazzle, own_dazzle_[make]);
   count_sides(group, make);
 }

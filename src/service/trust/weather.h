@@ -46,9 +46,12 @@ class Weather {
   // Up to which all see, by the word of the other groups. It is infinite in clear air.
   float haze_m(const Signs& own) const;
   bool is_sunward(sight::Bearing bearing) const;
+  // The strongest say for a sun in the last count, of a group that is judged here.
+  float most_dazzle() const { return counted_.most_dazzle; }
 
  private:
   struct Count {
+    float most_dazzle = 0;
     float groups = 0, hazy = 0, reaches_m = 0;
   };
 
