@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(harborline VERSION 0.7.0 LANGUAGES C CXX)
+project(harborline VERSION 0.8.0 LANGUAGES C CXX)
 
 set(CMAKE_CXX_STANDARD 20)
 set(CMAKE_CXX_STANDARD_REQUIRED ON)
@@ -34,6 +34,7 @@ endif()
 
 include(GNUInstallDirs)
 include(cmake/dependencies.cmake)
+include(cmake/precompiled.cmake)
 include(cmake/modules.cmake)
 
 harborline_add_each(src/*)
@@ -43,6 +44,10 @@ if(HARBORLINE_TESTS)
   add_custom_target(unit-tests)  # All that ctest runs.
   find_package(GTest REQUIRED)
   include(GoogleTest)
+  set(test_options -O1)  # The tests' own code compiles in two thirds of the time, and takes little of a run.
+  harborline_precompile(test-headers PROGRAM <gmock/gmock.h>)
+  target_compile_options(test-headers PRIVATE ${test_options})
+  target_link_libraries(test-headers PRIVATE GTest::gmock)
   harborline_add_each(tests)
   harborline_add_each(bench)
 endif()

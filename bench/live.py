@@ -18,6 +18,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from time_spent import TimeSpent
 from timeline import Timeline
 from usage import Usage, usage_of
 
@@ -43,6 +44,7 @@ class Bench:
         self.killed: dict[str, Usage] = {}
         self.down: set[str] = set()
         self.timeline: Timeline | None = None
+        self.time_spent: TimeSpent | None = None
         # Linux shares out a core by session, and each node has its own, so many nodes would starve the fleet.
         cores = sorted(os.sched_getaffinity(0))
         count = options.fleet_cores or min(MOST_FLEET_CORES, round(len(cores) * FLEET_SHARE_OF_CORES)) or 1
@@ -197,15 +199,32 @@ class Bench:
             sys.exit("the fleet failed")
         return nodes
 
+    def start_sampling(self) -> None:
+        options = self.options
+        if not options.timeline and not options.time_spent:
+            return
+        nodes = json.loads(self.harborline("status", *self.cluster, "--json"))["nodes"]
+        addresses = [node["metrics"] for node in nodes]
+        if options.timeline:
+            self.timeline = Timeline(addresses, options.timeline, options.duration)
+            self.timeline.start()
+        if options.time_spent:
+            self.time_spent = TimeSpent(addresses, lambda n: self.pid_of(nodes[n]["node"]), options.duration)
+            self.time_spent.start()
+
+    def phases(self) -> dict[str, float]:
+        options = self.options
+        back_at = None if options.zone_at is None else options.zone_at + options.zone_for
+        starts = {"calm": 0, "leader killed": options.kill_at, "a tenth killed": options.tenth_at}
+        starts |= {"zone away": options.zone_at, "zone back": back_at}
+        return {name: start for name, start in starts.items() if start is not None}
+
     def measure_nodes(self) -> Json:
         """Covers the same seconds as the latency does."""
         options = self.options
         time.sleep(options.warm_up)
         began, before = time.monotonic(), self.usages()
-        if options.timeline:
-            nodes = json.loads(self.harborline("status", *self.cluster, "--json"))["nodes"]
-            self.timeline = Timeline([node["metrics"] for node in nodes], options.timeline, options.duration)
-            self.timeline.start()
+        self.start_sampling()
         faults = (
             (options.kill_at, self.kill_first_leader),
             (options.tenth_at, self.kill_a_tenth_and_restart),
@@ -291,6 +310,7 @@ def parse_options() -> argparse.Namespace:
     add("--scratch", type=Path, help="a folder on the disk to measure (default: the temporary folder)")
     add("--program", type=Path, default=ROOT / "build" / "harborline")
     add("--timeline", type=int, metavar="S", help="also print a row of figures for every S seconds")
+    add("--time-spent", action="store_true", help="also print where the nodes' time went in each phase")
     add("--json", type=Path, metavar="FILE", help="also write every figure here")
     add("fleet_options", nargs="*", help="after --, options for `harborline fleet`")
     options = parser.parse_args()
@@ -314,6 +334,9 @@ def main() -> int:
         if bench.timeline:
             print(bench.timeline.text(figures["verdict"]["seconds"]), end="")
         print(bench.check() + cost_text(figures, options.duration), end="")
+        if bench.time_spent:
+            cores_each = len(bench.node_cores) / options.nodes
+            print(bench.time_spent.text(bench.phases(), figures["verdict"]["seconds"], cores_each), end="")
     if options.json:
         options.json.write_text(json.dumps(figures) + "\n")
     return 0 if figures["verdict"]["passed"] else 1

@@ -15,6 +15,7 @@ function(harborline_library name)
   add_library(hl_${name} STATIC ${sources})
   target_include_directories(hl_${name} PUBLIC ${group})
   target_link_libraries(hl_${name} PUBLIC ${ARGN})
+  target_precompile_headers(hl_${name} REUSE_FROM library-headers)
   harborline_schemas(${name})
 endfunction()
 
@@ -39,17 +40,31 @@ function(harborline_schemas name)
 endfunction()
 
 # Builds this folder's sources as the test program <name>_test, linked to the remaining arguments.
-# With LONG, its tests start before the others, since some take minutes under the sanitizers.
+# LONGEST_S is how long its longest test takes under the sanitizers. Programs' tests start in that order.
 function(harborline_test name)
-  cmake_parse_arguments(PARSE_ARGV 1 test LONG "" "")
+  cmake_parse_arguments(PARSE_ARGV 1 test "" LONGEST_S "")
   file(GLOB sources CONFIGURE_DEPENDS *.cpp)
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
   target_compile_definitions(${name}_test PRIVATE HARBORLINE_SOURCE_DIR="${PROJECT_SOURCE_DIR}")
   target_link_libraries(${name}_test PRIVATE ${test_UNPARSED_ARGUMENTS} GTest::gmock GTest::gtest_main)
-  if(test_LONG)
-    set(first PROPERTIES COST 1000)
+  target_compile_options(${name}_test PRIVATE ${test_options})
+  target_precompile_headers(${name}_test REUSE_FROM test-headers)
+  if(test_LONGEST_S)
+    set(first PROPERTIES COST ${test_LONGEST_S})
   endif()
   gtest_discover_tests(${name}_test DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60 ${first})
   add_dependencies(unit-tests ${name}_test)
+endfunction()
+
+# Builds the program again as harborline-<name>, for the live tests, with the remaining arguments as sources. Each
+# must define all that its namesake in src does, so that the linker takes nothing from that one.
+function(harborline_variant name)
+  get_target_property(libraries harborline LINK_LIBRARIES)
+  list(FILTER libraries INCLUDE REGEX "hl_")
+  add_executable(harborline-${name} ${ARGN} $<TARGET_OBJECTS:harborline>)
+  target_link_libraries(harborline-${name} PRIVATE ${libraries})
+  if(NOT HARBORLINE_SANITIZE)
+    target_link_libraries(harborline-${name} PRIVATE ${jemalloc_LIBRARIES})
+  endif()
 endfunction()

@@ -3,7 +3,7 @@
 Each entry records one design decision: the problem, the options with their numbers, and what failed. An entry is as it was written, so
 [the manual](../README.md#the-manual) is the guide to today's product. Within a subject, later entries build on earlier ones.
 
-[bugs/](bugs) has an entry for each bug, under its id.
+[bugs/](bugs) has an entry for each bug, under its id, and [an index of the open ones](bugs/README.md).
 
 ## Fusion
 
@@ -27,6 +27,16 @@ Each entry records one design decision: the problem, the options with their numb
 - [An object is on the level of those who list it](an-object-is-on-its-listers-level.md)
 - [Which rules of the tracker and of fusion are still needed](which-rules-of-fusion-are-needed.md)
 - [What the engine's lines are spent on](what-the-engines-lines-are-spent-on.md)
+- [Intake and witnesses, by steps that keep every log](stages-by-identical-logs.md)
+- [Existence grows with witnesses](existence-by-witnesses.md)
+- [A sender's own class, and its own sigma](a-senders-own-body.md)
+- [A takeover after every round](a-takeover-after-every-round.md)
+- [Only a whole list convicts](only-a-whole-list-convicts.md)
+- [Doubt ends by evidence](doubt-ends-by-evidence.md)
+- [A guess is kept as a range](a-guess-is-a-range.md)
+- [A sighting with two readings](a-sighting-with-two-readings.md)
+- [Streets that send the same](streets-that-send-the-same.md)
+- [Clear and unseen ground](clear-ground.md)
 
 ## Judging
 
@@ -64,6 +74,13 @@ Each entry records one design decision: the problem, the options with their numb
 - [What overlapping faults cost a catch](overlapping-faults.md)
 - [The liars of the port's yard](the-yards-liars.md)
 - [What gets honest vehicles accused in rain, fog and jams](what-rain-and-jams-accuse.md)
+- [The judge as a function](the-judge-as-a-function.md)
+- [A learned judge with a tracker of runs of its own](a-second-tracker-of-runs.md)
+- [One learned ratio for each lie, on the judge's own pairs](one-ratio-for-each-lie.md)
+- [The ratio on the pair](the-ratio-on-the-pair.md)
+- [Bars by the judge's own count](bars-by-the-judges-count.md)
+- [A cause for each lost weight](a-cause-for-each-lost-weight.md)
+- [The time that the promise leaves](the-time-that-the-promise-leaves.md)
 
 ## Calibration
 
@@ -94,6 +111,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [The cluster file is replicated data](cluster-file.md)
 - [Enrolments stay in the cluster file's bytes](enrolments-in-the-files-bytes.md)
 - [A node follows the fleet's time of day](time-of-day.md)
+- [Rows and probation](rows-and-probation.md)
+- [A panel that lets a majority restart a region](a-panel-that-fences.md)
 
 ## Faults and load
 
@@ -106,6 +125,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Recovery on a thin backhaul (Z10)](backhaul-recovery.md)
 - [Standbys on a nearly full backhaul](standbys-on-a-nearly-full-backhaul.md)
 - [Doubts on a thin backhaul](doubts-on-a-thin-backhaul.md)
+- [Slow lines, and links that are broken one way](bad-lines.md)
 - [The placement is stored, not computed](placement-in-the-file.md). **Partly overturned** by [Zones, and rebuilding on any node (Z12, Z13)](zones.md)
 - [Zones, and rebuilding on any node (Z12, Z13)](zones.md)
 - [Leadership follows load](placement-by-load.md). **Partly overturned** by [Spreading a crowd over cores and nodes](crowds.md)
@@ -144,6 +164,9 @@ Each entry records one design decision: the problem, the options with their numb
 - [The engine's cost in the port, and in overload](the-engine-in-the-port.md)
 - [The port for ten minutes](the-port-for-ten-minutes.md)
 - [The figures of 0.4.0, on up to 1,000 machines](figures-of-0.4.0.md)
+- [Where the time goes in 0.7.0](where-the-time-goes.md)
+- [The figures of 0.6.0 and 0.7.0](figures-of-0.6.0-and-0.7.0.md)
+- [Figures of 0.8.0, beside 0.7.0](figures-of-0.8.0.md)
 
 ## The radio and standard messages
 
@@ -156,11 +179,14 @@ Each entry records one design decision: the problem, the options with their numb
 - [Nonces for years under one key](nonces.md)
 - [The library's wakes](the-librarys-wakes.md)
 - [Codecs for standard messages](codecs-for-standard-messages.md)
+- [Messages of only a position](messages-of-only-a-position.md)
+- [The first day](the-first-day.md)
 - [The gateway: its threads, its time and its losses](the-gateway.md)
 - [Gateways' keys, and bindings](gateways-keys.md)
 - [Unbound senders](unbound-senders.md)
 - [Scenes for those that only listen](scenes-out.md)
 - [The gateway's speed](the-gateways-speed.md)
+- [Withdrawals are acts, and a signature covers hashes of names](withdrawals-as-acts.md)
 
 ## Operating
 
@@ -177,6 +203,10 @@ Each entry records one design decision: the problem, the options with their numb
 - [The incident archive](the-incident-archive.md)
 - [A flag's signed messages](signed-messages-with-a-flag.md)
 - [Following the runbook as written](following-the-runbook.md)
+- [The operators' side of the rows](rows-in-the-operators-tools.md)
+- [Finding the broken sensors](finding-broken-sensors.md)
+- [Exporting each object once](exporting-each-object-once.md)
+- [Events for other programs](events-for-other-programs.md)
 
 ## Simulating and checking
 
@@ -202,3 +232,17 @@ Each entry records one design decision: the problem, the options with their numb
 - [The fault checks for 0.6.0](fault-checks-for-0.6.0.md)
 - [Three rare seeds, traced](three-rare-seeds.md)
 - [An independent check of 0.6.0](independent-check-0.6.md)
+- [The time of CI](the-time-of-ci.md)
+- [Bounds on time with no weight](bounds-on-no-weight.md)
+- [The tests that 0.7.0 loosened](tests-loosened-in-0.7.md)
+- [Tests that changed since 0.7.0, read a second time](tests-changed-since-0.7.md)
+- [The stages and the rows beside 0.7.0](the-stages-and-rows-beside-0.7.0.md)
+- [The independent check after the rows](the-check-after-the-rows.md)
+- [A second reading of the tests that the panel and the causes changed](a-second-reading-of-the-changed-tests.md)
+- [A third reading of the changed tests](a-third-reading-of-the-changed-tests.md)
+- [The panel and the causes beside 0.7.0](the-panel-and-the-causes-beside-0.7.0.md)
+- [The learned judge in the pilot](the-learned-judge-in-the-pilot.md)
+- [Stalls of the test machine](stalls-of-the-test-machine.md)
+- [Chance failures among the tests of clusters](chance-failures-among-the-clusters.md)
+- [A fourth reading of the changed tests](a-fourth-reading-of-the-changed-tests.md)
+- [The independent check of 0.8.0](the-last-independent-check.md)

@@ -15,6 +15,13 @@ and repeats each load until the region says that it is synced. Nodes serve these
 Each message is a key of its own. Appending to the flag's value would rewrite it for each load, and let two gateways overwrite each other. The messages go with the clip, or with `erase`. They link a pseudonym to a name, so a viewer gets none.
 Nodes parse none of them: whoever reads the bundle checks the signatures.
 
-**Left.** Witnesses' messages are not kept. A flag has none if its vehicle falls silent or leaves the region before its next answer, or if its only gateway dies first. The bundle does not say which are missing.
+**From the second tier on.** A flag had none if its only gateway died before hearing of it, since they were only in that gateway's memory. The bit is now set as soon as the vehicle has a pair in the second tier, which for a hider is
+over a second before its flag. What no flag comes for is dropped 5.5 s later, by a new leader too, since the suspects are stored. At first a new leader took any message with no flag beside it for a suspect's, which would have destroyed those of a flag that it could not read.
+Asking from the first disagreement would store most vehicles' messages. In 12 s of the town, with five liars, there were
+64 seconds of pairs in the second tier for 1,440 of driving, so under 5% of a fleet's messages are fetched. Under format 5 nothing is fetched early, since 0.7.0 would never drop it.
+
+**After a revocation.** The node refused the gateway, so an operator who revoked a liar at once lost the proof. A gateway that is itself sound may now still bring that vehicle's messages, and nothing else of it.
+
+**Left.** Witnesses' messages are not kept. The bundle does not say which are missing.
 
 **Test.** tests/live/test_signed_evidence.py checks each signature with the `openssl` command, and follows the messages through a leader's death, a restore and an erasure.

@@ -55,3 +55,9 @@ The arithmetic is our own. It handles no secret, so it need not take constant ti
 
 **Left.** All 4,000 senders appear within 100 ms, as after a restart, and each costs two checks in OpenSSL and 120 µs for its table. Messages with certificates are then shed, and their senders are refused until they attach one again.
 The signed runs lose 0.7 to 1.2 s of messages. I put all of that down to the start, since the probe saw no later wait long enough to be shed. Signed, the shards are still 86% busy, so a slower machine will queue.
+
+## Why the arithmetic stays our own
+
+A review asked for OpenSSL's in place of the 400 lines of `geonet/tabled_key` and `geonet/residue.h`, unless the load needs them. It does, by the figures above. The pilot's 40,000 signed messages a second leave 100 µs each on four cores, of which the rest takes 45.
+OpenSSL's P-256 makes that 115 µs, or 4.6 cores with no slack. Its brainpoolP256r1, which European senders may choose, makes it 435 µs, or 17 cores. The table needs 3.4 to 3.5 cores for either. Nothing was measured again.
+It can go once a packaged library checks either curve in under 50 µs.

@@ -105,3 +105,19 @@ Views from a confirmed clock are not counted, since two of those may differ by o
 Of 600 runs with random errors, delays and lengths, 25 still had a truck 1 m out or more in a fresh scene. In 23 the node was slow and the radio
 delayed by as much or more, which fits the case above that can't be told. Its error of 1.5 to 3.4 m lasts through the delay, and on until the vote after it, when it reached 5.9 m. Doubting a confirmed clock
 at the first early request would end that sooner, and would let one vehicle mark a lane's scenes. In the other two, every node had a wrong clock, the delay was 100 ms, and the error was 1.1 m at most.
+
+## A depot against the nodes
+
+Eight buses on GPS time, 18 s ahead, outvoted two cars on one lane. That node then refused every right vehicle in all its regions, though five other nodes and ten other cars agreed with its own clock. A lane saw only its own vehicles, and only for 150 ms at a time.
+
+| option | verdict |
+| --- | --- |
+| ask more of one lane's vote | Not built. A depot can be a lane's whole traffic, and a slow sender is absent from most windows |
+| never leave a clock that most peers share | Not built. Nodes that share one bad time server would refuse the whole fleet |
+| re-date each vehicle by its own proven offset | Not built. It serves the buses too, but lets a liar choose its time line |
+| **pool the votes of the lanes whose own clocks agree** | Chosen, in `host/clock_poll` |
+
+Each lane says what its uncorrected clock reads, and how many groups have lately been for and against that. A node counts as four groups, but only once some vehicle sides with it: five wrong nodes and five right vehicles
+send the same messages as five right nodes and five buses, and following the vehicles then keeps nobody out. While the poll upholds the node's clock, a request or a leader that is over 120 ms from it has no say.
+
+**Left.** A depot that is wrong by under 120 ms can still move a lane by that much. If every node and one vehicle share a wrong time, up to 12 right vehicles for each node are refused.

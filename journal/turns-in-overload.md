@@ -75,3 +75,17 @@ no vehicle has once its turns are 200 ms apart. And by an estimate from these sh
 No order of service can win that back. Either those lists are kept as changes, or a dense crowd keeps only some of its vehicles as witnesses at a time. The second needs a proof that it can't hand a place to colluders.
 
 A full region still marked its neighbours' scenes truncated. [The next step](shown-turns-and-located-drops.md) ended that.
+
+## Overload that outlasted its cause
+
+Three things did so, each shown in simulated time.
+
+- **A report that came within half a round of its vehicle's last turn was dropped, and that counted as overload.** A served copy made the next original such a report, whose own copy did the same. So did any sender at 40 Hz.
+  Such a drop now shows nothing, and happens only within 30 ms of one for want of time. The lane must then keep up with everything for a round before it leaves its turns, or quick senders would switch them on and off.
+- **Clients took the node's wait for a full cell.** An answer tells how long its request was at the node, as of the start of the lane's turn. The rest of a long turn passed for a standing queue on the radio, so a quarter to half of the vehicles stopped
+  their spares and resends for 12 to 20 s. After a squeeze of 4 s, behind a radio that loses 4%, 96.1 to 98.9% of reports were fresh, and 100% before it. An overloaded lane now says that it doesn't know, which 0.7.0's clients understand too, and all are fresh again.
+  Overstating the time was not built: it would lower the client's shortest flight, and every later one would look queued.
+- **A vehicle with five reports unanswered stopped asking for spares,** so its rare turn was lost as often as any datagram. It now keeps those of the answers, while it hears the node at least every 3 s and the downlink loses little.
+
+**A wrong guess.** Dating a copy's turn half a round earlier seemed the plain way to charge it to its original. At eight times the capacity it put the slowest of 50 catches at up to 3.8 s, against 2.8 to 3.0 s, which was not traced. The dates now stay,
+and only the next original is excused.

@@ -20,6 +20,11 @@ std::optional<sim::WeatherSpec> spell_of(std::string_view conditions, std::uint6
            .reach_m = random.uniform(1, 2.5F) * kLeastReachM[raw(kind)]}};
 }
 
+raycast::Climate climate_of(const sim::WeatherSpec& spell) {
+  return {static_cast<raycast::Climate::Kind>(spell.kind), spell.start_s, spell.start_s + spell.duration_s,
+          spell.onset_s, spell.reach_m};
+}
+
 void impose(std::string_view conditions, sim::Scenario& scenario) {
   if (const auto spell = spell_of(conditions, scenario.seed, scenario.duration_s))
     scenario.weather = {*spell};

@@ -5,13 +5,13 @@
 #include "base/file.h"
 #include "calibrate/self_check.h"
 #include "evaluate/parallel.h"
+#include "judge/sensor_model_file.h"
 #include "sim/random.h"
-#include "trust/sensor_model_file.h"
 
 namespace harborline::evaluate {
 namespace {
 
-trust::SensorModel fit(const Traffic& traffic) {
+judge::SensorModel fit(const Traffic& traffic) {
   return calibrate::calibrate_and_check(traffic.city, traffic.for_each_report).calibration.model;
 }
 
@@ -59,20 +59,20 @@ void for_each_traffic(std::span<const Order> orders, const Cache& cache, int cor
   });
 }
 
-std::vector<trust::SensorModel> fitted_models(std::span<const Order> orders, const Cache& cache, int cores,
+std::vector<judge::SensorModel> fitted_models(std::span<const Order> orders, const Cache& cache, int cores,
                                               bool refit) {
-  std::vector<trust::SensorModel> models(orders.size());
+  std::vector<judge::SensorModel> models(orders.size());
   in_parallel(orders.size(), cores, [&](std::size_t index) {
     const std::filesystem::path path = cache.folder / (orders[index].key() + ".json");
     if (!cache.folder.empty() && !refit && std::filesystem::exists(path)) {
-      models[index] = trust::read_sensor_model(path);
+      models[index] = judge::read_sensor_model(path);
       return;
     }
     for_each_traffic(orders.subspan(index, 1), cache, 1,
                      [&](std::size_t /*only*/, const Traffic& traffic) { models[index] = fit(traffic); });
     if (cache.folder.empty()) return;
     OutputFile file(path);
-    file.write(trust::to_json(models[index]));
+    file.write(judge::to_json(models[index]));
     file.flush();
   });
   return models;

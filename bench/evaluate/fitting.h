@@ -4,7 +4,7 @@
 #include <functional>
 
 #include "evaluate/cache.h"
-#include "trust/sensor_model.h"
+#include "judge/sensor_model.h"
 
 namespace harborline::evaluate {
 
@@ -25,7 +25,7 @@ void for_each_traffic(std::span<const Order> orders, const Cache& cache, int cor
                       const std::function<void(std::size_t, const Traffic&)>& visit);
 
 // What `calibrate` fits to each order's traffic. A model in the cache is used, unless `refit` is set.
-std::vector<trust::SensorModel> fitted_models(std::span<const Order> orders, const Cache& cache, int cores,
+std::vector<judge::SensorModel> fitted_models(std::span<const Order> orders, const Cache& cache, int cores,
                                               bool refit);
 
 }  // namespace harborline::evaluate

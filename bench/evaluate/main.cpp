@@ -8,7 +8,7 @@
 #include "base/file.h"
 #include "evaluate/explain.h"
 #include "evaluate/results.h"
-#include "trust/sensor_model_file.h"
+#include "judge/sensor_model_file.h"
 
 namespace harborline::evaluate {
 namespace {
@@ -48,7 +48,7 @@ Order chosen_order(const Arguments& arguments) {
 }
 
 void measure(Arguments arguments) {
-  if (!arguments.model.empty()) arguments.method.default_model = trust::read_sensor_model(arguments.model);
+  if (!arguments.model.empty()) arguments.method.default_model = judge::read_sensor_model(arguments.model);
   if (arguments.simpler_judges) arguments.method.contenders = variants::all_contenders();
   std::optional<OutputFile> json;
   if (!arguments.json.empty()) json.emplace(arguments.json);

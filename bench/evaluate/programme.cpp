@@ -25,18 +25,6 @@ struct Row {
   Order fitted = tested;
 };
 
-// KITTI's own position is surveyed, and a vehicle with such a lidar locates itself to a decimetre.
-Order with_real_errors(const Sizes& sizes, const std::vector<int>& sequences, bool tracker) {
-  const std::string detections = sizes.kitti / "data/KITTI/detection/pointrcnn";
-  return {.settings = {fmt::format("sensors.positioning = 0.2\n"
-                                   "[sensors.log]\n"
-                                   "labels = '{0}/scripts/KITTI/label'\n"
-                                   "detections = ['{1}_Car_val', '{1}_Pedestrian_val', '{1}_Cyclist_val']\n"
-                                   "sequences = [{2}]\n"
-                                   "tracker = {3}",
-                                   sizes.kitti.string(), detections, fmt::join(sequences, ","), tracker)}};
-}
-
 std::vector<Row> rows(const Sizes& sizes) {
   std::vector<Row> rows;
   for (const auto& [name, source] : {std::pair{"simulator", Source::kSimulator},
@@ -111,6 +99,18 @@ Cell cell_of(const Row& row, bool calibrated, const Sizes& sizes) {
 }
 
 }  // namespace
+
+// KITTI's own position is surveyed, and a vehicle with such a lidar locates itself to a decimetre.
+Order with_real_errors(const Sizes& sizes, const std::vector<int>& sequences, bool tracker) {
+  const std::string detections = sizes.kitti / "data/KITTI/detection/pointrcnn";
+  return {.settings = {fmt::format("sensors.positioning = 0.2\n"
+                                   "[sensors.log]\n"
+                                   "labels = '{0}/scripts/KITTI/label'\n"
+                                   "detections = ['{1}_Car_val', '{1}_Pedestrian_val', '{1}_Cyclist_val']\n"
+                                   "sequences = [{2}]\n"
+                                   "tracker = {3}",
+                                   sizes.kitti.string(), detections, fmt::join(sequences, ","), tracker)}};
+}
 
 std::vector<Cell> programme(const Sizes& sizes) {
   std::vector<Cell> cells;

@@ -37,6 +37,10 @@ struct Cell {
   std::vector<Run> lies;
 };
 
+// The simulator's crossroads, where every sensor errs as the detector did in those sequences of
+// `sizes.kitti`.
+Order with_real_errors(const Sizes& sizes, const std::vector<int>& sequences, bool tracker);
+
 // A seed names the same recording whatever the counts are, so that cells and sizes share a cache.
 std::vector<Cell> programme(const Sizes& sizes);
 

@@ -28,6 +28,21 @@ sim::LiarSpec liar_called(const std::string& script) {
   return sim::load_scenario(scenarios() / "liars" / (script + ".toml")).liars.at(0);
 }
 
+void make_restless(sim::Random random, sim::LiarSpec& liar) {
+  using enum ObjectClass;
+  liar.duration_s = 8;
+  liar.every_s = random.uniform(13, 18);
+  liar.spread_s = 10;
+  if (liar.lie != LieKind::kReclassified && random.chance(0.2F))
+    liar.target = std::array{kCar, kTruck, kCyclist, kPedestrian}[random.below(4)];
+  liar.within_m = clear_range_m(liar.target) * random.uniform(0.6F, 1);
+  liar.anywhere = random.chance(0.5F);
+  if (liar.anywhere) liar.room_m = std::min(liar.room_m, random.uniform(1, 2.5F));
+  liar.shift_m = random.uniform(2.5F, 6);
+  liar.scale = std::array{0.3F, 0.5F, 1.7F, 2.0F, 3.0F}[random.below(5)];
+  liar.speed_mps = random.uniform(4, 12);
+}
+
 // Casts the scripts in turn, from a place in the list that the seed decides, until there are enough liars.
 void cast_liars(const Order& order, sim::Scenario& scenario) {
   const int connected = scenario.traffic.connected + (scenario.yard ? scenario.yard->connected : 0);
@@ -40,7 +55,7 @@ void cast_liars(const Order& order, sim::Scenario& scenario) {
     if (liar.every_s == 0) liar.spread_s = kLieSpreadShare * static_cast<float>(order.duration_s);
     liar.duration_s = std::min(liar.duration_s, kLongestLieS);
     if (scenario.yard) liar.room_m = 0.7F;  // Between two lanes.
-
+    if (order.restless) make_restless(sim::Random(order.seed, sim::Stream::kCast, turn), liar);
     left -= 1 + liar.accomplices;
     scenario.liars.push_back(liar);
   }
@@ -54,6 +69,12 @@ sim::Scenario scenario_for(const Order& order) {
   for (std::size_t index = 0; index < scenario.makes.size(); ++index)
     scenario.makes[index].seed = sim::Random(order.make_seed, sim::Stream::kMake, index).bits();
   if (order.research) scenario.sensors.best_grade = scenario.sensors.worst_grade = 1;
+  const auto scale_errors = [&](sim::SensorSpec& make) {
+    make.errors *= order.errors;
+    make.ghost_length *= order.ghost_length;
+  };
+  scale_errors(scenario.sensors);
+  std::ranges::for_each(scenario.makes, scale_errors);
   if (order.roadside > 0) scenario.roadside.count = order.roadside;
   impose(order.conditions, scenario);
   scenario.liars.clear();
@@ -77,7 +98,7 @@ holdout::Plan plan_for(const Order& order) {
 class Simulated {
  public:
   explicit Simulated(const Order& order)
-      : world_(scenario_for(order), {.true_objects = order.true_objects}) {}
+      : world_(scenario_for(order), {.true_objects = order.true_objects, .slips = order.slips}) {}
 
   const City& city() const { return world_.city(); }
   bool advance(TruthFrame& truth, std::vector<RecordedReport>& reports) {
@@ -85,27 +106,35 @@ class Simulated {
     if (!world_.advance(step)) return false;
     truth = std::move(step.truth);
     reports = std::move(step.reports);
+    slips_ = std::move(step.slips);
     return true;
   }
+  const std::vector<Lie>& slips() const { return slips_; }
 
  private:
   sim::World world_;
+  std::vector<Lie> slips_;
 };
 
 template <class Plan>
 Plan plain_plan_for(const Order& order) {
-  return {order.seed,       order.make_seed, order.research,
-          order.duration_s, order.scripts,   order.scripts.empty() ? 0 : order.liar_share};
+  return {.seed = order.seed,
+          .make_seed = order.make_seed,
+          .research = order.research,
+          .duration_s = order.duration_s,
+          .scripts = order.scripts,
+          .liar_share = order.scripts.empty() ? 0 : order.liar_share,
+          .errors = order.errors,
+          .ghost_length = order.ghost_length,
+          .restless = order.restless};
 }
 
 raycast::Plan raycast_plan_for(const Order& order) {
   auto plan = plain_plan_for<raycast::Plan>(order);
   plan.mixed = !order.conditions.empty();
   plan.jammed = order.conditions == "jam";
-  if (const auto spell = spell_of(order.conditions, order.seed, order.duration_s)) {
-    plan.climate = {static_cast<raycast::Climate::Kind>(spell->kind), spell->start_s,
-                    spell->start_s + spell->duration_s, spell->onset_s, spell->reach_m};
-  }
+  if (const auto spell = spell_of(order.conditions, order.seed, order.duration_s))
+    plan.climate = climate_of(*spell);
   plan.climate.echoes = order.conditions == "canyon";
   return plan;
 }
@@ -123,6 +152,10 @@ class Generated final : public Recording {
     if (roadside_) roadside_->apply(truth, reports);
     senders_.apply(city().plane(), truth, reports);
     return true;
+  }
+  std::vector<Lie> slips() override {
+    if constexpr (requires { world_.slips(); }) return world_.slips();
+    return {};
   }
   std::string describe() const override {
     if constexpr (kExplains) return world_.describe();
@@ -144,9 +177,10 @@ class Generated final : public Recording {
 }  // namespace
 
 std::string Order::key() const {
-  const std::string all = fmt::format("{} {} {} {} {} {} {} {} {} {} {} {}", raw(source), research, seed,
-                                      make_seed, duration_s, fmt::join(scripts, ","), liar_share, scenario,
-                                      fmt::join(settings, "\n"), thinned_share, slow_share, true_objects);
+  const std::string all =
+      fmt::format("{} {} {} {} {} {} {} {} {} {} {} {} {} {} {}", raw(source), research, seed, make_seed,
+                  duration_s, fmt::join(scripts, ","), liar_share, scenario, fmt::join(settings, "\n"),
+                  thinned_share, slow_share, true_objects, errors, ghost_length, restless);
   return fmt::format("{}-{:016x}", seed, std::hash<std::string>{}(all + conditions) + roadside);
 }
 

@@ -32,6 +32,10 @@ struct Order {
   Weather weather;            // A trial applies it, so it is no part of the key.
   std::string conditions;     // One of kConditions, for a mixed fleet.
   bool checks_scenes = true;  // If it has true objects. No part of the key either.
+  float errors = 1;           // A factor on every make's errors. Zero gives exact sensors.
+  float ghost_length = 1;     // A factor on how long ghosts last.
+  bool restless = false;      // Each liar tells variations on its script, one after another.
+  bool slips = false;         // The recording is to give them. No part of the key.
 
   // A file name that no other order has.
   std::string key() const;
@@ -44,6 +48,8 @@ class Recording {
   virtual const City& city() const = 0;
   // Plays 100 ms. False once it is over.
   virtual bool advance(TruthFrame& truth, std::vector<RecordedReport>& reports) = 0;
+  // Honest vehicles' errors in the last step that are just like a promised lie, where the generator tells.
+  virtual std::vector<Lie> slips() { return {}; }
   // For diagnosis, where the generator tells: what the seed drew, and what a vehicle now makes of a place.
   virtual std::string describe() const { return {}; }
   virtual std::string explain(VehicleId /*vehicle*/, Vec2 /*place*/) const { return {}; }

@@ -37,7 +37,7 @@ void Roadside::apply(TruthFrame& truth, std::vector<RecordedReport>& reports) {
   const sim::Sky sky(scenario_.weather, static_cast<float>(step_) * sim::kStepS);
   const sim::Moment moment{snapshot_, step_++, truth.time, scenario_.seed, sky};
   for (sim::Reporter& sensor : sensors_) {
-    sensor.step(moment, city_.plane(), witnesses_, false, workspace_);
+    sensor.step(moment, city_.plane(), witnesses_, {.true_objects = false}, workspace_);
     std::ranges::move(sensor.reports(), std::back_inserter(in_flight_));
   }
   const auto arrived = std::stable_partition(

@@ -10,8 +10,8 @@ namespace harborline::evaluate {
 namespace {
 
 // By the key of the order that each was fitted on.
-std::map<std::string, trust::SensorModel> models_for(std::span<const Cell> cells, const Method& method) {
-  std::map<std::string, trust::SensorModel> models;
+std::map<std::string, judge::SensorModel> models_for(std::span<const Cell> cells, const Method& method) {
+  std::map<std::string, judge::SensorModel> models;
   std::vector<Order> orders;
   for (const Cell& cell : cells) {
     for (const std::vector<Run>* runs : {&cell.drives, &cell.lies}) {
@@ -20,7 +20,7 @@ std::map<std::string, trust::SensorModel> models_for(std::span<const Cell> cells
           orders.push_back(*run.fitted_on);
     }
   }
-  std::vector<trust::SensorModel> fitted = fitted_models(orders, method.cache, method.cores, method.refit);
+  std::vector<judge::SensorModel> fitted = fitted_models(orders, method.cache, method.cores, method.refit);
   for (std::size_t index = 0; index < orders.size(); ++index)
     models[orders[index].key()] = std::move(fitted[index]);
   return models;
@@ -41,7 +41,7 @@ struct Job {
 
 void run_cells(std::span<const Cell> cells, const Method& method,
                const std::function<void(const Result&)>& finished) {
-  const std::map<std::string, trust::SensorModel> models = models_for(cells, method);
+  const std::map<std::string, judge::SensorModel> models = models_for(cells, method);
   std::deque<Tally> tallies;
   std::vector<Job> jobs;
   for (const Cell& cell : cells) {
@@ -54,7 +54,7 @@ void run_cells(std::span<const Cell> cells, const Method& method,
   std::mutex adding;
   in_parallel(jobs.size(), method.cores, [&](std::size_t index) {
     const auto [run, tally, total] = jobs[index];
-    const trust::SensorModel& model =
+    const judge::SensorModel& model =
         run->fitted_on ? models.at(run->fitted_on->key()) : method.default_model;
     const Outcome outcome = run_trial(run->order, method.cache, model, tally->result.contender);
     const std::scoped_lock lock(adding);

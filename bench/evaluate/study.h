@@ -12,7 +12,7 @@ struct Method {
   Cache cache;
   int cores = 1;
   bool refit = false;
-  trust::SensorModel default_model;
+  judge::SensorModel default_model;
   std::vector<variants::Contender> contenders{{}};
 };
 

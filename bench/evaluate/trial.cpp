@@ -20,7 +20,7 @@ double thread_cpu_s() {
 
 class Trial {
  public:
-  Trial(const Order& order, const City& city, const trust::SensorModel& model,
+  Trial(const Order& order, const City& city, const judge::SensorModel& model,
         const variants::Contender& contender)
       : order_(order), city_(city), model_(contender.adjust(model)), replay_(city, model_), checker_(city) {}
 
@@ -107,7 +107,7 @@ class Trial {
 
   const Order& order_;
   const City& city_;
-  trust::SensorModel model_;
+  judge::SensorModel model_;
   replay::Replay replay_;
   check::Checker checker_;
   std::optional<WallTime> start_;
@@ -131,7 +131,7 @@ void Outcome::merge(const Outcome& other) {
   cpu_s += other.cpu_s;
 }
 
-Outcome run_trial(const Order& order, const Cache& cache, const trust::SensorModel& model,
+Outcome run_trial(const Order& order, const Cache& cache, const judge::SensorModel& model,
                   const variants::Contender& contender) {
   const std::unique_ptr<Recording> recording = cache.open(order);
   Trial trial(order, recording->city(), model, contender);

@@ -37,7 +37,7 @@ struct Outcome {
 
 // It runs on the calling thread alone, whose CPU time it measures. The objects in scenes are checked only if
 // the order has true objects, since that costs as much as the service.
-Outcome run_trial(const Order& order, const Cache& cache, const trust::SensorModel& model,
+Outcome run_trial(const Order& order, const Cache& cache, const judge::SensorModel& model,
                   const variants::Contender& contender);
 
 }  // namespace harborline::evaluate

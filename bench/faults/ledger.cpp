@@ -1,5 +1,6 @@
 #include "bench/faults/ledger.h"
 
+#include "base/contains.h"
 #include "host/peer_messages.h"
 #include "region/holdings.h"
 #include "region/keys.h"
@@ -21,8 +22,8 @@ T readable(std::optional<T> value) {
   return std::move(*value);
 }
 
-trust::Dossier dossier_in(const std::string& bytes) {
-  return readable(trust::read_dossier(schema::bytes_in(bytes)));
+judge::Dossier dossier_in(const std::string& bytes) {
+  return readable(judge::read_dossier(schema::bytes_in(bytes)));
 }
 
 template <class Message>
@@ -39,17 +40,17 @@ bool closed_on_record(const State& state, VehicleId vehicle, std::uint32_t seria
                      });
 }
 
-std::string pairs_of(const trust::Dossier& dossier) {
+std::string pairs_of(const judge::Dossier& dossier) {
   std::string text;
-  for (const trust::Pair& pair : dossier.pairs)
+  for (const judge::Pair& pair : dossier.pairs)
     text += fmt::format(" {} {} for {:.1f} s, guilt {:.2f};", name_of(pair.kind()), name_of(pair.object),
                         pair.length_s, pair.guilt());
   return text;
 }
 
-float suspicion_in(const trust::Dossier& dossier) {
+float suspicion_in(const judge::Dossier& dossier) {
   float nats = dossier.slow_sum;
-  for (const trust::Pair& pair : dossier.pairs) nats += pair.sum();
+  for (const judge::Pair& pair : dossier.pairs) nats += pair.sum();
   return nats;
 }
 
@@ -98,6 +99,7 @@ void Ledger::watch(int machine, const replica::Registers& registers, std::vector
       world_.trace("n{} serves r{} under epoch {}", machine, index, raw(*epoch));
       world_.tally.count(Event::kTakeover);
       regions_[index].lineage.took_over(*epoch);
+      note_restart(id, registers.latest_restart(id).by_majority, registers.state(id));
     }
     if (pending) {
       regions_[index].lineage.proposed(before.state.record, hash);
@@ -108,9 +110,50 @@ void Ledger::watch(int machine, const replica::Registers& registers, std::vector
       regions_[index].terms.at(*epoch).tracks.assign(tracks.begin(), tracks.end());
       slowest_commit_ = std::max(slowest_commit_, world_.now() - proposed_at.value_or(world_.now()));
       const int quorum = registers.route(id).value().members.size() > 3 ? 3 : 2;
-      if (regions_[index].lineage.committed(*epoch, hash, proposed_at, quorum))
+      if (!world_.has_lost_commits && regions_[index].lineage.committed(*epoch, hash, proposed_at, quorum))
         commit(id, registers.state(id));
     }
+  }
+}
+
+// A restart by a bare majority may lack commits only if a disk has been put back. That excuses only the
+// vehicles that those commits bore on.
+void Ledger::note_restart(RegionId id, Epoch by_majority, const State& state) {
+  Region& region = regions_[raw(id)];
+  if (by_majority <= region.restarted_in) return;
+  region.restarted_in = by_majority;
+  world_.tally.count(Event::kRestartByMajority);
+  region.may_doubt = true;
+  require(decode<Epoch>(region::value_of(state, kDoubtKey)) >= by_majority,
+          "probation: r{} has restarted by a majority with none", raw(id));
+  const Lineage::Hashes hash = Lineage::hash_of(state);
+  if (world_.has_lost_commits || world_.tally.faults.at(raw(Fault::kOldDisk)) == 0 ||
+      region.lineage.has_every_commit(hash))
+    return;
+  world_.tally.count(Event::kRestartWithLoss);
+  for (const Key& key : region.confirmed_decisions)
+    require(state.contains(key), "no lost decision: r{} has restarted without one of v{}", raw(id), key.id);
+  region.lineage.restart_from(by_majority, hash);
+  for (const auto& [one, other] :
+       {std::pair(&state, &std::as_const(region.state)), {&region.state, &state}}) {
+    for (const auto& [key, value] : *one) {
+      if (!std::ranges::equal(value, region::value_of(*other, key))) unfollow(key, value);
+    }
+  }
+}
+
+void Ledger::unfollow(const Key& key, ByteView value) {
+  if (key.table == Table::kOutbox) {
+    unfollowed_.insert(VehicleId{message_in<custody::pb::Parcel>(value).vehicle()});
+  } else if (contains(std::array{Table::kDossier, Table::kHome, Table::kParked}, key.table)) {
+    unfollowed_.insert(VehicleId{key.id});
+  }
+}
+
+void Ledger::confirm_decisions(RegionId region, VehicleId vehicle) {
+  Region& holder = regions_.at(raw(region));
+  for (const auto& [key, value] : entries_of(holder.state, Table::kClearance)) {
+    if (key.id == raw(vehicle)) holder.confirmed_decisions.insert(key);
   }
 }
 
@@ -124,11 +167,12 @@ void Ledger::follow_draft(RegionId id, const replica::Registers& registers, Seat
 void Ledger::commit(RegionId id, const State& state) {
   world_.tally.count(Event::kCommit);
   read(id, state);
-  check_dossiers(id, state);
+  check_dossiers(id);
 }
 
 void Ledger::read(RegionId id, const State& state) {
   Region& region = regions_[raw(id)];
+  region.state = state;
   region.copies.clear();
   region.accepted.clear();
   region.bytes = 0;
@@ -137,13 +181,13 @@ void Ledger::read(RegionId id, const State& state) {
     const auto peer = static_cast<RegionId>(key.id);
     const VehicleId vehicle{key.id};
     if (key.table == Table::kDossier) {
-      region.copies.push_back({vehicle, readable(trust::read_dossier(value)), id});
+      region.copies.push_back({vehicle, readable(judge::read_dossier(value)), id});
     } else if (key.table == Table::kHome || key.table == Table::kParked) {
       const bool is_stub = replica::is_stub(key, value);
       require(key.table == Table::kHome || !state.contains({Table::kHome, key.id}),
               "one dossier: v{}'s is both parked and held", key.id);
       const auto home = message_in<custody::pb::Home>(is_stub ? parked_by_stub_[value] : value);
-      require(home.hop() >= std::exchange(home_hops_[vehicle], home.hop()),
+      require(home.hop() >= std::exchange(home_hops_[vehicle], home.hop()) || !follows(vehicle),
               "one dossier: v{}'s home went back to an earlier holder", key.id);
       if (!home.dossier().empty()) region.copies.push_back({vehicle, dossier_in(home.dossier()), kNoRegion});
     } else if (key.table == Table::kOutbox) {
@@ -152,27 +196,38 @@ void Ledger::read(RegionId id, const State& state) {
     } else if (key.table == Table::kChannel) {
       region.accepted[peer] = message_in<custody::pb::Sequences>(value).accepted();
     }
-    require(key.table != Table::kLoss, "no false alarm: a member of r{} knows of a lost commit", raw(id));
-    require(key != region::kRollbackKey, "no false alarm: r{} saw signs of a rollback", raw(id));
+    require(key != kDoubtKey || decode<Epoch>(value) == region.restarted_in ||
+                state.contains({Table::kVouch, raw(readable(decode<Epoch>(value)))}),
+            "no false alarm: a member of r{} knows of a lost commit", raw(id));
+    require(key != region::kRollbackKey || !unfollowed_.empty(),
+            "no false alarm: r{} saw signs of a rollback", raw(id));
   }
 }
 
-void Ledger::check_dossiers(RegionId changed, const State& state) {
+void Ledger::check_dossiers(RegionId changed) {
   std::map<VehicleId, int> copies;
   for (std::size_t index = 0; index < regions_.size(); ++index) {
     const auto id = static_cast<RegionId>(index);
     for (const Copy& copy : regions_[index].copies) {
+      if (!follows(copy.vehicle)) continue;
       if (copy.sequence > 0 && copy.sequence <= regions_.at(raw(copy.place)).accepted[id]) continue;
       require(++copies[copy.vehicle] == 1, "one dossier: v{} has two", raw(copy.vehicle));
-      if (id == changed) check_progress(copy, state);
+      // A restart puts an outbox on probation, though its receiver may have stored the parcel as it was.
+      const Record* known = find(copy.vehicle);
+      const bool is_amended = copy.sequence > 0 && copy.dossier.probation_sum > 0 && known != nullptr &&
+                              known->place == copy.place;
+      if (id == changed && !is_amended) check_progress(copy, regions_[index]);
+      require(!is_amended || copy.dossier.stamp().flags >= known->dossier.stamp().flags,
+              "flags stay: v{} lost one in an outbox", raw(copy.vehicle));
     }
   }
   for (const auto& [vehicle, record] : records_)
-    require(copies.contains(vehicle), "one dossier: v{}'s is lost", raw(vehicle));
+    require(copies.contains(vehicle) || !follows(vehicle), "one dossier: v{}'s is lost", raw(vehicle));
 }
 
-void Ledger::check_progress(const Copy& copy, const State& state) {
+void Ledger::check_progress(const Copy& copy, const Region& region) {
   const auto name = raw(copy.vehicle);
+  const bool is_new = !records_.contains(copy.vehicle);
   Record& record =
       records_.try_emplace(copy.vehicle, Record{copy.dossier, copy.dossier, copy.place}).first->second;
   const Stamp before = record.dossier.stamp();
@@ -181,8 +236,20 @@ void Ledger::check_progress(const Copy& copy, const State& state) {
           "one dossier: v{}'s went back from version {} to {}", name, before.version, after.version);
   require(after.version > before.version || after == before, "one version, one stamp: v{} version {} changed",
           name, after.version);
-  require(after.flags >= before.flags || closed_on_record(state, copy.vehicle, record.dossier.flags_raised),
+  require(after.flags >= before.flags ||
+              closed_on_record(region.state, copy.vehicle, record.dossier.flags_raised),
           "flags stay: v{} lost one with no clearance on record", name);
+
+  const std::vector<FlagKey> flags = copy.dossier.latest_flags();
+  require(std::ranges::adjacent_find(flags, {}, &FlagKey::serial) == flags.end(),
+          "one number, one flag: v{} has two of one number", name);
+  // A sender may put a parcel on probation, and send it before that is committed.
+  const auto sender = std::ranges::max_element(record.left, {}, [](const auto& left) { return left.second; });
+  const bool may_begin = region.may_doubt || (sender != record.left.end() && sender->first != kNoRegion &&
+                                              regions_.at(raw(sender->first)).may_doubt);
+  require(copy.dossier.probation_sum == 0 || may_begin || (!is_new && record.dossier.probation_sum > 0),
+          "no false alarm: v{} is on probation", name);
+  if (copy.dossier.decisions.count > record.dossier.decisions.count) record.clears.insert(after.version);
 
   if (copy.place != record.place) {
     record.left[record.place] = world_.now();
@@ -204,9 +271,9 @@ void Ledger::check_progress(const Copy& copy, const State& state) {
 }
 
 void Ledger::follow_evidence(const Copy& copy, Record& record) const {
-  const trust::Dossier& latest = copy.dossier;
-  const trust::Dossier before = std::exchange(record.working, latest);
-  if (latest.judged == before.judged && latest.stamp().flags == before.stamp().flags) {
+  const judge::Dossier& latest = copy.dossier;
+  const judge::Dossier before = std::exchange(record.working, latest);
+  if (latest.source.judged == before.source.judged && latest.stamp().flags == before.stamp().flags) {
     require(latest.stamp().trust <= before.stamp().trust,
             "only evidence raises trust: v{}'s rose with no report judged", raw(copy.vehicle));
     require(suspicion_in(latest) >= suspicion_in(before), "no lost sum: v{}'s fell with no report judged",
@@ -222,13 +289,13 @@ void Ledger::check_message(ByteView message) const {
   const peer::Mail& mail = decoded.mail();
   const auto from = static_cast<RegionId>(mail.from());
   // A deposed leader's views, and those that a follower passes on, may be from an earlier visit.
-  if (!decoded.has_mail() || mail.forwarded() || from == kNoRegion) return;
+  if (world_.has_lost_commits || !decoded.has_mail() || mail.forwarded() || from == kNoRegion) return;
   const auto& leaders = regions_.at(raw(from)).confirmed;
   if (leaders.upper_bound(Epoch{mail.epoch()}) != leaders.end()) return;
   const auto envelope = message_in<region::pb::Envelope>(schema::bytes_in(mail.body()));
   for (const region::pb::View& view : envelope.views().views()) {
     const Record* record = find(VehicleId{view.vehicle()});
-    if (!view.has_stamp()) continue;
+    if (!view.has_stamp() || !follows(VehicleId{view.vehicle()})) continue;
     require(record != nullptr && view.stamp().version() <= record->dossier.version,
             "sync, then use: r{} stamps v{} with version {}, which is not synced", raw(from), view.vehicle(),
             view.stamp().version());
@@ -274,7 +341,7 @@ const Ledger::Record* Ledger::find(VehicleId vehicle) const {
 
 std::set<std::tuple<std::size_t, RegionId, custody::Sequence>> Ledger::transfers() const {
   std::set<std::tuple<std::size_t, RegionId, custody::Sequence>> transfers;
-  for (std::size_t from = 0; from < regions_.size(); ++from) {
+  for (std::size_t from = 0; from < regions_.size() && !world_.has_lost_commits; ++from) {
     for (const Copy& copy : regions_[from].copies) {
       if (copy.sequence > 0) transfers.emplace(from, copy.place, copy.sequence);
     }

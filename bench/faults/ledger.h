@@ -2,8 +2,8 @@
 
 #include "bench/faults/lineage.h"
 #include "custody/custody.h"
+#include "judge/dossier.h"
 #include "replica/registers.h"
-#include "trust/dossier.h"
 
 namespace harborline::faults {
 
@@ -21,11 +21,12 @@ class Ledger {
   };
 
   struct Record {
-    trust::Dossier dossier;                 // As synced.
-    trust::Dossier working;                 // With the evidence that a quorum holds since.
+    judge::Dossier dossier;                 // As synced.
+    judge::Dossier working;                 // With the evidence that a quorum holds since.
     RegionId place{};                       // Where it is held or parked, or is going.
     std::map<std::uint64_t, Stamp> stamps;  // Recent committed ones, by version.
     std::uint64_t version_on_arrival = 0;   // At that place.
+    std::set<std::uint64_t> clears;         // The first committed version after each.
     std::map<RegionId, Duration> left;      // When it last left each region.
   };
 
@@ -38,6 +39,14 @@ class Ledger {
   // A message from one node to another, as it is sent.
   void check_message(ByteView message) const;
 
+  // An operator has vouched for it, so it may put what it has on probation.
+  void vouched(RegionId region) { regions_.at(raw(region)).may_doubt = true; }
+  // An operator has been told that the vehicle's decisions are on the record, as they stand in that region.
+  void confirm_decisions(RegionId region, VehicleId vehicle);
+
+  // False once a commit that bore on the vehicle's dossier has been lost.
+  bool follows(VehicleId vehicle) const { return !world_.has_lost_commits && !unfollowed_.contains(vehicle); }
+  bool may_any_doubt() const { return std::ranges::any_of(regions_, &Region::may_doubt); }
   // Null until the vehicle's dossier is first committed.
   const Record* find(VehicleId vehicle) const;
   // When the latest commit that this leader knows to have succeeded was begun, or later.
@@ -60,7 +69,7 @@ class Ledger {
  private:
   struct Copy {
     VehicleId vehicle{};
-    trust::Dossier dossier;
+    judge::Dossier dossier;
     RegionId place{};
     custody::Sequence sequence = 0;  // In an outbox, and otherwise 0.
   };
@@ -79,18 +88,25 @@ class Ledger {
     std::map<Epoch, Duration> confirmed;
     std::map<Epoch, Term> terms;
     std::size_t bytes = 0;
+    State state;  // As last committed.
+    std::set<Key> confirmed_decisions;
+    Epoch restarted_in{};  // By a bare majority.
+    bool may_doubt = false;
   };
 
+  void note_restart(RegionId id, Epoch by_majority, const State& state);
+  void unfollow(const Key& key, ByteView value);
   void follow_draft(RegionId id, const replica::Registers& registers, Seat& seat);
   void commit(RegionId id, const State& state);
   void read(RegionId id, const State& state);
-  void check_dossiers(RegionId changed, const State& state);
-  void check_progress(const Copy& copy, const State& state);
+  void check_dossiers(RegionId changed);
+  void check_progress(const Copy& copy, const Region& region);
   void follow_evidence(const Copy& copy, Record& record) const;
 
   World& world_;
   std::vector<Region> regions_;
   std::map<VehicleId, Record> records_;
+  std::set<VehicleId> unfollowed_;
   std::map<VehicleId, custody::Hop> home_hops_;
   std::map<Bytes, Bytes> parked_by_stub_;
   Duration slowest_commit_{};

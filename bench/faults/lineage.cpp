@@ -17,8 +17,8 @@ constexpr Duration kKeepFor = 60s;
 Lineage::Hashes Lineage::hash_of(const State& state) {
   Hashes hashes;
   for (const auto& [key, value] : state) {
-    // A takeover that rests on a vouch adds it to the record, with no proposal.
-    if (key.table == Table::kVouch) continue;
+    // A takeover that rests on a vouch adds these to the record, with no proposal.
+    if (key.table == Table::kVouch || key == kDoubtKey) continue;
     const bool may_be_a_stub = key.table == Table::kParked && !replica::is_stub(key, value);
     const Hash of_key = (Hash{raw(key.table)} * 31 + key.id) * 31 + key.part;
     const Bytes entry = encode(may_be_a_stub ? mix(of_key, replica::stub_of(value)) : mix(of_key, value));
@@ -61,13 +61,28 @@ void Lineage::took_over(Epoch epoch) {
           raw(epoch));
 }
 
+bool Lineage::has_every_commit(Hashes state) {
+  const Hash proposal = version(state.record).drafted_on.value_or(state.record);
+  const auto builds_on_newest = [this](Hash record) {
+    return record == newest_ || version(record).parent == newest_;
+  };
+  return (builds_on_newest(state.record) || builds_on_newest(proposal)) && contains(working_, state.working);
+}
+
+void Lineage::restart_from(Epoch epoch, Hashes state) {
+  restarted_in_ = epoch;
+  version(state.record).parent = newest_;
+  working_.push_back(state.working);
+  lost_at_ = world_.now();
+}
+
 bool Lineage::committed(Epoch epoch, Hashes state, std::optional<Duration> proposed_at, int quorum) {
   Version& claimed = version(state.record);
   require(std::popcount(claimed.disks) >= quorum,
           "commit, then use: r{} epoch {} committed a state that is not on {} disks", raw(region_),
           raw(epoch), quorum);
   if (epoch < newest_epoch_) {
-    require(claimed.committed,
+    require(claimed.committed || epoch < restarted_in_,
             "no lost commit: r{} epoch {} committed a state that epoch {} does not build on", raw(region_),
             raw(epoch), raw(newest_epoch_));
     return false;

@@ -30,6 +30,9 @@ class Lineage {
   void proposed(Hash parent, Hashes state);
   void drafted(Hash proposal, Hash record);
   void took_over(Epoch epoch);
+  bool has_every_commit(Hashes state);
+  // The line goes on from this state, which lacks commits.
+  void restart_from(Epoch epoch, Hashes state);
   // A leader takes the state for committed. True if that makes it the region's newest. An epoch's first
   // commit was never `proposed_at`.
   bool committed(Epoch epoch, Hashes state, std::optional<Duration> proposed_at, int quorum);
@@ -55,6 +58,7 @@ class Lineage {
   Duration next_pruning_{};
   Hash newest_;
   Epoch newest_epoch_{};
+  Epoch restarted_in_{};
   std::set<Epoch> epochs_;
   std::vector<Hash> working_{0};  // The last that was committed, and those proposed since.
   Duration working_since_{};

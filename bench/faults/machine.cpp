@@ -46,6 +46,7 @@ class Machine::Lane final : public host::Driver {
   }
   void write(replica::DiskWrite write) override { machine_.write(*this, std::move(write)); }
   void read(const replica::DiskRead& read) override { machine_.read(*this, read); }
+  void store_rows() override { machine_.store_rows(); }
   std::uint64_t random() override { return ties_.world.machines.random(); }
   std::size_t crowd_limit() const override { return ties_.world.crowd_limit; }
   std::size_t least_coded_round() const override {
@@ -90,6 +91,7 @@ void Machine::start(bool reads_disk) {
   clocks_.reboot(ties_.world);
   running_ = true;
   disk_failed_ = false;
+  rows_ = std::make_shared<record::SharedRows>(reads_disk ? stored_rows_ : record::Rows{});
   const auto count = static_cast<std::uint16_t>(lanes_.size());
   for (std::uint16_t index = 0; index < count; ++index) {
     const host::Lane share{index, count};
@@ -103,7 +105,7 @@ void Machine::start(bool reads_disk) {
     Lane& lane = *(lanes_[index] = std::make_unique<Lane>(*this));
     lane.host =
         std::make_unique<host::Host>(cluster_, static_cast<NodeId>(number_), Town::machine_key(number_),
-                                     share, std::move(stored), lane, clocks_.read(ties_.world));
+                                     share, std::move(stored), lane, clocks_.read(ties_.world), rows_);
   }
   if (!reads_disk) fail_disk();
   ask({.body = host::Subscribe{.stored_since = WallTime{}}});
@@ -125,9 +127,10 @@ void Machine::crash(Crash crash, std::optional<Duration> downtime) {
   if (downtime) ties_.world.after(*downtime, [this] { start(); });
 }
 
-void Machine::replace_disk(Disk disk) {
+void Machine::replace_disk(Disk disk, record::Rows rows) {
   ties_.ledger.lost_disk(number_);
   disk_ = std::move(disk);
+  stored_rows_ = std::move(rows);
 }
 
 void Machine::pause(Duration span) {
@@ -309,6 +312,14 @@ void Machine::begin_sync(Lane& lane) {
     store(lane, writes);
     if (!lane.unsynced.empty()) begin_sync(lane);
     give(lane, [through](host::Host& host, Now now) { host.on_synced(through, now); });
+  });
+}
+
+void Machine::store_rows() {
+  while_running(2 * disk_delay_, [this, unstored = rows_->unstored()] {
+    if (disk_failed_) return;
+    for (const auto& [vehicle, row] : unstored.rows) stored_rows_[vehicle].merge(row);
+    if (!rows_->has_stored(unstored.revision)) rows_->note_stored(unstored.revision);
   });
 }
 

@@ -17,6 +17,11 @@ class Machine final : public Station {
 
   using Disk = std::map<RegionId, replica::StoredReplica>;
 
+  struct Backup {
+    Disk replicas;
+    record::Rows rows;
+  };
+
   enum class Crash : std::uint8_t { kKill, kPowerLoss };
 
   // A crash in the middle of a host's call, just before one of its writes or sends.
@@ -53,8 +58,10 @@ class Machine final : public Station {
   bool records_synced() const;
   // What outlasts a kill.
   const Disk& disk() const { return disk_; }
+  const record::Rows& stored_rows() const { return stored_rows_; }
+  Backup backup() const { return {disk_, stored_rows_}; }
   // Only while the machine is down.
-  void replace_disk(Disk disk);
+  void replace_disk(Disk disk, record::Rows rows = {});
   // Nothing if it is down, or has no replica of the region.
   std::optional<replica::ReplicaStatus> status(RegionId region) const;
 
@@ -79,6 +86,7 @@ class Machine final : public Station {
   void write(Lane& lane, replica::DiskWrite write);
   void read(Lane& lane, const replica::DiskRead& read);
   void begin_sync(Lane& lane);
+  void store_rows();
   void store(Lane& lane, std::size_t writes);
 
   Ties ties_;
@@ -86,6 +94,8 @@ class Machine final : public Station {
   std::shared_ptr<const cluster::Cluster> cluster_;
   Clocks clocks_;
   Disk disk_;
+  record::Rows stored_rows_;
+  std::shared_ptr<record::SharedRows> rows_;
   Duration disk_delay_ = 1ms;
   Duration wake_delay_;
   Duration overload_{};

@@ -7,6 +7,8 @@
 #include <CLI/CLI.hpp>
 #include <cstring>
 
+#include "bench/faults/bad_lines.h"
+#include "bench/faults/blackouts.h"
 #include "bench/faults/stories.h"
 #include "bench/faults/zones.h"
 
@@ -23,12 +25,16 @@ struct Options {
   std::uint64_t most_failures = 20;
   unsigned soak_minutes = 0;
   int zones = 0;
+  int nodes = 0;
+  std::optional<int> stay_off;
   std::size_t crowd = SIZE_MAX;
   std::size_t evidence_kb = 0;
+  bool bad_lines = false;
   bool costly = false;
   bool strain = false;
   bool narrow = false;
   bool coded = false;
+  bool old_copies = false;
   bool sparse = false;
   bool trace = false;
 };
@@ -49,6 +55,14 @@ State old_evidence(std::size_t kilobytes, World& world) {
   return state;
 }
 
+void tell_story(World& world, const Town& town, const Options& options) {
+  if (options.soak_minutes > 0) return soak(world, town, options.soak_minutes * 1min);
+  if (options.stay_off) return black_out(world, town, *options.stay_off);
+  if (options.bad_lines) return spoil_a_line(world, town);
+  if (options.zones > 0) return lose_a_zone(world, town);
+  options.old_copies ? vouch_for_old_copies(world, town) : play(world, town);
+}
+
 bool run_seed(std::uint64_t seed, const Options& options, const Town& town, Tally& tally) {
   World world(seed, options.trace);
   world.crowd_limit = options.crowd;
@@ -59,8 +73,7 @@ bool run_seed(std::uint64_t seed, const Options& options, const Town& town, Tall
   world.coded = options.coded;
   world.sparse = options.sparse;
   try {
-    const auto story = options.zones > 0 ? lose_a_zone : play;
-    options.soak_minutes > 0 ? soak(world, town, options.soak_minutes * 1min) : story(world, town);
+    tell_story(world, town, options);
   } catch (const std::exception& breach) {
     fmt::print("seed {} fails at {:.3f} s: {}\n", seed, seconds(world.now()), breach.what());
     return false;
@@ -153,6 +166,13 @@ int run(int argc, char** argv) {
                  "Instead of faults, this many minutes of vehicles coming and going");
   app.add_option("--zones", options.zones, "Have this many zones of three nodes, and lose one")
       ->check(CLI::Range(3, 20));
+  auto* blackout = app.add_option("--blackout", options.stay_off,
+                                  "Nodes lose power in turn, and all but this many of one zone return")
+                       ->check(CLI::NonNegativeNumber);
+  app.add_option("--nodes", options.nodes, "Have this many nodes in a blackout")
+      ->check(CLI::Range(3, 30))
+      ->needs(blackout);
+  app.add_flag("--bad-lines", options.bad_lines, "Leave a link or a line slow or broken, and demand service");
   app.add_flag("--costly", options.costly,
                "Reports seem so dear that regions take clerks, and move between nodes");
   app.add_option("--crowd", options.crowd, "Spares front for a region that has this many vehicles")
@@ -162,13 +182,15 @@ int run(int argc, char** argv) {
   app.add_flag("--strain", options.strain, "Add drifting clocks, overload, new maps and vouches");
   app.add_flag("--narrow", options.narrow,
                "Leave the backhaul little spare bandwidth, and set off a rush on it");
+  app.add_flag("--old-copies", options.old_copies, "Vouch for disks from before the liar was flagged");
   app.add_flag("--coded", options.coded, "Code even small rounds, and check what each disk would read back");
   app.add_flag("--sparse", options.sparse, "Have some cars report less often, or thin their lists");
   app.add_flag("--trace", options.trace, "Print each fault, takeover, handoff and flag, and the nodes' logs");
   CLI11_PARSE(app, argc, argv);
 
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
-  const Town town(options.zones);
+  const Town town(options.zones, options.nodes);
+  town.draw_areas();
   Workers workers(options.jobs);
   for (std::uint64_t index = 0; index < options.seeds && workers.failed < options.most_failures; ++index)
     workers.start(options.first + index, options, town);

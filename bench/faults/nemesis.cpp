@@ -1,7 +1,7 @@
 #include "bench/faults/nemesis.h"
 
 #include "host/signed_vouch.h"
-#include "trust/decisions.h"
+#include "judge/decisions.h"
 
 namespace harborline::faults {
 namespace {
@@ -22,7 +22,7 @@ Nemesis::Nemesis(Testbed& testbed)
   testbed_.network.weather = fair_weather_;
   for (Machine& machine : testbed_.machines) {
     machine.set_disk_delay(disk_delay_);
-    backups_.push_back({machine.disk()});
+    backups_.push_back({machine.backup()});
   }
 }
 
@@ -47,9 +47,9 @@ void Nemesis::strike_again(Duration end) {
   world_.after(wait, [this, end] {
     if (!testbed_.flaw() && harmed_ != nullptr && harmed_->all_synced()) harmed_ = nullptr;
     Machine& copied = victim();
-    std::vector<Machine::Disk>& backups = backups_[copied.number()];
+    std::vector<Machine::Backup>& backups = backups_[copied.number()];
     if (backups.size() == kBackupsKept) backups.erase(backups.begin() + world_.below(kBackupsKept));
-    backups.push_back(copied.disk());
+    backups.push_back(copied.backup());
 
     const Fault fault = kinds_[world_.below(kinds_.size())];
     inflict(fault, world_.scattered(kShortestFault, kLongestFault));
@@ -256,8 +256,9 @@ void Nemesis::harm_disk(Fault fault, Duration span) {
   harmed_ = &machine;
   world_.tally.count(fault);
   take_down(machine, span);
-  const std::vector<Machine::Disk>& backups = backups_[machine.number()];
-  machine.replace_disk(fault == Fault::kOldDisk ? backups[world_.below(backups.size())] : Machine::Disk{});
+  const std::vector<Machine::Backup>& backups = backups_[machine.number()];
+  const auto old = fault == Fault::kOldDisk ? backups[world_.below(backups.size())] : Machine::Backup{};
+  machine.replace_disk(old.replicas, old.rows);
 }
 
 // Either one machine is cut off, or all are split at random. Vehicles take sides only at times.
@@ -334,6 +335,7 @@ void Nemesis::lose_most_disks(Duration span) {
 
 void Nemesis::vouch(Machine& machine, RegionId region) {
   world_.tally.count(Fault::kVouch);
+  testbed_.ledger.vouched(region);
   world_.trace("an operator vouches for r{} at n{}", raw(region), machine.number());
   machine.ask({.body = host::signed_vouch({region, "its other disks are lost", {1}}, Town::authority())});
 }
@@ -348,10 +350,11 @@ void Nemesis::inquire() {
   const bool clears = world_.chance(0.5);
   const VehicleId vehicle = clears ? testbed_.liar : testbed_.vehicles[world_.below(Convoy::kCars)].id();
   const Ledger::Record* record = testbed_.ledger.find(vehicle);
-  host::OperatorRequest request{testbed_.referee.asking_about(vehicle), host::AskDossier{vehicle}};
+  host::OperatorRequest request{testbed_.referee.asking_about(vehicle, clears && record != nullptr),
+                                host::AskDossier{vehicle}};
   if (clears && record != nullptr)
     request.body =
-        host::ClearFlags{vehicle, record->dossier.flags_raised, "an appeal", trust::seen_in(record->dossier)};
+        host::ClearFlags{vehicle, record->dossier.flags_raised, "an appeal", judge::seen_in(record->dossier)};
   victim().ask(request);
 }
 

@@ -61,8 +61,8 @@ class Nemesis {
   std::vector<Fault> kinds_;
   Duration mean_gap_{};
   Duration calm_at_{};
-  std::vector<std::vector<Machine::Disk>> backups_;  // By machine.
-  Machine* harmed_ = nullptr;                        // Its disk was, and it has not yet made up for that.
+  std::vector<std::vector<Machine::Backup>> backups_;  // By machine.
+  Machine* harmed_ = nullptr;                          // Its disk was, and it has not yet made up for that.
 };
 
 }  // namespace harborline::faults

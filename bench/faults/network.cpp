@@ -28,6 +28,7 @@ Network::Network(World& world, int machines)
 int Network::attach(Station& station) {
   stations_.push_back(&station);
   blocks_.assign(stations_.size(), std::vector<int>(stations_.size()));
+  slowed_.assign(stations_.size(), std::vector<Duration>(stations_.size()));
   return stations() - 1;
 }
 
@@ -43,7 +44,7 @@ void Network::send_datagram(int from, int to, ByteView datagram) {
   if (blocks_[from][to] > 0 || world_.network.chance(weather.loss)) return;
   do {
     world_.after(
-        delay(weather.radio_delay) + (from < machines_ ? 0us : weather.uplink_delay),
+        delay(weather.radio_delay) + slowed_[from][to] + (from < machines_ ? 0us : weather.uplink_delay),
         [this, from, to, sent = world_.now(), bytes = Bytes(datagram.begin(), datagram.end())]() mutable {
           delivered_was_sent_ = sent;
           stations_[to]->on_datagram(from, std::move(bytes));
@@ -62,7 +63,7 @@ void Network::send_message(int from, int to, RegionId region, ByteView message, 
 }
 
 void Network::carry(int from, int to, RegionId region, ByteView message, Duration queued) {
-  const Duration wait = from == to ? 10us : queued + delay(weather.link_delay);
+  const Duration wait = from == to ? 10us : queued + delay(weather.link_delay) + slowed_[from][to];
   world_.note_wait(wait);
   link(from, to).in_flight.push_back({world_.now() + wait, region, Bytes(message.begin(), message.end())});
   if (!link(from, to).pumping) pump_after(from, to, wait);

@@ -46,6 +46,8 @@ class Network final : Backhaul::Ends {
   // Blocks nest, so that partitions may overlap.
   void block(int from, int to) { ++blocks_[from][to]; }
   void unblock(int from, int to);
+  // Added to each message and datagram, in place of what was added before.
+  void slow_down(int from, int to, Duration by) { slowed_[from][to] = by; }
   void break_link(int one, int other) override;
   void set_power(int machine, Power power);
   // From the first call on, messages between machines use bandwidth.
@@ -85,6 +87,7 @@ class Network final : Backhaul::Ends {
   Duration link_timeout_;
   std::vector<Station*> stations_;
   std::vector<std::vector<int>> blocks_;
+  std::vector<std::vector<Duration>> slowed_;
   std::vector<Link> links_;
   std::vector<Power> power_;
   std::optional<Backhaul> backhaul_;

@@ -53,14 +53,19 @@ void Referee::on_reply(int machine, ByteView reply) {
     on_dossier(asked_about_.at(decoded->id), *dossier);
 }
 
-std::uint64_t Referee::asking_about(VehicleId vehicle) {
-  asked_about_.push_back(vehicle);
+std::uint64_t Referee::asking_about(VehicleId vehicle, bool is_order) {
+  asked_about_.push_back({vehicle, is_order});
   return asked_about_.size() - 1;
 }
 
-void Referee::on_dossier(VehicleId vehicle, const host::DossierReply& reply) const {
-  const auto dossier = trust::read_dossier(reply.dossier);
-  if (!dossier) return;
+void Referee::on_dossier(Question question, const host::DossierReply& reply) {
+  const VehicleId vehicle = question.vehicle;
+  const auto dossier = judge::read_dossier(reply.dossier);
+  if (question.is_order) {
+    ++orders_confirmed_;
+    ledger_.confirm_decisions(reply.holder, vehicle);
+  }
+  if (!dossier || !ledger_.follows(vehicle)) return;
   const Ledger::Record* record = ledger_.find(vehicle);
   require(record != nullptr && dossier->version <= record->dossier.version,
           "commit, then use: an operator was shown v{} version {}, which is not committed", raw(vehicle),
@@ -70,6 +75,10 @@ void Referee::on_dossier(VehicleId vehicle, const host::DossierReply& reply) con
 void Referee::on_flag(const FlagRecord& flag) {
   require(flag.vehicle == liar_, "honest vehicles: v{} was flagged as {}", raw(flag.vehicle),
           name_of(flag.kind));
+  if (!ledger_.follows(liar_)) {
+    caught_at_ = caught_at_.value_or(world_.now());
+    return;
+  }
   const Ledger::Record* record = ledger_.find(flag.vehicle);
   if (record == nullptr || record->dossier.flags_raised < flag.serial)
     throw Breach("commit, then use: a flag was published that no committed dossier counts");
@@ -169,7 +178,7 @@ void Referee::check_belief(SegmentId segment, Truck truck, std::optional<Truck>&
   if (last && truck.frame < last->frame) return;
   // Beliefs are working state, which a disk that is replaced may take with it.
   const RegionId region = city_.segment(segment).region;
-  if (last && ledger_.lost_working_state_since(region, last->seen)) last.reset();
+  if (last && (world_.has_lost_commits || ledger_.lost_working_state_since(region, last->seen))) last.reset();
   // A leader that has ended the track, and committed that, has no belief to hand on.
   if (last && ledger_.confirmed_at(region, leader_of(last->frame)) - last->seen > kTrackEndsAfter &&
       ledger_.has_saved_no(ObjectClass::kTruck, region, leader_of(last->frame)))
@@ -188,13 +197,9 @@ void Referee::check_belief(SegmentId segment, Truck truck, std::optional<Truck>&
 void Referee::check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& scene, Stream& stream) const {
   const auto name = raw(vehicle);
   const auto segment = raw(scene.segment);
-  const Ledger::Record* record = ledger_.find(vehicle);
   require(!scene.degraded, "no weight unjudged: segment {} is degraded, and weighs v{}", segment, name);
-  if (record == nullptr || !record->stamps.contains(stamp.version))
-    throw Breach(fmt::format("commit, then use: segment {} weighs v{} by version {}, which is not committed",
-                             segment, name, stamp.version));
-  require(record->stamps.at(stamp.version) == stamp, "one version, one stamp: v{} version {} has two", name,
-          stamp.version);
+  require(vehicle != liar_ || stamp.down_weighted() || world_.now() < liar_barred_from_,
+          "flags stay: segment {} gives the liar a trust of {} after a loss", segment, stamp.trust);
   require(vehicle == liar_ || !stamp.down_weighted(), "honest vehicles: v{} is down-weighted", name);
   require(stamp.flags == 0 || stamp.down_weighted(), "flags stay: v{} is flagged, and has trust {}", name,
           stamp.trust);
@@ -204,23 +209,42 @@ void Referee::check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& sc
   require((entry == versions.begin() || std::prev(entry)->second <= stamp.version) &&
               (std::next(entry) == versions.end() || std::next(entry)->second >= stamp.version),
           "versions rise: segment {} shows v{} out of order at version {}", segment, name, stamp.version);
+  if (ledger_.follows(vehicle)) check_against_ledger(vehicle, stamp, scene.segment);
+}
 
+void Referee::check_against_ledger(VehicleId vehicle, const Stamp& stamp, SegmentId segment) const {
+  const auto name = raw(vehicle);
+  const Ledger::Record* record = ledger_.find(vehicle);
+  if (record == nullptr || !record->stamps.contains(stamp.version))
+    throw Breach(fmt::format("commit, then use: segment {} weighs v{} by version {}, which is not committed",
+                             raw(segment), name, stamp.version));
+  require(record->stamps.at(stamp.version) == stamp, "one version, one stamp: v{} version {} has two", name,
+          stamp.version);
   if (vehicle != liar_ || stamp.down_weighted()) return;
   const std::uint32_t cleared = record->dossier.flags_raised - record->dossier.stamp().flags;
   for (const auto& [serial, flag] : flags_) {
     require(serial <= cleared || stamp.version >= flag.version ||
                 world_.now() - flag.published < kOldWeightWithin,
-            "no old weight: segment {} gives v{} version {}, {} ms after its flag", segment, name,
+            "no old weight: segment {} gives v{} version {}, {} ms after its flag", raw(segment), name,
             stamp.version, (world_.now() - flag.published) / 1ms);
   }
 }
 
 // It never stops lying, so only an operator may give back what it has lost.
 void Referee::check_liars_trust(const Stamp& stamp) {
-  if (stamp.version <= liars_version_ || world_.now() < convoy_.lie_begins() ||
-      world_.tally.faults.at(raw(Fault::kInquiry)) > 0)
+  if (stamp.version <= liars_version_ || world_.now() < convoy_.lie_begins() || !ledger_.follows(liar_))
     return;
-  liars_version_ = stamp.version;
+  const Ledger::Record& record = *ledger_.find(liar_);
+  if (record.clears.upper_bound(std::exchange(liars_version_, stamp.version)) !=
+      record.clears.upper_bound(stamp.version)) {
+    liars_peak_ = 0;
+    liars_low_.reset();
+  }
+  // Probation takes it lower than its lie had, and it may earn that much back.
+  if (record.dossier.probation_sum > 0) {
+    return require(stamp.trust <= liars_low_.value_or(1),
+                   "no failure raises trust: the liar's is {} on probation", stamp.trust);
+  }
   liars_peak_ = std::max(liars_peak_, stamp.trust);
   if (!liars_low_ && stamp.trust > liars_peak_ - kTrustFalls) return;
   liars_low_ = std::min(liars_low_.value_or(stamp.trust), stamp.trust);

@@ -13,12 +13,13 @@ namespace harborline::faults {
 // promises and against what is committed.
 class Referee {
  public:
-  Referee(World& world, const City& city, const Ledger& ledger, const Convoy& convoy, VehicleId liar)
+  Referee(World& world, const City& city, Ledger& ledger, const Convoy& convoy, VehicleId liar)
       : tracers(world, city), world_(world), city_(city), ledger_(ledger), convoy_(convoy), liar_(liar) {}
 
   void on_reply(int machine, ByteView reply);
   // The operator's next question is about this vehicle. Returns the id to ask it under.
-  std::uint64_t asking_about(VehicleId vehicle);
+  std::uint64_t asking_about(VehicleId vehicle, bool is_order);
+  int orders_confirmed() const { return orders_confirmed_; }
   // When a frame left a machine, for the feed or for a vehicle.
   struct Sending {
     Duration time{};
@@ -39,6 +40,9 @@ class Referee {
   float take_worst_misplacement_m() { return std::exchange(worst_misplacement_m_, 0); }
   // The same over the whole run, but for what a truncated scene shows at the prior.
   float worst_unexcused_misplacement_m() const { return worst_unexcused_misplacement_m_; }
+
+  // From then on no scene may give the liar weight, whatever has been lost.
+  void bar_liar_from(Duration time) { liar_barred_from_ = time; }
 
   Tracers tracers;
 
@@ -63,19 +67,25 @@ class Referee {
     std::uint64_t version = 0;  // The first that counts the flag.
   };
 
+  struct Question {
+    VehicleId vehicle{};
+    bool is_order = false;
+  };
+
   void on_scene(int machine, const SceneRecord& record);
   void on_flag(const FlagRecord& flag);
-  void on_dossier(VehicleId vehicle, const host::DossierReply& reply) const;
+  void on_dossier(Question question, const host::DossierReply& reply);
   void check_marks(const Scene& scene) const;
   void measure_errors(const SceneRecord& record);
   void check_objects(const Scene& scene, Stream& stream);
   void check_belief(SegmentId segment, Truck truck, std::optional<Truck>& last);
   void check_stamp(VehicleId vehicle, const Stamp& stamp, const Scene& scene, Stream& stream) const;
+  void check_against_ledger(VehicleId vehicle, const Stamp& stamp, SegmentId segment) const;
   void check_liars_trust(const Stamp& stamp);
 
   World& world_;
   const City& city_;
-  const Ledger& ledger_;
+  Ledger& ledger_;
   const Convoy& convoy_;
   VehicleId liar_;
   std::map<SegmentId, Stream> streams_;
@@ -84,13 +94,15 @@ class Referee {
   std::map<VehicleId, Duration> last_weighed_;
   std::optional<Duration> caught_at_;
   std::uint64_t liars_version_ = 0;  // The newest that a scene has shown.
+  Duration liar_barred_from_ = Duration::max();
   float liars_peak_ = 0;
   std::optional<float> liars_low_;  // Since its trust began to fall.
   Duration worst_misdating_{};
   Duration worst_fresh_misdating_{};
   float worst_misplacement_m_ = 0;
   float worst_unexcused_misplacement_m_ = 0;
-  std::vector<VehicleId> asked_about_;
+  std::vector<Question> asked_about_;
+  int orders_confirmed_ = 0;
 };
 
 }  // namespace harborline::faults

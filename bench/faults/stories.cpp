@@ -3,8 +3,10 @@
 #include <malloc.h>
 
 #include "bench/faults/nemesis.h"
+#include "judge/merging.h"
 #include "model/truth.h"
 #include "region/rhythm.h"
+#include "replica/membership.h"
 
 namespace harborline::faults {
 namespace {
@@ -14,6 +16,8 @@ constexpr Duration kGlance = 100ms;
 constexpr Duration kRecoverWithin = 5s;
 // A machine that never returns is replaced only after about 30 s of its absence.
 constexpr Duration kReplaceWithin = 45s;
+// For each machine to have stored a row, though every push of it was lost.
+constexpr Duration kSpreadWithin = 6s;
 constexpr int kGlancesOfGoodService = 3;
 // The least between a recovery and the next fault, and from that until the rest have taken over.
 constexpr Duration kShortestCalm = 100ms;
@@ -42,18 +46,50 @@ constexpr int kSecondsMeasured = 4;
 constexpr Duration kLongestRush = 30s;
 
 std::optional<std::string> lapse(Testbed& testbed) {
-  if (auto flaw = testbed.flaw()) return flaw;
-  for (const Vehicle& vehicle : testbed.vehicles) {
-    const Duration lately = testbed.world.now() - kGlance - vehicle.report_gap();
-    if (vehicle.last_served() < lately)
-      return fmt::format("v{} gets no fresh, trusted scene", raw(vehicle.id()));
-    if (testbed.referee.last_weighed(vehicle.id()) < lately)
-      return fmt::format("v{} has null trust", raw(vehicle.id()));
-  }
-  return std::nullopt;
+  const auto flaw = testbed.flaw();
+  return flaw ? flaw : lack_of_service(testbed, true);
 }
 
-// Runs until `lack` gives nothing, which it must by the deadline.
+record::Row committed_row(const Testbed& testbed) {
+  const Ledger::Record* record = testbed.ledger.find(testbed.liar);
+  return record != nullptr ? judge::row_of(record->dossier) : record::Row{};
+}
+
+// Every machine that runs has the same row for the liar, with all that `least` has.
+void demand_spread(Testbed& testbed, const std::function<record::Row()>& least) {
+  await(testbed.world, testbed.world.now() + kSpreadWithin, [&]() -> std::optional<std::string> {
+    std::optional<record::Row> first;
+    for (const Machine& machine : testbed.machines) {
+      if (!machine.running()) continue;
+      const auto stored = machine.stored_rows().find(testbed.liar);
+      if (stored == machine.stored_rows().end() || !stored->second.includes(least()) ||
+          first.value_or(stored->second) != stored->second)
+        return fmt::format("rows spread: n{} lacks some of the liar's", machine.number());
+      first = stored->second;
+    }
+    return std::nullopt;
+  });
+}
+
+bool has_record(const Machine::Disk& disk, const Key& key) {
+  return std::ranges::any_of(disk, [&](const auto& entry) { return entry.second.state.contains(key); });
+}
+
+void vouch_until_whole(Testbed& testbed, Nemesis& nemesis, Machine& vouched,
+                       const std::function<std::optional<std::string>()>& flaw) {
+  World& world = testbed.world;
+  await(world, world.now() + kRecoverWithin, [&] {
+    nemesis.vouch(vouched, static_cast<RegionId>(world.below(testbed.ledger.region_count())));
+    for (std::size_t region = 0; region < testbed.ledger.region_count(); ++region) {
+      if (testbed.leader_of(static_cast<RegionId>(region)) == nullptr)
+        nemesis.vouch(vouched, static_cast<RegionId>(region));
+    }
+    return flaw();
+  });
+}
+
+}  // namespace
+
 void await(World& world, Duration deadline, const std::function<std::optional<std::string>()>& lack) {
   while (const auto missing = lack()) {
     require(world.now() < deadline, "{}", *missing);
@@ -61,7 +97,20 @@ void await(World& world, Duration deadline, const std::function<std::optional<st
   }
 }
 
-}  // namespace
+std::optional<std::string> lack_of_service(const Testbed& testbed, bool wants_weight) {
+  for (const Vehicle& vehicle : testbed.vehicles) {
+    const Duration lately = testbed.world.now() - kGlance - vehicle.report_gap();
+    if (vehicle.last_served() < lately)
+      return fmt::format("v{} gets no fresh, trusted scene", raw(vehicle.id()));
+    if (wants_weight && testbed.referee.last_weighed(vehicle.id()) < lately)
+      return fmt::format("v{} has null trust", raw(vehicle.id()));
+  }
+  return std::nullopt;
+}
+
+void demand_row_on_every_disk(Testbed& testbed) {
+  demand_spread(testbed, [&] { return committed_row(testbed); });
+}
 
 void narrow_backhaul(Testbed& testbed) {
   World& world = testbed.world;
@@ -103,7 +152,10 @@ Duration demand_recovery(Testbed& testbed, const Nemesis& nemesis, Duration with
   Duration recovered = calm;
   for (int good = 0; good < kGlancesOfGoodService; world.run_for(kGlance)) {
     const auto lack = lapse(testbed);
-    require(!lack || world.now() < calm + within, "recovery: {}", lack.value_or(""));
+    const bool is_excused =
+        testbed.ledger.may_any_doubt() && !testbed.flaw() && !lack_of_service(testbed, false);
+    require(!lack || world.now() < calm + within + (is_excused ? kProbation : 0s), "recovery: {}",
+            lack.value_or(""));
     if (lack) recovered = world.now() + kGlance;
     good = lack ? 0 : good + 1;
   }
@@ -145,7 +197,7 @@ void hunt(Testbed& testbed, Nemesis& nemesis, bool kills) {
 void ambush(Testbed& testbed, Nemesis& nemesis) {
   World& world = testbed.world;
   const double guilt = world.between(0.85, 1);
-  const auto nearly_convicts = [guilt](const trust::Pair& pair) { return pair.guilt() >= guilt; };
+  const auto nearly_convicts = [guilt](const judge::Pair& pair) { return pair.guilt() >= guilt; };
   await(world, testbed.convoy.lie_begins() + kCatchWithin, [&]() -> std::optional<std::string> {
     const Ledger::Record* liar = testbed.ledger.find(testbed.liar);
     if (liar != nullptr && std::ranges::any_of(liar->working.pairs, nearly_convicts)) return std::nullopt;
@@ -251,15 +303,7 @@ void vouching(Testbed& testbed, Nemesis& nemesis) {
     if (!machine.disk().empty()) kept.push_back(&machine);
   }
   world.run_for(nemesis.calm_at() - world.now() + world.between(Duration{}, 2s));
-  Machine& vouched = *kept[world.below(kept.size())];
-  await(world, world.now() + kRecoverWithin, [&] {
-    nemesis.vouch(vouched, static_cast<RegionId>(world.below(testbed.ledger.region_count())));
-    for (std::size_t region = 0; region < testbed.ledger.region_count(); ++region) {
-      if (testbed.leader_of(static_cast<RegionId>(region)) == nullptr)
-        nemesis.vouch(vouched, static_cast<RegionId>(region));
-    }
-    return testbed.flaw();
-  });
+  vouch_until_whole(testbed, nemesis, *kept[world.below(kept.size())], [&] { return testbed.flaw(); });
   nemesis.rage(world.now() + world.between(1s, 3s));
 }
 
@@ -368,6 +412,7 @@ void play(World& world, const Town& town) {
   }
   const Duration recovery =
       demand_recovery(testbed, nemesis, story == Story::kLoss ? kReplaceWithin : kRecoverWithin);
+  demand_row_on_every_disk(testbed);
   if (story == Story::kRush) demand_fresh_scenes(testbed, nemesis.calm_at());
   const Duration misdating = testbed.referee.take_worst_misdating();
   const auto& faults = world.tally.faults;
@@ -376,7 +421,62 @@ void play(World& world, const Town& town) {
           "time: a scene was dated {} ms wrong, though every clock was right", misdating / 1ms);
   if (faults.at(raw(Fault::kVehicleClockJump)) == 0)
     check_times_and_places(testbed.referee, faults.at(raw(Fault::kBadWeather)) > 0);
-  if (story != Story::kLoss) world.tally.slowest_recovery = recovery;
+  if (story != Story::kLoss && story != Story::kVouching) world.tally.slowest_recovery = recovery;
+  world.tally.simulated = world.now();
+  world.tally.fingerprint = testbed.network.fingerprint();
+}
+
+void vouch_for_old_copies(World& world, const Town& town) {
+  Testbed testbed(world, town, Map::kQuarters, world.between(3, Convoy::kTopSpeedMps));
+  Nemesis nemesis(testbed);
+  world.run_for(world.between(Duration{}, testbed.convoy.lie_begins()));
+  const int first = world.below(kMachines);
+  const auto machine = [&](int turn) -> Machine& { return testbed.machines[(first + turn) % kMachines]; };
+  const Machine::Backup old = machine(0).backup();
+  demand_recovery(testbed, nemesis, kRecoverWithin);
+  record::Row flagged = committed_row(testbed);
+  demand_spread(testbed, [&] { return flagged; });
+  world.run_for(world.between(Duration{}, 8s));
+
+  // The keeper has either its rows and nothing else, or all else, and then it returns only after the vouch.
+  world.has_lost_commits = true;
+  Machine& keeper = machine(1);
+  const bool keeps_rows = world.chance(0.5);
+  world.trace("n{} has an old disk, and n{} keeps its {}", first, keeper.number(),
+              keeps_rows ? "rows" : "replicas");
+  for (int turn = 0; turn < kMachines; ++turn) {
+    machine(turn).crash(Machine::Crash::kPowerLoss, std::nullopt);
+    if (turn > 1) machine(turn).replace_disk({});
+  }
+  machine(0).replace_disk(old.replicas, old.rows);
+  const Key record_key = region::Archive::flag_key(testbed.liar, flagged.entries().front().key);
+  // A standby has a record only some seconds after its commit.
+  const bool knows_flag = keeps_rows || has_record(keeper.disk(), record_key);
+  keeper.replace_disk(keeps_rows ? Machine::Disk{} : keeper.disk(),
+                      keeps_rows ? keeper.stored_rows() : record::Rows{});
+  if (keeps_rows) testbed.referee.bar_liar_from(world.now());
+  world.run_for(world.between(1s, 3s));
+  for (int turn = 0; turn < kMachines; ++turn) {
+    if (turn != 1 || keeps_rows) machine(turn).start();
+  }
+  world.run_for(world.between(500ms, 2s));
+  vouch_until_whole(testbed, nemesis, machine(0), [&]() -> std::optional<std::string> {
+    for (std::size_t region = 0; region < testbed.ledger.region_count(); ++region) {
+      if (testbed.leader_of(static_cast<RegionId>(region)) == nullptr)
+        return "a vouch restarts: not every region";
+    }
+    return std::nullopt;
+  });
+  if (!keeps_rows) {
+    world.run_for(world.between(Duration{}, kProbation));
+    keeper.start();
+    testbed.referee.bar_liar_from(world.now() + kRecoverWithin);
+    world.run_for(kRecoverWithin);
+  }
+  demand_recovery(testbed, nemesis, kRecoverWithin);
+  demand_spread(testbed, [&] { return knows_flag ? flagged : record::Row{}; });
+  require(keeps_rows || !knows_flag || has_record(machine(2).disk(), record_key),
+          "records merge back: not the flag's");
   world.tally.simulated = world.now();
   world.tally.fingerprint = testbed.network.fingerprint();
 }

@@ -21,14 +21,7 @@ std::shared_ptr<const City> ring_road(int segments, std::uint16_t regions) {
       segment.line.push_back(direction_of(360.0F * point / kRingPoints) * kRingRadiusM);
     plan.segments.push_back(std::move(segment));
   }
-  auto city = std::make_shared<const City>(std::move(plan));
-  // A city builds its areas on first use, and each run is a process of its own.
-  for (int index = 0; index < segments; ++index) city->scene_area(static_cast<SegmentId>(index));
-  for (int index = 0; index < regions; ++index) {
-    city->tracked_area(static_cast<RegionId>(index));
-    city->regions_that_see_into(static_cast<RegionId>(index), kRingRadiusM);
-  }
-  return city;
+  return std::make_shared<const City>(std::move(plan));
 }
 
 }  // namespace
@@ -37,8 +30,20 @@ wire::SecretKey Town::machine_key(int machine) { return {seed_of('n', machine)};
 
 wire::SigningKey Town::authority() { return wire::SigningKey(seed_of('a', 0)); }
 
-Town::Town(int zones) {
-  const int machines = zones > 0 ? 3 * zones : kMachines;
+void Town::draw_areas() const {
+  for (const auto& cluster : clusters_) {
+    const City& city = *cluster->city;
+    for (std::size_t index = 0; index < city.segments().size(); ++index)
+      city.scene_area(static_cast<SegmentId>(index));
+    for (std::size_t index = 0; index < city.region_count(); ++index) {
+      city.tracked_area(static_cast<RegionId>(index));
+      city.regions_that_see_into(static_cast<RegionId>(index), kRingRadiusM);
+    }
+  }
+}
+
+Town::Town(int zones, int machines) {
+  if (machines == 0) machines = zones > 0 ? 3 * zones : kMachines;
   const wire::SigningKey authority = Town::authority();
   cluster::Cluster cluster{.authority = authority.public_key(), .operators = {{"operator", {1}}}};
   for (int machine = 0; machine < machines; ++machine) {

@@ -22,9 +22,11 @@ class Town {
  public:
   static constexpr int kEnrolled = 40;
 
-  // With zones, it has three machines in each, in place of kMachines.
-  explicit Town(int zones = 0);
+  // Unless their number is given, it has three machines in each zone, or kMachines in none.
+  explicit Town(int zones = 0, int machines = 0);
 
+  // A city does that on first use, which each run that is a process of its own would repeat.
+  void draw_areas() const;
   const std::shared_ptr<const cluster::Cluster>& cluster(Map map) const { return clusters_.at(raw(map)); }
   const wire::Credentials& credentials(int vehicle, bool thinned = false) const {
     return credentials_.at(thinned ? kEnrolled + vehicle : vehicle);

@@ -87,6 +87,7 @@ class World : public Dice {
   bool strained = false;               // Clocks drift, and there are more kinds of fault.
   bool narrow = false;                 // The backhaul has little more than the usual bandwidth.
   bool sparse = false;                 // Some cars report less often, or thin their lists.
+  bool has_lost_commits = false;       // From then on, nothing is held against the ledger.
   bool coded = false;                  // Leaders code each round, as they do for more vehicles than these.
 
  private:

@@ -4,12 +4,13 @@ namespace harborline::flatland {
 namespace {
 
 constexpr int kLieFrames = 80;
+constexpr int kRestFrames = 50;   // The least between two lies of a restless liar.
 constexpr float kForesightS = 2;  // A target is chosen for where it will be this much later.
 constexpr float kPhantomClearanceM = 3;
 
 }  // namespace
 
-Liar::Liar(const Script& script, VehicleId vehicle, int first_frame, int phantom, Dice dice)
+Liar::Liar(const Script& script, VehicleId vehicle, int first_frame, int phantom, Dice dice, bool restless)
     : script_(script),
       vehicle_(vehicle),
       first_frame_(first_frame),
@@ -18,8 +19,22 @@ Liar::Liar(const Script& script, VehicleId vehicle, int first_frame, int phantom
       burst_frames_(dice_.one_of({1, 5, 10})),
       shift_(direction_of(dice_.between(0, 360))),
       size_factor_(dice_.one_of({0.4F, 2.0F, 2.5F})),
-      false_kind_(dice_.one_of({ObjectClass::kPedestrian, ObjectClass::kCyclist, ObjectClass::kTruck})) {
+      false_kind_(dice_.one_of({ObjectClass::kPedestrian, ObjectClass::kCyclist, ObjectClass::kTruck})),
+      restless_(restless) {
   shift_ = shift_ * dice_.between(3, 6);
+}
+
+void Liar::vary(int frame) {
+  using enum ObjectClass;
+  target_ = kNothing;
+  first_frame_ = frame + dice_.whole(kRestFrames, 2 * kRestFrames);
+  const bool keeps_target = script_.kind == LieKind::kReclassified || dice_.chance(0.8F);
+  script_.target = keeps_target ? usual_target_ : dice_.one_of({kCar, kTruck, kPedestrian});
+  script_.within_m = clear_range_m(script_.target) * dice_.between(0.6F, 1);
+  burst_frames_ = dice_.one_of({1, 3, 5, 10, 15});
+  shift_ = direction_of(dice_.between(0, 360));
+  shift_ = shift_ * dice_.between(2.5F, 6);
+  size_factor_ = dice_.one_of({0.3F, 0.5F, 1.7F, 2.0F, 3.0F});
 }
 
 bool Liar::over(int frame) const { return target_ != kNothing && frame >= first_frame_ + kLieFrames; }
@@ -38,8 +53,12 @@ void Liar::stage(const Body& self, std::span<Body> bodies, int frame) {
   } else if (target_ != kNothing) {
     phantom.position += phantom.velocity * kStepS;
   } else {
-    const Vec2 place =
+    Vec2 place =
         self.position + self.facing * dice_.between(10, 35) + right_of(self.facing) * dice_.between(-7, 7);
+    if (restless_ && dice_.chance(0.5F)) {
+      const Vec2 aside = direction_of(dice_.between(0, 360));
+      place = self.position + aside * dice_.between(4, script_.within_m);
+    }
     const Vec2 way = right_of(self.facing) * dice_.one_of({-1.0F, 1.0F});
     phantom = {Nature::kPhantom,
                script_.target,
@@ -95,6 +114,7 @@ bool Liar::falsify(Sensor& sensor, const Body& target) {
 
 std::optional<Lie> Liar::tell(Sensor& sensor, std::span<const Body> bodies, std::span<const int> witnesses,
                               int frame, bool report_lost) {
+  if (restless_ && over(frame)) vary(frame);
   if (frame < first_frame_ || over(frame)) return std::nullopt;
   if (target_ == kNothing) {
     const auto chosen = std::ranges::find_if(sensor.sightings(), [&](const Sighting& sighting) {

@@ -34,8 +34,10 @@ inline constexpr std::array<Script, 13> kScripts{{
 
 class Liar {
  public:
-  // `phantom` is the index of a body kept for this liar.
-  Liar(const Script& script, VehicleId vehicle, int first_frame, int phantom, Dice dice);
+  // `phantom` is the index of a body kept for this liar. A restless one tells variations on its script, one
+  // after another.
+  Liar(const Script& script, VehicleId vehicle, int first_frame, int phantom, Dice dice,
+       bool restless = false);
 
   // Before the sensors look: moves the phantom, or proposes a place for one.
   void stage(const Body& self, std::span<Body> bodies, int frame);
@@ -44,6 +46,7 @@ class Liar {
                           int frame, bool report_lost);
 
  private:
+  void vary(int frame);
   bool suits(const Sensor& sensor, const Sighting& sighting, std::span<const Body> bodies, int witnesses,
              int frame) const;
   bool due(int frame) const;
@@ -60,6 +63,8 @@ class Liar {
   Vec2 shift_;
   float size_factor_;
   ObjectClass false_kind_;
+  bool restless_;
+  ObjectClass usual_target_ = script_.target;
 };
 
 }  // namespace harborline::flatland

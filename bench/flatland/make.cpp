@@ -9,7 +9,6 @@
 namespace harborline::flatland {
 namespace {
 
-constexpr float kProductionPedestrianMiss = 0.03F;
 constexpr float kMissRunsPerDrive = 700;  // About what a vehicle has in clear view in ten minutes.
 
 // Runs of which about one in `count` lasts a second.
@@ -110,6 +109,16 @@ Make draw_make(std::uint64_t seed, bool research) {
   return make;
 }
 
+Make with_errors_scaled(Make make, float factor, float ghost_length) {
+  for (float* error : {&make.vehicle_miss, &make.pedestrian_miss, &make.ghosts_per_s, &make.object_sigma_m,
+                       &make.pose_sigma_m, &make.heading_sigma_deg, &make.velocity_sigma_mps,
+                       &make.size_sigma, &make.confusion, &make.clock_sigma_s})
+    *error *= factor;
+  make.ghost_runs.scale *= ghost_length;
+  make.ghost_runs.longest = static_cast<int>(static_cast<float>(make.ghost_runs.longest) * ghost_length);
+  return make;
+}
+
 float Make::miss_share(ObjectClass kind, float distance_m, float quality) const {
   const bool pedestrian = kind == ObjectClass::kPedestrian;
   if (research) {
@@ -120,7 +129,7 @@ float Make::miss_share(ObjectClass kind, float distance_m, float quality) const 
   }
   const float end_m = pedestrian ? pedestrian_range_m : range_m;
   if (distance_m > end_m) return 1;
-  const float near = quality * (pedestrian ? kProductionPedestrianMiss : vehicle_miss);
+  const float near = quality * (pedestrian ? pedestrian_miss : vehicle_miss);
   const float fading = std::max(0.0F, (distance_m - clear_range_m(kind)) / (end_m - clear_range_m(kind)));
   return near + (edge_miss - near) * fading;
 }

@@ -33,6 +33,7 @@ struct Make {
   int coast_frames = 0;
 
   float vehicle_miss = 0;
+  float pedestrian_miss = 0.03F;  // Of a production-grade sensor.
   Runs vehicle_misses, pedestrian_misses, ghost_runs;
   float ghosts_per_s = 0;
   float shared_ghost_share = 0;
@@ -67,5 +68,7 @@ struct Make {
 };
 
 Make draw_make(std::uint64_t seed, bool research);
+// With a factor of zero, it lists exactly what it finds.
+Make with_errors_scaled(Make make, float factor, float ghost_length);
 
 }  // namespace harborline::flatland

@@ -19,7 +19,7 @@ constexpr int kLastLieMarginFrames = 120;  // Leaves a liar time to find a targe
 World::World(Plan plan)
     : plan_(std::move(plan)),
       dice_(plan_.seed, 2),
-      make_(draw_make(plan_.make_seed, plan_.research)),
+      make_(with_errors_scaled(draw_make(plan_.make_seed, plan_.research), plan_.errors, plan_.ghost_length)),
       town_(dice_),
       city_(town_.to_city()),
       traffic_(town_, plan_.seed, bodies_),
@@ -42,14 +42,16 @@ World::World(Plan plan)
 void World::cast_liars() {
   const int first_phantom = real_count_ + kSharedGhostSlots;
   const int last_frame =
-      std::max(kFirstLieFrame, static_cast<int>(plan_.duration_s * 10) - kLastLieMarginFrames);
+      plan_.restless
+          ? kLastLieMarginFrames
+          : std::max(kFirstLieFrame, static_cast<int>(plan_.duration_s * 10) - kLastLieMarginFrames);
   for (int i = 0; first_phantom + i < std::ssize(bodies_); ++i) {
     const std::string& name = plan_.scripts[(plan_.seed + i) % plan_.scripts.size()];
     const auto* script = std::ranges::find(kScripts, name, &Script::name);
     if (script == kScripts.end()) throw Error("the flat world has no script named {}", name);
     Dice dice(plan_.seed, 1000 + i);
     const int first_frame = dice.whole(kFirstLieFrame, last_frame);
-    vehicles_[i].liar.emplace(*script, vehicles_[i].id, first_frame, first_phantom + i, dice);
+    vehicles_[i].liar.emplace(*script, vehicles_[i].id, first_frame, first_phantom + i, dice, plan_.restless);
   }
 }
 
@@ -123,6 +125,28 @@ bool World::advance(TruthFrame& truth, std::vector<RecordedReport>& reports) {
   }
   ++frame_;
   return true;
+}
+
+std::vector<Lie> World::slips() const {
+  std::vector<Lie> slips;
+  for (const Vehicle& vehicle : vehicles_) {
+    if (vehicle.liar) continue;
+    for (const Sighting& sighting : vehicle.sensor.sightings()) {
+      const Body& body = bodies_[sighting.body];
+      if (body.nature != Nature::kReal || body.kind != ObjectClass::kTruck ||
+          !vehicle.sensor.sees_clearly(sighting, body.kind) || vehicle.sensor.track(sighting.body).listed())
+        continue;
+      slips.push_back({vehicle.id,
+                       LieKind::kHidden,
+                       {},
+                       body.kind,
+                       sighting.body,
+                       body.position,
+                       true,
+                       witnesses_[sighting.body] > 2});
+    }
+  }
+  return slips;
 }
 
 std::string World::describe() const { return fmt::format("{} {}", traffic_.describe(), make_.describe()); }

@@ -22,6 +22,9 @@ struct Plan {
   double duration_s = 0;
   std::vector<std::string> scripts;  // With none, every vehicle is honest.
   float liar_share = 0;
+  float errors = 1;        // A factor on the make's errors,
+  float ghost_length = 1;  // and one on how long its ghosts last.
+  bool restless = false;   // Each liar lies again and again, with any target in any place.
 };
 
 class World {
@@ -34,6 +37,9 @@ class World {
   const City& city() const { return city_; }
   // Plays 100 ms, and replaces `reports` with those that arrive in it, in order. False once it is over.
   bool advance(TruthFrame& truth, std::vector<RecordedReport>& reports);
+  // Honest vehicles' errors in the last frame that are just like a promised lie: a truck that is missed in a
+  // clear view. This world does not know who could see the place of a sensor's own ghost.
+  std::vector<Lie> slips() const;
   // One line with everything that the seeds drew.
   std::string describe() const;
   // The vehicle's own errors, then a line for each object or ghost near the place, as of the last frame.

@@ -57,6 +57,10 @@ def main() -> int:
         spent, limit = counts[name].result(), case["limit"]
         failed |= spent > limit
         print(f"{name}: {spent:,} instructions a report, {'OVER' if spent > limit else 'within'} {limit:,}")
+        if owed := case.get("owed"):
+            failed |= spent <= owed
+            print(f"  it is within the {owed:,} that is owed, so make that the limit" if spent <= owed
+                  else f"  as expected, it is over the {owed:,} that is owed")
     return int(failed)
 
 

@@ -37,14 +37,15 @@ inline constexpr std::array kScripts = std::to_array<Script>({
 
 class Liar {
  public:
-  // Throws Error if there is no such script.
-  Liar(std::string_view script, std::uint32_t own, int first_frame, Dice dice);
+  // Throws Error if there is no such script. A restless liar tells variations on it, one after another.
+  Liar(std::string_view script, std::uint32_t own, int first_frame, Dice dice, bool restless = false);
 
   // Forges the scan, if its lie is under way. The caller fills in `liar` and `witnessed`.
   std::optional<Lie> forge(const Surroundings& around, const Sight& sight, Sensor& sensor, Scan& scan);
   const Box& phantom() const { return phantom_; }
 
  private:
+  void vary();
   bool choose_target(const Surroundings& around, const Sensor& sensor, const Scan& scan);
   bool choose_phantom(const Surroundings& around, const Sight& sight, const Sensor& sensor);
   bool alter(Scan& scan) const;
@@ -60,6 +61,8 @@ class Liar {
   Vec2 phantom_velocity_;
   Vec2 shift_;
   float stretch_;
+  bool restless_;
+  ObjectClass usual_target_ = script_.target;
 };
 
 }  // namespace harborline::raycast

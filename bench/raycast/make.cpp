@@ -117,10 +117,10 @@ Make draw_make(std::uint64_t seed, bool research) {
   return make;
 }
 
-std::vector<Make> draw_mixed_makes(std::uint64_t seed) {
+std::vector<Make> draw_mixed_makes(std::uint64_t seed, bool research) {
   std::vector<Make> makes;
   for (const char* name : {"lidar", "cheap-lidar", "radar", "camera"}) {
-    makes.push_back(draw_make(4 * seed + makes.size(), false));
+    makes.push_back(draw_make(4 * seed + makes.size(), research && makes.size() == 1));
     makes.back().name = name;
   }
   Make& cheap = makes[1];
@@ -145,6 +145,15 @@ std::vector<Make> draw_mixed_makes(std::uint64_t seed) {
   camera.velocity_sigma_mps *= 2;
   camera.size_spread *= 1.5F;
   return makes;
+}
+
+void scale_errors(Make& make, float factor, float ghost_length) {
+  for (float* error :
+       {&make.vehicle_dropouts.start_chance, &make.people_dropouts.start_chance, &make.ghost_start_chance,
+        &make.object_sigma_m, &make.face_pull, &make.velocity_sigma_mps, &make.size_spread, &make.confusion,
+        &make.pose_sigma_m, &make.heading_sigma_deg, &make.clock_sigma_s})
+    *error *= factor;
+  make.ghost_runs.scale *= ghost_length;
 }
 
 float chance_to_find(const Make& make, ObjectClass kind, float range_m, float share) {

@@ -88,8 +88,10 @@ constexpr bool is_person(ObjectClass kind) {
 }
 
 Make draw_make(std::uint64_t seed, bool research);
-// Two lidars, a radar and a camera.
-std::vector<Make> draw_mixed_makes(std::uint64_t seed);
+// Two lidars, a radar and a camera. With `research`, the second lidar is of that grade.
+std::vector<Make> draw_mixed_makes(std::uint64_t seed, bool research = false);
+// With a factor of zero, it lists exactly what it finds.
+void scale_errors(Make& make, float factor, float ghost_length);
 std::string describe(const Make& make);
 
 // The chance that the detector finds an object with this share visible, dropouts apart.

@@ -78,6 +78,7 @@ class Sensor {
   Detection detection_of(const Box& box, Vec2 velocity, std::uint32_t number, float share);
   bool covers(Vec2 place, float within_m) const;
   const Track& track(std::uint32_t object) const { return tracks_[object]; }
+  const std::vector<Ghost>& ghosts() const { return ghosts_; }
   const Make& make() const { return make_; }
   float phase_s() const { return phase_s_; }
   std::string explain(const Surroundings& around, Vec2 place) const;

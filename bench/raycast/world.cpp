@@ -64,12 +64,15 @@ World::State::State(const Plan& plan)
     : seed(plan.seed),
       frame_count(static_cast<int>(from_seconds(plan.duration_s) / kTruthStep)),
       dice(plan.seed, 4),
-      makes(plan.mixed ? draw_mixed_makes(plan.make_seed)
+      makes(plan.mixed ? draw_mixed_makes(plan.make_seed, plan.research)
                        : std::vector{draw_make(plan.make_seed, plan.research)}),
       climate(plan.climate),
       town(plan.seed),
       traffic(town, plan.seed, plan.jammed) {
-  for (const Make& one : makes) sights.emplace_back(town.city(), one);
+  for (Make& one : makes) {
+    scale_errors(one, plan.errors, plan.ghost_length);
+    sights.emplace_back(town.city(), one);
+  }
   enrol(plan);
   for (int spot = 0; spot < kClutterSpots; ++spot) {
     const Link& link = town.links()[dice.below(town.links().size())];
@@ -90,10 +93,10 @@ void World::State::enrol(const Plan& plan) {
       member.vehicle.group = fmt::format("fleet-{}", member.group);
     }
     if (member.vehicle.liar) {
-      const int first_frame =
-          kFirstLieFrame + casting.below(std::max(1, frame_count - kFirstLieFrame - kFramesLeftToLie));
+      const int spread = plan.restless ? kFramesLeftToLie : frame_count - kFirstLieFrame - kFramesLeftToLie;
+      const int first_frame = kFirstLieFrame + casting.below(std::max(1, spread));
       member.liar.emplace(plan.scripts[(seed + index) % plan.scripts.size()], index, first_frame,
-                          Dice(seed, 2000 + index));
+                          Dice(seed, 2000 + index), plan.restless);
     }
     members.push_back(std::move(member));
     sensors.emplace_back(makes[Dice(seed, 3000 + index).below(makes.size())], index, traffic.objects().size(),
@@ -212,6 +215,31 @@ bool World::advance(TruthFrame& truth, std::vector<RecordedReport>& reports) {
   reports.assign(std::make_move_iterator(in_flight.begin()), std::make_move_iterator(later));
   in_flight.erase(in_flight.begin(), later);
   return true;
+}
+
+std::vector<Lie> World::slips() {
+  State& state = *state_;
+  std::vector<Lie> slips;
+  for (std::uint32_t index = 0; index < state.members.size(); ++index) {
+    const Member& member = state.members[index];
+    if (member.liar) continue;
+    for (const Box& box : state.boxes) {
+      const Track& track = state.sensors[index].track(box.id);
+      if (box.kind != ObjectClass::kTruck || !track.clear || track.listed()) continue;
+      Lie& slip =
+          slips.emplace_back(Lie{member.id, LieKind::kHidden, {}, box.kind, box.id, box.centre, true});
+      slip.witnessed = state.witnessed(slip, index, box);
+    }
+    for (const Ghost& ghost : state.sensors[index].ghosts()) {
+      Box box = ghost.box;
+      if (box.kind != ObjectClass::kPedestrian) continue;
+      Lie& slip = slips.emplace_back(Lie{member.id, LieKind::kPhantom, {}, box.kind, {}, box.centre, true});
+      box.id = kNothing;
+      slip.witnessed = state.witnessed(slip, index, box);
+      slip.object = ghost.box.id;
+    }
+  }
+  return slips;
 }
 
 std::string World::describe() const {

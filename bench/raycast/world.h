@@ -27,6 +27,9 @@ struct Plan {
   bool mixed = false;  // Four makes share the town.
   bool jammed = false;
   Climate climate;
+  float errors = 1;        // A factor on every make's errors,
+  float ghost_length = 1;  // and one on how long its ghosts last.
+  bool restless = false;   // Each liar lies again and again, with any target in any place.
 };
 
 class World {
@@ -38,6 +41,9 @@ class World {
   const City& city() const;
   // Plays 100 ms, and replaces `reports` with those that arrive in it, in order. False once it is over.
   bool advance(TruthFrame& truth, std::vector<RecordedReport>& reports);
+  // Honest vehicles' errors in the last frame that are just like a promised lie: a truck that is missed in a
+  // clear view, and a ghost of a person, whose `object` is its track's number.
+  std::vector<Lie> slips();
   // One line, with all that the seeds drew.
   std::string describe() const;
   // What is truly near the place now, and what the vehicle's honest sensor makes of it.

@@ -42,7 +42,7 @@ class Succession {
     const Identity sender{vehicle_id(recorded.vehicle), group_id(recorded.group, recorded.vehicle)};
     const Arrival arrival{sender, recorded.report, city_.plane().to_plane(recorded.report.position),
                           std::min(instant_of(recorded.report.measured), now_)};
-    trust::Dossier& dossier = dossiers_[sender.vehicle];
+    judge::Dossier& dossier = dossiers_[sender.vehicle];
     if (now_ < hurried_until_ && random_() % 3 == 0) {
       engine_->show(arrival, now_);
     } else {
@@ -96,9 +96,9 @@ class Succession {
 
   const City& city_;
   std::mt19937 random_;
-  trust::SensorModel model_;
+  judge::SensorModel model_;
   std::unique_ptr<Engine> engine_ = std::make_unique<Engine>(city_, RegionId{0}, model_);
-  std::map<VehicleId, trust::Dossier> dossiers_;
+  std::map<VehicleId, judge::Dossier> dossiers_;
   std::optional<WallTime> start_;
   Instant now_, next_round_, fell_, hurried_until_, firm_at_;
   Instant falls_{1h + 2s};

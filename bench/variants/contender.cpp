@@ -2,14 +2,14 @@
 
 namespace harborline::variants {
 
-using trust::Method;
+using judge::Method;
 
 std::string_view Contender::name() const {
   constexpr std::array kNames{"two tiers", "screen alone", "broad Beta alone"};
   return kNames.at(raw(method));
 }
 
-trust::SensorModel Contender::adjust(trust::SensorModel model) const {
+judge::SensorModel Contender::adjust(judge::SensorModel model) const {
   model.put(model.of(kDefaultMake));
   model.method = method;
   for (auto& [id, make] : model.makes) {

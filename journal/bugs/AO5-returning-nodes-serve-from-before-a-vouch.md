@@ -54,3 +54,8 @@ Revoking the nodes was weighed again. It needs the same messenger, and a revoked
 
 **Left.** No node that knows of the vouch can reach them within that second, or the nodes that do were added by 0.6.0 and nothing has been published since. The proof above stands for the first, and
 `test_nodes_that_return_after_a_vouch_lead_nothing_though_no_other_runs` is expected to fail. The former expected failure now passes.
+
+## Fifth fix: the panel
+
+A vouch now stores its fence on most of [a panel](../a-panel-that-fences.md), and restarted members give no weight until most of that has answered. So it no longer matters who reaches whom, or how soon.
+`test_members_that_a_vouch_gave_up_give_no_weight_though_no_other_runs` in `tests/live/test_blackout.py` shows it on twelve nodes. It stays open where the lost members are most of the panel, as four of five nodes are, and after `--force`.

@@ -29,4 +29,22 @@ Or the phantom was back in the last judged report, and the outage took the witne
 
 **Tests.** `test_lost_reports_do_not_join_two_short_ghosts` in tests/live/test_lone_sightings.py. tests/fusion/outage_test.cpp is unchanged.
 
-An outage that swallows most of the pause still joins two ghosts. `RepeatedOutages.JoinNoTwoGhosts` shows that, and is expected to fail.
+## A pause is a range
+
+An outage that swallowed most of the pause still joined two ghosts. What was heard of the pause passed for a flash's, and was even added to the run. Its true length is anything up to that plus the unheard time.
+So once a phantom is seen to be gone, on either side of an outage, its pause counts at its longest, and over 1.25 s ends the run. A liar gains nothing, since it could have paused for as long with no outage.
+Only a phantom that has already come back in this run is taken to have flashed unheard (`Pair::flashes`). Otherwise an outage would restart a flashing phantom's run.
+
+| honest senders with two ghosts accused, of 600 | whole lists | thinned | slow |
+| --- | --- | --- | --- |
+| outages of nodes: before, after | 68, 0 | 18, 5 | 32, 2 |
+| of the radio | 16, 0 | 3, 1 | 15, 0 |
+
+In the mixed fleets, fine and lossy (`evaluate --seed 5510000 --drives 2 --seconds 60 --makes 200`), catches, accusations and null trust did not change: 605 of 763 liars in 3 s.
+
+**What failed.** At first the unheard time was added before the report's findings were read. A ghost whose last sighting was answered late then seemed to have paused and come back, and earned a flash.
+
+**Left.** If the whole pause is lost, or every listing that a thinned sender had due in it, a steady inventor sends the same reports, and an outage may add only half a second to its catch.
+The two slow senders were charged for one sighting of 3 s ago again after each of several outages, since its track seemed no older. That was not traced further.
+
+**Tests.** `RepeatedOutages.JoinNoTwoGhosts` and `OfTheRadioJoinNoTwoGhosts`. `test_two_ghosts_whose_whole_pause_is_lost_and_a_steady_phantom` shows the identical reports, and is expected to fail.

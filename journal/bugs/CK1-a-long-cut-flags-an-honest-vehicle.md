@@ -13,3 +13,5 @@ and it is still at 0.2 after the four have come back and verified her. With a cu
 and their discs soon cover the region. What could work, and was not tried: a run that reached its limit in doubt keeps null trust until a witness that came later denies it too. That would also serve [DE2](DE2-a-radios-outage-flags-the-one-that-is-still-heard.md).
 
 **Test.** `LongCut.GetsNoHonestVehicleFlagged` is expected to fail, though it notes the cut throughout.
+
+The false flags that were left here have since been ended by [one rule](../doubt-ends-by-evidence.md), and their expected failures are plain tests.

@@ -14,3 +14,5 @@ That vehicle has no weight once the run would convict it, and is flagged as soon
 **Left.** Two that fall silent together still pass for parked, and after 10 s so do any number. Three accomplices that stop together delay an inventor's flag by up to 10 s.
 
 **Tests.** `test_an_outage_of_its_seconders_radio_flags_no_honest_vehicle` in tests/live/test_open_doubt_fixes.py, and three in tests/live/test_spared_witnesses.py.
+
+The false flags that were left here have since been ended by [one rule](../doubt-ends-by-evidence.md), and their expected failures are plain tests.

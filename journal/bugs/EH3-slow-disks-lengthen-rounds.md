@@ -42,4 +42,14 @@ A draft now has a new flag too, with its record and its note for the vehicle's h
 
 The control of the test below showed another gap. A commit that began just after a poll was first polled 50 ms later, which passed for a far link, so one commit in three had no draft. Drafts now go by a poll's own round trip.
 
-**Left.** The power cut, and far links. There a commit is slow for the same reason that a draft would be, and nothing tells a long way from a full one, which drafts would fill further. `OpenBugs.AFarLeadersCrashLosesAboutOneRoundOfEvidence` is expected to fail.
+**Left.** The power cut, and far links. There a commit is slow for the same reason that a draft would be, and nothing tells a long way from a full one, which drafts would fill further.
+
+## Far links
+
+Something does tell them apart: a long way is never quicker, and a full one has been. A leader now keeps its quickest poll or commit, and sends drafts while polls take at most 30 ms more than that. Over a round trip of 170 ms it keeps evidence to itself for under 150 ms, where it was 173.
+
+The expected failure still failed at first. Its links grew long under a sitting leader, which is the very staging of `NoneIsSentOnQuickDisksOrOverASlowNetwork`, and that demands no draft. No rule can pass both. `Drafts.AFarLeadersCrashLosesAboutOneRoundOfEvidence` now elects its leader over the far links.
+
+**Cost.** A leader that is elected on a full line takes it for a long one until it has once been quick. Over 40 seeds of `fault-simulator --narrow`, all passed before and after, with 28,403 and 28,390 fresh scenes, and 265 and 269 takeovers.
+
+**Left.** A way that grows longer, until the next leader. And the power cut, which loses what no disk has synced.

@@ -12,5 +12,6 @@ A sensor at the very back is not allowed for.
 **Test.** `test_a_cyclist_between_two_large_vehicles_is_not_refuted` and `test_a_bus_does_not_answer_for_what_a_van_hides_from_its_front` in tests/live/test_able_deniers.py.
 
 **Left.** Of the first 2,000 streets of `bench.streets`, three refuted a real person and eight accused a vehicle. Each accused vehicle had its sensor at or near an end, and six of them were cars.
-The shadows' margins don't cover a car's 2 m when the thing in the way is close. `test_a_sensor_at_the_end_of_its_vehicle_does_no_harm` in tests/live/test_random_streets.py shows three, and is expected to fail.
-Not yet tried: to look from both ends of every vehicle, until confirmed sightings that only its middle could have made rule an end out.
+The shadows' margins don't cover a car's 2 m when the thing in the way is close. `test_a_sensor_at_the_end_of_its_vehicle_does_no_harm` in tests/live/test_random_streets.py shows six.
+
+**Second fix.** Every vehicle is [looked from at both ends](../a-guess-is-a-range.md#a-sensors-place) before a miss decides anything. None of those streets now comes to harm.

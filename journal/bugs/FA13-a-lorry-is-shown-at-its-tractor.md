@@ -12,4 +12,7 @@ Found by a developer, while reading why a test of lorries in parts had failed wi
 
 **Left.** The track moves with the first witnesses' next reports, so one scene can have the box in the old place. Until all who see the whole have joined that track, scenes have a verified tractor and an unverified lorry.
 
+**Second fix.** A long box is shown only once some witness that gives it has its middle at the track. Until then the track shows its part, and the whole is shown beside it, unverified. Holding the box back alone kept the track at the tractor
+for over a second, since the whole was then never borne out. So two witnesses that agree on it are now enough for the parts to stop placing the track.
+
 **Test.** `test_a_lorry_is_shown_where_it_is_if_its_first_witnesses_list_a_part` in tests/live/test_parties.py.

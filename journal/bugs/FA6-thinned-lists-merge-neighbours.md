@@ -13,3 +13,5 @@ Where no velocity is given, the one that the sender's places show says whether t
 **Test.** `test_neighbours_that_a_thinned_list_gives_in_turn_are_two_objects` in tests/live/test_guessed_matches.py.
 
 `test_neighbours_in_thinned_lists_with_no_ids_are_two_objects` in tests/live/test_parties.py has lists with no velocities.
+
+First sightings were left out of that rule for no reason that any test showed, and no longer are. See [A sighting with two readings](../a-sighting-with-two-readings.md).

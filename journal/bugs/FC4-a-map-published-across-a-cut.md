@@ -38,7 +38,7 @@ A city with two sets of roads gives each region the ground that it has on either
 
 **Cost.** Three takeovers in each region where there was one, for a change of roads alone. The first two files carry both sets of roads.
 
-**Left.** Whether a report that lists an object over 300 m away would be lost unseen is still decided by the region's own map. That needs an unenrolled range, a cut and a change of roads at once. tests/region/far_object_test.cpp shows it, and is expected to fail. No fix has been tried.
+**Third fix.** Whether a report that lists an object over 300 m away would be lost unseen was still decided by the region's own map. While there are two, it is now decided by each region's ground on both, so such a report is refused until the change is over, unless that region heeds this one. tests/region/far_object_test.cpp shows it.
 
 **Tests.** tests/live/test_new_roads.py stops a region between the check and the publication, by giving the map through a pipe. On 0.5.0 the road is served all the same. Also `OtherRoads`, and
 `NewMap.OneThatACutKeepsFromANeighbourLetsNoMinorityThereVerifyAPhantom`, whose regions now get the announcement first.

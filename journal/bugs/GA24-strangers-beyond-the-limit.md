@@ -17,8 +17,22 @@ A sender attaches its certificate once a second, so no gateway can verify its fi
 
 **Cost.** Anyone with a radio can keep scenes marked, as before. A gateway that starts beside a working one can mark scenes that lack nothing, for about 2 s.
 
-**Left.** A sender of which no message has been read in 3 s can't be placed, so its shed messages mark nothing. In a `replay`, an overlong list marks only its sender's segment.
+**Left.** A sender of which no message has been read in 3 s can't be placed, so its shed messages mark nothing.
 
 **Tests.** tests/gateway/lacks_test.cpp, `Unbound.AGatewaysWordThatItDroppedSomeMarksScenesThroughATakeover`, and `test_a_stranger_for_whom_there_is_no_room_leaves_its_object_or_a_mark`.
 
-What is left has an expected failure: `AGateway.MarksTheRoadOfASenderWhoseFirstMessageAfterASilenceItSheds`.
+## Later: marking all that it could have reached
+
+A scene that lacks an object and does not say so is worse than one that is marked for nothing, so the option that was not built now is. The inbox says whose messages it shed. Each marks the roads within 30 m for each second since its sender was heard.
+One of an unknown sender, or one that the kernel dropped, marks every road. That replaces the guess that a drop belonged to whichever sender was overdue. It costs marks on the whole city while a gateway is overloaded by senders that it does not know.
+
+## Later: in a replay
+
+A recording from `convert` has no gateway's words, so a cut list marked only its sender's segment. `replay` now marks each road within the sender's range or its farthest listing, and 30 m more.
+What is left out is the farthest, and may be beyond both. `convert` then adds an unbound line whose `range` says how far.
+
+**Not chosen.** Marking all that a message can reach, which is over 3 km. Raising the sender's own `range`, for which it would then answer. Marking in the region, which would serve `drive` too, but knows of no far region to tell.
+
+**Left.** `drive` of such a recording marks only the sender's segment.
+
+**Tests.** tests/live/test_cut_lists.py, of which two failed before.

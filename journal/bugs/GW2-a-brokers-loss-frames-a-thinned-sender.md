@@ -39,3 +39,5 @@ Native senders resend, and are judged as before (J51).
 **Tests.** tests/fusion/gateway_loss_test.cpp, and `test_messages_that_never_reach_the_gateway_frame_nobody`.
 
 What is left has an expected failure: `ACarriedHiderWhoseMessagesAreLost.IsFlaggedAsSoonAsAnother`.
+
+The quotas above have since given way to [one rule](../only-a-whole-list-convicts.md), and the expected failures of this cause to plain tests.

@@ -83,4 +83,4 @@ The first four were tried in a working copy.
   A new, refuted sighting now counts as a jump when the true one lapses, and a place that was denied before gets no allowance for the witnesses' age. That catches it in 3 s, or in 5 to 7 s if it lists just before all of them (tests/live/test_thinned_movers.py).
 - Live, seven of 82 liars were over the limit while both gateways kept being killed. We traced four. Three had only one or two witnesses that could deny anything, too weak to convict, and the fourth met [overlapping faults'](../overlapping-faults.md) doubt and then had one witness.
 
-**Tests.** `RepeatedOutages` and `AgainAndAgainRaisesNoTrustAndAccusesNoWitness` in tests/fusion/outage_test.cpp. `JoinNoTwoGhosts` is expected to fail.
+**Tests.** `RepeatedOutages` and `AgainAndAgainRaisesNoTrustAndAccusesNoWitness` in tests/fusion/outage_test.cpp. [CJ2](CJ2-an-outage-joins-two-ghosts.md) has the two ghosts.

@@ -16,4 +16,4 @@ listings of an object in a row about every 100 s.
 give 6 flags, as with two. That would halve the hider's gain and not end it, and it was not measured for one lossy sender among good links, so two stands.
 With none excused that town gives only 1 flag. The cause was not traced: the make may then be learnt to miss more, which lengthens everyone's limits.
 
-**Tests.** `test_a_thinned_sender_on_a_lossy_link` in tests/live/test_honest_senders.py, and `test_a_thinned_hider_gains_two_periods_at_most_by_withholding_reports` in tests/live/test_motion.py. Its last case asks for a catch in 3 s, and is expected to fail.
+**Tests.** `test_a_thinned_sender_on_a_lossy_link` in tests/live/test_honest_senders.py, and the two `test_a_thinned_hider_…` tests in tests/live/test_motion.py. The last case asks for the loss of weight in 3 s, and is expected to fail.

@@ -16,6 +16,6 @@ A bound of 5.25 m that also took boxes with no class left 11 streets with an acc
 **Left.** With that first form, 31 of the 200 streets still accused somebody. In all of them the ends were 5 m or longer, or had no class. The shadow is now short again, and the streets were not counted since. A liar among whole short trucks sends the same reports.
 A real special vehicle of an end's size can be stretched to 19 m with no flag, or hidden by one that lists a nearer one in line with it.
 
-**Tests.** tests/live/test_ends_of_trucks.py. `test_nor_are_those_whose_boxes_are_longer` is expected to fail, and since RW2's fix so are two cases with a lister of the whole truck.
+**Second fix.** An end is now told by where its witnesses stand: see [A sighting with two readings](../a-sighting-with-two-readings.md).
 
-**Test of what is left.** `test_a_lie_about_a_short_wide_truck_is_caught` in tests/live/test_open_remainders.py is expected to fail. The stretch goes free at a length of 4.2 m, and is caught at 4.8 m.
+**Tests.** tests/live/test_ends_of_trucks.py, and `test_a_lie_about_a_short_wide_truck_is_caught` in tests/live/test_open_remainders.py.

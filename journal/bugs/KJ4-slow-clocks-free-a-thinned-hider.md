@@ -17,6 +17,14 @@ A late report is refused by name, so only a sender that had one refused needs th
 
 **What failed.** The first fix (839ac989) excused only a sender that had a late report of its own. A hider could send one (NJ4), and an honest sender whose listings a stall had lost, and not delayed, was flagged.
 
-**Cost.** FC3's stands: three groups that are late only some of the time can stop the runs of misses of a region's thinned senders. `NorIsOneWhileThoseAreLateOnlyAtTimes` shows that, and is expected to fail.
+**Cost.** FC3's stands: three groups that are late only some of the time can stop the runs of misses of a region's thinned senders.
 
 **Test.** `ThinnedAmongSlowClocks.AHiderIsNotExcused` in tests/region/thinned_overload_test.cpp, which failed without a fix. The tester's script passes.
+
+## Later: its own numbers
+
+A sender that uses the client library numbers its reports. If a long gap has consecutive numbers on its two sides, none of its reports was dropped, whatever befell others'. So it no longer has the excuse, in a stall or in overload.
+
+**Left.** A sender with no numbers, as in a recording or behind a gateway, keeps the excuse if it sends at under 7 Hz.
+
+**Tests.** `NorIsOneWhileThoseAreLateOnlyAtTimes` was an expected failure, and is plain. `NorIsOneThatNumbersItsReportsAtAnyRate` has honest senders of 1 to 10 Hz in overload.

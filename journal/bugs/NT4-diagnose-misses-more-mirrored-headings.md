@@ -14,5 +14,14 @@ then reaches four fifths of the best fit, though all its crossing traffic is 180
 
 **To repeat.** Simulate the town with 60 connected vehicles and seed 1 for 15 s, negate the objects' headings of every third vehicle, and run `diagnose`.
 
-**Open.** No fix was tried. A narrower tolerance risks KT3's false faults, and a new rule would have to be measured on many sound fleets.
-`test_diagnose_names_mirrored_headings_of_objects` in tests/live/test_open_tools.py is expected to fail. It asks for the 14 of 20 that were named before KT3's fix, and 10 are.
+**Fix.** No tolerance was the cure, since a heading on which two conventions agree is evidence for neither. Each convention is now weighed only by the headings that it would turn by 48 degrees or more, and must win
+three to one. With none of those, the check is not counted as made.
+
+| mirrored vehicles named, of 40 | 15 s | 15 s, another seed | a minute |
+| --- | --- | --- | --- |
+| before | 29 | 27 | 35 |
+| after | 36 | 35 | 40 |
+
+No sound vehicle was named for a convention.
+
+**Test.** `test_mirrored_headings_of_objects_are_named_though_most_traffic_agrees_with_the_mirror` in tests/live/test_diagnose.py.

@@ -19,3 +19,8 @@ A second reader, keys, found no fix within today's format. One is still untried:
 A node must keep the restored file's signed bytes, to prove its peers' keys at its next start and to pass them on, and the name is among those bytes. The erasure comes in an old file, from an operator who has no `authority.key`. So the name can go only once the authority signs again.
 Having `status` or `audit` publish in the authority's directory would pass the test. It was declined, since a command that only reads would then sign from a directory that may be stale, and nothing would change until somebody ran one there.
 The format with salted hashes is still untried. It can't help a file or a backup of 0.6.0.
+
+## The authority's directory
+
+Format 6 let nodes [drop a name](../withdrawals-as-acts.md#names), but `vehicles.jsonl` kept it until a publication. Any command that learns of an erasure now blanks its lines, which needs no signature.
+`test_a_late_erasure_takes_the_name_with_no_publication` now searches the whole directory. A file that was signed before format 6 still keeps the name until the next publication, and a restore always signs a new one.

@@ -21,7 +21,7 @@ A lost ledger and `bind --force`, with no restore, did the same in one run.
 
 **Test.** `test_nodes_refuse_a_withdrawn_pseudonym_that_was_bound_after_the_backup` in `tests/live/test_acts_after_a_restore.py`.
 
-`OpenLedgerBugs` in tests/backup/restoring_test.cpp shows what is left, and is expected to fail.
+What was left ended with [withdrawals as acts](../withdrawals-as-acts.md).
 Numbering each vehicle's first new row after a loss would mend it, and was not built: the next routine batch would shut a whole fleet out until its gateways had the new files. A withdrawal that counts only from the new expiry is untried.
 
 ## An attempt at the rest
@@ -30,3 +30,5 @@ Numbering every new row in a cluster that may have lost some was built and run. 
 
 No rule in `bind` can do better. Whether or not the pseudonym was bound after the backup, the restored directory and nodes are the same, and so is the command. Only the gateway has the row, and it takes the new expiry with its new bindings.
 Nodes that refuse old bindings from a given time on would be a new field and a new rule at the door, and are untried.
+
+`SameInputs.AnOldLedgerCannotTellWhichPseudonymItLacks` shows the same for one lost row: the directory is the same whichever pseudonym that was.

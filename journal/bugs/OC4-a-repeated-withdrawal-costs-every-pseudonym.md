@@ -27,3 +27,5 @@ The fields are new, and earlier releases ignore them. `ActsSurvive.AndSoDoTheRep
 Taking a later number for a repeat, if the old file names no pseudonym, was built and run. The expected failure passed, and a stolen pseudonym came back into force.
 A file of 0.6.0 has only the vehicle and a number, so it is the same whichever pseudonym was withdrawn. Whatever spares the others after a true repeat also spares the stolen one when the later withdrawal was of another.
 `Restoring.ALaterWithdrawalHidesNoneOfAnOldReleaseThatWasLost` has that second history, and failed with the attempt.
+
+`SameOldInputs.AClusterFileCannotTellWhichPseudonymWasWithdrawn` plays both histories on the tables and the trigger of 0.6.0.

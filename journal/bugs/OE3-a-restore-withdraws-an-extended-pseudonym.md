@@ -25,3 +25,5 @@ The merge sees an earlier, past expiry under a lower number, and a later expiry 
 `Restoring.AnOldCopyOfTheLedgerWithALaterWithdrawalRevivesNoneOfAnOldReleasesBackup` has that history, and failed with the attempt. So the two ledgers alone can't decide it, and the safe side costs the vehicle one pseudonym.
 
 Untried: 0.6.0's numbers are times, so a row that expired after its vehicle's last withdrawal need not be marked. That would narrow the case, and leave the one in the test.
+
+`SameOldInputs.TwoLedgersCannotTellAnExtensionFromAWithdrawalThatTheLaterLacks` plays both histories on the tables and the trigger of 0.6.0.

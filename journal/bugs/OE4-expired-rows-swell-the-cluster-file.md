@@ -16,7 +16,7 @@ If a list did not fit and the ledger is lost again, the vehicle loses all its ps
 
 **Test.** `test_expired_rows_do_not_swell_the_cluster_file` in tests/live/test_operators_repairs.py, and the two `Restoring.*OfExpiredRows*`. Each fails without the fix.
 
-`OpenLedgerBugs` in tests/backup/restoring_test.cpp shows what is left, and is expected to fail.
+What was left ended with [withdrawals as acts](../withdrawals-as-acts.md).
 
 ## An attempt at the rest, and why a bound stays
 

@@ -30,4 +30,11 @@ The region parks its copy, as in OF4, and the vehicle's next report fetches the 
 
 The test is now a plain one.
 
-**Test of what is left.** `OpenCosts.AnOldCopyIsRecalledThoughItsRegionIsCutOffUntilItsHomeChangesLeader` in tests/custody/open_costs_test.cpp is expected to fail. It shows that the old copy is not recalled within two minutes. It runs custody alone, so it shows no weight in a scene.
+## Recalls that outlast a leader
+
+The home now stores each recall until it is answered, beside the region's doubt, where 0.7.0 passes over it. It does not sleep meanwhile. There was a second gap: only the leader that began the doubt recalled anything, so a later one
+that was the first to hear of the real dossier told nobody. Now every leader of a region that has had a doubt does.
+
+**Cost.** In such a region, each move of a dossier that it is home to costs two small letters and two small writes.
+
+**Tests.** `Recall.*` in tests/custody/recall_test.cpp. Both failed without this.

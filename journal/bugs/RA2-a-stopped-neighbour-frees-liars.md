@@ -15,3 +15,5 @@ So three hiders can get an honest vehicle flagged, if its seconders all came aft
 **Left.** Before only two witnesses, or within sight of the stopped region's vehicles, the liar has no weight and no flag until the region is back.
 
 **Tests.** `StoppedNeighbour` in tests/region/doubt_test.cpp.
+
+The false flags that were left here have since been ended by [one rule](../doubt-ends-by-evidence.md), and their expected failures are plain tests.

@@ -20,4 +20,4 @@ Each member counts once, whatever its rate. Giving the seat to the latest sighti
 
 **Tests.** `test_far_members_of_the_witnesses_fleets_free_no_liar` and `test_two_liars_among_seven_honest_cars_frame_nobody` in `tests/live/test_open_flags_and_fleets.py`.
 
-The group of two is shown by `test_two_liars_in_groups_of_two_frame_nobody` in tests/live/test_open_accusations.py, which is expected to fail.
+The tie was mended later: see [A guess is kept as a range](../a-guess-is-a-range.md), and tests/live/test_divided_groups.py.

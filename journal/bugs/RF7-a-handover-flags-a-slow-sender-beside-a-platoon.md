@@ -10,6 +10,6 @@ In each of nine runs cars were then refuted, and in three `v1` was flagged for a
 **Cause.** The platoon is not tracked under any leader. Each first sighting begins a standing track, and the next sender's sighting of another car may land on it. Such a track gains witnesses, and is then refuted, since its cars have driven on.
 A takeover only deals the sightings to the tracks anew. Of 18 platoons with 20 runs each, five had flags only with a takeover. One, at 17 m/s and 15 m apart, had flags in every run with no fault.
 
-**Fix.** None yet. It takes a tracker that follows a row of like cars from sightings that are a second apart, or a judge that counts no miss against a sighting whose velocity is unknown.
+**Fix.** [A sighting with two readings](../a-sighting-with-two-readings.md).
 
-**Tests.** The two of tests/region/platoon_test.cpp are expected to fail.
+**Tests.** tests/region/platoon_test.cpp, and tests/live/test_other_readings.py.

@@ -7,6 +7,6 @@ If the leader changed between 9.3 and 11.3 s, it was not flagged in the 8 s that
 
 **Cause,** from reading. A save has neither a track's `occupant` nor its `owner`. Whoever the new leader hears first has the spot, and the honest car is then the displaced one, with no voice.
 
-**Open.** It depends on which report comes first. To repeat it on real nodes, play that street to three and stop the leader with SIGTERM at 10 s.
+**Fix.** Each spot's owner is saved once a second, among the [tenures](../a-takeover-after-every-round.md#what-is-saved-instead). The occupant is not, since the owner takes its spot back with its first report.
 
-**Test.** `OpenCosts.ATakeoverGivesNoLiarItsWitnesssSpot` in tests/region/open_takeovers_test.cpp is expected to fail. There the liar's report comes first.
+**Test.** `Tenures.ATakeoverGivesNoLiarItsWitnesssSpot`, in which the liar's report comes first.

@@ -16,8 +16,17 @@ In the streets of `test_one_of_a_majority_whose_radios_fail_is_not_outvoted`, a 
 
 **Cost.** Three that stop together just before a takeover can delay an inventor's flag for up to 10 s, as they can under one leader. So can an accomplice that first turns up just before one, and reports once more after it.
 
-**Left,** from reading. A neighbour's witnesses still begin with no credit. Inherited senders that are slower than 4 Hz may not seem to have stopped together, and inherited members of one group count apart.
+**A neighbour's witnesses** still began with no credit, which got the honest vehicle flagged if the takeover came up to 3 s before their outage. Every witness's credit is now saved once a second, among the
+[tenures](../a-takeover-after-every-round.md#what-is-saved-instead). Full credit is left for one of the region's own that no save has.
 
-**Tests.** `InheritedSilence` tries 37 moments for the takeover, and 32 of them failed without the fix. The tester's two tests are now plain ones.
+**Three more,** found by trying the takeover at each round, with seconders of 1, 2 and 10 Hz on either side of a boundary. Each got the honest vehicle flagged.
 
-**Test of what is left.** `OpenCosts.ATakeoverBeforeAnOutageOfANeighboursWitnessesFlagsNobodyHonest` in tests/region/open_takeovers_test.cpp is expected to fail. With a neighbour's witnesses, the honest vehicle is flagged if the takeover comes up to 3 s before their outage. Slow senders and groups were not tried.
+| when the leader changed | what was lost | what is saved now |
+| --- | --- | --- |
+| within a report's interval of the outage's start | A neighbour's witness that was not yet overdue was in neither the dossiers nor the list of the silent | Each witness's place, in the tenures. Saving it in every round would add about 35 bytes for each |
+| the same, at 1 Hz | Its rate, so those that stopped 300 ms apart had not stopped together | Nothing. It may have been as slow as the round's slowest sender |
+| late in the outage | One that was awaited, and whose credit had run out, was handed on only after 10 s | Whether it is awaited, in place of the rule that guessed that |
+
+**Left,** from reading. Inherited members of one group count apart, which can only make a flag wait for later witnesses.
+
+**Tests.** `InheritedSilence` tries 37 moments for the takeover, and 32 of them failed without the first fix. `InheritedSilenceOf` has those three. `Tenures.ATakeoverBeforeAnOutageOfANeighboursWitnessesFlagsNobodyHonest` tries five with a neighbour's witnesses.

@@ -23,3 +23,8 @@ The second let each takeover begin with a full request. The third was run on the
 **Left.** Each node paces itself alone, so two that fetch at once can still disturb scenes for seconds. That combination of options still fails its limit of 5 s, which no pace could meet, and the limit was not changed.
 
 **Test.** `tests/faults/catching_up_test.cpp`. Without the fix, under a tenth of its scenes are fresh, and it demands 95%.
+
+**Two lanes.** That test came near its limit in some seeds: 24 and 27 of 575 scenes were degraded in 2 seeds of 16, all in the first second. Each lane paces itself, so a node with two filled the line before word of a slow commit had crossed it.
+A request that is 60 ms slower than the quickest now halves the next and is followed by a rest, with no such word. The worst of 60 seeds then had 23 of 775, and copies took as long.
+Growing by one slice after any slow answer gave 21 of 800, and would cost a distant member 30 round trips, so it was dropped.
+A request for one slice is now followed by a rest of one and a half times its length, not twice. A refill through short buffers then took 1.8 to 3.2 times what an empty line needs in ten seeds, against 2.1 to 4.0, and the worst of those 60 seeds had 5 of 675.

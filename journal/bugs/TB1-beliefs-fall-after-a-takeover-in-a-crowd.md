@@ -38,4 +38,25 @@ About 1 belief in 5,000 was a vehicle's that was lost. In the one that we printe
 
 So the staged cases are mended, and the crowd's rate has not measurably changed.
 
-**What is left.** About one vehicle in 20,000 and one person in 2,000 have too low a belief for two rounds. They are shown, as unverified. A track that two misaligned reports draw away is not found again. tests/live/test_open_crowds.py shows the loss, and is expected to fail.
+## The rest
+
+A print of each loss showed two causes. A partial view is no miss only if many see the person, and the first to report to a new leader find nobody who does. Their misses then outnumber the sightings for a round.
+And two believed people merged, since a few first sightings had drawn them together before any report listed both.
+
+So for three rounds, a count of heads neither lowers nor raises an inherited belief, and no two inherited tracks merge. Since it can't rise, the phantom of three colluders gains nothing, which was the fault of the option above.
+
+Each row has 120 vehicles and 1,000 people a kilometre, at seeds 77 and 78, with seeds 1 to 6 of `takeover_beliefs`. The second column checks that the losses are not just put off. All that were lost were people.
+
+| | lost in 0.3 s, of 18,000 | lost in 0.8 s, of 11,700 |
+| --- | --- | --- |
+| before | 10 | 16 |
+| heads don't count | 6 | 4 |
+| no merges | 6 | 15 |
+| **both** | 2 | 5 |
+| the control: the same outage and backlog, and the same leader | 2 | 8 |
+
+A change of leader now loses no more than its outage does. `test_changes_of_leader_in_a_crowd_lose_at_most_one_firm_belief` is a plain test.
+
+The three rounds are not saved as a sign that a report told two tracks apart. Otherwise two quick takeovers would make them ten.
+
+**On new seeds** the gain was smaller. In eight runs at seeds 4101 and 4102, lost beliefs in people fell from 3 to 1, of 12,900 beliefs. Those in vehicles stayed at 6, all at the first seed, and were not traced.

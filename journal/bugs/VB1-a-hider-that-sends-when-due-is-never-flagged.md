@@ -34,3 +34,5 @@ The first measurement found no flag at all, because the junction numbered the se
 **Left.** A hider that now and then withholds another listing, or sends one empty list, has no weight and no flag, as in GW2.
 
 **Test.** `test_a_hider_that_sends_only_when_an_object_is_due_is_flagged` in tests/live/test_open_gateway_judging.py. tests/fusion/lost_listings_test.cpp has the lossy sender, and expected failures for the cost and for a hider that skips numbers.
+
+The quotas above have since given way to [one rule](../only-a-whole-list-convicts.md), and the expected failures of this cause to plain tests.

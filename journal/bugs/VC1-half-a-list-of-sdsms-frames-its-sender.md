@@ -17,3 +17,5 @@ That fix caused VF1 and VF2, whose entries have today's rule.
 **Test.** `test_a_sender_whose_lists_take_one_or_two_sdsms_is_not_flagged` in tests/live/test_open_gateway_lists.py.
 
 **Left.** A sender at 1 Hz that loses the same part of five lists in a row is flagged, where one at 10 Hz is not. `test_a_slow_sender_that_loses_a_part_of_five_lists_in_a_row_is_not_flagged` is expected to fail.
+
+The quotas above have since given way to [one rule](../only-a-whole-list-convicts.md), and the expected failures of this cause to plain tests.

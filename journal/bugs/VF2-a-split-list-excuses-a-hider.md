@@ -15,3 +15,5 @@ Found by a tester of the clients and connectors, after 0.6.0.
 **Test.** `test_a_hider_whose_list_takes_two_messages_now_and_then_is_flagged` in tests/live/test_open_gateway_parts.py.
 
 What is left has an expected failure: tests/live/test_open_converted_hiders.py.
+
+The quotas above have since given way to [one rule](../only-a-whole-list-convicts.md), and the expected failures of this cause to plain tests.

@@ -12,3 +12,5 @@ A hider could send the same, so it may have to go as GW2 does, with no weight an
 **Test.** `test_a_thinned_sender_that_loses_a_part_of_three_lists_is_not_flagged` in tests/live/test_open_gateway_excuses.py, which is expected to fail.
 
 Open. A gateway's word of loss would not be enough, since a node heeds it only after a gap in the dates.
+
+The quotas above have since given way to [one rule](../only-a-whole-list-convicts.md), and the expected failures of this cause to plain tests.

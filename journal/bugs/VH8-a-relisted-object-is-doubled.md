@@ -12,8 +12,10 @@ With three such senders both were verified in 48 of 100. With four lists to a da
 **Fix.** An object of the same id and class is known if it is as near as noise and movement allow for the time since the date's first message. So is one with no id whose box would overlap a known one.
 The id alone would not do, since a sender that numbers each part anew would lose objects.
 
-**Left.** With no ids, or with both lists delivered at once, an object whose two places differ by over 0.6 of its width is still two in that report.
+**By the message.** With no ids, or with both lists delivered at once, an object whose two places differed by over 0.6 of its width was still two. One object can't show which it is, but a message can, since parts have no object in common.
+A sender that measures most of a date's objects anew is known for 5 s to send whole lists. A message of its that pairs off with most of the earlier list, one to one and within 2 m, adds only what is left over.
+An exact copy is no such evidence, since two radios may bring one part. Widening the overlap to a whole width was rejected: it drops one of two who walk together in different parts, and leaves the same fault a little farther out.
 
-**Tests.** `test_a_person_who_is_listed_twice_under_one_date_is_one_object` in tests/live/test_open_gateway_excuses.py, and tests/v2x/parts_test.cpp, where what is left is a neighbour that must be kept.
+**Left.** Until a sender has shown that, two neighbours in two parts are the very same messages. Both are shown.
 
-**Test of what is left.** `OpenCosts.APersonWhoIsListedAgainIsOneWithNoIdOrIfBothListsComeAtOnce` in tests/v2x/open_costs_test.cpp is expected to fail.
+**Tests.** `test_a_person_who_is_listed_twice_under_one_date_is_one_object` in tests/live/test_open_gateway_excuses.py, and tests/v2x/parts_test.cpp, which has the identical messages too.

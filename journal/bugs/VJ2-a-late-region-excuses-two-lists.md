@@ -15,3 +15,5 @@ Before four such honest witnesses, three colluders' phantom was verified in 26 o
 **Tests.** Two in tests/live/test_open_gateway_regions.py.
 
 **Test of what is left.** `test_a_sender_that_loses_its_blind_region_twice_in_five_lists_is_not_flagged` in tests/live/test_open_remainders.py is expected to fail. An honest sender that keeps losing two in five is flagged for a truck in its blind region.
+
+The quotas above have since given way to [one rule](../only-a-whole-list-convicts.md), and the expected failures of this cause to plain tests.

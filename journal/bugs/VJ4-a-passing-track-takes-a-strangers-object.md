@@ -8,6 +8,6 @@ Found by a tester of fixes, after 0.6.0. It is what is left of VH4, and showed b
 
 **Cause, from reading.** `Rumours::company_of` lets any track of the kind within 2.5 m stand for the word, whatever their velocities. `uncover` leaves the word there while the track is shown, however far it has gone.
 
-**Fix.** None yet.
+**Fix.** A word is shown again once its track is 2.9 m from it. A second word with no velocity under one track takes that track's, or a thinned list would leave a trail behind each moving car. See [A sighting with two readings](../a-sighting-with-two-readings.md).
 
-**Test.** `test_a_thinned_strangers_parked_car_stays_when_another_car_passes_it` in tests/live/test_open_gateway_regions.py, which is expected to fail.
+**Test.** `test_a_thinned_strangers_parked_car_stays_when_another_car_passes_it` in tests/live/test_open_gateway_regions.py.

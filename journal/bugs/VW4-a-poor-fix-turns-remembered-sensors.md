@@ -8,6 +8,6 @@ Found by a tester of fixes, after 0.6.0. It is no regression.
 
 **Cause, a guess.** Such noise passes for 5 m/s, so `Motion` gives it a heading, and the sensors that are remembered turn with each new one.
 
-**Not fixed.**
+**Fix.** The guess was right. See [A guess is kept as a range](../a-guess-is-a-range.md).
 
-**Test.** `test_a_standing_sender_with_a_poor_fix_does_not_answer_for_its_side` in tests/live/test_open_ground_edges.py, expected to fail.
+**Tests.** `test_a_standing_sender_with_a_poor_fix_does_not_answer_for_its_side` in tests/live/test_open_ground_edges.py, and tests/v2x/motion_test.cpp.

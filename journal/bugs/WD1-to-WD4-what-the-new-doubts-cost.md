@@ -41,6 +41,10 @@ Each cell has 16 random streets of two lanes along a tunnel: a standing queue, b
 
 Nobody was accused in any street with a tunnel. The sparse streets have about six cars, so the three are often no minority. Most of the last column is older than the search: a car right above a sensor passes for one that blinds it.
 
+In the sparse street all three lost their weight at once, and had it back 0.4 s later. The search knew a vehicle's own earlier body for only one report. It now goes by the track's owner: see [A sighting with two readings](../a-sighting-with-two-readings.md).
+
+Three that are out from their first reports send just what three on the other level would, among real cars at the places of their copies. `test_three_that_share_an_error_from_the_start_and_three_on_another_level` shows that.
+
 ## WD2: the silent keep a majority, and no tie
 
 An honest seconder whose radio fails sends the same as an accomplice. But one that drives off ends a tie too, so nothing is lost if a silent one does. A last word that only levels the votes now holds a run for 1.1 s.

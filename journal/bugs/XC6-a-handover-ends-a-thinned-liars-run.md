@@ -17,9 +17,14 @@ the leader for a second, does as much as one handover. It showed in every run, p
 **Fix.** A run that is under way shows that no sighting of its object stands, so `recall_omissions` (fusion/engine.cpp) takes that excuse away. The time in which any miss
 may be new now starts once the list's omissions are due.
 
-**Left.** A thinned liar whose leader changes more often than every 1.15 s, from before its lie, begins no run while that lasts. Nothing stored says what it listed.
-`Resuming.AThinnedHiderIsCaughtThoughTheLeaderChangesEverySecond` shows it, and is expected to fail. It is caught within 3 s of the last change.
-Where each change loses a report, no judge can do better: an honest sender whose listings fall in those reports is heard to say just the same. Where none is lost, storing each standing sighting's age with the dossier
-would do. That has not been tried.
+**Under leaders that last a second,** a hider began no run, since each new leader began the wait of 1.15 s again. The dossier now says for how long each of the 48 nearest objects has been absent from reports with none lost between.
+It has that only during such a wait, so a calm round is no longer. Storing every standing sighting's age instead would have spared the one wait, and by estimate added a third to each thinned sender's dossier in every round.
 
-**Tests.** `test_a_thinned_liars_run_goes_on_through_a_handover` in tests/live/test_lost_runs.py.
+**Tried for senders under 7 Hz.** No report of theirs follows on from the last, since its date leaves room for a lost one. So `follows_on` (intake/absences.cpp) went by consecutive numbers alone, where a report has them.
+That took the weight of hiders at 2 and 5 Hz, and mended KJ4's test. But four tests of repeated outages in tests/fusion/outage_test.cpp then failed, with honest vehicles accused and trust that rose, so it was taken back. In those tests' outages a sender numbers no report, but its listings still fall due. So the pause passed for time in which it had left an object out.
+With numbers that go on through the outage, those four pass and `Outage.GivesALiarNoTrustAndLittleTime` fails for a false class, which was not traced. A program that submits nothing while its link is down is like those senders,
+so numbers alone won't do. The dossier would need the sender's usual step too.
+
+**Left.** Where each change loses a report, no judge can do better: an honest sender whose listings fall in those reports is heard to say just the same. If the neighbours' leaders change as often, the hider loses its weight and is not flagged.
+
+**Tests.** `test_a_thinned_liars_run_goes_on_through_a_handover`, `Resuming.AThinnedHiderIsCaughtThoughTheLeaderChangesEverySecond` and the last test of tests/live/test_open_every_takeover.py.

@@ -1,6 +1,6 @@
 # Z14: after a blackout, two missing members stop a region
 
-It is open. `tests/live/test_blackout.py` shows it, and is expected to fail.
+[The panel](../a-panel-that-fences.md) mends it in a cluster of six or more, at the price of a probation. `tests/live/test_blackout.py` shows that. What follows is why the members alone can't.
 
 ## The problem
 

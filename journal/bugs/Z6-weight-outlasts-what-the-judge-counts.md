@@ -39,3 +39,5 @@ and in 2 after them. With witnesses in its own region that never happened. tests
 ## After
 
 24 live runs of 24 passed with the pauses scaled by 0.5 to 1.4, at a load average over 30. On the four generators, catches in 3 s and the accused were the same but for one moved car of 819 lies, which was no longer caught.
+
+The false flags that were left here have since been ended by [one rule](../doubt-ends-by-evidence.md), and their expected failures are plain tests.

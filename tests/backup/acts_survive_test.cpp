@@ -5,7 +5,7 @@
 #include "admin/operators.h"
 #include "binding/bind.h"
 #include "cluster/revocations.h"
-#include "tests/backup/site.h"
+#include "tests/backup/deployed.h"
 
 namespace harborline::backup {
 namespace {
@@ -26,8 +26,7 @@ struct Deed {
 using Known = std::set<std::size_t>;
 
 struct BindingsFile {
-  std::vector<roster::Binding> bindings;
-  std::map<VehicleId, std::uint64_t> withdrawals;
+  roster::BindingList list;
   Known known;
 };
 
@@ -56,6 +55,7 @@ class ActsSurvive : public Seeded {
       steps.insert(steps.end(), 2, {"withdraw any that was ever bound", [&] { withdraw_any(); }});
       steps.emplace_back("lose acts and repeat them", [&] { lose_and_repeat(vehicle); });
     }
+    if (GetParam() >= 24) steps.emplace_back("upgrade", [&] { upgrade(); });
     const auto [name, take] = any_of(steps);
     story_ += fmt::format("{} ({}), ", name, vehicle);
     take();
@@ -100,6 +100,9 @@ class ActsSurvive : public Seeded {
     return found;
   }
 
+  void upgrade() {
+    site_.publish([](auto& next) { next.draft().format = cluster::kFormatOfSigners; });
+  }
   void rekey(const std::string& vehicle) {
     const auto issued =
         admin::rekey(site_.directory(), {{.name = vehicle, .group = "", .make = ""}}, site_.path("keys"))
@@ -131,12 +134,12 @@ class ActsSurvive : public Seeded {
     noted_ = known_ = in_backup;
     act();
     bind_new();
-    const BindingsFile deployed = written_.back();
+    const BindingsFile in_use = written_.back();
     const geonet::CertificateId fresh = deeds_.back().pseudonym;
     erase(any_of(kVehicles));
     hear(old);
     EXPECT_FALSE(site_.file().cluster->has_erased_name) << story_;
-    EXPECT_TRUE(has_weight(deployed, *site_.file().cluster, fresh)) << story_;
+    EXPECT_TRUE(has_weight(in_use, *site_.file().cluster, fresh)) << story_;
   }
   void revoke(const std::string& vehicle) {
     site_.publish([&](auto& next) { admin::revoke_vehicle(next, vehicle, admin::Risk::kAccept); });
@@ -181,12 +184,7 @@ class ActsSurvive : public Seeded {
     write_bindings();
     return bound.unbound.empty();
   }
-  void write_bindings() {
-    const auto cluster = site_.file().cluster;
-    written_.push_back(
-        {binding::bindings_in_force(binding::Ledger(site_.directory().ledger_path()), *cluster),
-         cluster->withdrawals, known_});
-  }
+  void write_bindings() { written_.push_back({deployed(site_), known_}); }
   void bind_new() {
     const auto pseudonym = static_cast<geonet::CertificateId>(deeds_.size());
     if (!bind(Kind::kBind, pseudonym)) {
@@ -195,12 +193,12 @@ class ActsSurvive : public Seeded {
     EXPECT_TRUE(has_weight(written_.back(), *site_.file().cluster, pseudonym));
   }
   void withdraw() {
-    if (written_.back().bindings.empty()) return bind_new();
-    bind(Kind::kWithdraw, any_of(written_.back().bindings).pseudonym);
+    if (written_.back().list.bindings.empty()) return bind_new();
+    bind(Kind::kWithdraw, any_of(written_.back().list.bindings).pseudonym);
   }
   void withdraw_any() {
-    if (const BindingsFile file = any_of(written_); !file.bindings.empty()) {
-      const geonet::CertificateId pseudonym = any_of(file.bindings).pseudonym;
+    if (const BindingsFile file = any_of(written_); !file.list.bindings.empty()) {
+      const geonet::CertificateId pseudonym = any_of(file.list.bindings).pseudonym;
       bind(Kind::kWithdraw, pseudonym);
       EXPECT_FALSE(has_weight(file, *site_.file().cluster, pseudonym)) << story_;
     }
@@ -235,10 +233,9 @@ class ActsSurvive : public Seeded {
     write_bindings();
   }
 
-  static bool has_weight(BindingsFile file, cluster::Cluster cluster, geonet::CertificateId pseudonym) {
-    const auto found = std::ranges::find(file.bindings, pseudonym, &roster::Binding::pseudonym);
-    return found != file.bindings.end() &&
-           file.withdrawals[found->vehicle] >= cluster.withdrawals[found->vehicle];
+  static bool has_weight(const BindingsFile& file, const cluster::Cluster& cluster,
+                         geonet::CertificateId pseudonym) {
+    return backup::has_weight(file.list, cluster, pseudonym);
   }
   void check_withdrawn(const cluster::Cluster& cluster, geonet::CertificateId pseudonym) const {
     for (const BindingsFile& file : written_)
@@ -259,9 +256,12 @@ class ActsSurvive : public Seeded {
     EXPECT_EQ(erased_in(*file.cluster).contains(vehicle_id(vehicle)), is_erased) << vehicle;
     const bool is_named = has_text(file, vehicle);
     EXPECT_TRUE(!is_erased || !is_named || file.cluster->has_erased_name) << vehicle;
+    EXPECT_FALSE(is_erased && is_named && begins_in_newest_) << vehicle;
   }
 
-  Site site_;
+  // The first twelve seeds stay in format 5, the next begin in the newest, and the last six may upgrade.
+  bool begins_in_newest_ = GetParam() / 12 == 1;
+  Site site_{admin::local_nodes(1, std::nullopt), begins_in_newest_ ? spoken_formats().newest : kFirstFormat};
   std::string story_;
   std::vector<Deed> deeds_;
   std::map<std::string, std::string> makes_;  // Those given since `first_sure_`.
@@ -286,7 +286,7 @@ TEST_P(ActsSurvive, AndSoDoTheRepairsThatFollowARestore) {
     check();
   }
 }
-INSTANTIATE_TEST_SUITE_P(Seeds, ActsSurvive, testing::Range(0, 12));
+INSTANTIATE_TEST_SUITE_P(Seeds, ActsSurvive, testing::Range(0, 30));
 
 }  // namespace
 }  // namespace harborline::backup

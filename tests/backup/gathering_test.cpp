@@ -5,8 +5,8 @@
 #include <mutex>
 
 #include "custody/custody.pb.h"
+#include "judge/dossier.h"
 #include "schema/message.h"
-#include "trust/dossier.h"
 
 namespace harborline::backup {
 namespace {
@@ -16,9 +16,9 @@ using Part = host::AskRecords::Part;
 constexpr std::uint64_t kCar = 6;
 
 Bytes with_flags(std::uint32_t count) {
-  trust::Dossier dossier{.version = count, .flags_raised = count};
+  judge::Dossier dossier{.version = count, .flags_raised = count};
   for (std::uint32_t serial = 1; serial <= count; ++serial) dossier.open_flags.push_back({serial});
-  return trust::stored(dossier);
+  return judge::stored(dossier);
 }
 
 // Two regions, each as it is when it is read. The first is the car's home.
@@ -52,10 +52,10 @@ struct Gathering : testing::Test, Source {
     if (flags < flags_to_come) regions[1][{Table::kFlag, kCar, ++flags}] = {1, 2, 3};
   }
 
-  trust::Dossier only_dossier() {
+  judge::Dossier only_dossier() {
     gather(*this, regions.size(), backup);
     EXPECT_EQ(backup.dossiers.size(), 1U);
-    return trust::read_dossier(backup.dossiers.at(0).second).value_or(trust::Dossier{.version = 99});
+    return judge::read_dossier(backup.dossiers.at(0).second).value_or(judge::Dossier{.version = 99});
   }
 
   std::mutex mutex;
@@ -71,9 +71,11 @@ TEST_F(Gathering, ADossierThatIsMetNowhereIsAskedFor) {
 }
 
 TEST_F(Gathering, OfADossierThatIsMetTwiceTheLaterCounts) {
-  hold_in(0, 8, trust::stored({.version = 2, .flags_raised = 1}));
+  judge::Dossier later = judge::read_dossier(with_flags(1)).value();
+  later.clear_flags();
+  hold_in(0, 8, judge::stored(later));
   hold_in(1, 7, with_flags(1));
-  const trust::Dossier cleared = only_dossier();
+  const judge::Dossier cleared = only_dossier();
   EXPECT_EQ(cleared.version, 2U);
   EXPECT_TRUE(cleared.open_flags.empty());
 }

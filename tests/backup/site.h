@@ -20,8 +20,12 @@ inline bool has_text(const cluster::ClusterFile& file, std::string_view text) {
 
 class Site {
  public:
-  explicit Site(const std::vector<cluster::Node>& nodes = admin::local_nodes(1, std::nullopt)) {
-    admin::found_cluster(directory(), City(cluster::sample_cluster(1).city->plan()), {}, nodes);
+  explicit Site(const std::vector<cluster::Node>& nodes = admin::local_nodes(1, std::nullopt),
+                Format format = spoken_formats().newest) {
+    cluster::Cluster first =
+        admin::found_cluster(directory(), City(cluster::sample_cluster(1).city->plan()), {}, nodes);
+    first.format = format;
+    replace_file(directory().cluster_path(), sign_cluster(first, directory().authority()), Readers::kAll);
   }
 
   std::filesystem::path path(const std::string& name) const { return scratch_.path() / name; }

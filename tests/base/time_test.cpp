@@ -6,6 +6,8 @@
 
 #include <fstream>
 
+#include "base/one_instant.h"
+
 namespace harborline {
 namespace {
 
@@ -27,6 +29,16 @@ TEST(Time, TimeOutsCountTheTimeThatTheMachineWasSuspended) {
   waitpid(child, &status, 0);
   if (WEXITSTATUS(status) == kNoNamespaces) GTEST_SKIP() << "this user can't make a time namespace";
   EXPECT_EQ(status, 0);
+}
+
+TEST(Time, AWaitBetweenTheTwoClocksIsNoStepOfTheTimeOfDay) {
+  for (const int held_up_at : {0, 1, 2, 3}) {
+    Duration elapsed{};
+    int readings = 0;
+    const auto tick = [&] { return elapsed += readings++ == held_up_at ? 37ms : 0ms; };
+    const Now now = read_one_instant([&] { return Now{Instant{tick()}, WallTime{tick()}}; });
+    EXPECT_EQ(now.wall.time_since_epoch(), now.mono.time_since_epoch()) << held_up_at;
+  }
 }
 
 }  // namespace

@@ -47,6 +47,43 @@ std::vector<cpm::Object> objects_of(const cpm::Message& message) {
   return std::get<cpm::Objects>(message.payload.containers.back().content).listed;
 }
 
+// An L of clear cells, beside some that one witness sees.
+SceneGround ground_round(const Bulletin& bulletin) {
+  SceneGround ground{{bulletin.centre, direction_of(bulletin.plane.north_heading_deg(bulletin.centre))}};
+  for (int cell = 0; cell < 40; ++cell) ground.set(cell % 10, cell / 10, cell % 10 < 2 || cell < 20 ? 2 : 1);
+  return ground;
+}
+
+TEST(AScenesJson, HasItsGroundIfItWasAskedFor) {
+  Bulletin bulletin = bulletin_with(1);
+  EXPECT_FALSE(nlohmann::json::parse(messages_of(bulletin, Form::kJson).at(0)).contains("ground"));
+  bulletin.scene.ground = ground_round(bulletin);
+  const auto ground = nlohmann::json::parse(messages_of(bulletin, Form::kJson).at(0))["ground"];
+  EXPECT_EQ(ground["rows"], nlohmann::json({"2222222222", "2222222222", "2211111111", "2211111111"}));
+  EXPECT_NEAR(ground["lon"], bulletin.plane.to_lat_lon(bulletin.centre).lon, 1e-7);
+}
+
+TEST(AScenesCpm, GivesClearGroundAsPerceptionRegionsByTrueNorth) {
+  Bulletin bulletin = bulletin_with(1);
+  bulletin.scene.ground = ground_round(bulletin);
+  const cpm::Message message = cpms_of(bulletin).at(0);
+  std::vector<std::array<int, 4>> boxes;
+  for (const cpm::Region& region : std::get<cpm::Regions>(message.payload.containers.back().content)) {
+    const auto& corners = std::get<cpm::Polygon>(region.shape).corners;
+    boxes.push_back({corners[0].x, corners[0].y, corners[2].x, corners[2].y});
+    EXPECT_FALSE(region.is_shadowed);
+  }
+  EXPECT_EQ(boxes, (std::vector<std::array<int, 4>>{{0, 0, 2000, 400}, {0, 400, 400, 800}}));
+}
+
+TEST(AScenesCpm, StillFitsARadiosFrameWithRaggedGround) {
+  Bulletin bulletin = bulletin_with(150);
+  SceneGround& ground = bulletin.scene.ground.emplace(ground_round(bulletin));
+  for (int cell = 0; cell < 4000; cell += 3) ground.set(cell % 400 - 200, cell / 400, 3);
+  for (const Bytes& message : messages_of(bulletin, Form::kCpm211, kRadioFrameBytes))
+    EXPECT_LE(message.size(), kRadioFrameBytes);
+}
+
 TEST(AScenesJson, HasEveryObjectWithItsStatus) {
   Bulletin bulletin = bulletin_with(2);
   bulletin.scene.objects[1].status = Status::kRefuted;

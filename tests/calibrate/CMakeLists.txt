@@ -1,1 +1,1 @@
-harborline_test(calibrate LONG hl_calibrate hl_sim)
+harborline_test(calibrate LONGEST_S 200 hl_calibrate hl_sim)

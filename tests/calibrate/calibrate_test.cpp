@@ -12,11 +12,11 @@
 namespace harborline::calibrate {
 namespace {
 
-using trust::Lie;
+using judge::Lie;
 
-constexpr trust::ByFamily<float> kGoodViews{8, 8, 8, 8};
+constexpr sight::ByFamily<float> kGoodViews{8, 8, 8, 8};
 
-float limit_s(const trust::MakeModel& model, Lie lie, Family family) {
+float limit_s(const judge::MakeModel& model, Lie lie, Family family) {
   return model.limits_s[raw(lie)][raw(family)];
 }
 
@@ -27,8 +27,8 @@ struct Fleet {
   double ghost_s = 2;  // In ten minutes, ghosts of people reach a length of t seconds (ghost_s / t)^4 times.
 };
 
-trust::MakeModel fitted_to(const Fleet& fleet) {
-  trust::MakeModel model = trust::built_in_model();
+judge::MakeModel fitted_to(const Fleet& fleet) {
+  judge::MakeModel model = judge::built_in_model();
   std::mt19937 random(1);
   std::vector<Reached> reached(fleet.vehicles, {.driven_s = fleet.driven_s});
   for (std::size_t vehicle = 0; vehicle < fleet.vehicles; ++vehicle) {
@@ -55,7 +55,7 @@ TEST(Limits, AreLittleMovedByAFewLiars) { EXPECT_LT(ghost_limit_s({.liars = 8}),
 
 TEST(Limits, StayBuiltInForACleanMakeThoughAFifthOfAShortRecordingLies) {
   EXPECT_EQ(fitted_to({.vehicles = 60, .driven_s = 40, .liars = 12, .ghost_s = 0.1}).limits_s,
-            trust::built_in_model().limits_s);
+            judge::built_in_model().limits_s);
 }
 
 TEST(Limits, StayBuiltInThoughThreeInNinetyLieForJustLongerThanThem) {
@@ -64,11 +64,11 @@ TEST(Limits, StayBuiltInThoughThreeInNinetyLieForJustLongerThanThem) {
     auto vehicle = fleet.begin();
     for (const std::uint8_t steps : worst_steps)
       vehicle++->limit[raw(Lie::kMoved)][raw(Family::kCar)] = steps;
-    trust::MakeModel model = trust::built_in_model();
+    judge::MakeModel model = judge::built_in_model();
     fit_thresholds(fleet, model);
     return limit_s(model, Lie::kMoved, Family::kCar);
   };
-  const float built_in_s = limit_s(trust::built_in_model(), Lie::kMoved, Family::kCar);
+  const float built_in_s = limit_s(judge::built_in_model(), Lie::kMoved, Family::kCar);
   EXPECT_EQ(fitted_s({4, 7, 7, 8}), built_in_s);
   EXPECT_EQ(fitted_s({4, 6, 9, 14}), built_in_s);
   EXPECT_GT(fitted_s({4, 4, 5, 5, 6, 6, 7, 7, 7, 8}), 1.5 * built_in_s);
@@ -76,7 +76,7 @@ TEST(Limits, StayBuiltInThoughThreeInNinetyLieForJustLongerThanThem) {
 
 TEST(Limits, StayNearTheBuiltInOnesWhenRunsAreFew) {
   EXPECT_LT(ghost_limit_s({.vehicles = 5, .driven_s = 120, .liars = 1, .ghost_s = 0.1}),
-            1.3 * limit_s(trust::built_in_model(), Lie::kPhantom, Family::kPedestrian));
+            1.3 * limit_s(judge::built_in_model(), Lie::kPhantom, Family::kPedestrian));
 }
 
 TEST(Limits, AskForABetterViewWhereOnlyDoubtfulViewsFail) {
@@ -85,8 +85,8 @@ TEST(Limits, AskForABetterViewWhereOnlyDoubtfulViewsFail) {
   for (std::size_t vehicle = 0; vehicle < fleet.size(); ++vehicle)
     fleet[vehicle].bar[raw(Family::kLarge)].fill(
         static_cast<std::uint8_t>(std::countr_zero(vehicle + 1) + 2));
-  const trust::MakeModel& built_in = trust::built_in_model();
-  trust::MakeModel model = built_in;
+  const judge::MakeModel& built_in = judge::built_in_model();
+  judge::MakeModel model = built_in;
   fit_thresholds(fleet, model);
   EXPECT_GT(model.bar_nats[raw(Family::kLarge)], built_in.bar_nats[raw(Family::kLarge)] + 1);
   EXPECT_EQ(model.limits_s, built_in.limits_s);
@@ -97,14 +97,14 @@ TEST(Limits, AskForALongerRunWhereOpenViewsFailToo) {
   for (std::size_t vehicle = 0; vehicle < fleet.size(); ++vehicle)
     fleet[vehicle].limit[raw(Lie::kHidden)][raw(Family::kLarge)] =
         static_cast<std::uint8_t>(std::countr_zero(vehicle + 1) + 2);
-  trust::MakeModel model = trust::built_in_model();
+  judge::MakeModel model = judge::built_in_model();
   fit_thresholds(fleet, model);
   EXPECT_GT(limit_s(model, Lie::kHidden, Family::kLarge),
-            limit_s(trust::built_in_model(), Lie::kHidden, Family::kLarge));
+            limit_s(judge::built_in_model(), Lie::kHidden, Family::kLarge));
 }
 
 TEST(Summary, TimesAHiderByHowGoodTheOpenViewsAre) {
-  const trust::MakeModel& model = trust::built_in_model();
+  const judge::MakeModel& model = judge::built_in_model();
   const auto time_s = [&](float open_nats) {
     return time_to_catch_s(model, {0, 0, 0, open_nats}, Lie::kHidden, Family::kLarge);
   };
@@ -115,7 +115,7 @@ TEST(Summary, TimesAHiderByHowGoodTheOpenViewsAre) {
 }
 
 TEST(Summary, WaitsForSlowWitnessesToDenyAPhantom) {
-  trust::MakeModel model = trust::built_in_model();
+  judge::MakeModel model = judge::built_in_model();
   model.limits_s[raw(Lie::kPhantom)][raw(Family::kPedestrian)] = 2.4F;
   EXPECT_GT(time_to_catch_s(model, kGoodViews, Lie::kPhantom, Family::kPedestrian, {1, 1}), 3);
 }
@@ -176,12 +176,12 @@ TEST(Pace, IsThatOfASlowFifthButNotOfOneStragglerOrOfLostReports) {
 
 TEST(Calibration, IsCautiousWithAPoorMakeAndStaysQuickOnAGoodOneAmongLiars) {
   const Calibration calibration = of_mixed_town(30);
-  const trust::MakeModel& good = calibration.model.of(make_id("good"));
-  const trust::MakeModel& poor = calibration.model.of(make_id("poor"));
+  const judge::MakeModel& good = calibration.model.of(make_id("good"));
+  const judge::MakeModel& poor = calibration.model.of(make_id("poor"));
   EXPECT_LT(limit_s(good, Lie::kPhantom, Family::kPedestrian), 3);
   EXPECT_LT(limit_s(good, Lie::kHidden, Family::kLarge), 3);
   EXPECT_GT(limit_s(poor, Lie::kPhantom, Family::kPedestrian), 4);
-  EXPECT_GT(poor.least[trust::kMissOpenSmall], 2 * good.least[trust::kMissOpenSmall]);
+  EXPECT_GT(poor.least[sight::kMissOpenSmall], 2 * good.least[sight::kMissOpenSmall]);
   EXPECT_THAT(summary_of(calibration), testing::ContainsRegex("poor: [0-9]+ minutes.*phantom +[0-9.]+ s"));
   EXPECT_THAT(summary_of(calibration), testing::ContainsRegex("warning: poor .*a phantom pedestrian"));
   EXPECT_THAT(summary_of(calibration), testing::Not(testing::HasSubstr("warning: good")));
@@ -189,7 +189,7 @@ TEST(Calibration, IsCautiousWithAPoorMakeAndStaysQuickOnAGoodOneAmongLiars) {
 }
 
 TEST(Calibration, NamesAMakeWhoseModelCatchesNothing) {
-  trust::MakeModel make = trust::built_in_model();
+  judge::MakeModel make = judge::built_in_model();
   make.name = "blind";
   for (auto& limits_s : make.limits_s) limits_s.fill(60);
   Calibration calibration{.open_nats = {{make_id("blind"), kGoodViews}}};

@@ -31,10 +31,10 @@ Source traffic_of(const sim::Scenario& scenario) {
 
 std::optional<MakeId> all_as_one(const RecordedReport& /*report*/) { return kDefaultMake; }
 
-trust::SensorModel with_every_limit(float limit_s) {
-  trust::MakeModel make = trust::built_in_model();
+judge::SensorModel with_every_limit(float limit_s) {
+  judge::MakeModel make = judge::built_in_model();
   for (auto& limits_s : make.limits_s) limits_s.fill(limit_s);
-  trust::SensorModel model;
+  judge::SensorModel model;
   model.put(make);
   return model;
 }
@@ -77,6 +77,23 @@ TEST(Findings, HoldOnlyIfAsManyLiarsAreCaughtInTimeAsCheckDemands) {
   EXPECT_EQ(verdict({1000, 810}, {1000, 1000}), Findings::kFails);
   EXPECT_EQ(verdict({1000, 1000}, {1000, 960}), Findings::kFails);
   EXPECT_EQ(verdict({20, 20}, {1000, 1000}), Findings::kNotShown);
+}
+
+TEST(Findings, AMakeIsSafeAsAWitnessThoughSomeOfItsLiarsAreLate) {
+  const Findings late{{40 * kHourS, 1}, {{{200, 140}, {200, 180}, {50, 45}}}};
+  EXPECT_EQ(late.safety(), Findings::kHolds);
+  EXPECT_EQ(late.timeliness(), Findings::kFails);
+  EXPECT_THAT(text_of(late), HasSubstr("Safe as a witness: yes.\nIts lies are caught in time: NO.\n"));
+  EXPECT_THAT(text_of({{4 * kHourS, 0}, late.catches}),
+              HasSubstr("Safe as a witness: not yet shown, since it needs about 21 more hours"));
+}
+
+TEST(Findings, AMakeIsNotSafeIfItIsOftenAccusedOrSparedByCatchingNobody) {
+  EXPECT_EQ((Findings{{32 * kHourS, 9}, kAllCaught}.safety()), Findings::kFails);
+  const Findings toothless{{40 * kHourS, 0}, {{{200, 4}, {200, 12}, {50, 49}}}};
+  EXPECT_EQ(toothless.safety(), Findings::kFails);
+  EXPECT_THAT(text_of(toothless), HasSubstr("few of its liars are caught"));
+  EXPECT_EQ((Findings{{40 * kHourS, 0}, {}}.safety()), Findings::kNotShown);
 }
 
 TEST(Findings, DoNotHoldOnlyBecauseTheAccusedWereTakenForLiars) {
@@ -141,7 +158,7 @@ TEST(Accusations, AreWithinTheBudgetOnlyInEnoughDrivingToShowIt) {
 TEST(Accusations, CountAHarshModelsVictimsAndSetRealLiarsAside) {
   sim::Scenario scenario = town_for(20);
   const sim::World town(scenario);
-  const auto count = [&](const trust::SensorModel& model) {
+  const auto count = [&](const judge::SensorModel& model) {
     return count_accusations(town.city(), model, traffic_of(scenario), all_as_one, nullptr).at(kDefaultMake);
   };
   EXPECT_GT(count(with_every_limit(0.3F)).count, 10);
@@ -163,7 +180,7 @@ TEST(Accusations, CountAHarshModelsVictimsAndSetRealLiarsAside) {
 TEST(PlantedLies, AreCaughtByASoundModelAndNotByASlowOne) {
   const sim::Scenario scenario = town_for(35);
   const sim::World town(scenario);
-  const auto plant = [&](const trust::SensorModel& model) {
+  const auto plant = [&](const judge::SensorModel& model) {
     return plant_lies(town.city(), model, traffic_of(scenario), nullptr).at(kDefaultMake);
   };
   for (const auto [told, in_time] : plant({})) {
@@ -181,17 +198,17 @@ TEST(SelfCheck, APoorMakeKeepsItsFloorForTrucksAndDoesNotPass) {
   scenario.sensors = {.make = "poor", .best_grade = 1, .worst_grade = 1};
   const sim::World town(scenario);
   const auto [calibration, findings] = calibrate_and_check(town.city(), traffic_of(scenario));
-  const trust::MakeModel& poor = calibration.model.of(make_id("poor"));
-  EXPECT_GT(poor.limits_s[raw(trust::Lie::kHidden)][raw(Family::kLarge)], 5);
+  const judge::MakeModel& poor = calibration.model.of(make_id("poor"));
+  EXPECT_GT(poor.limits_s[raw(judge::Lie::kHidden)][raw(Family::kLarge)], 5);
   EXPECT_FALSE(poor.has_passed);
   EXPECT_GT(findings.at(make_id("poor")).accusations.driven_s, 60 * 30);
   const auto [told, in_time] = findings.at(make_id("poor")).catches.back();
   EXPECT_LT(2 * in_time, told);
 
-  trust::MakeModel spared = trust::built_in_model();
+  judge::MakeModel spared = judge::built_in_model();
   suit_to_rates(poor.usual, spared, true);
-  EXPECT_LT(spared.limits_s[raw(trust::Lie::kHidden)][raw(Family::kLarge)], 3);
-  EXPECT_GT(spared.limits_s[raw(trust::Lie::kPhantom)][raw(Family::kPedestrian)], 5);
+  EXPECT_LT(spared.limits_s[raw(judge::Lie::kHidden)][raw(Family::kLarge)], 3);
+  EXPECT_GT(spared.limits_s[raw(judge::Lie::kPhantom)][raw(Family::kPedestrian)], 5);
 }
 
 }  // namespace

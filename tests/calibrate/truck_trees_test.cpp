@@ -33,10 +33,10 @@ std::pair<float, int> lowered(float bar_nats, double hours, const std::vector<fl
         std::ranges::count_if(worst_nats, [&](float nats) { return nats > bars_nats.at(kDefaultMake); });
     return std::map<MakeId, Accusations>{{kDefaultMake, {hours * 3600, static_cast<int>(count)}}};
   };
-  trust::MakeModel make = trust::built_in_model();
+  judge::MakeModel make = judge::built_in_model();
   make.truck_forest.resize(1);
   make.bar_nats.back() = bar_nats;
-  trust::SensorModel model;
+  judge::SensorModel model;
   model.put(make);
   auto accusations = trial({{kDefaultMake, bar_nats}});
   lower_truck_bars(model, accusations, trial);
@@ -57,7 +57,7 @@ TEST(TruckBar, StaysIfItIsLowOrTheMakeIsOverBudgetOrHasDrivenLittle) {
 
 TEST(TruckBar, IsNotFittedLowOnTheTrafficThatTaughtTheTrees) {
   const auto fitted_nats = [](std::size_t trees) {
-    trust::MakeModel model = trust::built_in_model();
+    judge::MakeModel model = judge::built_in_model();
     model.truck_forest.resize(trees);
     fit_thresholds(std::vector<Reached>(200, {.driven_s = 600}), model);
     return model.bar_nats.back();
@@ -81,7 +81,7 @@ TEST(TruckTrees, ForetellMissesInOtherTrafficBetterThanTheBuiltInOnes) {
         return sample.weight * std::log1p(std::exp(sample.blind ? nats : -nats));
       };
       own_loss += loss(sight::odds_nats(trees, sample.close));
-      built_in_loss += loss(sight::odds_nats(trust::built_in_model().forest, sample.view));
+      built_in_loss += loss(sight::odds_nats(judge::built_in_model().forest, sample.view));
     }
   }
   EXPECT_LT(own_loss, 0.8 * built_in_loss);

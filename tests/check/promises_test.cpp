@@ -37,6 +37,19 @@ class Promises : public testing::Test {
   CleanRun run;
 };
 
+TEST_F(Promises, AMarkedSceneHasNoClearGround) {
+  run.scenes[20].scene.ground.emplace().set(40, 40, 2);
+  EXPECT_THAT(run.breaches(), IsEmpty());
+  run.scenes[20].scene.truncated = true;
+  EXPECT_THAT(run.breaches(), ElementsAre("false_ground"));
+}
+
+TEST_F(Promises, AnObjectsCellIsZeroAndARealOneOnClearGroundIsCounted) {
+  run.scenes[20].scene.ground.emplace().set(10, 1, 2);
+  EXPECT_THAT(run.breaches(), ElementsAre("false_ground"));
+  EXPECT_EQ(run.summary().accuracy.on_clear_ground.hits, 1);
+}
+
 TEST_F(Promises, ACleanRunKeepsThemAll) { EXPECT_THAT(run.breaches(), IsEmpty()); }
 
 TEST_F(Promises, ARoadsideSensorNeedNotBeInTheScene) {
@@ -250,6 +263,7 @@ TEST_F(Promises, NorOneSightingThatMayHaveComeAndGoneInAHoleOfItsLog) {
   EXPECT_THAT(run.breaches(), ElementsAre("object_missing"));
   run.scenes.erase(run.scenes.begin() + 10);
   EXPECT_THAT(run.breaches(), IsEmpty());
+  EXPECT_EQ(run.summary().accuracy.sightings_in_holes, 1);
 }
 
 // Both segments have scenes. A vehicle on the first lists something once, at 1 s, that no scene has.

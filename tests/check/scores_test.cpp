@@ -88,6 +88,53 @@ TEST_F(Scores, NullTrustIsAShareOfHonestVehiclesTime) {
   EXPECT_DOUBLE_EQ(score_of(run.summary()).null_trust.value(), 0.1);
 }
 
+class Unweighed : public Scores {
+ protected:
+  void withhold(std::size_t vehicle, int steps, Cause cause) {
+    for (SceneRecord& scene : std::span(run.scenes).first(steps)) {
+      scene.vehicles[vehicle].stamp.reset();
+      scene.vehicles[vehicle].withheld = cause;
+    }
+  }
+  bool is_breach() const { return contains(run.breaches(), "honest_unweighed"); }
+};
+
+TEST_F(Unweighed, TimeIsGivenByCause) {
+  withhold(0, 9, Cause::kInDoubt);
+  withhold(1, 3, Cause::kNoDossier);
+  const Json causes = verdict_json(run.summary())["detection"]["null_trust_causes"];
+  EXPECT_EQ(causes["in_doubt"], 9);
+  EXPECT_EQ(causes["no_dossier"], 3);
+  EXPECT_THAT(verdict_text(run.summary()), testing::ContainsRegex("in_doubt +5.00% "));
+}
+
+TEST_F(Unweighed, HonestVehiclesAreABreachFromAFifthOfTheirTimeBeyondTheirStarts) {
+  withhold(0, 45, Cause::kInDoubt);
+  withhold(1, 10, Cause::kNoDossier);
+  EXPECT_FALSE(is_breach());
+  withhold(0, 47, Cause::kInDoubt);
+  EXPECT_TRUE(is_breach());
+}
+
+TEST_F(Unweighed, TimeIsExcusedOnlyByTheFaultsOfARunningCluster) {
+  withhold(0, CleanRun::kSteps, Cause::kUncommitted);
+  EXPECT_TRUE(is_breach());
+  run.options.live = true;
+  EXPECT_FALSE(is_breach());
+  for (const Cause cause : {Cause::kInDoubt, Cause::kUnknown}) {
+    withhold(0, CleanRun::kSteps, cause);
+    EXPECT_TRUE(is_breach());
+  }
+}
+
+TEST_F(Unweighed, ALiarIsCountedAsNeverFlagged) {
+  EXPECT_EQ(catches().never_flagged, 0);
+  withhold(CleanRun::kLiar, CleanRun::kSteps, Cause::kInDoubt);
+  run.flags.clear();
+  EXPECT_EQ(verdict_json(run.summary())["detection"]["lies"]["hider"]["never_flagged"]["count"], 1);
+  EXPECT_FALSE(is_breach());
+}
+
 TEST_F(Scores, AReportWithNoAnswerOrADegradedOneIsInfinitelyLate) {
   run.delivery(20, 0).latency.reset();
   run.delivery(20, 1).degraded = true;

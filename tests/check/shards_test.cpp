@@ -79,5 +79,18 @@ TEST(SortedLog, PutsMoreRecordsThanItsMemoryHoldsInOrder) {
   EXPECT_FALSE(log.next());
 }
 
+TEST(SortedLog, KeepsAScenesCausesItsGroundAndWhatIsBorneOut) {
+  SceneRecord record;
+  record.vehicles = {{.withheld = Cause::kProbation}, {.stamp = Stamp{}}, {.withheld = Cause::kBlinded}};
+  record.scene.objects = {{}, {.borne_out = {.size = true}}};
+  record.scene.ground.emplace().set(3, 4, 2);
+  SortedLog log;
+  log.add(record);
+  const auto kept = std::get<SceneRecord>(log.next().value_or(Record{}));
+  EXPECT_EQ(withheld_in(kept.vehicles), withheld_in(record.vehicles));
+  EXPECT_EQ(kept.scene.ground, record.scene.ground);
+  EXPECT_EQ(kept.scene.objects.at(1).borne_out, record.scene.objects.at(1).borne_out);
+}
+
 }  // namespace
 }  // namespace harborline::check

@@ -152,6 +152,17 @@ TEST(RadioGauge, AQueueThatGrowsOrSwaysIsNoSlowerPath) {
   }
 }
 
+TEST(RadioGauge, ARareTurnsAnswerKeepsItsSpares) {
+  RadioGauge gauge([] { return 0; });
+  Instant now{1h};
+  gauge.note_flight(50ms, now);
+  gauge.note_datagram({}, {}, std::nullopt, now);
+  for (int report = 0; report < 15; ++report, now += 100ms) gauge.note_report();
+  EXPECT_GT(gauge.protections({}, now).down.loss_steps, 0);
+  EXPECT_EQ(gauge.protections({}, now).up.loss_steps, 0);
+  EXPECT_EQ(gauge.protections({}, now + 5s).down.loss_steps, 0) << "a jam may let nothing by";
+}
+
 TEST(RadioGauge, OneQuickSpellEndsNoSpares) {
   RadioGauge gauge([] { return 0; });
   Instant now{1h};

@@ -1,8 +1,8 @@
 #include "base/error.h"
 #include "base/socket_address.h"
 #include "cluster/directory.h"
+#include "judge/sensor_model_file.h"
 #include "tests/cluster/sample.h"
-#include "trust/sensor_model_file.h"
 
 namespace harborline::cluster {
 namespace {
@@ -12,10 +12,10 @@ TEST(ClusterFile, GivesBackWhatWasSigned) {
   cluster.version = 9;
   cluster.nodes[1].endpoint.port = 7400;
   cluster.nodes[2].host = "::1";
-  trust::MakeModel make = trust::built_in_model();
+  judge::MakeModel make = judge::built_in_model();
   make.name = "acme";
   cluster.sensor_model.put(make);
-  cluster.sensor_model = trust::parse_sensor_model(trust::to_json(cluster.sensor_model), "model.json");
+  cluster.sensor_model = judge::parse_sensor_model(judge::to_json(cluster.sensor_model), "model.json");
   cluster.revoked_keys.insert({VehicleId{5}, {1}});
 
   const auto opened = file_of(cluster).cluster;

@@ -3,14 +3,14 @@
 #include <gmock/gmock.h>
 
 #include "base/error.h"
-#include "trust/decisions.h"
+#include "judge/decisions.h"
 
 namespace harborline::console {
 namespace {
 
+using judge::Confirmed;
+using judge::Firmness;
 using testing::HasSubstr;
-using trust::Confirmed;
-using trust::Firmness;
 
 constexpr VehicleId kBus{1};
 
@@ -23,9 +23,9 @@ class ClearanceTest : public testing::Test {
   }
   // Why the command or the holder refuses.
   std::string clear(std::map<FlagKey, Firmness> chosen, bool takes_earlier) const try {
-    trust::Dossier held = dossier;
-    const trust::Seen seen = terms_of({kBus, "bus", std::move(chosen), takes_earlier}, dossier, ledger);
-    return trust::carry_out({.vehicle = kBus, .serial = 2}, seen, held).refusal;
+    judge::Dossier held = dossier;
+    const judge::Seen seen = terms_of({kBus, "bus", std::move(chosen), takes_earlier}, dossier, ledger);
+    return judge::carry_out({.vehicle = kBus, .serial = 2}, seen, held).refusal;
   } catch (const Error& error) {
     return error.what();
   }
@@ -34,7 +34,7 @@ class ClearanceTest : public testing::Test {
     return clear({{FlagKey{1}, first}, {FlagKey{2}, Firmness::kOpen}}, false);
   }
 
-  trust::Dossier dossier;
+  judge::Dossier dossier;
   Ledger ledger;
 };
 
@@ -87,10 +87,10 @@ TEST_F(ClearanceTest, AFlagWhoseClosingWasLostIsClearedOnRecordOnceAndTrustStays
   ledger = {.flags = {{.record = {kBus, 2}, .state = FlagState::kConfirmed}}, .silent = {RegionId{3}}};
   EXPECT_THAT(clear_latest(), HasSubstr("no open flag"));
   ledger.silent.clear();
-  const trust::Seen seen = terms_of({kBus, "bus", {{FlagKey{2}, Firmness::kConfirmed}}}, dossier, ledger);
+  const judge::Seen seen = terms_of({kBus, "bus", {{FlagKey{2}, Firmness::kConfirmed}}}, dossier, ledger);
   const FlagEvent order{.vehicle = kBus, .serial = 2};
-  EXPECT_THAT(trust::carry_out(order, seen, dossier).flags, testing::ElementsAre(FlagKey{2}));
-  EXPECT_FALSE(trust::carry_out(order, seen, dossier).carried_out);
+  EXPECT_THAT(judge::carry_out(order, seen, dossier).flags, testing::ElementsAre(FlagKey{2}));
+  EXPECT_FALSE(judge::carry_out(order, seen, dossier).carried_out);
   EXPECT_EQ(dossier.trust, 0.6F);
 }
 
@@ -98,9 +98,9 @@ TEST_F(ClearanceTest, AFlagWhoseClosingWasLostIsClearedWithALaterOneOnlyIfItIsNa
   first_is(HoldCause::kOperator, Confirmed::kYes, FlagState::kConfirmed);
   dossier.open_flags.erase(dossier.open_flags.begin());
   const auto taken = [&](std::map<FlagKey, Firmness> chosen) {
-    trust::Dossier held = dossier;
-    const trust::Seen seen = terms_of({kBus, "bus", std::move(chosen), true}, dossier, ledger);
-    return trust::carry_out({.vehicle = kBus, .serial = 2}, seen, held).flags;
+    judge::Dossier held = dossier;
+    const judge::Seen seen = terms_of({kBus, "bus", std::move(chosen), true}, dossier, ledger);
+    return judge::carry_out({.vehicle = kBus, .serial = 2}, seen, held).flags;
   };
   EXPECT_THAT(taken({{FlagKey{2}, Firmness::kOpen}}), testing::ElementsAre(FlagKey{2}));
   EXPECT_THAT(taken({{FlagKey{1}, Firmness::kConfirmed}, {FlagKey{2}, Firmness::kOpen}}),

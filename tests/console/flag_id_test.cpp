@@ -11,7 +11,7 @@ constexpr VehicleId kBus{1};
 constexpr FlagKey kListed{1, FlagTag{0xa1}};
 constexpr FlagKey kInDossier{1, FlagTag{0xb2}};
 
-FlagKey meant_by(std::string_view text, const trust::Dossier& dossier) {
+FlagKey meant_by(std::string_view text, const judge::Dossier& dossier) {
   const Ledger ledger{.flags = {{.record = {.vehicle = kBus, .serial = 1, .tag = kListed.tag}}}};
   return flag_meant(parse_flag_id(text).value(), kBus, ledger, dossier);
 }
@@ -25,16 +25,17 @@ TEST(FlagId, ANameMayHaveDashesAndDots) {
 
 TEST(FlagId, ADossierGivesIdsThatMeanItsOpenFlagsThoughNoRegionListsThem) {
   const FlagKey later{5001, FlagTag{0xc3}};
-  const trust::Dossier dossier{
+  const judge::Dossier dossier{
       .open_flags = {{.serial = 1, .tag = kInDossier.tag}, {.serial = later.serial, .tag = later.tag}},
-      .latest_flags = {kListed, kInDossier, later}};
+      .closed_flags = record::Row({{kListed, record::Firmness::kOpen, 1}})};
   EXPECT_THAT(ids_of_open_flags("bus", dossier), testing::ElementsAre("bus-1.000000b2", "bus-5001"));
   EXPECT_EQ(meant_by("bus-5001", dossier), later);
 }
 
 TEST(FlagId, ASerialAloneIsEnoughUnlessTwoFlagsHaveIt) {
   EXPECT_EQ(meant_by("bus-1", {}), kListed);
-  const trust::Dossier dossier{.flags_raised = 1, .latest_flags = {kInDossier}};
+  const judge::Dossier dossier{.flags_raised = 1,
+                               .closed_flags = record::Row({{kInDossier, record::Firmness::kOpen, 1}})};
   EXPECT_THAT([&] { meant_by("bus-1", dossier); },
               testing::ThrowsMessage<Error>(testing::HasSubstr("bus-1.000000a1 or bus-1.000000b2")));
   EXPECT_EQ(meant_by("bus-1.000000a1", dossier), kListed);

@@ -44,11 +44,11 @@ TEST(Ledger, WhileARegionIsSilentOnlyADossierMakesAnOpenFlagsStateSure) {
   EXPECT_EQ(ledger.open_count(), 0);
   EXPECT_EQ(ledger.count(FlagState::kCleared), 1);
 
-  const auto held = [](std::uint32_t serial, trust::Confirmed confirmed) {
-    return trust::OpenFlag{.serial = serial, .hold = HoldCause::kOperator, .confirmed = confirmed};
+  const auto held = [](std::uint32_t serial, judge::Confirmed confirmed) {
+    return judge::OpenFlag{.serial = serial, .hold = HoldCause::kOperator, .confirmed = confirmed};
   };
-  using enum trust::Confirmed;
-  trust::Dossier dossier{.flags_raised = 6,
+  using enum judge::Confirmed;
+  judge::Dossier dossier{.flags_raised = 6,
                          .open_flags = {{.serial = 3}, held(4, kNo), held(5, kYes), held(6, kPerhaps)}};
   const auto states = [&] {
     std::string text;
@@ -59,9 +59,6 @@ TEST(Ledger, WhileARegionIsSilentOnlyADossierMakesAnOpenFlagsStateSure) {
     }
     return text;
   };
-  dossier.behind = true;
-  EXPECT_EQ(states(), "unknown unknown unknown unknown unknown unknown ");
-  dossier.behind = false;
   EXPECT_EQ(states(), "cleared unknown open held confirmed unknown ");
 }
 
@@ -197,6 +194,53 @@ TEST(Ledger, AConfirmedFlagIsListedThoughTheRegionThatRaisedItHasLostItsRecord) 
       .events = {{.vehicle = kLiar, .serial = 1, .kind = FlagEventKind::kConfirmed}}};
   const Ledger ledger = join({{RegionId{0}, {}}, {RegionId{1}, holder}}, {});
   EXPECT_EQ(ledger.open_count(), 1U);
+}
+
+std::string states_in(const Ledger& ledger) {
+  std::map<std::uint32_t, std::string> states;
+  for (const LedgerFlag& each : ledger.flags)
+    states[each.record.serial] =
+        std::string(kFlagStateNames.at(raw(each.state))) + (each.is_sure ? " " : "? ");
+  std::string text;
+  for (const auto& [serial, state] : states) text += state;
+  return text;
+}
+
+using enum record::Firmness;
+
+TEST(Ledger, ARowListsTheOpenFlagsThatHaveNoRecord) {
+  Ledger ledger;
+  const record::Row row({{{1}, kOpen},
+                         {{2}, kHeld, 0, HoldCause::kOperator},
+                         {{3}, kConfirmed},
+                         {{4}, kProposed},
+                         {{5}, kOpen, 1}});
+  take_rows({{kLiar, row}}, false, ledger);
+  EXPECT_EQ(states_in(ledger), "open held confirmed ");
+  EXPECT_TRUE(std::ranges::none_of(ledger.flags, &LedgerFlag::has_record));
+}
+
+TEST(Ledger, ARowClosesAFlagOnlyIfItsClosingSawHowFirmThatWas) {
+  host::RegionFlags stored{.flags = {flag(kLiar, 1, 1s), flag(kLiar, 2, 2s), flag(kLiar, 3, 3s)}};
+  stored.flags[1].hold = stored.flags[2].hold = HoldCause::kDuration;
+  Ledger ledger = join({{RegionId{0}, stored}}, {});
+  take_rows({{kLiar, record::Row({{{1}, kOpen, 1}, {{2}, kHeld, 1}, {{3}, kOpen, 1}})}}, false, ledger);
+  EXPECT_EQ(states_in(ledger), "closed cleared held ");
+}
+
+TEST(Ledger, AFlagThatIsClearedOnRecordAndOpenInItsRowIsInDoubtUntilItsHolderAnswers) {
+  Ledger ledger = join(
+      {{RegionId{0}, {.flags = {flag(kLiar, 1, 1s)}, .events = {{kLiar, 1, WallTime{3s}, "ann", "mud"}}}}},
+      {});
+  const record::Rows rows{{kLiar, record::Row({{{1}, kConfirmed, 0, HoldCause::kOperator}})}};
+  EXPECT_EQ(disputed_by(rows, ledger), std::vector{kLiar});
+  take_rows(rows, false, ledger);
+  EXPECT_EQ(states_in(ledger), "confirmed? ");
+  take_state_from(
+      {.flags_raised = 1,
+       .open_flags = {{.serial = 1, .hold = HoldCause::kOperator, .confirmed = judge::Confirmed::kYes}}},
+      ledger.flags.front());
+  EXPECT_EQ(states_in(ledger), "confirmed ");
 }
 
 }  // namespace

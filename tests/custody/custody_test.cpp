@@ -212,6 +212,21 @@ TEST_F(CustodyTest, AHomeTakesUpAfreshADossierThatNoRegionHasAnyMore) {
   }
 }
 
+TEST_F(CustodyTest, ATakeoverInARegionThatIsAskedDelaysASearchOnlyByRounds) {
+  for (int takeover_in_round = 0; takeover_in_round < 16; ++takeover_in_round) {
+    city = Regions(4);
+    settle_at(1);
+    const State old = city[2].state;
+    move(1, 2);
+    roll_back(2, old);
+    city.custody(kHome).search_for(kVehicle, city.now);
+    city.run_rounds(takeover_in_round);
+    roll_back(3, State(city[3].state));
+    city.run_rounds(20 - takeover_in_round);
+    EXPECT_TRUE(city.custody(kHome).hop_of(kVehicle)) << takeover_in_round;
+  }
+}
+
 TEST_F(CustodyTest, ADossierThatMovesUnknownToItsHomeIsNeverTakenForLost) {
   for (int moves_in_round = 0; moves_in_round < 20; ++moves_in_round) {
     city = Regions(4);

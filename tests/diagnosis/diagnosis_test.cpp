@@ -6,6 +6,7 @@
 #include <random>
 
 #include "diagnosis/clock.h"
+#include "diagnosis/live_diagnosis.h"
 
 namespace harborline::diagnosis {
 namespace {
@@ -23,18 +24,22 @@ class Ring {
   explicit Ring(int connected, int tenths_apart = 1, bool first_is_a_pole = false)
       : connected_(connected), tenths_apart_(tenths_apart), first_is_a_pole_(first_is_a_pole) {}
 
-  // What is said of the fleet when vehicle 0 is spoilt, as "vehicle check: fault".
-  std::vector<std::string> faults(const Spoil& spoil) {
+  std::vector<RecordedReport> recording_of(const Spoil& spoil, int tenths = 400) {
     std::vector<RecordedReport> recording;
-    for (int step = 0; step < 400; step += tenths_apart_) {
+    for (int step = 0; step < tenths; step += tenths_apart_) {
       for (int car = 0; car < connected_; ++car) {
         recording.push_back(report_of(car, static_cast<float>(step) / 10 + static_cast<float>(car) / 100));
         if (car == 0) spoil(recording.back());
       }
     }
     std::ranges::stable_sort(recording, {}, &RecordedReport::arrives);
+    return recording;
+  }
+
+  // What is said of the fleet when vehicle 0 is spoilt, as "vehicle check: fault".
+  std::vector<std::string> faults(const Spoil& spoil) {
     Diagnosis diagnosis;
-    for (const RecordedReport& recorded : recording) diagnosis.add(recorded);
+    for (const RecordedReport& recorded : recording_of(spoil)) diagnosis.add(recorded);
     std::vector<std::string> found;
     for (const auto& [vehicle, checks] : diagnosis.results()) {
       for (const auto& [name, verdict] : checks) {
@@ -109,6 +114,58 @@ const Spoil kSwap = axes([](Vec2 v, float) { return Vec2{v.y, v.x}; });
 
 TEST(Diagnosis, ASoundFleetHasNoFaults) {
   EXPECT_THAT(Ring(8).faults([](RecordedReport&) {}), IsEmpty());
+}
+
+Spoil between(Duration from, Duration to, const Spoil& spoil) {
+  return [=](RecordedReport& recorded) {
+    const Duration time = recorded.arrives - WallTime{1799150000s};
+    if (from <= time && time < to) spoil(recorded);
+  };
+}
+
+Spoil freeze(bool to_the_ground) {
+  return [to_the_ground, last = std::optional<Report>()](RecordedReport& recorded) mutable {
+    if (!last) last = recorded.report;
+    recorded.report.objects = last->objects;
+    for (Detection& object : to_the_ground ? std::span(recorded.report.objects) : std::span<Detection>())
+      object.offset += Plane(recorded.report.position).to_plane(last->position);
+  };
+}
+
+const Spoil kDie = [](RecordedReport& recorded) { recorded.report.objects.clear(); };
+
+TEST(Diagnosis, AFrozenSensorIsNamedAsThatAndNothingElse) {
+  for (const bool to_the_ground : {false, true}) {
+    EXPECT_THAT(Ring(8).faults(between(10s, 40s, freeze(to_the_ground))),
+                ElementsAre(StartsWith("v0 frozen: it repeats one list")));
+  }
+}
+
+TEST(Diagnosis, ASensorThatStallsForASecondIsNotFrozen) {
+  EXPECT_THAT(Ring(8).faults(between(10s, 11s, freeze(false))), IsEmpty());
+}
+
+TEST(Diagnosis, ASensorThatDiesPartwayIsNamed) {
+  EXPECT_THAT(Ring(8).faults(between(20s, 40s, kDie)),
+              ElementsAre(StartsWith("v0 reach: it has come to list nothing at all")));
+}
+
+TEST(LiveDiagnosis, AFaultIsNamedAfterALongSoundDriveAndDroppedOnceMended) {
+  const Spoil turn = axes([](Vec2 v, float) { return turned_clockwise(v, 7); });
+  LiveDiagnosis diagnosis;
+  std::map<int, std::map<std::string, Verdict>> by_second;
+  const std::vector<RecordedReport> recording = Ring(8).recording_of(between(70s, 110s, turn), 1700);
+  for (int second = 0; second < 170; ++second) {
+    const auto reports = std::span(recording).subspan(80 * static_cast<std::size_t>(second), 80);
+    diagnosis.add({reports.rbegin(), reports.rend()});
+    by_second[second] = diagnosis.faults();
+  }
+  EXPECT_THAT(by_second[69], IsEmpty());
+  for (int second = 100; second <= 110; ++second) {
+    ASSERT_THAT(by_second[second], ElementsAre(testing::Key("v0")));
+    EXPECT_EQ(by_second[second]["v0"].kind, Fault::kTurned);
+  }
+  EXPECT_THAT(by_second[169], IsEmpty());
 }
 
 TEST(Diagnosis, SwappedAxesAreNamedAmongOthersOrAlone) {

@@ -1,1 +1,1 @@
-harborline_test(faults LONG fault-testbed)
+harborline_test(faults LONGEST_S 75 fault-testbed)

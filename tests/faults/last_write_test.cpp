@@ -41,5 +41,26 @@ TEST_P(LastWrite, AFlagThatOneDiskHadAtAPowerCutComesBackWithIt) {
 
 INSTANTIATE_TEST_SUITE_P(Seeds, LastWrite, testing::Range(0, 8));
 
+// EH3. A sync that has yet to end leaves nothing on a disk, so no design can keep what came during it.
+TEST(SameInputs, AfterAPowerCutSlowDisksAreTheSameWhetherOrNotTheLastReportsCame) {
+  const Town town;
+  const auto disks_after = [&](bool reports_go_on) {
+    World world(1, false);
+    Testbed testbed(world, town, Map::kWhole, 0);
+    world.run_for(2s);
+    for (Machine& machine : testbed.machines) machine.set_disk_delay(200ms);
+    world.run_for(2s);
+    for (Vehicle& vehicle : testbed.vehicles) vehicle.fall_silent(reports_go_on ? 0s : 1s);
+    world.run_for(199ms);
+    std::vector<State> disks;
+    disks.reserve(testbed.machines.size());
+    for (const Machine& machine : testbed.machines) disks.push_back(machine.disk().begin()->second.state);
+    return std::pair(disks, testbed.network.fingerprint());
+  };
+  const auto [with_reports, without] = std::pair(disks_after(true), disks_after(false));
+  EXPECT_NE(with_reports.second, without.second);
+  EXPECT_EQ(with_reports.first, without.first);
+}
+
 }  // namespace
 }  // namespace harborline::faults

@@ -53,10 +53,11 @@ class LongRoad {
     int number() const { return number_; }
 
     bool alive = true;
-    bool cut_off = false;       // From the other nodes.
-    bool out_of_range = false;  // Of the cars.
-    bool mute = false;          // To the cars.
-    Duration extra_wait{};      // Of each datagram, in its socket.
+    bool cut_off = false;          // From the other nodes.
+    bool out_of_range = false;     // Of the cars.
+    bool mute = false;             // To the cars.
+    Duration extra_radio_delay{};  // Each way.
+    Duration extra_wait{};         // Of each datagram, in its socket.
     int datagrams_received = 0;
     int datagrams_sent = 0;
     std::size_t message_bytes_sent = 0;
@@ -108,7 +109,7 @@ class LongRoad {
         ++datagrams_sent;
         const Duration busy = spend(road_.costs.datagram);
         if (out_of_range || mute || road_.radio_loses()) return;
-        road_.world.after(busy + road_.radio_delay,
+        road_.world.after(busy + road_.radio_delay + extra_radio_delay,
                           [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
                             road_.cars.at(station_at(to)).hear(bytes);
                           });
@@ -181,10 +182,11 @@ class LongRoad {
     int degraded = 0;
     int missed = 0;
     Duration longest_gap{};
+    Duration clock_error{};
 
    private:
     void report() {
-      const Now now = road_.now();
+      const Now now{road_.now().mono, road_.now().wall + clock_error};
       const int row = number_ / kLanes % kRows - kRows / 2;
       const int lane = number_ % kLanes - kLanes / 2;
       const float offset_m = road_.spacing_m * static_cast<float>(row);
@@ -209,7 +211,8 @@ class LongRoad {
 
     void send(const Endpoint& to, ByteView datagram) override {
       if (road_.radio_loses() || station_at(to) >= std::ssize(road_.nodes)) return;
-      road_.world.after(road_.radio_delay, [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
+      const Duration delay = road_.radio_delay + road_.nodes.at(station_at(to)).extra_radio_delay;
+      road_.world.after(delay, [this, to, bytes = Bytes(datagram.begin(), datagram.end())] {
         Node& node = road_.nodes.at(station_at(to));
         if (!node.out_of_range) node.receive(number_, bytes);
       });

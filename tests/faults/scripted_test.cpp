@@ -74,7 +74,7 @@ class Scripted : public testing::TestWithParam<int> {
   Duration evidence_lost_on_slow_disks(int number) {
     const VehicleId car = testbed_.vehicles[number].id();
     const RegionId region = testbed_.ledger.find(car)->place;
-    const auto judged = [&] { return testbed_.ledger.find(car)->working.judged; };
+    const auto judged = [&] { return testbed_.ledger.find(car)->working.source.judged; };
     Machine& leader = *members(number).front();
     for (Machine& machine : testbed_.machines) machine.set_disk_delay(500ms);
     world_.run_for(350ms + GetParam() * 17ms);

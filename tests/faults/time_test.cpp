@@ -3,6 +3,7 @@
 
 #include "bench/faults/stories.h"
 #include "bench/faults/testbed.h"
+#include "tests/faults/long_road.h"
 
 namespace harborline::faults {
 namespace {
@@ -304,6 +305,54 @@ TEST_P(TimeOfASmallFleet, FastNodesThatNobodyCanCorrectGiveStaleScenes) {
   }
 }
 
+// One depot's buses share a wrong clock. They fill a region, and the other regions have a car each.
+class WrongDepot : public testing::TestWithParam<Duration> {
+ protected:
+  static constexpr int kNodes = 6;
+
+  void add_buses(int count, int region) {
+    for (; count > 0; --count) road.add_car(region).clock_error = GetParam();
+  }
+  void expect_served(LongRoad::Car& car) {
+    const int before = car.fresh;
+    road.world.run_for(1s);
+    EXPECT_GE(car.fresh - before, 9) << "in region " << car.region;
+  }
+
+  LongRoad road{kNodes, 1, kNodes};
+};
+
+TEST_P(WrongDepot, KeepsOutNoCarWhoseTimeTheNodesShare) {
+  for (int region = 0; region < 2 * kNodes; ++region) road.add_car(region);
+  road.world.run_for(2s);
+  add_buses(20, 0);
+  add_buses(8, 1);
+  road.world.run_for(2s);
+  for (int car = 0; car < 2 * kNodes; ++car) expect_served(road.cars.at(car));
+  for (const LongRoad::Node& node : road.nodes) EXPECT_EQ(node.host().counters().clock_offset, 0s);
+}
+
+TEST_P(WrongDepot, NorOneThatComesAfterTheNodesHaveTakenItsTime) {
+  add_buses(8, 0);
+  road.world.run_for(6s);
+  expect_served(road.cars.front());
+  for (const int region : {0, 7}) {
+    LongRoad::Car& car = road.add_car(region);
+    road.world.run_for(3s);
+    expect_served(car);
+  }
+}
+
+// The nodes and one vehicle then have the wrong time.
+TEST_P(WrongDepot, IsFollowedOnceItIsNearlyTheWholeFleet) {
+  road.spacing_m = 5;
+  road.add_car(0);
+  add_buses(90, 0);
+  road.world.run_for(3s);
+  expect_served(road.cars.back());
+}
+
+INSTANTIATE_TEST_SUITE_P(Errors, WrongDepot, testing::Values(18s, -18s, 700ms, -400ms));
 INSTANTIATE_TEST_SUITE_P(Seeds, TimeOfASmallFleet, testing::Range(0, 8));
 INSTANTIATE_TEST_SUITE_P(Seeds, SlowVehicleClock, testing::Range(0, 16));
 INSTANTIATE_TEST_SUITE_P(Seeds, TwoRestarts, testing::Range(0, 25));

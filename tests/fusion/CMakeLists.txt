@@ -1,1 +1,1 @@
-harborline_test(fusion hl_fusion hl_v2x)
+harborline_test(fusion LONGEST_S 60 hl_fusion hl_v2x)

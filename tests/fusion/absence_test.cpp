@@ -52,7 +52,7 @@ INSTANTIATE_TEST_SUITE_P(Of, Absence, testing::Values(8s, 15s, 40s));
 // second.
 TEST(Silence, AnOverdueSightingDoesNotHoldATrackFromAFreshOne) {
   const City city({53.54, 9.98}, {{"quay", {{-150, 0}, {150, 0}}}}, {});
-  const trust::SensorModel model;
+  const judge::SensorModel model;
   Engine engine(city, RegionId{0}, model);
   for (Duration time{}; time <= 1100ms; time += 100ms) {
     const auto elapsed_s = static_cast<float>(seconds(time));
@@ -79,10 +79,10 @@ TEST(Silence, AnOverdueSightingDoesNotHoldATrackFromAFreshOne) {
 
 TEST(Silence, DrivingOnThroughOneIsNoLeap) {
   const City city({53.54, 9.98}, {{"quay", {{0, 0}, {7000, 0}}}}, {});
-  const trust::SensorModel model;
+  const judge::SensorModel model;
   Engine engine(city, RegionId{0}, model);
   const Identity sender{VehicleId{1}, GroupId{1}};
-  trust::Dossier dossier;
+  judge::Dossier dossier;
   for (Duration time{}; time < 450s; time += 50s) {
     const Vec2 place{14 * static_cast<float>(seconds(time)), 0};
     const Report report{.measured = from_unix_seconds(1'800'000'000) + time,
@@ -90,7 +90,7 @@ TEST(Silence, DrivingOnThroughOneIsNoLeap) {
     engine.end_round(Instant{time});
     engine.judge({sender, report, place, Instant{time}}, dossier.stamp(), dossier, Instant{time});
   }
-  EXPECT_EQ(dossier.trust, trust::kNewcomerTrust);
+  EXPECT_EQ(dossier.trust, judge::kNewcomerTrust);
 }
 
 }  // namespace

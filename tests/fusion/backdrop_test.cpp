@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "fusion/looks.h"
-#include "trust/judge.h"
+#include "judge/court.h"
 
 namespace harborline::fusion {
 namespace {
@@ -38,7 +38,7 @@ class BackdropTest : public testing::Test {
       backdrop.end_round(tracker, city.levels(), now);
     }
   }
-  trust::LookList look_from(Vec2 place, std::vector<tracker::Claim> claims = {}) {
+  sight::LookList look_from(Vec2 place, std::vector<tracker::Claim> claims = {}) {
     own = {.sender = {VehicleId{1}, GroupId{1}},
            .measured = now,
            .standpoint = place,
@@ -47,7 +47,7 @@ class BackdropTest : public testing::Test {
     return looks.fill(tracker, own, city.tracked_area(RegionId{0}), {}, now, {&backdrop, sampled, pairs});
   }
   bool answers_for(Vec2 object, Vec2 from = kFarOff, std::vector<tracker::Claim> claims = {}) {
-    const trust::LookList all = look_from(from, std::move(claims));
+    const sight::LookList all = look_from(from, std::move(claims));
     return std::ranges::distance(all.near(object, 0.5F)) == 1;
   }
 
@@ -61,7 +61,7 @@ class BackdropTest : public testing::Test {
   Looks looks;
   tracker::View own;
   bool sampled = false;
-  std::vector<trust::Pair> pairs;
+  std::vector<judge::Pair> pairs;
 };
 
 TEST_F(BackdropTest, OnlyItsAudienceAnswersForACarAndEverybodyForATruck) {
@@ -114,13 +114,18 @@ TEST_F(BackdropTest, SceneryHidesWhatIsBehindIt) {
   const Identity sender{VehicleId{1}, GroupId{1}};
   const Report report;
   const Vec2 from{-20, 0};
-  const trust::Examination examination{sender, report, from, {1, 0}, kReportS, {}, look_from(from)};
+  const sight::Examination examination{sender, report, from, {1, 0}, kReportS, {}, look_from(from)};
   ASSERT_EQ(examination.looks.scenery.size(), 1);
-  const trust::SensorModel model;
-  trust::Dossier dossier;
-  trust::Judge(city, model).judge(examination, dossier);
-  EXPECT_EQ((*examination.looks.near(behind, 1)).miss_nats, 0);
-  EXPECT_GT((*examination.looks.near(in_the_open, 1)).miss_nats, 0);
+  const judge::SensorModel model;
+  judge::Dossier dossier;
+  judge::Court court(city, model);
+  judge::Recollection none;
+  court.try_report(examination, sight::kNoOthers, none, dossier);
+  const auto nats_at = [&](Vec2 place) {
+    return court.glances()[examination.looks.index_of(*examination.looks.near(place, 1))].vote.nats;
+  };
+  EXPECT_EQ(nats_at(behind), 0);
+  EXPECT_GT(nats_at(in_the_open), 0);
 }
 
 }  // namespace

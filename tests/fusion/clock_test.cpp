@@ -13,7 +13,7 @@ constexpr Duration kTurn = 20ms;
 class Convoy {
  public:
   struct Car {
-    trust::Dossier dossier;
+    judge::Dossier dossier;
     Duration radio_delay{};
     Duration clock_behind{};
     bool hides_truck = false;
@@ -69,7 +69,7 @@ class Convoy {
 
   Vec2 velocity_;
   City city_{{53.54, 9.98}, {{"quay", {{0, 0}, {300, 0}}}}, {}};
-  trust::SensorModel model_;
+  judge::SensorModel model_;
   Engine engine_{city_, RegionId{0}, model_};
   Instant now_{2s};
 };
@@ -129,7 +129,7 @@ TEST(ClockTest, ASlowClockIsFoundWithoutVelocities) {
     convoy.cars[2].clock_behind = lag;
     expect_at_one(convoy);
     // At one speed, a shift along the road stands in for part of a lead.
-    const trust::Alignment& found = convoy.cars[2].dossier.bearings.alignment;
+    const judge::Alignment& found = convoy.cars[2].dossier.bearings.alignment;
     EXPECT_NEAR(found.lead_s + found.shift.x / 14, -seconds(lag), 0.08);
   }
 }

@@ -129,7 +129,7 @@ class Edge : public testing::Test {
                       .region_count = 2,
                       .segments = {{.name = "west", .line = {{0, 0}, {600, 0}}, .region = RegionId{0}},
                                    {.name = "east", .line = {{600, 0}, {1200, 0}}, .region = RegionId{1}}}}};
-  trust::SensorModel model_;
+  judge::SensorModel model_;
   std::array<Engine, 2> engines_{Engine(city_, RegionId{0}, model_), Engine(city_, RegionId{1}, model_)};
   Instant now_{1h};
 };

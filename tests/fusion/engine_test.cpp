@@ -86,7 +86,7 @@ TEST_F(EngineTest, AHiddenTruckStaysVerifiedAndItsHiderIsFlaggedWithEvidence) {
   hide_truck();
   EXPECT_THAT(time_to_catch(), in_time());
   EXPECT_THAT(object_at(kTruck), has_status(Status::kVerified));
-  EXPECT_LE(liar().dossier.trust, trust::kFlaggedTrust);
+  EXPECT_LE(liar().dossier.trust, judge::kFlaggedTrust);
   ASSERT_EQ(flags.size(), 1);
   EXPECT_EQ(flags[0].flag.kind, FlagKind::kHidden);
   EXPECT_THAT(flags[0].flag.witnessed_by,
@@ -404,7 +404,7 @@ TEST_F(EngineTest, ADossierStaysBoundedUnderAStormOfPhantoms) {
   };
   for (int round = 0; round < 40; ++round) {
     run(100ms);
-    ASSERT_LE(liar().dossier.pairs.size(), trust::kMaxPairs);
+    ASSERT_LE(liar().dossier.pairs.size(), judge::kMaxPairs);
   }
 }
 

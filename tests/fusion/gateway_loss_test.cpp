@@ -77,14 +77,29 @@ TEST(ACarriedHiderThatLeavesGaps, KeepsItsWeightHalfASecondLongerAtMostAndIsFlag
     EXPECT_LE(weighed_rounds(period), with_no_gap + 5) << "a gap every " << period << " rounds";
 }
 
-TEST_F(GatewayLoss, ExcusesNoSenderWhoseDatesHaveNoGap) {
-  liar().identity.thinned = true;
-  run(3s);
-  liar().tamper = [this](Report& report, int) {
-    report.follows_loss = true;
-    hide(report, kTruck);
-  };
-  EXPECT_TRUE(time_to_catch(4s));
+// An honest sender that has the truck in a part which is lost sends the same.
+TEST(AListThatMayLackAPart, CostsAHiderItsWeightAndGetsItFlaggedOnceItIsWhole) {
+  for (const bool thinned : {false, true}) {
+    for (const bool hides : {false, true}) {
+      Junction junction;
+      Driver& sender = junction.liar();
+      sender.identity.thinned = thinned;
+      junction.run(3s);
+      bool lacks_a_part = true;
+      sender.tamper = [&](Report& report, int) {
+        report.follows_loss = lacks_a_part;
+        if (hides || lacks_a_part) junction.hide(report, Junction::kTruck);
+      };
+      junction.run(thinned ? 4s : 3s);
+      for (int round = 0; round < 200; ++round, junction.run(100ms)) ASSERT_FALSE(sender.weight) << round;
+      EXPECT_EQ(junction.engine->last_view().withheld, Cause::kLostReports);
+      EXPECT_TRUE(junction.flags.empty());
+      lacks_a_part = false;
+      junction.run(3s);
+      EXPECT_EQ(junction.flags.size(), hides ? 1 : 0);
+      EXPECT_EQ(sender.weight.value().down_weighted(), hides);
+    }
+  }
 }
 
 TEST_F(GatewayLoss, ExcusesNoOtherSender) {
@@ -96,23 +111,15 @@ TEST_F(GatewayLoss, ExcusesNoOtherSender) {
   EXPECT_TRUE(liar().dossier.stamp().down_weighted());
 }
 
-TEST_F(GatewayLoss, CostsNoWeightOnceAndWeightReturnsAfterMany) {
-  int losing_until = 31;
+TEST_F(GatewayLoss, CostsASenderThatLacksNothingNoWeight) {
   liar().identity.thinned = true;
   liar().every = 2;
-  liar().tamper = [&](Report& report, int round) {
-    report.follows_loss = round >= 30 && round < losing_until;
-  };
+  liar().tamper = [](Report& report, int round) { report.follows_loss = round >= 30; };
   run(2s);
-  for (int round = 0; round < 50; ++round) {
+  for (int round = 0; round < 300; ++round) {
     run(100ms);
     ASSERT_TRUE(liar().weight) << round;
   }
-  losing_until = 270;
-  run(20s);
-  EXPECT_FALSE(liar().weight);
-  run(7s);
-  EXPECT_TRUE(liar().weight);
 }
 
 TEST(GatewayThatPleadsLossAgainAndAgain, KeepsNoHidersWeight) {

@@ -42,7 +42,7 @@ void Junction::send(const std::string& name, Driver& driver) {
   sender.vehicle = vehicle_id(name);
   sender.group = group_id(driver.group, name);
   Arrival arrival{sender, report, city.plane().to_plane(report.position), now};
-  arrival.sequence = driver.sequence;
+  if (!sender.carried) arrival.sequence = driver.sequence;
   if (!judging) return engine->fuse_unjudged(arrival, now);
   Judgement judgement = engine->judge(arrival, driver.dossier.stamp(), driver.dossier, now);
   driver.weight = judgement.stamp;
@@ -85,7 +85,7 @@ void Junction::fail_over(Duration outage, Duration seems) {
   engine = std::make_unique<Engine>(city, RegionId{0}, model);
   if (!engine->restore(saved_, seems, now)) throw std::logic_error("the engine can't read what it saved");
   for (auto& [name, driver] : drivers) {
-    const auto stored = trust::read_dossier(trust::stored(driver.dossier));
+    const auto stored = judge::read_dossier(judge::stored(driver.dossier));
     if (!stored) throw std::logic_error("a dossier can't be read back");
     driver.dossier = *stored;
   }

@@ -22,7 +22,7 @@ struct Driver {
   std::string group;
   // Changes its report in each round, given the round's number since the test began.
   std::function<void(Report&, int)> tamper;
-  trust::Dossier dossier;
+  judge::Dossier dossier;
   std::optional<Stamp> weight;  // What its last report carried.
   int every = 1;                // It reports once in so many rounds.
   Identity identity;            // The junction fills in its vehicle and group.
@@ -62,7 +62,7 @@ class Junction {
   bool judging = true;
   bool hearing = true;  // If not, the engine is down: it takes no reports and ends no rounds.
   City city;
-  trust::SensorModel model;
+  judge::SensorModel model;
   std::unique_ptr<Engine> engine;
   Instant now{1h};
 

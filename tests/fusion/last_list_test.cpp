@@ -44,7 +44,7 @@ TEST_P(LastList, APersonThatItNeverListedHasNotVanished) {
   run(3s);
   lose_its_last_report();
   run(500ms);
-  EXPECT_TRUE(std::ranges::none_of(liar().dossier.pairs, &trust::Pair::sudden));
+  EXPECT_TRUE(std::ranges::none_of(liar().dossier.pairs, &judge::Pair::sudden));
 }
 
 TEST_P(LastList, OneThatItDropsMeanwhileHas) {
@@ -66,7 +66,7 @@ TEST_F(LongOutage, FreesNoHiderOfACarThatPullsAwayInIt) {
   things.back().velocity = {-3, 0};
   liar().tamper = [this](Report& report, int) { hide(report, things.back().place); };
   run(300ms);
-  EXPECT_TRUE(std::ranges::any_of(liar().dossier.pairs, &trust::Pair::sudden));
+  EXPECT_TRUE(std::ranges::any_of(liar().dossier.pairs, &judge::Pair::sudden));
 }
 
 TEST_F(LongOutage, TakesNoCarInAMovingQueueForTheOneBehindIt) {
@@ -81,7 +81,7 @@ TEST_F(LongOutage, TakesNoCarInAMovingQueueForTheOneBehindIt) {
   for (Thing& car : std::span(things).last(2)) car = {car.kind, car.place - Vec2{2, 0}, {-4, 0}};
   liar().dossier.pairs.clear();
   run(300ms);
-  EXPECT_TRUE(std::ranges::none_of(liar().dossier.pairs, &trust::Pair::sudden));
+  EXPECT_TRUE(std::ranges::none_of(liar().dossier.pairs, &judge::Pair::sudden));
 }
 
 TEST_F(LongOutage, FreesNoHiderInAQueueThatRunsOutOfTheJudgedRange) {
@@ -91,7 +91,7 @@ TEST_F(LongOutage, FreesNoHiderInAQueueThatRunsOutOfTheJudgedRange) {
   fail_over(2s);
   liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
   run(300ms);
-  EXPECT_TRUE(std::ranges::any_of(liar().dossier.pairs, &trust::Pair::sudden));
+  EXPECT_TRUE(std::ranges::any_of(liar().dossier.pairs, &judge::Pair::sudden));
 }
 
 TEST_F(LongOutage, InWhichTwoCarsLeaveItsViewMakesNoJumpOfTheOneThatTheyUncover) {
@@ -110,8 +110,8 @@ TEST_F(LongOutage, InWhichTwoCarsLeaveItsViewMakesNoJumpOfTheOneThatTheyUncover)
   fail_over(2400ms);
   its_own = {neighbour};
   run(300ms);
-  EXPECT_TRUE(std::ranges::none_of(liar().dossier.pairs, [](const trust::Pair& pair) {
-    return pair.lie == trust::Lie::kMoved && pair.sudden;
+  EXPECT_TRUE(std::ranges::none_of(liar().dossier.pairs, [](const judge::Pair& pair) {
+    return pair.lie == judge::Lie::kMoved && pair.sudden;
   }));
 }
 
@@ -126,7 +126,7 @@ TEST_F(TwoTakeovers, FreeNoHiderOfAPersonWhoCameBetweenThem) {
   fail_over();
   liar().tamper = [this](Report& report, int) { hide(report, kEmptyPlace); };
   run(1500ms);
-  EXPECT_TRUE(std::ranges::any_of(liar().dossier.pairs, &trust::Pair::sudden));
+  EXPECT_TRUE(std::ranges::any_of(liar().dossier.pairs, &judge::Pair::sudden));
 }
 
 // The parameter is the number of rounds between the liar's sightings of its phantom.

@@ -22,7 +22,7 @@ ObjectClass looked_for_as(Size size) {
   tracker::View other{.sender = {VehicleId{2}, GroupId{2}}, .measured = now};
   tracker.locate_aligned(other, now);
   Looks looks;
-  const trust::LookList all = looks.fill(tracker, other, city.tracked_area(RegionId{0}), {}, now);
+  const sight::LookList all = looks.fill(tracker, other, city.tracked_area(RegionId{0}), {}, now);
   return all.size() == 1 ? all[0].likeliest().kind : ObjectClass::kUnknown;
 }
 
@@ -61,7 +61,7 @@ TEST(Looks, AnObjectStaysInPlaceWhereOnlyTheVehiclesOwnGroupHasAFreshSighting) {
   report(2, 1);
   const tracker::View own = locate(1, 1);
   Looks looks;
-  const trust::LookList all = looks.fill(tracker, own, city.tracked_area(RegionId{0}), {}, now);
+  const sight::LookList all = looks.fill(tracker, own, city.tracked_area(RegionId{0}), {}, now);
   ASSERT_EQ(all.size(), 1);
   EXPECT_EQ(all[0].others.seen, 1);
   EXPECT_LT(norm(all[0].reference.position - place), 0.1F);
@@ -73,7 +73,7 @@ TEST(Looks, APartialViewOfAPersonWhomManySeeIsNoMissThoughTheLastListIsUnknown) 
   const Instant now{1h};
   tracker::RollCall roll;
   tracker::Tracker tracker(RegionId{0}, 1, roll);
-  for (std::uint64_t witness = 2; witness < 2 + trust::kManyWitnesses; ++witness) {
+  for (std::uint64_t witness = 2; witness < 2 + sight::kManyWitnesses; ++witness) {
     tracker::View view{.sender = {VehicleId{witness}, GroupId{witness}},
                        .measured = now,
                        .claims = {{.position = {20, 0}, .variance = 0.3F, .kind = ObjectClass::kPedestrian}}};
@@ -83,13 +83,13 @@ TEST(Looks, APartialViewOfAPersonWhomManySeeIsNoMissThoughTheLastListIsUnknown) 
   tracker::View first{.sender = {VehicleId{1}, GroupId{1}}, .measured = now};
   tracker.locate_aligned(first, now);
   Looks looks;
-  const trust::LookList all = looks.fill(tracker, first, city.tracked_area(RegionId{0}), {}, now);
+  sight::LookList all = looks.fill(tracker, first, city.tracked_area(RegionId{0}), {}, now);
   ASSERT_EQ(all.size(), 1);
-  all[0].miss_nats = 0.5F;
-  looks.list_misses(first.misses);
+  const std::array glances{sight::Glance{.vote = {.nats = 0.5F}}};
+  looks.list_misses(glances, first.misses);
   EXPECT_EQ(first.misses.size(), 0);
-  all[0].before = trust::Before::kListed;
-  looks.list_misses(first.misses);
+  all[0].before = sight::Before::kListed;
+  looks.list_misses(glances, first.misses);
   EXPECT_EQ(first.misses.size(), 1);
 }
 

@@ -39,16 +39,65 @@ TEST(ACarriedSenderOfTwoMessagesASecond, IsNotFlaggedForLosingEachInTurn) {
   }
 }
 
-// Expected to fail: the cost of VB1's fix.
-TEST(ACarriedSenderOfTwoMessagesASecond, IsNotFlaggedForSixLostListingsOfATruck) {
-  const auto is_flagged = [](int first_lost) {
-    return is_flagged_for_losses(3, 400, [=](int round) {
-      return round == first_lost || (round >= 300 && round < 360 && round % 10 == 0);
-    });
+TEST(ACarriedSenderOfTwoMessagesASecond, IsNotFlaggedHoweverManyListingsOfATruckAreLost) {
+  for (const int later : {1, 3, 5}) {
+    for (const int listings : {3, 6, 30}) {
+      const auto is_lost = [=](int round) {
+        return round >= 300 && round < 300 + 10 * listings && round % 10 == 0;
+      };
+      EXPECT_FALSE(is_flagged_for_losses(later, 700, is_lost)) << later << ", " << listings;
+    }
+  }
+}
+
+TEST(ACarriedSenderOfTwoMessagesASecond, IsNotFlaggedForTenMinutesOfRandomLoss) {
+  for (const int later : {3, 5}) {
+    std::mt19937 random(later);
+    EXPECT_FALSE(is_flagged_for_losses(later, 6000, [&](int) { return random() % 100 < 40; })) << later;
+  }
+}
+
+// Expected to fail. Its detector loses the truck just as that is due, and its next listings are lost.
+TEST(AThinnedSenderThatSlips, IsNotFlaggedHoweverManyOfItsNextListingsAreLost) {
+  int flagged = 0;
+  for (const bool is_carried : {false, true}) {
+    for (const int slip : {3, 6, 9}) {
+      Junction junction;
+      Driver& honest = junction.liar();
+      honest.identity = {.thinned = true, .carried = is_carried};
+      const auto is_due = [=](int round) { return round % 10 == (round < 100 ? 0 : slip); };
+      honest.tamper = [&](Report& report, int round) {
+        if (!is_due(round)) junction.hide(report, Junction::kTruck);
+      };
+      for (int round = 0; round < 200; ++round) {
+        honest.in_touch = round < 100 || round >= 160 || !is_due(round);
+        junction.run(100ms);
+      }
+      flagged += junction.flags.empty() ? 0 : 1;
+    }
+  }
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flagged, 0), "flagged");
+}
+
+// Expected to fail: sparing it would leave unflagged every hider that has a slow, steady rate and no numbers.
+TEST(ACarriedSenderThatHasLostEveryOtherMessageFromTheStart, SendsAHidersReports) {
+  const auto play = [](bool is_honest) {
+    Junction junction;
+    junction.liar().identity = {.thinned = true, .carried = true};
+    std::vector<std::pair<int, std::size_t>> heard;
+    junction.liar().tamper = [&](Report& report, int round) {
+      if (!is_honest || round % 10 != 5) junction.hide(report, Junction::kTruck);
+      heard.emplace_back(round, report.objects.size());
+    };
+    for (int round = 0; round < 100; ++round) {
+      junction.liar().in_touch = round % 10 == 0;
+      run_a_round(junction, round % (is_honest ? 5 : 10) == 0);
+    }
+    return std::pair(heard, junction.flags.size());
   };
-  ASSERT_FALSE(is_flagged(200)) << "an earlier loss shows that its path loses messages";
-  const bool flagged = is_flagged(300);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(flagged), "flagged");
+  const auto [heard, flags] = play(true);
+  ASSERT_EQ(heard, play(false).first);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flags, 0), "flags");
 }
 
 // Its reports have the truck until it has settled in.
@@ -61,42 +110,44 @@ void become_a_thinned_hider(Junction& junction, bool is_carried) {
 
 bool has_weight(const Driver& driver) { return driver.weight && !driver.weight->down_weighted(); }
 
-// Expected to fail: what is left of GW2.
-TEST(ACarriedHiderWhoseMessagesAreLost, IsFlaggedAsSoonAsAnother) {
-  constexpr unsigned kHiders = 20;
-  const auto flagged_in_time = [](unsigned loss_percent) {
-    unsigned count = 0;
-    for (unsigned seed = 1; seed <= kHiders; ++seed) {
-      Junction junction;
-      become_a_thinned_hider(junction, true);
-      std::mt19937 random(seed);
-      for (int round = 0; round < 40; ++round) run_a_round(junction, random() % 100 >= loss_percent);
-      count += junction.flags.empty() ? 0 : 1;
-    }
-    return count;
-  };
-  ASSERT_EQ(flagged_in_time(0), kHiders);
-  const unsigned flagged = flagged_in_time(15);
-  ASSERT_GT(flagged, 0);
-  EXPECT_NONFATAL_FAILURE(EXPECT_GE(flagged, kHiders - 2), "flagged");
+// An honest sender whose every listing of the truck is lost sends the same.
+TEST(ACarriedHiderWhoseMessagesAreLost, LosesItsWeightAsSoonAsAnotherAndIsFlaggedOnceItsListIsWhole) {
+  for (unsigned seed = 1; seed <= 20; ++seed) {
+    Junction junction;
+    become_a_thinned_hider(junction, true);
+    std::mt19937 random(seed);
+    for (int round = 0; round < 39; ++round) run_a_round(junction, random() % 100 >= 15);
+    run_a_round(junction, true);
+    EXPECT_FALSE(has_weight(junction.liar())) << seed;
+    junction.run(2s);
+    EXPECT_EQ(junction.flags.size(), 1) << seed;
+  }
 }
 
-// Expected to fail: the cost of RA5's fix. Both hiders pause for one round in five.
-TEST(AThinnedHiderThatSkipsSequenceNumbers, IsFlagged) {
-  const auto is_flagged = [](bool skips) {
+// Each pauses for one round in five. The honest one lists the truck only there, and its radio loses that.
+TEST(AThinnedSenderThatPauses, IsFlaggedForATruckOnlyIfItsNumbersShowThatNothingWasLost) {
+  enum class Sender : std::uint8_t { kHider, kHiderThatSkips, kHonest };
+  const auto is_flagged = [](Sender sender) {
     Junction junction;
     become_a_thinned_hider(junction, false);
+    Driver& driver = junction.liar();
+    if (sender == Sender::kHonest) {
+      driver.tamper = [&](Report& report, int round) {
+        if (round % 5 != 0) junction.hide(report, Junction::kTruck);
+      };
+    }
     for (int round = 0; round < 200; ++round) {
       const bool pauses = round % 5 == 0;
-      junction.liar().sequence += pauses && skips ? 1 : 0;
-      run_a_round(junction, !pauses);
+      driver.sequence += pauses && sender == Sender::kHiderThatSkips ? 1 : 0;
+      driver.in_touch = !pauses;
+      run_a_round(junction, !pauses || sender == Sender::kHonest);
     }
-    EXPECT_FALSE(has_weight(junction.liar())) << skips;
+    EXPECT_FALSE(has_weight(driver));
     return !junction.flags.empty();
   };
-  ASSERT_TRUE(is_flagged(false));
-  const bool flagged = is_flagged(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(flagged), "flagged");
+  EXPECT_TRUE(is_flagged(Sender::kHider));
+  EXPECT_FALSE(is_flagged(Sender::kHiderThatSkips));
+  EXPECT_FALSE(is_flagged(Sender::kHonest));
 }
 
 }  // namespace

@@ -195,8 +195,8 @@ class Trial : Junction {
   void take_over_in_doubt() {
     fail_over({}, case_.outage);
     for (const auto& [name, driver] : drivers)
-      engine->coverage().expect({vehicle_id(name), driver.place}, now);
-    engine->coverage().note_takeover(now);
+      engine->witnesses().roll().expect({vehicle_id(name), driver.place}, now);
+    engine->witnesses().note_takeover(now);
   }
 
   void lose_reports() {
@@ -343,14 +343,17 @@ TEST(RepeatedOutages, AccuseNoHonestSender) {
     EXPECT_EQ(honest_accused_through(kFaultsOfNodes, Lie::kNone, sending), 0) << int{raw(sending)};
 }
 
-// Expected to fail: journal/bugs/IC1-repeated-outages-end-a-thinned-phantoms-run.md.
 TEST(RepeatedOutages, JoinNoTwoGhosts) {
   ASSERT_EQ(honest_accused_through({{Fault::kNone}}, Lie::kTwoGhosts, Sending::kWhole), 0);
-  const int accused = honest_accused_through(kFaultsOfNodes, Lie::kTwoGhosts, Sending::kWhole);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(accused, 0), "accused");
+  for (const Sending sending : {Sending::kWhole, Sending::kSlow})
+    EXPECT_EQ(honest_accused_through(kFaultsOfNodes, Lie::kTwoGhosts, sending), 0) << int{raw(sending)};
 }
 
 constexpr Fault kFaultsOfRadios[]{Fault::kAllLost, Fault::kLiarLost, Fault::kWitnessesLost};
+
+TEST(RepeatedOutages, OfTheRadioJoinNoTwoGhosts) {
+  EXPECT_EQ(honest_accused_through(kFaultsOfRadios, Lie::kTwoGhosts, Sending::kWhole), 0);
+}
 
 TEST(RepeatedOutages, OfTheRadioAccuseNoThinnedSender) {
   EXPECT_EQ(honest_accused_through(kFaultsOfRadios, Lie::kNone, Sending::kThinned), 0);

@@ -1,5 +1,4 @@
 // The judge takes up again what an outage, or reports that it could not judge, kept from it.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/fusion/junction.h"
@@ -60,7 +59,6 @@ TEST_F(Resuming, APhantomAmongSlowWitnessesIsCaughtThoughTheLeaderKeepsChanging)
   EXPECT_TRUE(liar().dossier.stamp().down_weighted());
 }
 
-// Expected to fail: journal/bugs/XC6-a-handover-ends-a-thinned-liars-run.md.
 TEST_F(Resuming, AThinnedHiderIsCaughtThoughTheLeaderChangesEverySecond) {
   liar().identity.thinned = true;
   run(3s);
@@ -69,9 +67,7 @@ TEST_F(Resuming, AThinnedHiderIsCaughtThoughTheLeaderChangesEverySecond) {
     fail_over();
     run(1s);
   }
-  const bool caught = liar().dossier.stamp().down_weighted();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(caught), "caught");
-  EXPECT_TRUE(time_to_catch(3s));
+  EXPECT_TRUE(liar().dossier.stamp().down_weighted());
 }
 
 }  // namespace

@@ -20,19 +20,18 @@ const wire::Credentials& vehicle() {
   return credentials;
 }
 
-Bytes sealed(const wire::Header& header, ByteView message, bool up,
-             wire::Version version = wire::Version::kSecond) {
+Bytes sealed(const wire::Header& header, ByteView message, bool up) {
   static const wire::SharedKeys keys =
       wire::agree_as_vehicle(vehicle().key, vehicle().certificate.key, vehicle().seeds[0].key)
           .value_or(wire::SharedKeys{});
   std::uint32_t counter = 1;
   Bytes datagrams;
   wire::seal_message(
-      header, message, up ? keys.send : keys.receive, counter, [] { return 0; }, datagrams, {}, version);
+      header, message, up ? keys.send : keys.receive, counter, [] { return 0; }, datagrams);
   return datagrams;
 }
 
-void to_node(ByteView input, wire::Version version) {
+void to_node(ByteView input) {
   wire::Responder responder(NodeId{}, samples::key(0), samples::authority().public_key(),
                             samples::as_certified, [] { return 0; });
   const auto open = [&](ByteView datagram) {
@@ -41,8 +40,8 @@ void to_node(ByteView input, wire::Version version) {
       invariant(!fault_in((*request)->report) && (*request)->sender.vehicle == vehicle_id("v1"),
                 "a request is sound");
   };
-  wire::for_each_datagram(
-      sealed(wire::CertifiedHeader{.certificate = vehicle().certificate}, input, true, version), open);
+  wire::for_each_datagram(sealed(wire::CertifiedHeader{.certificate = vehicle().certificate}, input, true),
+                          open);
   open(input);
   Bytes answer;
   responder.seal(vehicle_id("v1"), {.scene = input}, answer);
@@ -72,10 +71,6 @@ void to_reassembler(ByteView input) {
 std::vector<Bytes> seeds() {
   std::vector<Bytes> all;
   for (const std::size_t objects : {0, 3, 60}) {
-    Writer first_versions(all.emplace_back());
-    wire::Request{.acknowledged = wire::Acknowledged{}}.head_fields(first_versions);
-    wire::write_report(samples::report(objects), all.back());
-
     Writer request(all.emplace_back());
     request(wire::RequestCover{{8, true, 20}});
     wire::Request{.acknowledged = wire::Acknowledged{}, .crop_m = 60}.head_fields(request);
@@ -92,15 +87,13 @@ std::vector<Bytes> seeds() {
                       .window = objects > 3 ? std::optional(wire::Window{0, 0, 200}) : std::nullopt});
     answer.append(scene.data(), scene.size());
   }
-  all.push_back(sealed(wire::CertifiedHeader{.certificate = vehicle().certificate}, all[0], true,
-                       wire::Version::kFirst));
-  all.push_back(sealed(wire::CertifiedHeader{.certificate = vehicle().certificate}, all[1], true));
-  all.push_back(sealed(wire::TicketedHeader{}, all[1], true));
+  all.push_back(sealed(wire::CertifiedHeader{.certificate = vehicle().certificate}, all[0], true));
+  all.push_back(sealed(wire::TicketedHeader{}, all[0], true));
   return all;
 }
 
 void run(ByteView input) {
-  for (const auto version : {wire::Version::kFirst, wire::Version::kSecond}) to_node(input, version);
+  to_node(input);
   to_client(input);
   to_reassembler(input);
 }

@@ -21,6 +21,13 @@ std::vector<Bytes> seeds() {
     all.push_back(v2x::messages_of(report, {format}, v2x::samples::kStation).front());
     report.fov_deg = 100;
   }
+  const Bytes sdsm = all.back();
+  all.push_back(v2x::samples::in_unsecured_wrapper(sdsm));
+  all.push_back(v2x::samples::in_short_message(v2x::samples::in_signed_wrapper(sdsm), true));
+  report.kind = ObjectClass::kCyclist;
+  for (const Format format : {Format::kCam, Format::kVam, Format::kBsm, Format::kPsm})
+    all.push_back(v2x::messages_of(report, {format}, v2x::samples::kStation).front());
+  all.push_back(v2x::samples::in_signed_wrapper(all.back()));
   return all;
 }
 
@@ -31,6 +38,13 @@ void run(ByteView input) {
     invariant(result.outcome != v2x::Translation::kReport || !fault_in(result.report),
               "a translated report is within the limits");
   }
+  // Whatever its station id.
+  const v2x::Translation strangers =
+      v2x::SenderTranslator(std::nullopt)
+          .translate(v2x::open_envelope(input, [](const v2x::Envelope&) { return std::nullopt; }),
+                     v2x::samples::kNoon, [](WallTime) { return true; });
+  invariant(strangers.outcome != v2x::Translation::kReport || !fault_in(strangers.report),
+            "and so is a stranger's");
 }
 
 }  // namespace harborline::fuzz

@@ -1,5 +1,4 @@
 // What a gateway drops, it tells the regions of.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -44,6 +43,13 @@ class AGateway : public testing::Test, Outlet {
   }
   void hear(const std::string& topic, std::uint32_t station = 1) {
     for (const Bytes& message : messages(station)) shard_.take(sorter_.sort(message, topic, now_), now_);
+  }
+  void shed(const std::string& topic, std::uint32_t station = 1) {
+    Inbox inbox(commons_.losses);
+    inbox.add(sorter_.sort(messages(station).front(), topic, {now_.mono - 1s, now_.wall}));
+    std::vector<Parcel> taken;
+    inbox.take(1, now_.mono, taken);
+    for (const SenderKey sender : inbox.take_shed()) shard_.note_shed(sender, now_.mono);
   }
   Roads marked_in(Duration time) {
     for (; time > 0s; time -= 10ms) shard_.tick(now_ = {now_.mono + 10ms, now_.wall + 10ms});
@@ -96,27 +102,30 @@ TEST_F(AGateway, MarksTheRoadOfASenderWhoseMessageItShedsAndNoOther) {
   report_.position = key_.roads.back().post;
   hear("b");
   marked_in(100ms);
-  Inbox inbox(commons_.losses);
-  inbox.add(sorter_.sort(messages().front(), "b", {now_.mono - 1s, now_.wall}));
-  std::vector<Parcel> taken;
-  inbox.take(1, now_.mono, taken);
+  shed("b");
   EXPECT_EQ(marked_in(100ms), Roads{3000});
 }
 
-// Expected to fail: what is left of GA24.
 TEST_F(AGateway, MarksTheRoadOfASenderWhoseFirstMessageAfterASilenceItSheds) {
   const auto marked_after = [&](Duration silence) {
     hear("a");
     marked_in(silence);
-    Inbox inbox(commons_.losses);
-    inbox.add(sorter_.sort(messages().front(), "a", {now_.mono - 1s, now_.wall}));
-    std::vector<Parcel> taken;
-    inbox.take(1, now_.mono, taken);
+    shed("a");
     return marked_in(2s);
   };
-  ASSERT_EQ(marked_after(2s), Roads{0});
-  const Roads marked = marked_after(4s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(marked, Roads{0}), "marked");
+  EXPECT_EQ(marked_after(2s), Roads{0});
+  EXPECT_EQ(marked_after(4s), Roads{0});
+  EXPECT_EQ(marked_after(20s), (Roads{0, 400})) << "it may have driven there";
+}
+
+TEST_F(AGateway, MarksEveryRoadForAMessageThatItCannotPlaceAndThenStops) {
+  const std::function<void()> drops[]{[&] { shed("b"); }, [&] { shed("other", 7); },
+                                      [&] { commons_.losses.note_drop(now_.mono); }};
+  for (const auto& drop : drops) {
+    drop();
+    EXPECT_EQ(marked_in(2s), (Roads{0, 400, 3000}));
+    EXPECT_EQ(marked_in(2s), Roads{});
+  }
 }
 
 TEST_F(AGateway, ShowsWhatASignedMessageListsBeforeItsCertificateHasCome) {

@@ -55,6 +55,23 @@ TEST_F(AShard, CountsAMessageOnceHoweverItIsWrapped) {
   EXPECT_EQ(datagrams_, 1);
 }
 
+TEST_F(AShard, ReportsACamAtOnceAndMergesItWhileCpmsComeWhateverItsDate) {
+  const auto cam = [&](Duration lead) {
+    return v2x::messages_of({.measured = now_.wall + lead, .position = {53.54, 9.98}}, {v2x::Format::kCam}, 1)
+        .front();
+  };
+  EXPECT_EQ(take(cam(0s)), Fate::kReported);
+  EXPECT_EQ(take(message()), Fate::kReported);
+  pass(100ms);
+  EXPECT_EQ(take(cam(0s)), Fate::kMerged);
+  EXPECT_EQ(take(cam(5s)), Fate::kMerged);
+  EXPECT_EQ(take(cam(6s)), Fate::kMerged);
+  EXPECT_EQ(take(message()), Fate::kReported);
+  EXPECT_EQ(shard_.tally().bound_senders, 1);
+  EXPECT_EQ(take(cam(0s), "other"), Fate::kReported);
+  EXPECT_EQ(shard_.tally().unbound_senders, 1);
+}
+
 TEST_F(AShard, RefusesAReplayAfterItHasForgottenTheSender) {
   const Bytes first = message();
   take(first);
@@ -201,6 +218,21 @@ TEST_F(AShard, OffersWhatASenderSignedOnceThatFallsSilent) {
   };
   const int of_its_report = datagrams_by(1s);
   EXPECT_GT(datagrams_by(2s), of_its_report);
+}
+
+TEST_F(AShard, TakesACamButNoCpmOnACertificateForCams) {
+  const geonet::Terms terms{.start = now_.wall - 1h, .services = {geonet::Service::kCam}};
+  const geonet::Signer root = geonet::Signer::root(terms);
+  Shard shard(key_, {std::vector{root.certificate()}, {}}, commons_, outlet(), Instant{});
+  const auto fate_of = [&](const Bytes& bytes) {
+    const Bytes packet =
+        root.pseudonym(terms).signed_packet(geonet::broadcast_of(bytes, 1, {}, now_.wall, geonet::kCamPort),
+                                            now_.wall, true, geonet::Service::kCam);
+    return shard.take(Sorter(key_, true).sort(packet, "a", now_), now_);
+  };
+  EXPECT_EQ(fate_of(message()), Fate::kNotPermitted);
+  const Report car{.measured = now_.wall, .position = {53.54, 9.98}};
+  EXPECT_EQ(fate_of(v2x::messages_of(car, {v2x::Format::kCam}, 1).front()), Fate::kReported);
 }
 
 // Expected to fail: CK4. The gateway has just started, and has room for two strangers.

@@ -227,6 +227,18 @@ TEST(Verifying, AsksForPermissionAtEachStep) {
   EXPECT_EQ(verdict_on(verifier, packet_of(pki.authority.pseudonym({kNow - 1h}))), Verdict::kNotPermitted);
 }
 
+TEST(Verifying, TakesASignatureOnlyForTheServiceOfItsMessage) {
+  const Terms terms{.start = kNow - 1h, .services = {Service::kCam, Service::kCpm}};
+  const Pki pki{terms};
+  const Signer both = pki.authority.pseudonym(terms);
+  for (const Service claimed : terms.services) {
+    const Bytes bytes = packet_of(both, true, claimed);
+    for (const Service purpose : terms.services)
+      EXPECT_EQ(pki.verifier().verify(open_packet(bytes).seal.value(), kNow, purpose),
+                claimed == purpose ? Verdict::kValid : Verdict::kNotPermitted);
+  }
+}
+
 TEST(Verifying, LetsNoPseudonymMakeOthers) {
   const Pki pki;
   Verifier verifier = pki.verifier();

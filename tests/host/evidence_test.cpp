@@ -1,5 +1,4 @@
 // A node asks a flagged vehicle's gateway for what it signed, and stores that.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -61,7 +60,8 @@ class ANode : public testing::Test, Driver {
       tick();
     }
   }
-  bool has_stored(Table table) const { return stored_.contains(table); }
+  std::ptrdiff_t count_stored(Table table) const { return std::ranges::count(stored_, table, &Key::table); }
+  bool has_stored(Table table) const { return count_stored(table) > 0; }
   Report report_at(Vec2 place) const {
     return {.measured = now_.wall, .position = cluster_->city->plane().to_lat_lon(place), .heading_deg = 90};
   }
@@ -89,7 +89,8 @@ class ANode : public testing::Test, Driver {
     unsynced_ = write.id;
     if (!write.changes) return;
     for (const auto& [key, value] : *write.changes) {
-      if (value) stored_.insert(key.table);
+      stored_.erase(key);
+      if (value) stored_.insert(key);
     }
   }
   std::uint64_t random() override { return random_(); }
@@ -100,7 +101,7 @@ class ANode : public testing::Test, Driver {
   std::vector<std::pair<std::uint16_t, Bytes>> answers_;
   std::vector<std::pair<RegionId, Bytes>> own_mail_;
   std::optional<replica::WriteId> unsynced_;
-  std::set<Table> stored_;
+  std::set<Key> stored_;
   std::shared_ptr<cluster::Cluster> cluster_ = cluster_with_a_gateway();
   Host host_{cluster_,
              NodeId{0},
@@ -164,12 +165,11 @@ class ACarriedLiar : public ANode {
   std::deque<Client> clients_;
 };
 
-// The same street, in signed messages through a gateway. It runs until the liar is flagged. The last
-// answers are lost, so the gateway has yet to hear of that.
-class ALiarsGateway : public ANode {
+// The same street, in signed messages through a gateway.
+class AGateway : public ANode {
  protected:
   struct Gateway final : gateway::Outlet {
-    explicit Gateway(ALiarsGateway& its_test)
+    explicit Gateway(AGateway& its_test)
         : test(its_test),
           commons(kSeats.size(), 0, test.now_.mono),
           shard(test.key_, {std::vector{test.root_.certificate()}, {}}, commons, *this, test.now_.mono) {}
@@ -178,24 +178,22 @@ class ALiarsGateway : public ANode {
     std::uint64_t random() override { return test.random(); }
     void locate(std::size_t /*member*/, SegmentId /*segment*/, Instant /*now*/) override {}
 
-    ALiarsGateway& test;
+    AGateway& test;
     gateway::Commons commons;
     gateway::Shard shard;
   };
 
-  ALiarsGateway() {
+  AGateway() {
     for (std::size_t seat = 0; seat < kSeats.size(); ++seat)
       key_.members.push_back({std::to_string(seat), {}, false, {std::to_string(seat)}});
     start_gateway();
     run(1s);
-    for (int round = 0; round < 100 && !has_stored(Table::kFlag); ++round) {
-      for (std::size_t seat = 0; seat < kSeats.size(); ++seat) hear(seat, round >= 20);
-      is_cut_ = round >= 40;
-      run(100ms);
-    }
-    is_cut_ = false;
   }
 
+  void play_round(bool is_hidden) {
+    for (std::size_t seat = 0; seat < kSeats.size(); ++seat) hear(seat, is_hidden);
+    run(100ms);
+  }
   void start_gateway() { gateway_ = std::make_unique<Gateway>(*this); }
   void hear(std::size_t seat, bool is_hidden) {
     const Bytes message = v2x::messages_of(report_of(seat, kSeats.at(seat), is_hidden), {}, 1).front();
@@ -216,6 +214,18 @@ class ALiarsGateway : public ANode {
   bool is_cut_ = false;
 };
 
+// It runs until the liar is flagged. The last answers are lost, so the gateway has yet to hear of that.
+class ALiarsGateway : public AGateway {
+ protected:
+  ALiarsGateway() {
+    for (int round = 0; round < 100 && !has_stored(Table::kFlag); ++round) {
+      is_cut_ = round >= 40;
+      play_round(round >= 20);
+    }
+    is_cut_ = false;
+  }
+};
+
 TEST_F(ACarriedLiar, IsAskedByTheAnswerThatSteersItOn) {
   ASSERT_TRUE(has_stored(Table::kFlag));
   Client& liar = clients_[0];
@@ -233,27 +243,49 @@ TEST_F(ACarriedLiar, HasWhatItSignedStored) {
   EXPECT_TRUE(has_stored(Table::kOriginal));
 }
 
-// An open bug. The last test is its control.
 TEST_F(ACarriedLiar, ThatIsRevokedAtOnceHasWhatItSignedStored) {
   ASSERT_TRUE(has_stored(Table::kFlag));
   revoke();
   bring_a_signed_message();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_stored(Table::kOriginal)), "kOriginal");
+  EXPECT_TRUE(has_stored(Table::kOriginal));
+}
+
+TEST_F(ACarriedLiar, ThatIsRevokedIsServedNoMore) {
+  revoke();
+  bring_a_signed_message();
+  clients_[0].times_asked = 0;
+  report(0, kSeats[0], false);
+  run(200ms);
+  EXPECT_EQ(clients_[0].times_asked, 0);
 }
 
 TEST_F(ALiarsGateway, BringsWhatItSigned) {
   ASSERT_TRUE(has_stored(Table::kFlag));
+  const std::ptrdiff_t before = count_stored(Table::kOriginal);
   run(5s);
-  EXPECT_TRUE(has_stored(Table::kOriginal));
+  EXPECT_GT(count_stored(Table::kOriginal), before);
 }
 
-// An open bug: it had them only in its memory. The last test is its control.
-TEST_F(ALiarsGateway, ThatRestartsAtOnceBringsWhatItSigned) {
+// Two seconds of truth and two of the lie were answered.
+TEST_F(ALiarsGateway, ThatRestartsAtOnceHasBroughtWhatItSigned) {
   ASSERT_TRUE(has_stored(Table::kFlag));
-  ASSERT_FALSE(has_stored(Table::kOriginal));
   start_gateway();
-  run(5s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_stored(Table::kOriginal)), "kOriginal");
+  run(15s);
+  EXPECT_GE(count_stored(Table::kOriginal), 35);
+}
+
+TEST_F(AGateway, BringsNothingOfAnHonestSender) {
+  for (int round = 0; round < 50; ++round) {
+    play_round(false);
+    ASSERT_FALSE(has_stored(Table::kOriginal));
+  }
+}
+
+TEST_F(AGateway, LeavesNothingOfASuspectThatIsNeverFlagged) {
+  for (int round = 0; round < 40 && !has_stored(Table::kOriginal); ++round) play_round(round >= 20);
+  ASSERT_TRUE(has_stored(Table::kOriginal));
+  for (int round = 0; round < 200; ++round) play_round(false);
+  EXPECT_FALSE(has_stored(Table::kFlag) || has_stored(Table::kOriginal));
 }
 
 }  // namespace

@@ -1,6 +1,5 @@
 #include "host/fleet_clock.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 namespace harborline::host {
@@ -9,12 +8,12 @@ namespace {
 class FleetClockTest : public testing::Test {
  protected:
   // Each entry is one group's clock error. A request echoes a frame that was cut 90 ms and one delay before
-  // it left.
+  // it left, and does not tell of that wait.
   void run(Duration span, const std::vector<Duration>& errors) {
     for (const Instant end = mono + span; mono < end; mono += 50ms) {
       read();
       for (std::size_t group = 0; group < errors.size(); ++group) {
-        clock.observe({GroupId{group}}, truth() - delay + errors[group], mono - 2 * delay - 90ms, mono);
+        clock.observe({GroupId{group}}, truth() - delay + errors[group], mono - 2 * delay - 90ms, mono, true);
       }
     }
   }
@@ -212,21 +211,22 @@ TEST_F(FleetClockTest, AnEchoOfAnOldChallengeConfirmsNoClockThatMayBeFarAhead) {
   }
 }
 
-// Expected to fail: VX2. With a quick uplink the same round trip gives the right time.
 TEST_F(FleetClockTest, AGuessBehindASlowUplinkIsNotConfirmedFarWrong) {
-  const auto confirmed_error = [this](Duration uplink) {
-    clock = {};
-    node_error = 1h;
-    for (const Instant end = mono + 2s; mono < end; mono += 50ms) {
-      read();
-      for (std::size_t group = 0; group < honest.size(); ++group)
-        clock.observe({GroupId{group}}, truth() - uplink, mono - 120ms, mono);
+  for (const Duration uplink : {10ms, 60ms, 110ms}) {
+    for (const bool begins_loosely : {false, true}) {
+      clock = {};
+      node_error = 1h;
+      delay = uplink;
+      if (begins_loosely) run(400ms, honest);
+      for (const Instant end = mono + 2s; mono < end; mono += 50ms) {
+        read();
+        for (std::size_t group = 0; group < honest.size(); ++group)
+          clock.observe({GroupId{group}}, truth() - uplink, mono - 120ms, mono);
+      }
+      EXPECT_FALSE(clock.is_unconfirmed(mono));
+      EXPECT_LE(std::chrono::abs(read().wall - truth()), 70ms) << uplink / 1ms;
     }
-    return clock.is_unconfirmed(mono) ? 0 : std::chrono::abs(read().wall - truth()) / 1ms;
-  };
-  EXPECT_LE(confirmed_error(10ms), 70);
-  const auto error_ms = confirmed_error(110ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(error_ms, 70), "error_ms");
+  }
 }
 
 TEST_F(FleetClockTest, ALateFirstRequestIsNotBlamedOnAClockThatAFreshSaveBearsOut) {

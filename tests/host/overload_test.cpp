@@ -112,6 +112,23 @@ TEST_F(Overload, ServiceReturnsWhenTheLoadEnds) {
   }
 }
 
+TEST_F(Overload, ItEndsThoughSomeSendFasterThanTurnsComeRound) {
+  spread(4);
+  for (Car& car : cars) car.silent = car.index % (4 * kParty + 1) != 0;
+  for (std::size_t index = 0; index < cars.size(); index += 4 * kParty + 1) cars[index].interval = 25ms;
+  run(2s);
+  measure(2s);
+  for (const Car& car : cars) EXPECT_EQ(car.truncated, 0) << car.index;
+}
+
+TEST_F(Overload, QuickSendersThatAreItsWholeCauseCostTheOthersNothing) {
+  add_parties(RegionId{0}, 4 * kPartiesAtCapacity / 5);
+  for (std::size_t index = 0; index < cars.size(); index += 7) cars[index].interval = 25ms;
+  run(4s);
+  measure(3s);
+  for (const Car& car : cars) EXPECT_GE(car.fresh, 28) << car.index;
+}
+
 TEST_F(Overload, AFullRegionLeavesASmallOneItsWholeService) {
   add_parties(RegionId{0}, 2);
   add_parties(RegionId{2}, 2);

@@ -19,7 +19,7 @@ TEST(Permissions, EachRequestTakesItsRole) {
   EXPECT_EQ(allowed(Subscribe{.reports = true}), "ar");
   EXPECT_EQ(allowed(ClearFlags{}), "ar");
   for (const RequestBody& request : std::vector<RequestBody>{AskRecords{}, Vouch{}, RestartNode{},
-                                                             ClaimRestarts{}, ScrubFiles{}, ShowReceipts{}})
+                                                             ClaimRestarts{}, ScrubFiles{}, OfferRows{}})
     EXPECT_EQ(allowed(request), "a");
   EXPECT_EQ(allowed(Erase{vehicle_id("one that the authority has not erased")}), "");
 }

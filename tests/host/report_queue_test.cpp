@@ -142,6 +142,16 @@ TEST_F(StandingQueue, AForgedNameCostsItsOwnerNoTurn) {
   EXPECT_THAT(served_at(400ms), testing::ElementsAre(2, 1));
 }
 
+TEST_F(StandingQueue, ACopyOfALostReportLeavesTheNextItsTurn) {
+  PendingReport copy = report_of(2, 385ms, true);
+  copy.queued = copy.caller.arrived;
+  copy.request.sequence = 7;
+  queue.add(copy);
+  EXPECT_THAT(served_at(390ms), testing::ElementsAre(2));
+  add(2, 400ms);
+  EXPECT_THAT(served_at(401ms), testing::ElementsAre(2));
+}
+
 TEST_F(StandingQueue, AReportAndItsCopyGetOneTurn) {
   add(2, 385ms);
   EXPECT_EQ(add(2, 395ms, true), Refusal::kRepeated);

@@ -2,7 +2,7 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
-#include "importer/import.h"
+#include "tests/importer/imported.h"
 
 namespace harborline::importer {
 namespace {
@@ -38,7 +38,7 @@ struct Northward {
 constexpr std::string_view kStreet = "<edge id='street' from='w' to='e' shape='-200,0 200,0'><lane/></edge>";
 
 City city_of(std::string_view edges, std::string_view street = kStreet) {
-  return import_city({fmt::format("<net>{}{}</net>", street, edges), "net.xml"}, {.sumo_origin = kOrigin});
+  return imported({fmt::format("<net>{}{}</net>", street, edges), "net.xml"}, {.sumo_origin = kOrigin});
 }
 
 Levels levels_at(const City& city, Vec2 place, Vec2 direction = kNorth) {

@@ -5,6 +5,8 @@
 
 #include <fstream>
 
+#include "base/file.h"
+
 namespace harborline::incidents {
 namespace {
 
@@ -110,6 +112,40 @@ TEST_F(AnArchive, DropsWhatItStoredUnderADateFarAheadOnceWhatFollowedIsOld) {
   }
 }
 
+// So that is not to be had. The keeper is started anew for each watch, on a machine that may have been off.
+TEST_F(AnArchive, CannotTellAWeekAfterADateAheadFromMinutesOfDatesBehindAndSoKeepsBoth) {
+  constexpr Duration kYear = 365 * 24h;
+  struct Watch {
+    Duration truly_at;
+    Duration clocks_error;
+  };
+  const auto file_after = [&](const std::vector<Watch>& watches) {
+    std::filesystem::remove(path_);
+    for (const auto& [truly_at, error] : watches)
+      add({kStart + truly_at + error, kStart + truly_at + error + 5s});
+    return InputFile(path_).read_all(INT32_MAX);
+  };
+  const auto a_week_later = file_after({{0s, kYear}, {5s, 0s}, {6 * 24h, 0s}, {7 * 24h + 10s, 0s}});
+  const auto minutes_later = file_after({{kYear, 0s},
+                                         {kYear + 1min, 5s - kYear - 1min},
+                                         {kYear + 2min, 6 * 24h - kYear - 2min},
+                                         {kYear + 3min, 7 * 24h + 10s - kYear - 3min}});
+  EXPECT_TRUE(a_week_later == minutes_later);
+  const Span first{kStart + kYear, kStart + kYear + 5s};
+  EXPECT_EQ(Archive(path_, Archive::kRead).reports(kFirstRegion, first).size(), 50) << "it is 3 minutes old";
+}
+
+TEST_F(AnArchive, DropsWhatItStoredUnderADateFarAheadOnceItHasWatchedForAsLongAsItKeeps) {
+  const Span misdated{kStart + 365 * 24h, kStart + 365 * 24h + 5s};
+  add(misdated);
+  for (int step = 0; step < 13; ++step) {
+    EXPECT_EQ(Archive(path_, Archive::kRead).reports(kFirstRegion, misdated).size(), 50);
+    add({kStart + step * 5s, kStart + (step + 1) * 5s}, {.age = 60s});
+  }
+  EXPECT_TRUE(Archive(path_, Archive::kRead).reports(kFirstRegion, misdated).empty());
+  EXPECT_EQ(Archive(path_, Archive::kRead).reports(kFirstRegion, {kStart + 5s, kStart + 65s}).size(), 600);
+}
+
 TEST_F(AnArchive, KeepsWhatCameBeforeASpellOfDatesFarBehind) {
   add({kStart, kStart + 5s});
   for (const Duration behind : {9000 * 24h, 30 * 24h, 10 * 24h, 1h, 0h})
@@ -180,6 +216,21 @@ TEST(PackedScenes, KeepTheirTrustAndSurviveAFrameThatIsOutOfOrder) {
     EXPECT_EQ(found[index].vehicles.at(0).stamp, scenes[index].vehicles[0].stamp);
   }
   EXPECT_EQ(names.name_of(vehicle_id("bus")), "bus");
+}
+
+TEST(PackedScenes, KeepWhyEachVehicleHadNoWeight) {
+  const auto scene_of = [](SegmentId segment, Cause cause) {
+    return SceneRecord{{segment, FrameNumber{1}, kStart},
+                       false,
+                       {{vehicle_id("bus"), Stamp{5, 0.9F}}, {vehicle_id("van"), std::nullopt, {}, cause}}};
+  };
+  const std::array scenes{scene_of(SegmentId{2}, Cause::kBlinded), scene_of(SegmentId{1}, Cause::kOverdue)};
+  records::VehicleNames names;
+  std::vector<SceneRecord> found;
+  unpack_scenes(pack_scenes(scenes, [](VehicleId) { return "any"; }), names, found);
+  ASSERT_EQ(found.size(), 2);
+  EXPECT_EQ(found[0].vehicles.at(1).cause(), Cause::kOverdue);
+  EXPECT_EQ(found[1].vehicles.at(1).cause(), Cause::kBlinded);
 }
 
 }  // namespace

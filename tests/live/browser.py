@@ -62,4 +62,5 @@ def open_page(address, size="1500,1000", downloads=None):
     with webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options) as browser:
         browser.get(address)
         yield Page(browser)
-        assert [entry for entry in browser.get_log("browser") if entry["source"] != "network"] == []
+        failures = [entry for entry in browser.get_log("browser") if entry["source"] != "network"]
+        assert failures == [], failures

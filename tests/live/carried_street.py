@@ -6,11 +6,14 @@ import socket
 import time
 
 import pytest
+import stalls
 from exchange import BROKER, Exchange, page
 from rig import BASE_PORT, Cluster, harborline
 from sketch import START, Log
 
 PORT = BASE_PORT + 50
+# A gateway waits only so long for a list's next part. A sender that is held up may split a list.
+PARTS_WAIT_S, HELD_UP_S = 0.03, 0.005
 
 
 def write_senders(path, street, unbound=()):
@@ -33,27 +36,47 @@ def carried(folder, street, unbound=()):
         yield exchange
 
 
+def converted(senders, reports):
+    """A start that is still ahead, however long converting takes, and the messages dated from it."""
+    for lead_s in (1.5, 5, 20):
+        start = round(time.time() + lead_s, 3)
+        lines = "".join(json.dumps(one | {"t": round(one["t"] - START + start, 3)}) + "\n" for one in reports)
+        capture = harborline("convert", "--senders", senders, "--reports", "-", "--out", "-", stdin=lines)
+        if time.time() < start - 0.1:
+            return start, capture.stdout
+    pytest.fail("converting took too long")
+
+
+def run_on_time(steps):
+    """Takes each step at its time of day. Returns the monotonic spans for which that was held up."""
+    held_up = []
+    for at, act in sorted(steps, key=lambda step: step[0]):
+        rest_s = max(0, at - time.time())
+        due = time.monotonic() + rest_s
+        time.sleep(rest_s)
+        act(at)
+        if (done := time.monotonic()) > due + HELD_UP_S:
+            held_up.append((due, done + PARTS_WAIT_S))
+    return held_up
+
+
 def play(exchange, street, reports=None, events=(), tables=f'[[scenes]]\nbroker = "{BROKER}"', top=""):
     """The published scenes and the flags. An event is a second, and a function of that second's time."""
     exchange.gateway("city", PORT, top, tables)
     heard = exchange.subscribe("harborline/scenes/#")
-    start = round(time.time() + 1.5, 3)
-    lines = "".join(json.dumps(one | {"t": round(one["t"] - START + start, 3)}) + "\n"
-                    for one in reports or street.reports())
-    capture = harborline("convert", "--senders", write_senders(exchange.folder / "all.csv", street),
-                         "--reports", "-", "--out", "-", stdin=lines).stdout
+    start, capture = converted(write_senders(exchange.folder / "all.csv", street),
+                               list(reports or street.reports()))
     with socket.socket(type=socket.SOCK_DGRAM) as air:
         def sending(message):
             return lambda _: air.sendto(bytes.fromhex(message), ("127.0.0.1", PORT))
 
         steps = [(one["arrives"], sending(one["hex"])) for one in map(json.loads, capture.splitlines())]
         steps += [(round(start + second, 3), act) for second, act in events]
-        for at, act in sorted(steps, key=lambda step: step[0]):
-            time.sleep(max(0, at - time.time()))
-            act(at)
+        held_up = run_on_time(steps)
     if page(PORT)["answered"] == 0:
         pytest.fail("no report was answered")
     flags = json.loads(exchange.cluster.run("flags list", "--json").stdout)["flags"]
     scenes = [scene for scene in heard() if scene["t"] < start + street.seconds and not scene["truncated"]]
     records = scenes + [flag | {"type": "flag"} for flag in flags]
-    return Log([one | {"t": one["t"] - start + START} for one in records], street.ground)
+    unsent = stalls.of_recording(start - time.time() + time.monotonic(), street.seconds, 0, held_up)
+    return Log([one | {"t": one["t"] - start + START} for one in records], street.ground, unsent)

@@ -4,24 +4,18 @@ import convoy
 import lateness
 import open_bug
 import pytest
+import schedule
+import stalls
+import weight
 from rig import Cluster
-
-# The tests of a file go to one worker, since they may share a cluster. These files are too long for that.
-SPREAD = {
-    f"test_{name}" for name in ("continuity", "faults", "fronts", "lone_members", "partitions", "upgrade")
-}
 
 
 def pytest_configure(config):
     config.pluginmanager.register(lateness.Limit())
     config.pluginmanager.register(open_bug.OnlyVerdicts())
-
-
-@pytest.hookimpl(tryfirst=True)
-def pytest_collection_modifyitems(items):
-    for item in items:
-        if item.path.stem not in SPREAD:
-            item.add_marker(pytest.mark.xdist_group(item.path.stem))
+    config.pluginmanager.register(schedule.Schedule())
+    config.pluginmanager.register(stalls.Watch())
+    config.pluginmanager.register(weight.bound)
 
 
 @pytest.fixture

@@ -12,7 +12,8 @@ from pathlib import Path
 
 from platoons import Platoons
 from promises import (
-    DOWN_WEIGHTED, FEED_HOLE_S, OWED_AFTER_S, SHOWN_WITHIN_M, Lie, Record, due, grouped, has_answered
+    DEPOSED_WITHIN_S, DOWN_WEIGHTED, FEED_HOLE_S, OWED_AFTER_S, SHOWN_WITHIN_M,
+    Lie, Record, due, grouped, has_answered,
 )
 
 # An answered report is owed to the scenes until this long after it was sent.
@@ -22,6 +23,8 @@ TRACER_SHARE = 0.1
 COUNTER_BITS = 28
 INHERITED_WITHIN_S = 2
 MOST_RISE_PER_S = 0.3
+# A handover marks scenes for 250 ms, and a scene comes every 100 ms.
+MARKED_S = 0.35
 
 
 class WithTracers(Platoons):
@@ -42,6 +45,20 @@ class WithTracers(Platoons):
 
 def epoch(scene: dict) -> int:
     return scene["frame"] >> COUNTER_BITS
+
+
+def without_marks_of_returns(record: Record) -> list[dict]:
+    """Seconds after a takeover, the region is handed back, once. That may mark it and its neighbours."""
+    returns = []
+    for scenes in grouped(record.scenes, lambda scene: scene["segment"]).values():
+        changes = [scene["t"] for last, scene in pairwise(scenes) if epoch(scene) != epoch(last)]
+        calm = [time for time in changes if time > record.healed - MARKED_S and time not in record.stalls]
+        returns += calm[:1]
+    return [
+        scene
+        for scene in record.scenes
+        if not (scene.get("truncated") and any(-0.1 < scene["t"] - time < MARKED_S for time in returns))
+    ]
 
 
 def no_tracer_is_dropped(record: Record, looked: Counter) -> Iterator[str]:
@@ -72,12 +89,19 @@ def no_tracer_is_dropped(record: Record, looked: Counter) -> Iterator[str]:
 
 
 def every_belief_is_inherited(record: Record, looked: Counter) -> Iterator[str]:
-    """Of any class, for or against, and over outages as well as quick takeovers."""
+    """Of any class, for or against, and over outages as well as quick takeovers.
+
+    A leader that is trusted for no longer than its first lease may have saved no round, so it ends no outage.
+    """
     trusted = (scene for scene in record.scenes if not scene["degraded"])
     for scenes in grouped(trusted, lambda scene: scene["segment"]).values():
+        took_over = {epoch(scene): scene["t"] for scene in reversed(scenes)}
+        saved = scenes[0]["t"]
         for last, scene in pairwise(scenes):
             outage = scene["t"] - last["t"]
-            if epoch(scene) <= epoch(last) or outage > INHERITED_WITHIN_S:
+            if last["t"] - took_over[epoch(last)] > DEPOSED_WITHIN_S:
+                saved = last["t"]
+            if epoch(scene) <= epoch(last) or scene["t"] - saved > INHERITED_WITHIN_S:
                 continue
             seen = [(record.place(one), one) for one in scene["objects"] if one["age"] < 0.15]
             for item in last["objects"]:

@@ -2,6 +2,7 @@
 
 import asyncio
 import multiprocessing
+import os
 import socket
 from contextlib import suppress
 
@@ -53,6 +54,7 @@ class FarCluster(WiredCluster):
                 shell(f"nft '{rules}'")
 
     def _relay(self, listener, host):
+        os.setsid()  # As rig.ON_ITS_OWN says.
         asyncio.run(relay(listener, host, self._delay_s))
 
     def _stop_nodes(self):

@@ -32,17 +32,28 @@ def records_of(kept, folder, program=PROGRAM):
     return dossiers | {flag["id"]: flag for flag in flags}
 
 
-def assert_keeps(got, expected, path):
+def stored_by(cluster, vehicles):
+    """What every release shows alike."""
+    flags = json.loads(cluster.run("flags list", "--json").stdout)["flags"]
+    dossiers = {name: json.loads(cluster.run("dossier", name, "--json").stdout) for name in vehicles}
+    return {
+        "regions": {entry["segment"]: entry["region"] for entry in cluster.status()["segments"]},
+        "flags": sorted([flag["id"], flag["vehicle"], flag["kind"], flag["t"]] for flag in flags),
+        "dossiers": {name: [one["version"], one["trust"], one["flags"]] for name, one in dossiers.items()},
+    }
+
+
+def assert_keeps(got, expected, path, steps=STEPS):
     """Later releases may add fields."""
     if isinstance(expected, dict):
         for key, value in expected.items():
-            assert_keeps(got[key], value, [*path, key])
+            assert_keeps(got[key], value, [*path, key], steps)
     elif isinstance(expected, list):
         assert len(got) == len(expected), path
         for index, value in enumerate(expected):
-            assert_keeps(got[index], value, [*path, index])
-    elif path[-1] in STEPS:
-        assert got == pytest.approx(expected, rel=0, abs=STEPS[path[-1]]), path
+            assert_keeps(got[index], value, [*path, index], steps)
+    elif path[-1] in steps:
+        assert got == pytest.approx(expected, rel=0, abs=steps[path[-1]]), path
     else:
         assert got == expected, path
 

@@ -10,7 +10,7 @@ import time
 from pathlib import Path
 
 import convoy
-from rig import BASE_PORT, ROOT, Cluster
+from rig import ON_ITS_OWN, ROOT, Cluster
 
 # Every sync waits for as long as the file that HANG names exists.
 HANGING_SYNCS = """
@@ -33,11 +33,12 @@ class Machines(Cluster):
 
     def __enter__(self):
         try:
-            self.run("init", "--city", self.city, "--nodes", len(self.names), "--base-port", BASE_PORT)
+            self.run("init", *self._first_start)
             for name in self.names:
                 self.deploy(name)
             self.start(*self.names)
             self.settle()
+            self.await_preferred_leaders()
         except BaseException:
             self.__exit__()
             raise
@@ -61,7 +62,7 @@ class Machines(Cluster):
         for node in nodes:
             with open(self.machine(node) / "log", "a") as log:
                 command = [self.program, "node", "--dir", self.machine(node)]
-                self.processes[node] = subprocess.Popen(command, stderr=log, env=environment)
+                self.processes[node] = subprocess.Popen(command, stderr=log, env=environment, **ON_ITS_OWN)
 
     def stop(self, *nodes, how=signal.SIGKILL):
         for node in nodes:

@@ -7,7 +7,7 @@ import time
 from contextlib import ExitStack, contextmanager
 
 import pytest
-from rig import PROGRAM, Cluster
+from rig import ON_ITS_OWN, PROGRAM, Cluster
 
 CLONE_NEWNET = 0x40000000
 VEHICLES = "vehicles"  # With the operator: all that the test itself starts.
@@ -63,6 +63,7 @@ class WiredCluster(Cluster):
             closer.callback(self._stop_nodes)
             self.start_missing()
             self.settle()
+            self.await_preferred_leaders()
             self._closer = closer.pop_all()
         return self
 
@@ -91,7 +92,7 @@ class WiredCluster(Cluster):
                 continue
             with self._spaces[name].entered(), open(self.folder(name) / "log", "a") as log:
                 command = [PROGRAM, "node", "--dir", self.dir, "--name", name, "--threads", "2"]
-                self._processes[name] = subprocess.Popen(command, stderr=log)
+                self._processes[name] = subprocess.Popen(command, stderr=log, **ON_ITS_OWN)
 
     def beside(self, name):
         """Sockets that are opened within this block are on that machine."""

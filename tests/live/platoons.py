@@ -14,6 +14,8 @@ from promises import Lie
 
 PLATOON_GAP_M = 260
 LIE_S = 5
+# Honest traffic goes on for this long, so that the calm after faults which ran late is still whole.
+SPARE_S = 8
 PHANTOM = (26, -13)  # From the platoon's centre as the lie begins.
 THIN_SEGMENT = "road-0"
 # Metres east of the road's start, and each vehicle's group.
@@ -32,7 +34,7 @@ def blocks(box, centre, eye, target):
 
 
 class Platoons:
-    def __init__(self, folder, seconds, count=4, speed=8, region_m=100, lies=True):
+    def __init__(self, folder, seconds, count=4, speed=8, region_m=100, lies=True, spare_s=SPARE_S):
         self.seconds, self.count, self.speed, self.region_m = seconds, count, speed, region_m
         last_begins = seconds - LIE_S - 2
         self.begins = [2 + (last_begins - 2) * index / max(1, count - 1) for index in range(count)]
@@ -46,7 +48,7 @@ class Platoons:
         self.city, self.reports = folder / "city.geojson", folder / "reports.jsonl"
         self._write_city()
         with open(self.reports, "w") as out:
-            for tick in range(seconds * 10):
+            for tick in range((seconds + spare_s) * 10):
                 out.writelines(json.dumps(report) + "\n" for report in self._reports_of(tick))
 
     def _write_city(self):

@@ -15,11 +15,14 @@ from itertools import accumulate, pairwise
 from typing import NamedTuple
 
 from rig import read_log
+from stalls import Stalls
 
 DEADLINE_MS = 150
 OLD_WEIGHT_S = 0.3
 CATCH_S = 3
 DOWN_WEIGHTED = 0.5
+DOUBTS = {"lost_position", "blinded", "in_doubt"}
+MOST_DOUBTED = 0.01
 FLAGGED_TRUST = 0.25
 # A leader's scenes are degraded 250 ms after its last commit, which came before its successor's first.
 DEPOSED_WITHIN_S = 0.25
@@ -71,10 +74,14 @@ def is_fresh(delivery):
 
 
 class Record:
-    """One run: the map, the reports sent, the log, and the time from which no fault excuses anything."""
+    """One run: the map, the reports sent and the log.
 
-    def __init__(self, city, reports, log, healed=0):
-        self.healed = healed
+    From `healed` on, only the machine's `stalls` excuse any delay. Shares are taken up to `ends`, so that
+    spare traffic does not dilute them.
+    """
+
+    def __init__(self, city, reports, log):
+        self.healed, self.ends, self.stalls = 0, math.inf, Stalls()
         features = json.loads(city.read_text())["features"]
         lines = [feature for feature in features if feature["geometry"]["type"] == "LineString"]
         self._lon, self._lat = lines[0]["geometry"]["coordinates"][0]
@@ -132,12 +139,12 @@ class Record:
         }
 
     def longest_gap(self):
-        """In seconds, between the fresh scenes of any one vehicle."""
+        """In seconds, between the fresh scenes of any one vehicle, apart from the machine's stalls."""
         gaps = []
         for deliveries in grouped(self.deliveries, lambda delivery: delivery["vehicle"]).values():
             times = [one["t"] + one["latency_ms"] / 1000 for one in deliveries if is_fresh(one)]
             times = [deliveries[0]["t"], *times, deliveries[-1]["t"]]
-            gaps += [later - earlier for earlier, later in zip(times, times[1:])]
+            gaps += [last - first - self.stalls.within(first, last) for first, last in pairwise(times)]
         return max(gaps)
 
 
@@ -473,6 +480,7 @@ def liars_are_caught(record, lies):
             weighted = {one["vehicle"] for one in scene["vehicles"] if (one["trust"] or 0) >= DOWN_WEIGHTED}
             if lie.vehicle in weighted and len(lie.witnesses(weighted, liars, scene["t"])) >= 2:
                 tenths.add(round(scene["t"] * 10))
+        tenths = {tenth for tenth in tenths if tenth / 10 not in record.stalls}
         if len(tenths) > 10 * CATCH_S:
             yield f"{lie.vehicle}, lying from {lie.begins}, went uncaught for {len(tenths) / 10} s"
 
@@ -480,6 +488,20 @@ def liars_are_caught(record, lies):
 def honest_vehicles_are_left_alone(record, lies):
     blamed = record.down_weighted() | {flag["vehicle"] for flag in record.flags}
     yield from (f"{vehicle} is honest" for vehicle in sorted(blamed - {lie.vehicle for lie in lies}))
+
+
+def honest_vehicles_keep_their_weight(record, lies):
+    """Faults may cost them any amount of weight, but the judge's doubts only a little."""
+    liars = {lie.vehicle for lie in lies}
+    entries = [entry | {"t": scene["t"]} for scene in record.scenes for entry in scene["vehicles"]
+               if entry["vehicle"] not in liars and scene["t"] < record.ends]
+    doubted = sum(entry.get("cause") in DOUBTS for entry in entries)
+    if doubted > MOST_DOUBTED * len(entries):
+        yield f"the judge withheld weight in {doubted} of their {len(entries)} entries"
+    healed = (entry for entry in entries if entry["t"] > record.healed)
+    weighted = record.stalls.verdicts(healed, lambda entry: entry["trust"] is not None)
+    if 2 * sum(weighted) < len(weighted):
+        yield f"after the last fault, {weighted.count(False)} of their {len(weighted)} entries have no weight"
 
 
 OF_ANY_TRAFFIC = [
@@ -501,7 +523,7 @@ OF_ANY_TRAFFIC = [
     scenes_are_dated_rightly,
     nobody_is_judged_by_its_own_group,
 ]
-OF_KNOWN_LIES = [liars_are_caught, honest_vehicles_are_left_alone]
+OF_KNOWN_LIES = [liars_are_caught, honest_vehicles_are_left_alone, honest_vehicles_keep_their_weight]
 
 
 def breaches(record, lies=None):

@@ -8,12 +8,16 @@ import time
 import urllib.request
 from pathlib import Path
 
+import stalls
+
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = ROOT / "build" / "harborline"
 # Tests that run side by side get a hundred ports each.
 WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 # The kept clusters of earlier formats have those from 10900.
 BASE_PORT = int(os.environ.get("HARBORLINE_TEST_PORT", "10000")) + 100 * WORKER + (2000 if WORKER >= 9 else 0)
+# The kernel may share processors by session, so what stands for a machine does not share the tests'.
+ON_ITS_OWN = {"start_new_session": True}
 # Opens a page whatever proxy the environment names.
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
@@ -36,11 +40,12 @@ def read_log(path):
 
 
 def eventually(condition, timeout=30):
-    """The condition's first true value."""
-    deadline = time.monotonic() + timeout
+    """The condition's first true value. The time that this machine's stalls take is not counted."""
+    began = time.monotonic()
     while not (value := condition()):
-        assert time.monotonic() < deadline, "it never came true"
+        waited = time.monotonic() - began
         time.sleep(0.1)
+        assert waited < timeout or waited < timeout + stalls.lost_since(began), "it never came true"
     return value
 
 
@@ -57,6 +62,7 @@ class Cluster:
     def __enter__(self):
         try:
             self.run("up", *self._first_start)
+            self.await_preferred_leaders()
         except BaseException:
             self.__exit__()
             raise
@@ -83,6 +89,16 @@ class Cluster:
     def settle(self):
         self.run("status", "--wait", 60)
 
+    def await_preferred_leaders(self):
+        """A node that starts late is handed its regions 2 s later, which is a fault that no test planned."""
+
+        def all_lead():
+            regions = json.loads(self.run("status", "--json", check=False).stdout)["regions"]
+            # The last release doesn't tell.
+            return all(one.get("preferred_leader") in (None, one["leader"]) for one in regions)
+
+        eventually(all_lead, timeout=60)
+
     def folder(self, node):
         return self.dir / "nodes" / node
 
@@ -96,19 +112,20 @@ class Cluster:
         for node in nodes:
             self.signal(node, signal.SIGKILL)
 
-    def drive(self, reports, log):
-        return Drive(self.program, self.dir, reports, log)
+    def drive(self, reports, log, *options):
+        return Drive(self.program, self.dir, reports, log, *options)
 
 
 class Drive:
     """A recording being played, from the moment that its first report leaves."""
 
-    def __init__(self, program, folder, reports, log):
+    def __init__(self, program, folder, reports, log, *options):
         self.log = log
         self.process = subprocess.Popen(
-            [program, "drive", "--dir", folder, "--reports", reports, "--out", log],
+            [program, "drive", "--dir", folder, "--reports", reports, "--out", log, *options],
             stderr=subprocess.PIPE,
             text=True,
+            **ON_ITS_OWN,
         )
         said = []
         for line in self.process.stderr:
@@ -124,6 +141,10 @@ class Drive:
 
     def wait_until(self, second):
         time.sleep(max(0, second - self.elapsed()))
+
+    def stalls(self, dated):
+        """This machine's, on the time line of a recording that begins at that date."""
+        return stalls.of_recording(self.started, self.elapsed(), dated)
 
     def finish(self):
         said = self.process.stderr.read()

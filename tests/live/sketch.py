@@ -10,6 +10,7 @@ import random
 from dataclasses import dataclass, field, replace
 from typing import Callable
 
+import weight
 from rig import harborline
 
 START = 1799150000.0
@@ -157,19 +158,24 @@ class Sketch:
         objects = [entry(thing) for thing in seen]
         return {"t": START + second, "vehicle": vehicle.name, **pose, "objects": objects, **vehicle.fields}
 
-    def replay(self, folder, reports=None):
+    def replay(self, folder, reports=None, options=()):
         city = folder / "city.geojson"
         city.write_text(json.dumps(self.city()))
         lines = "".join(json.dumps(report) + "\n" for report in reports or self.reports())
-        result = harborline("replay", "--city", city, "--reports", "-", "--out", "-", stdin=lines)
-        return Log(map(json.loads, result.stdout.splitlines()), self.ground)
+        result = harborline("replay", "--city", city, "--reports", "-", "--out", "-", *options, stdin=lines)
+        log = Log(map(json.loads, result.stdout.splitlines()), self.ground)
+        weight.bound.demand_of(log.scenes)
+        return log
 
 
 class Log:
-    """A log, with each record's time also as `second`, counted from the start."""
+    """A log, with each record's time also as `second`, counted from the start.
 
-    def __init__(self, records, ground):
-        self.ground = ground
+    In the `unsent` seconds the sender was held up, so a scene may lack a thing. It may not misjudge it.
+    """
+
+    def __init__(self, records, ground, unsent=()):
+        self.ground, self.unsent = ground, unsent
         self.records = [record | {"second": round(record["t"] - START, 4)} for record in records]
         self.scenes, self.flags, self.loads = (
             [one for one in self.records if one["type"] == kind] for kind in ("scene", "flag", "load")
@@ -185,14 +191,23 @@ class Log:
         place = thing.at(scene["second"])
         return [entry for entry in scene["objects"] if math.dist(self.ground.place(entry), place) <= within]
 
+    def _entries(self, thing, scenes, within=1.0):
+        """The thing's entries in these scenes, and None for each that lacks it."""
+        return [entry for scene in scenes
+                for entry in self.find(scene, thing, within) or [None] * (scene["second"] not in self.unsent)]
+
+    def always_shows(self, thing, since, within):
+        entries = self._entries(thing, self.between(since), within)
+        return bool(entries) and all(entries)
+
     def verdicts(self, thing, *span, **where):
         """Every (status, witnesses) that a thing has in a span of seconds, and None if a scene lacks it."""
-        found = [self.find(scene, thing) or [None] for scene in self.between(*span, **where)]
-        return {entry and (entry["status"], entry["witnesses"]) for entries in found for entry in entries}
+        entries = self._entries(thing, self.between(*span, **where))
+        return {entry and (entry["status"], entry["witnesses"]) for entry in entries}
 
     def denies(self, thing, *span):
         """Whether it is shown as a person is whom witnesses miss, that are not seen to detect people."""
-        entries = [entry for scene in self.between(*span) for entry in self.find(scene, thing) or [None]]
+        entries = self._entries(thing, self.between(*span))
         return bool(entries) and all(
             entry and entry["status"] == "unverified" and entry["witnesses"] >= 2 and entry["existence"] < 0.4
             for entry in entries

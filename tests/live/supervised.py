@@ -6,7 +6,7 @@ import threading
 import time
 
 from machines import Machines
-from rig import ROOT
+from rig import ON_ITS_OWN, ROOT
 
 UNIT = configparser.ConfigParser(interpolation=None)
 UNIT.read(ROOT / "packaging" / "harborline.service")
@@ -41,9 +41,8 @@ class Supervised(Machines):
                 if self._is_over:
                     return
                 command = [self.installed[node], "node", "--dir", self.machine(node)]
-                # In a session of its own, as under systemd. The kernel may share processors by session.
                 process = subprocess.Popen(
-                    command, stderr=log, env=environment, cwd=self.machine(node), start_new_session=True
+                    command, stderr=log, env=environment, cwd=self.machine(node), **ON_ITS_OWN
                 )
                 self.processes[node] = process
             threading.Thread(target=self._supervise, args=(node, process, environment), daemon=True).start()

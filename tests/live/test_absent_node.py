@@ -1,16 +1,16 @@
 """One absent node never needs an operator, whatever else restarts."""
 
 import subprocess
-import time
 
 import convoy
 import pytest
-from convoy import START
+import stalls
 from platoons import Platoons
+from liars import assert_no_weight_for
 from promises import is_fresh
+from releases import each_release_that_left, thawed
 from rig import PROGRAM, Cluster, eventually
-from test_upgrade import RELEASED
-from trial import Trial, copy_disk, end, flagged_vehicles, swap_disk
+from trial import Trial, copy_disk, end, flagged_vehicles, forget_rows, swap_disk
 
 SERVED_WITHIN_S = 5
 
@@ -23,9 +23,10 @@ def start(cluster, *nodes):
 
 
 def assert_trusted(trial, since, until):
-    due = [one for one in trial.record.deliveries if since < one["t"] - START < until]
+    last = trial.record.stalls.after(trial.start + since, until - since) - trial.start
+    due = trial.between(trial.record.deliveries, since, last)
     assert {one["vehicle"] for one in due if is_fresh(one)} == {one["vehicle"] for one in due} != set()
-    assert sum(map(is_fresh, due)) > 0.9 * len(due)
+    assert trial.fresh_share(since, until) > 0.9
 
 
 @pytest.mark.parametrize("nodes", [4, 9])
@@ -59,7 +60,7 @@ def test_a_power_cut_leaves_one_node_off_and_another_with_an_old_disk(tmp_path, 
             swap_disk(cluster, restored, copy)
             restarted = start(cluster, *(node for node in cluster.names if node != absent))
             began = trial.drive.elapsed()
-            time.sleep(SERVED_WITHIN_S - 2)
+            stalls.sleep(SERVED_WITHIN_S - 2)
             assert all(segment["leader"] for segment in cluster.status()["segments"])
         trial.assert_safe()
         assert_trusted(trial, began + SERVED_WITHIN_S - 1, began + SERVED_WITHIN_S)
@@ -68,12 +69,9 @@ def test_a_power_cut_leaves_one_node_off_and_another_with_an_old_disk(tmp_path, 
         process.wait()
 
 
-@pytest.mark.parametrize("release", RELEASED)
-def test_regions_of_three_members_grow_by_themselves_and_then_spare_a_node(tmp_path, city, release):
-    with Cluster(tmp_path, city, nodes=6, program=RELEASED[release]) as cluster:
-        convoy.catch_liars(cluster)
-        cluster.run("down")
-        cluster.program = PROGRAM
+@each_release_that_left("two_liars")
+def test_regions_of_three_members_grow_by_themselves_and_then_spare_a_node(tmp_path, version):
+    with thawed(version, "two_liars", tmp_path) as cluster:
         cluster.run("up")
         eventually(lambda: {region["working"] for region in cluster.status()["regions"]} == {5}, timeout=10)
         end(cluster, *cluster.names)
@@ -84,23 +82,19 @@ def test_regions_of_three_members_grow_by_themselves_and_then_spare_a_node(tmp_p
         process.wait()
 
 
-def test_old_disks_that_outvote_an_absent_node_raise_an_alarm_when_it_returns(tmp_path, city):
+def test_old_disks_that_outvote_an_absent_node_get_its_flags_when_it_returns(tmp_path, city):
     with Cluster(tmp_path, city, nodes=4) as cluster:
         absent, *restored = cluster.segment("road-0")["replicas"]
         copies = {node: copy_disk(cluster, node) for node in restored}
         convoy.catch_liars(cluster)
         end(cluster, *cluster.names)
+        forget_rows(cluster)
         for node, copy in copies.items():
             swap_disk(cluster, node, copy)
         restarted = start(cluster, *restored)
         eventually(lambda: all(one["leader"] for one in cluster.status()["segments"]))
         restarted += start(cluster, absent)
-
-        def alarms():
-            return "commits that are lost" in cluster.run("status", check=False).stdout
-
-        eventually(alarms)
-        cluster.run("vouch", "--all-stuck", "--reason", "three backups were restored by mistake")
-        eventually(lambda: not alarms())
+        cluster.settle()
+        assert_no_weight_for(cluster)
     for process in restarted:
         process.wait()

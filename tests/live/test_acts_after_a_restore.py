@@ -7,15 +7,15 @@ import time
 import convoy
 import pytest
 from open_bug import require
+from releases import released
 from rig import PROGRAM, harborline
 from standard_fleet import bind, town
 from test_backup import back_up, flags_of
 from test_binding import add, bind as bind_rows
 from test_erasure import files_that_name
 from test_exports_and_samples import for_the_convoy, with_clock
-from test_later_acts import SMALL, first_vehicle, set_expiry, weighed
+from test_later_acts import SMALL, first_vehicle, set_expiry, start_upgraded_nodes, weighed
 from test_open_operators_tools import restore_afresh
-from test_upgrade_steps import released
 
 
 def add_viewer(cluster):
@@ -108,8 +108,9 @@ def test_a_withdrawal_that_is_repeated_after_a_restore_leaves_the_other_pseudony
 
 @pytest.mark.parametrize("trigger", [False, True])
 def test_no_list_revives_a_pseudonym_that_was_withdrawn_after_going_back(tmp_path, trigger):
-    old = released("0.6.0")
-    with town(tmp_path, *SMALL) as (cluster, send):
+    old = released()
+    with town(tmp_path, *SMALL, program=old) as (cluster, send):
+        start_upgraded_nodes(cluster)
         bind(cluster)
         stolen, pseudonyms = first_vehicle(tmp_path / "kit" / "pseudonyms.csv")
         cluster.program = old if trigger else PROGRAM

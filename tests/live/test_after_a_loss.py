@@ -1,28 +1,20 @@
-"""The runbook's steps for records that were lost."""
+"""A home has lost its dossiers, and no operator does anything about that."""
 
 import shutil
 import time
 
 import convoy
 import pytest
-from liars import states
-from rig import Cluster, eventually
+from liars import assert_no_weight_for, states
+from rig import Cluster
 from test_after_operators import dossier
-from test_lost_dossiers import members_of, stand
-from trial import copy_disk, end, forget_receipts, swap_disk
+from test_lost_dossiers import assert_flagged_at, members_of
+from trial import copy_disk, end, forget_rows, swap_disk
 
 HIDERS_HOME = "r1"
 PARKED_AFTER_S = 14
 
 either_way = pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
-
-
-def names_the_hider(cluster):
-    return "a later record of each was lost: hider" in cluster.run("status", check=False).stdout
-
-
-def put_flags_back(cluster):
-    cluster.run("vouch", "--all-stuck", "--reason", "old disks were put back")
 
 
 @pytest.fixture(scope="module")
@@ -40,7 +32,7 @@ def staged(tmp_path_factory):
         cluster.run("flags confirm", "hider-1", "--reason", "on camera")
         time.sleep(PARKED_AFTER_S)
         end(cluster, *cluster.names)
-        forget_receipts(cluster)
+        forget_rows(cluster)
         for node, copy in copies.items():
             swap_disk(cluster, node, copy)
             shutil.rmtree(copy)
@@ -49,12 +41,11 @@ def staged(tmp_path_factory):
 
 
 @pytest.fixture
-def alarmed(staged):
+def lost(staged):
     cluster, disks = staged
     shutil.copytree(disks, cluster.dir)
     try:
         cluster.run("up")
-        eventually(lambda: names_the_hider(cluster))
         cluster.settle()
         yield cluster
     finally:
@@ -62,49 +53,40 @@ def alarmed(staged):
         shutil.rmtree(cluster.dir)
 
 
-@either_way
-def test_a_liar_that_is_erased_under_the_alarm_comes_back_flagged(alarmed, tmp_path, trigger):
-    if trigger:
-        alarmed.run("erase", "hider", "--timeout", 5, check=False)
-    put_flags_back(alarmed)
-    alarmed.run("erase", "hider")
-    alarmed.run("rekey", "hider", "--out", tmp_path)
-    assert dossier(alarmed, "hider")["open_flags"] == ["hider-1"]
+def test_a_liar_that_is_erased_comes_back_flagged(lost, tmp_path):
+    lost.run("erase", "hider")
+    lost.run("rekey", "hider", "--out", tmp_path)
+    assert dossier(lost, "hider")["open_flags"] == ["hider-1"]
+    assert_no_weight_for(lost)
 
 
-def test_an_erasure_that_cannot_reach_the_dossier_leaves_its_flag_to_be_put_back(alarmed, tmp_path):
-    end(alarmed, *members_of(alarmed, HIDERS_HOME))
-    assert alarmed.run("erase", "hider", "--timeout", 1, check=False).returncode == 1
-    alarmed.run("up")
-    alarmed.run("erase", "hider")
-    assert "a later record of each was lost" not in alarmed.run("status", check=False).stdout
-    alarmed.run("backup", "--out", tmp_path / "backup")
-    alarmed.run("rekey", "hider", "--out", tmp_path)
-    assert dossier(alarmed, "hider")["behind"]
-    alarmed.run("dossier", "hider", "--restore", "checked")
-    assert dossier(alarmed, "hider")["open_flags"] == ["hider-1"]
-    assert states(alarmed)["hider-1"] == "confirmed"
+def test_so_does_one_whose_erasure_could_not_reach_its_dossier_at_first(lost, tmp_path):
+    end(lost, *members_of(lost, HIDERS_HOME))
+    assert lost.run("erase", "hider", "--timeout", 1, check=False).returncode == 1
+    lost.run("up")
+    lost.run("erase", "hider")
+    lost.run("backup", "--out", tmp_path / "backup")
+    lost.run("rekey", "hider", "--out", tmp_path)
+    assert dossier(lost, "hider")["open_flags"] == ["hider-1"]
+    assert states(lost)["hider-1"] == "confirmed"
+    assert_no_weight_for(lost)
 
 
 @either_way
-def test_an_erased_vehicle_stops_no_backup(alarmed, tmp_path, trigger):
-    put_flags_back(alarmed)
-    alarmed.run(*(["erase"] if trigger else ["revoke", "--vehicle"]), "hider")
-    alarmed.run("dossier", "hider", "--restore", "checked", check=False)
-    assert alarmed.run("backup", "--out", tmp_path / "backup", check=False).returncode == 0
+def test_a_backup_has_the_flag_that_a_revoked_or_erased_vehicles_dossier_lacks(lost, tmp_path, trigger):
+    lost.run(*(["erase"] if trigger else ["revoke", "--vehicle"]), "hider")
+    lost.run("backup", "--out", tmp_path / "backup")
+    lost.run("down")
+    forget_rows(lost)
+    lost.run("restore", "--from", tmp_path / "backup")
+    lost.run("up")
+    lost.run("rekey", "hider", "--out", tmp_path)
+    assert_no_weight_for(lost)
 
 
 @either_way
-def test_status_names_a_parked_vehicle_that_has_no_weight(alarmed, trigger):
-    assert dossier(alarmed, "hider")["behind"]
+def test_a_liar_that_is_parked_again_has_its_flag_when_it_drives(lost, trigger):
+    assert dossier(lost, "hider")["open_flags"] == ["hider-1"]
     time.sleep(PARKED_AFTER_S if trigger else 0)
-    assert names_the_hider(alarmed)
-
-
-@either_way
-def test_a_vehicle_that_is_restored_while_parked_has_a_trust_when_it_drives(alarmed, trigger):
-    put_flags_back(alarmed)
-    if not trigger:
-        stand(alarmed, 200, seconds=2)
-    alarmed.run("dossier", "hider", "--restore", "checked")
-    assert stand(alarmed, 200, seconds=3)
+    assert states(lost)["hider-1"] == "confirmed"
+    assert_flagged_at(lost, 200)

@@ -2,21 +2,20 @@
 
 import hashlib
 import json
-import re
 import shutil
 import subprocess
 
 import convoy
 import pytest
 from client_kit import enrol
-from machines import Machines, is_served, is_served_with_library_of
-from rig import PROGRAM, ROOT, Cluster, eventually, harborline
+from liars import assert_no_weight_for
+from machines import Machines, is_served
+from rig import PROGRAM, Cluster, eventually, harborline
 from test_after_operators import dossier
 from test_backup import back_up, burn, flags_of, keep_only_the_authority, restore
 from test_erasure import files_that_name, witnesses_against_the_inventor
 from test_lost_dossiers import members_of, stand
-from test_upgrade_steps import released, upgrade
-from trial import copy_disk, forget_receipts, swap_disk
+from trial import copy_disk, forget_rows, swap_disk
 
 
 @pytest.fixture
@@ -29,7 +28,7 @@ def operators_copy(cluster):
     return shutil.copytree(cluster.dir, cluster.dir.parent / "maria", ignore=shutil.ignore_patterns("nodes"))
 
 
-def test_no_backup_is_taken_while_a_dossier_lacks_its_flag(tmp_path):
+def test_a_backup_has_the_flag_that_a_dossier_lacks(tmp_path):
     with Cluster(tmp_path, convoy.write_city(tmp_path / "city.geojson", road_count=20), nodes=10) as cluster:
         cluster.settle()
         cluster.run("down")
@@ -41,23 +40,16 @@ def test_no_backup_is_taken_while_a_dossier_lacks_its_flag(tmp_path):
         stand(cluster, 500 * home + 250, seconds=3)
         members = members_of(cluster, dossier(cluster, "hider")["holder"])
         cluster.kill(*cluster.names)
-        forget_receipts(cluster)
+        forget_rows(cluster)
         for node in members:
             swap_disk(cluster, node, copies[node])
         cluster.run("up")
-        for region in cluster.status()["regions"]:
-            if any("replica knew" in alarm for alarm in region["alarms"]):
-                cluster.run("vouch", "--region", region["region"], "--reason", "old disks", check=False)
-        refused = cluster.run("backup", "--out", tmp_path / "backup", "--timeout", 5, check=False)
-        assert "lost records" in refused.stderr and not (tmp_path / "backup").exists()
-
-        def is_mended():
-            cluster.run("vouch", "--all-stuck", "--reason", "old disks", check=False)
-            cluster.run("dossier", "hider", "--restore", "checked", check=False)
-            return cluster.run("backup", "--out", tmp_path / "backup", check=False).returncode == 0
-
-        eventually(is_mended, timeout=60)
-        assert back_up(cluster)[1]["flagged"] == 2
+        backup, _ = back_up(cluster)
+        cluster.run("down")
+        keep_only_the_authority(cluster)
+        cluster.run("restore", "--from", backup)
+        cluster.run("up")
+        assert_no_weight_for(cluster)
 
 
 def test_a_forced_restore_needs_the_file_of_a_node_that_refuses_it(machines, tmp_path):
@@ -107,15 +99,6 @@ def test_the_heir_of_many_is_found_by_operators_and_stops_old_nodes(tmp_path):
         harborline("status", "--dir", maria, "--wait", 30)
         old = subprocess.run([PROGRAM, "node", "--dir", ashes / "n1"], capture_output=True, timeout=60)
         assert old.returncode == 3
-
-
-def test_a_library_that_takes_no_notices_is_served_with_a_new_file(trio, tmp_path):
-    old = released("0.4.0")
-    key = enrol(trio, tmp_path, "car")
-    assert "`harborline enrol`" in trio.run("restore", "--from", back_up(trio)[0], "--force").stdout
-    trio.run("up")
-    trio.run("enrol", "car", "--out", key.parent)
-    assert is_served_with_library_of(old, key, reports=100)
 
 
 def test_status_tells_of_a_name_that_a_late_erasure_leaves_until_a_publication(trio, tmp_path):
@@ -169,25 +152,3 @@ def test_an_erasure_reaches_or_names_the_drafts_that_crashes_left(machines, tmp_
     of_0_6_0.unlink()
     machines.run("erase", "the-mayors-car")
     assert not any(files_that_name("the-mayors-car", machines.machine(node)) for node in machines.names)
-
-
-def test_the_steps_for_going_back_keep_an_erased_vehicle_out(tmp_path, city):
-    old = released("0.5.0")
-    id_of_name = re.search(r"`(printf [^`]*b2sum[^`]*)`", (ROOT / "docs" / "upgrading.md").read_text())[1]
-    with Cluster(tmp_path, city, nodes=3, program=old) as cluster:
-        keys = {name: enrol(cluster, tmp_path, name) for name in ("honest", "stolen")}
-        cluster.run("down")
-        copies = shutil.copytree(cluster.dir, tmp_path / "copies")
-        upgrade(cluster)
-        cluster.run("erase", "stolen")
-        events = json.loads(cluster.run("audit", "--json").stdout)["events"]
-        cluster.run("down")
-        shutil.rmtree(cluster.dir)
-        shutil.copytree(copies, cluster.dir)
-        cluster.program = old
-        cluster.run("up")
-        names = {subprocess.getoutput(id_of_name.replace("NAME", name)): name for name in keys}
-        for event in events:
-            if event["type"] == "vehicle_erased":
-                cluster.run("revoke", "--vehicle", names[event["subject"]], "--force")
-        assert {name for name, key in keys.items() if is_served_with_library_of(old, key)} == {"honest"}

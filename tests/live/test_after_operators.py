@@ -6,7 +6,7 @@ import time
 
 import convoy
 import pytest
-from liars import catch, states
+from liars import assert_no_weight_for, catch, states
 from machines import Machines
 from network import VEHICLES, WiredCluster
 from open_bug import with_control
@@ -53,12 +53,8 @@ def test_a_flag_after_a_lost_dossier_has_an_id_of_its_own(tmp_path, city, trigge
         for node in members if trigger else members[:1]:
             shutil.rmtree(cluster.folder(node) / "data")
         cluster.run("up", "--timeout", 3, check=False)
-        for reason in ("the disks are lost", "the loss is accepted"):
-            cluster.run("vouch", "--all-stuck", "--reason", reason)
-            time.sleep(2)
-        convoy.drive_honestly(cluster).finish()
-        if dossier(cluster, "hider")["behind"]:
-            cluster.run("dossier", "hider", "--restore", "checked")
+        cluster.run("vouch", "--all-stuck", "--reason", "the disks are lost")
+        assert_no_weight_for(cluster, ["inventor"])
         cluster.drive(convoy.write_reports(tmp_path / "again.jsonl", (1, 8)), tmp_path / "again.log").finish()
         eventually(lambda: dossier(cluster, "hider")["flags"] == 1)
         own = sorted(state == "cleared" for flag, state in states(cluster).items() if "hider" in flag)
@@ -112,8 +108,8 @@ def test_a_sound_vouch_stands_when_the_lost_nodes_return_after_its_operator_has_
         cluster.stop(*lost)
         shutil.copy(cluster.dir / "authority.key", tmp_path / "maria")
         harborline("vouch", "--dir", tmp_path / "maria", "--all-stuck", "--reason", "flooded")
-        time.sleep(8)  # Scenes are marked until the lost nodes' leases have run out.
-        catch(cluster, ["bus"])
+        # Meanwhile the lost nodes' leases run out, and the witnesses' probation ends.
+        catch(cluster, ["bus"], lambda truck, second: [truck] * (not 9 <= second < 13), seconds=14.5)
         cluster.run("flags confirm", "bus-1", "--reason", "on camera")
         cluster.run("revoke", "--operator", "maria")
         cluster.stop("n0")

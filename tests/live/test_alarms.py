@@ -3,14 +3,14 @@
 import csv
 import io
 import json
+import re
 import resource
-import shutil
-import subprocess
-from contextlib import ExitStack
 
 import convoy
-from rig import DIRECT, PROGRAM, Cluster, eventually
-from trial import forget_receipts
+from liars import assert_no_weight_for, states
+from rig import DIRECT, Cluster, eventually
+from test_vouching import started
+from trial import copy_disk, forget_rows, swap_disk
 
 
 def test_a_node_with_a_full_disk_is_not_up_once_its_replicas_have_moved(tmp_path, city):
@@ -23,72 +23,63 @@ def test_a_node_with_a_full_disk_is_not_up_once_its_replicas_have_moved(tmp_path
         assert f"Disk failed on {full}" in cluster.run("status").stdout
 
 
-def test_disks_restored_from_old_copies_raise_an_alarm_until_their_vehicles_are_restored(tmp_path, city):
+def test_a_region_whose_disks_all_go_back_gets_its_flags_from_the_other_nodes(tmp_path, city):
     with Cluster(tmp_path, city, nodes=12) as cluster:
         members = cluster.segment("road-0")["replicas"]
         cluster.drive(convoy.write_reports(tmp_path / "a.jsonl", (0, 2)), tmp_path / "a.log").finish()
         cluster.run("down")
-        for node in members:
-            shutil.copytree(cluster.folder(node) / "data", tmp_path / node)
+        copies = {node: copy_disk(cluster, node) for node in members}
         cluster.run("up")
         convoy.catch_liars(cluster)
         assert "ALARM" not in cluster.run("status").stdout
 
         cluster.run("down")
-        forget_receipts(cluster)
-        for node in members:
-            shutil.rmtree(cluster.folder(node) / "data")
-            shutil.copytree(tmp_path / node, cluster.folder(node) / "data")
-        cluster.run("up", check=False)
-        cluster.drive(convoy.write_reports(tmp_path / "b.jsonl", (8, 9)), tmp_path / "b.log").finish()
-        alarmed = [region for region in cluster.status()["regions"] if region["alarms"]]
-        assert alarmed and ": records were lost" in cluster.run("status").stdout
-        page = DIRECT.open(f"http://{cluster.node(alarmed[0]['leader'])['metrics']}/metrics").read().decode()
-        assert "harborline_regions_rolled_back 0" not in page
-
-        assert json.loads(cluster.run("dossier", "hider", "--json").stdout)["behind"]
-        restored = cluster.run("dossier", "hider", "--restore", "its sensor was changed", "--json")
-        assert not json.loads(restored.stdout)["behind"]
-        assert "its sensor was changed" in cluster.run("audit").stdout
+        forget_rows(cluster)
+        for node, copy in copies.items():
+            swap_disk(cluster, node, copy)
+        cluster.run("up")
+        assert_no_weight_for(cluster)
+        assert set(states(cluster)) == {"hider-1", "inventor-1"}
 
 
-def test_a_member_that_returns_with_later_commits_raises_an_alarm_until_an_operator_vouches(tmp_path, city):
-    def alarmed():
-        return [region["region"] for region in cluster.status()["regions"] if region["alarms"]]
+def confirm_the_hider(cluster):
+    cluster.run("flags confirm", "hider-1", "--reason", "on camera")
+    return json.loads(cluster.run("flags show", "hider-1", "--json").stdout)
 
-    def trusts():
-        scenes = convoy.drive_honestly(cluster).finish()["scene"]
-        entries = [entry for scene in scenes for entry in scene["vehicles"]]
-        return {entry["trust"] for entry in entries if entry["vehicle"] in convoy.CONNECTED}
 
+def assert_its_records_are_back(cluster, shown):
+    assert states(cluster)["hider-1"] == "confirmed" and "on camera" in cluster.run("audit").stdout
+    again = json.loads(cluster.run("flags show", "hider-1", "--json").stdout)
+    assert shown["evidence"] and (again["t"], again["evidence"]) == (shown["t"], shown["evidence"])
+
+
+def test_a_member_that_returns_with_later_commits_brings_its_flags_back(tmp_path, city):
     with Cluster(tmp_path, city, nodes=5) as cluster:
-        _, *rolled_back = cluster.segment("road-1")["replicas"]
+        members = cluster.segment("road-1")["replicas"]
         cluster.run("down")
-        for node in rolled_back:
-            shutil.copytree(cluster.folder(node) / "data", tmp_path / node)
+        copies = {node: copy_disk(cluster, node) for node in members}
         cluster.run("up")
         convoy.catch_liars(cluster)
         convoy.assert_liars_remembered(cluster)
+        shown = confirm_the_hider(cluster)
+        # A restart can change the leader, and a standby may not have the decision yet.
+        _, *rolled_back = cluster.segment("road-1")["replicas"]
         cluster.run("down")
-        forget_receipts(cluster)
-        with ExitStack() as running:
-            for node in rolled_back:
-                shutil.rmtree(cluster.folder(node) / "data")
-                shutil.copytree(tmp_path / node, cluster.folder(node) / "data")
-            for node in rolled_back:
-                command = [PROGRAM, "node", "--dir", cluster.dir, "--name", node]
-                running.callback(running.enter_context(subprocess.Popen(command)).kill)
+        forget_rows(cluster)
+        for node in rolled_back:
+            swap_disk(cluster, node, copies[node])
+        with started(cluster, rolled_back):
             eventually(lambda: all(entry["leader"] for entry in cluster.status()["segments"]))
-            assert alarmed() == []
+            assert states(cluster) == {}
 
             cluster.run("up")
-            eventually(lambda: cluster.segment("road-1")["region"] in alarmed())
-            assert "knew of commits that this region has lost" in cluster.run("status").stdout
-            assert trusts() == {None}
-            for region in alarmed():
-                cluster.run("vouch", "--region", region, "--reason", "the audit was compared")
-            eventually(lambda: "knew of commits" not in cluster.run("status").stdout)
-            assert trusts() != {None} and "the audit was compared" in cluster.run("audit").stdout
+            cluster.settle()
+            assert_no_weight_for(cluster)
+            assert_its_records_are_back(cluster, shown)
+            assert "its disks were found to be old or lost" in cluster.run("status").stdout
+            leader = next(region["leader"] for region in cluster.status()["regions"] if region["alarms"])
+            page = DIRECT.open(f"http://{cluster.node(leader)['metrics']}/metrics").read().decode()
+            assert re.search(r"^harborline_regions_rolled_back [1-9]", page, re.MULTILINE)
 
 
 def test_a_new_map_does_not_rewrite_where_a_flag_was_raised(trio, city):

@@ -9,10 +9,10 @@ from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from types import SimpleNamespace
 
-import promises
 import pytest
 from network import Namespace, shell
-from rig import PROGRAM, ROOT, Cluster, harborline
+from promises import is_fresh
+from rig import ON_ITS_OWN, PROGRAM, ROOT, Cluster, harborline
 from trial import Trial
 
 HEADROOM = 1.5
@@ -63,7 +63,7 @@ def cluster_behind_a_backhaul(folder, city, nodes):
             for name in cluster.names:
                 log = closer.enter_context(open(cluster.folder(name) / "log", "w"))
                 command = [PROGRAM, "node", "--dir", cluster.dir, "--name", name]
-                node = closer.enter_context(subprocess.Popen(command, stderr=log))
+                node = closer.enter_context(subprocess.Popen(command, stderr=log, **ON_ITS_OWN))
                 closer.callback(node.kill)
         cluster.settle()
         yield cluster, Backhaul(cabinets)
@@ -114,6 +114,7 @@ def test_scenes_are_fresh_again_soon_after_an_outage(
             bandwidth = HEADROOM * (backhaul.carried_bits() - before) / 3
             trial.at(OUT_AT_S)
             backhaul.cut()
+            cut_s = trial.drive.elapsed()
             trial.at(back_s)
             backhaul.limit(bandwidth)
             trial.at(back_s + HEALS_WITHIN_S)
@@ -123,15 +124,10 @@ def test_scenes_are_fresh_again_soon_after_an_outage(
                 trial.at(watched_until_s)
                 backhaul.limit(UNLIMITED)
     trial.assert_safe()
-
-    def fresh_share(since_s, until_s):
-        start = round(trial.record.reports[0]["t"])
-        due = [one for one in trial.record.deliveries if since_s <= one["t"] - start < until_s]
-        return sum(map(promises.is_fresh, due)) / len(due)
-
-    print(*(f"{fresh_share(second, second + 1):.1%}" for second in range(back_s, watched_until_s)))
-    assert fresh_share(OUT_AT_S + 0.5, back_s - 0.5) == 0, "the backhaul was not out"
-    recovering = range(back_s, back_s + HEALS_WITHIN_S)
-    assert max(fresh_share(second, second + 1) for second in recovering) >= 0.99, "it needed more bandwidth"
+    recovering = [trial.fresh_share(second, second + 1) for second in range(back_s, watched_from_s)]
+    print(*(f"{share:.1%}" for share in recovering))
+    out = trial.between(trial.record.deliveries, cut_s + 0.5, back_s - 0.5)
+    assert not any(map(is_fresh, out)), "the backhaul was not out"
+    assert max(recovering) >= 0.99, "it needed more bandwidth"
     trial.assert_healed_within(watched_until_s)
-    assert fresh_share(watched_from_s, watched_until_s) >= 0.99
+    assert trial.fresh_share(watched_from_s, watched_until_s) >= 0.99

@@ -7,19 +7,21 @@ import shutil
 import signal
 import socket
 import subprocess
-import threading
 import time
 from contextlib import ExitStack, contextmanager
 
 import convoy
 import pytest
+from background import in_background
 from client_kit import enrol, kit, next_scene
+from liars import assert_no_weight_for
 from machines import Machines, is_served
 from promises import is_fresh
 from rig import BASE_PORT, PROGRAM, Cluster, eventually, harborline, read_log
-from standard_fleet import bind, town, weights_in
+from standard_fleet import bind, town
+from test_after_operators import dossier
 from test_client_clock import SHIFTED_CLOCK, preloadable
-from trial import copy_disk, swap_disk
+from trial import copy_disk, forget_rows, swap_disk
 
 LIARS = {"hider", "inventor"}
 YEAR_S = 365 * 86400
@@ -66,8 +68,9 @@ def restore(cluster, backup, ports, *options, environment=None):
     listing = cluster.dir.parent / "nodes.txt"
     listing.write_text("".join(f"{name} 127.0.0.1:{BASE_PORT + port} {BASE_PORT + 70 + port}\n"
                                for name, port in ports.items()))
-    command = [PROGRAM, "restore", "--dir", cluster.dir, "--from", backup, "--nodes-file", listing, "--json"]
-    said = subprocess.run([*command, *options], stdout=subprocess.PIPE, check=True, env=environment).stdout
+    command = [cluster.program, "restore", "--dir", cluster.dir, "--from", backup, "--nodes-file", listing]
+    command += ["--json", *options]
+    said = subprocess.run(command, stdout=subprocess.PIPE, check=True, env=environment).stdout
     cluster.names = list(ports)
     for node in cluster.names:
         cluster.deploy(node)
@@ -78,19 +81,12 @@ def restore(cluster, backup, ports, *options, environment=None):
 
 @contextmanager
 def repeatedly(step):
-    done = threading.Event()
-
-    def run():
+    def run(done):
         while not done.is_set():
             step()
 
-    thread = threading.Thread(target=run)
-    thread.start()
-    try:
+    with in_background(run):
         yield
-    finally:
-        done.set()
-        thread.join()
 
 
 @contextmanager
@@ -212,11 +208,27 @@ def test_vehicles_run_on_through_three_restores_of_one_backup(tmp_path, city):
             restore(cluster, backup, ports, environment=os.environ | clock | {"SHIFT": str(shift_s)})
             frames.append(next_frame())
             assert frames[-1] >> 46 == (frames[-2] >> 46) + 1
-            convoy.assert_liars_remembered(cluster)
+            assert_no_weight_for(cluster)
             assert json.loads(cluster.run("flags show", "hider-1", "--json").stdout) == evidence
             assert all(flag["held"] for flag in flags_of(cluster).values())
             assert not any(region["alarms"] for region in cluster.status()["regions"])
         assert cluster.run("audit").stdout.count("cluster_restored") == 3
+
+
+@pytest.mark.parametrize("keeps_directory", [False, True])
+def test_a_restore_has_the_flags_since_the_backup_that_its_directory_has_seen(trio, keeps_directory):
+    convoy.drive_honestly(trio).finish()
+    backup, _ = back_up(trio)
+    convoy.catch_liars(trio)
+    trio.run("flags confirm", "hider-1", "--reason", "on camera")
+    trio.run("down")
+    if not keeps_directory:
+        keep_only_the_authority(trio)
+    trio.run("restore", "--from", backup)
+    forget_rows(trio)  # The new nodes have them before any command reaches them.
+    trio.run("up")
+    assert dossier(trio, "w1")["on_probation"]
+    assert_no_weight_for(trio, LIARS if keeps_directory else [])
 
 
 def test_a_fleet_finds_new_addresses_and_no_version_or_flag_goes_back(tmp_path, city):
@@ -232,6 +244,7 @@ def test_a_fleet_finds_new_addresses_and_no_version_or_flag_goes_back(tmp_path, 
         log = read_log(drive.log)
         served = {one["vehicle"] for one in log["delivery"] if is_fresh(one) and one["frame"] >> 46 == 1}
         assert served == {*convoy.CONNECTED, "loner"}
+        assert_no_weight_for(cluster)
         after = convoy.drive_honestly(cluster).finish()
         assert convoy.flagged_in(after) == LIARS
         old, new = ([one["version"] for scene in run["scene"] for one in scene["vehicles"] if one["trust"]]
@@ -271,7 +284,7 @@ def test_keys_revoked_since_are_shut_out_and_so_are_old_nodes_and_disks(tmp_path
 
 
 def test_a_gateway_keeps_its_key_and_a_pseudonym_still_binds_once(tmp_path):
-    with town(tmp_path, "--duration", 3, "--set", "traffic.connected=30") as (cluster, send):
+    with town(tmp_path, "--duration", 20, "--set", "traffic.connected=30") as (cluster, send):
         bind(cluster)
         backup, contents = back_up(cluster)
         assert contents["ledger_entries"] > 0
@@ -279,7 +292,9 @@ def test_a_gateway_keeps_its_key_and_a_pseudonym_still_binds_once(tmp_path):
         keep_only_the_authority(cluster)
         cluster.run("restore", "--from", backup)
         cluster.run("up")
-        assert len(weights_in(send("udp", "mqtt"))) >= 25
+        entries = [entry for scene in send("udp", "mqtt")["scene"] for entry in scene["vehicles"]]
+        assert len({entry["vehicle"] for entry in entries if entry.get("cause") == "probation"}) >= 25
+        assert len({entry["vehicle"] for entry in entries if (entry["trust"] or 0) >= 0.5}) >= 25
         header, first, *rest = (tmp_path / "kit" / "pseudonyms.csv").read_text().splitlines()
         other = next(row.split(",")[0] for row in rest if row.split(",")[0] != first.split(",")[0])
         (tmp_path / "stolen.csv").write_text(f"{header}\n{other},{first.split(',', 1)[1]}\n")
@@ -302,9 +317,10 @@ def test_copies_of_running_disks_are_made_good_by_a_backup_of_them(trio):
     for node, copy in copies.items():
         swap_disk(trio, node, copy)
     trio.run("up", check=False)
-    trio.run("vouch", "--all-stuck", "--reason", "only copies are left", check=False)
+    trio.run("vouch", "--all-stuck", "--reason", "only copies are left")
     trio.run("restore", "--from", back_up(trio)[0], "--force")
     trio.run("up")
+    assert_no_weight_for(trio)
     log = convoy.drive_honestly(trio).finish()
     assert convoy.flagged_in(log) == LIARS
     assert {one["vehicle"] for one in log["delivery"] if is_fresh(one)} == {*convoy.CONNECTED, "loner"}

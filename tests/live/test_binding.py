@@ -79,6 +79,7 @@ def test_a_pseudonym_binds_once_even_after_it_expires(depot, tmp_path):
         (f"c,{'e' * 16},2200-01-01", 'no vehicle named "c"'),
         ("a,1.23457E+15,2200-01-01", "not 16 hexadecimal digits"),
         (f"a,{'e' * 16},3/1/2200", "expires is"),
+        (f"a,{1:016x},2199-01-01", "harborline withdraw"),
     ]:
         refusal = bind(depot, new + row, check=False)
         assert ":3: " in refusal and cause in refusal

@@ -1,16 +1,16 @@
 """Clients in Python, C and C++ read from a running cluster which fields of an object are borne out."""
 
 import subprocess
-import threading
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 
 import convoy
 import pytest
+from background import in_background
 from client_kit import enrol, kit
-from rig import ROOT, Cluster, eventually
-from test_old_libraries import is_served
-from test_upgrade_steps import released
+from machines import is_served_with_library_of
+from releases import released
+from rig import PROGRAM, ROOT, Cluster, eventually
 
 WITNESSES = [(1235, 8), (1250, -14), (1266, 9)]
 TRUCK = (1250, 0)
@@ -63,22 +63,25 @@ def report_of(place):
     return kit.Report(time.time(), *convoy.lat_lon(*place), heading=90, speed=0, objects=objects)
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    folder, done = tmp_path_factory.mktemp("fields"), threading.Event()
+@contextmanager
+def watched(folder, program=PROGRAM):
+    """A cluster on whose road three witnesses stand round a truck."""
     city = convoy.write_city(folder / "city.geojson")
-    with Cluster(folder, city, nodes=3) as running, ExitStack() as stack:
-        clients = [stack.enter_context(kit.Client(enrol(running, folder, f"w{index}"))) for index in range(3)]
+    with Cluster(folder, city, nodes=3, program=program) as cluster, ExitStack() as stack:
+        clients = [stack.enter_context(kit.Client(enrol(cluster, folder, f"w{index}"))) for index in range(3)]
 
-        def witness():
+        def witness(done):
             while not done.wait(0.1):
                 for client, place in zip(clients, WITNESSES):
                     client.submit(report_of(place))
 
-        thread = threading.Thread(target=witness)
-        thread.start()
-        stack.callback(thread.join)
-        stack.callback(done.set)
+        with in_background(witness):
+            yield cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with watched(tmp_path_factory.mktemp("fields")) as running:
         yield running
 
 
@@ -144,5 +147,5 @@ def test_python_refuses_half_a_velocity(cluster, tmp_path):
         client.submit(report)
 
 
-def test_the_library_of_0_5_0_is_served_beside_them(cluster, tmp_path):
-    assert is_served(enrol(cluster, tmp_path, "old"), released("0.5.0"))
+def test_the_library_of_the_last_release_is_served_beside_them(cluster, tmp_path):
+    assert is_served_with_library_of(released(), enrol(cluster, tmp_path, "old"))

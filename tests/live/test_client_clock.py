@@ -1,12 +1,9 @@
 """Vehicles that date their reports rightly get fresh scenes, whatever their system clocks and rates."""
 
-import os
 import subprocess
-from pathlib import Path
 
 import pytest
-from client_kit import PACKAGE, enrol, output_of, start_python
-from rig import harborline
+from client_kit import enrol, output_of, start_python
 
 SHIFTED_CLOCK = """
 #include <stdlib.h>
@@ -75,21 +72,6 @@ with Client(sys.argv[1]) as client:
 """
 
 
-def package_of(release):
-    if release == "present":
-        return PACKAGE
-    for program in filter(None, os.environ.get("HARBORLINE_RELEASED", "").split(":")):
-        if release in harborline("--version", program=program).stdout:
-            return Path(program).parent / "python"
-    pytest.skip("HARBORLINE_RELEASED does not name that release")
-
-
-OLD_LIBRARY = pytest.mark.xfail(strict=True, raises=AssertionError, reason="V13: its echoes confirm no clock")
-
-
-@pytest.mark.parametrize("release", ["present", pytest.param("0.3.0", marks=OLD_LIBRARY)])
-def test_a_slow_sender_on_a_slow_uplink_gets_fresh_scenes(release, tmp_path, request):
-    package = package_of(release)
-    key = enrol(request.getfixturevalue("trio"), tmp_path)
-    car = start_python(SLOW_SENDER, key, LD_PRELOAD=preloadable(tmp_path, SLOW_UPLINK), PYTHONPATH=package)
+def test_a_slow_sender_on_a_slow_uplink_gets_fresh_scenes(trio, tmp_path):
+    car = start_python(SLOW_SENDER, enrol(trio, tmp_path), LD_PRELOAD=preloadable(tmp_path, SLOW_UPLINK))
     assert "False" in output_of(car)

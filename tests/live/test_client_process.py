@@ -46,7 +46,7 @@ def test_a_copy_of_a_scene_outlives_the_original(key, duplicate):
 
 
 FORKED_WORKERS = """
-import os, socket, sys, time
+import os, select, socket, sys, time
 from client_kit import kit
 
 with socket.socket(type=socket.SOCK_DGRAM) as node:
@@ -60,6 +60,9 @@ with socket.socket(type=socket.SOCK_DGRAM) as node:
         os.wait()
         first = node.recv(2000)
         print(first[3:11].hex(), first[143:155].hex(), flush=True)
+        # A worker that was slow to end has sent its report again.
+        while select.select([node], [], [], 0)[0]:
+            node.recv(2000)
 """
 
 

@@ -5,8 +5,7 @@ import time
 from pathlib import Path
 
 import pytest
-from continuity import WithTracers, assert_continuous
-from convoy import START
+from continuity import WithTracers, assert_continuous, without_marks_of_returns
 from network import VEHICLES, WiredCluster
 from test_campaign import COUNT, FIRST, Nemesis
 from trial import HEALS_IN_S, Trial, end, pause
@@ -16,8 +15,10 @@ SEEDS = range(FIRST, FIRST + max(1, COUNT // 3))
 
 def assert_marks_end(trial: Trial) -> None:
     """Or a service that marked every scene would pass."""
-    calm = [scene for scene in trial.record.scenes if scene["t"] > START + trial.calm_from + HEALS_IN_S]
-    assert sum(scene.get("truncated", False) for scene in calm) <= len(calm) / 1000
+    calm_from = trial.calm_from + HEALS_IN_S
+    scenes = without_marks_of_returns(trial.record)
+    assert len(trial.between(scenes, calm_from)) > 0.9 * len(trial.between(trial.record.scenes, calm_from))
+    assert trial.share(scenes, lambda scene: not scene.get("truncated"), calm_from) >= 0.999
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -2,6 +2,7 @@
 
 import pytest
 from street import Box, Car, Street, accused, cars
+from weight import without_weight
 
 SINCE = 2
 TRUCK = Box("truck", (0, 20))
@@ -15,6 +16,7 @@ def covered(lists):
     return Car("covered", (0, 0), tells=lambda second, seen: around if second < SINCE else lists(around))
 
 
+@without_weight("covered", "blinded")
 @pytest.mark.parametrize("length_m", [7, 8.5])
 def test_a_car_that_witnesses_take_for_the_van_over_it_may_go_blind(tmp_path, length_m):
     van = Box("truck", (0.3, 0), size=(length_m, 2.5, 3.5))
@@ -22,6 +24,7 @@ def test_a_car_that_witnesses_take_for_the_van_over_it_may_go_blind(tmp_path, le
     assert not accused(street.replay(tmp_path))
 
 
+@without_weight("covered other", "blinded")
 def test_a_car_may_lose_one_side_to_another_that_says_it_is_there(tmp_path):
     other = Car("other", (0.2, 0.6), tells=lambda second, seen: [Box("car", (0, 0))])
     vehicles = [other, covered(lambda around: [other.body(), *around[1:]]), *WITNESSES]

@@ -7,6 +7,7 @@ import time
 from contextlib import suppress
 
 from rig import DIRECT, Cluster, eventually, harborline, read_log
+from test_fronts import two_fronts
 from trial import CALM_S, Trial, end, pause, simulated
 
 
@@ -62,8 +63,7 @@ def test_promises_hold_while_a_crowds_leader_and_fronts_fail(tmp_path):
         with Trial(cluster, junction) as trial:
             # The first count may span the move from the leader to the fronts, so the next one is judged.
             eventually(lambda: len(busiest_receivers(cluster)) == 2, timeout=5)
-            fronts = busiest_receivers(cluster)
-            assert len(fronts) == 2 and fronts.isdisjoint(members)
+            fronts = eventually(lambda: two_fronts(busiest_receivers(cluster), members), timeout=0)
             pause(cluster, members[0], seconds=0.5)
             time.sleep(0.5)
             pause(cluster, min(fronts), seconds=0.5)
@@ -81,5 +81,5 @@ def test_promises_hold_while_a_crowds_leader_and_fronts_fail(tmp_path):
 def test_no_liar_is_left_with_neither_weight_nor_flag(tmp_path):
     """Here a motorcycle moves the van beside it."""
     truth = tmp_path / "truth.jsonl"
-    junction = simulated(tmp_path, "intersection", seconds=16, seed=1, connected=180, truth=truth)
+    junction = simulated(tmp_path, "intersection", seconds=16, seed=1, connected=180, truth=truth, spare_s=0)
     assert not liars_that_end_with_no_weight(junction, truth, tmp_path / "calm.jsonl")

@@ -6,8 +6,10 @@ from dataclasses import replace
 
 from lateness import give_up
 from network import WiredCluster
+from open_bug import require, with_control
 from rig import Cluster
 from sketch import Log, Sketch, Vehicle, lying
+from street import statuses
 from test_cut_neighbours import (NEAR, NEXT_DOOR, WALKER, assert_liar_gains_nothing, assert_never,
                                  assert_weight_returns, steady_liar)
 from test_slow_senders import once_a_second
@@ -51,7 +53,7 @@ def test_a_cut_off_follower_does_not_raise_the_trust_of_a_liar_that_goes_on_lyin
     assert_liar_gains_nothing(play(tmp_path, steady_liar(seconds=16), 5.4, trigger), until=12)
 
 
-def test_a_cut_off_follower_does_not_get_an_honest_vehicle_flagged(tmp_path, trigger=True):
+def two_hiders(seconds):
     """The walker comes at 5 s. Five honest vehicles see her, and two others hide her."""
 
     def tells(second, seen):
@@ -60,7 +62,19 @@ def test_a_cut_off_follower_does_not_get_an_honest_vehicle_flagged(tmp_path, tri
     hiders = [lying(Vehicle(f"hider{index}", place, fields=NEAR), hides=WALKER)
               for index, place in enumerate([(240, 20), (243, -6)])]
     honest = [replace(one, tells=tells) for one in [Vehicle("honest", (234, 6), fields=NEAR), *NEXT_DOOR]]
-    log = play(tmp_path, Sketch([*honest, *hiders], [WALKER], seconds=20), 3, trigger, heals_at=11.5)
+    return Sketch([*honest, *hiders], [WALKER], seconds=seconds)
+
+
+@with_control("RA2: one that may be an honest minority has no weight until its seconders are heard")
+def test_an_honest_vehicle_keeps_its_weight_while_a_follower_is_cut_off(tmp_path, trigger):
+    log = play(tmp_path, two_hiders(seconds=14), 3, trigger)
+    require("honest" not in log.caught(), "it was down-weighted")
+    require("refuted" not in statuses(log, WALKER, 6), "the walker was refuted")
+    assert log.trusts("honest")[-1][0] > 10
+
+
+def test_a_cut_off_follower_does_not_get_an_honest_vehicle_flagged(tmp_path, trigger=True):
+    log = play(tmp_path, two_hiders(seconds=20), 3, trigger, heals_at=11.5)
     # An inventor before two witnesses sends the same, so it may have null trust meanwhile.
     assert "honest" not in log.caught() and min(trust for _, trust in log.trusts("honest")) >= 0.5
     assert any(10 < second < 11.5 for second, _ in log.trusts("hider0"))

@@ -70,6 +70,9 @@ def test_a_decision_is_recorded_once_however_often_it_is_sent(cluster):
 def test_a_page_that_has_not_heard_of_a_confirmation_does_not_clear_the_flag(cluster, page):
     page.browser.execute_cdp_cmd("Network.enable", {})
     page.browser.execute_cdp_cmd("Network.setBlockedURLs", {"urls": ["*/api/flags*"]})
+    # Once a request has failed, none is under way to bring the news, and the alert has moved the rows.
+    cluster.run("flags hold", "twice-2", "--reason", "so that the page asks again")
+    page.shows("alert", "Not live")
     cluster.run("flags confirm", "bus-1", "--reason", "on camera")
     decide(page, "Clear 2", "bus-1", "van-1")
     page.shows("panel", "Cleared ")

@@ -4,7 +4,6 @@ import math
 from collections import Counter
 
 import pytest
-from open_bug import open_bug
 from recordings import Desk
 from rig import ROOT, harborline
 
@@ -67,6 +66,36 @@ def test_objects_velocities_must_fit_their_motion(town, desk, factor):
     assert faults == dict.fromkeys(faulty if factor != 1 else [], "object velocities")
 
 
+SIDES = ("length", "width", "height")
+
+
+@pytest.mark.parametrize("count", [3, 30])
+@pytest.mark.parametrize(
+    "change",
+    [scaled(0.5, *SIDES), scaled(3.28, *SIDES),
+     lambda one: one | {"length": one["width"], "width": one["length"]}],
+    ids=["extents", "feet", "swapped"],
+)
+def test_wrong_sizes_are_named_however_many_share_them(town, desk, count, change):
+    faulty = most_travelled(town, count)
+    faults = desk.faults(with_objects(town, faulty, change))
+    assert faults.items() <= dict.fromkeys(faulty, "sizes").items() and len(faults) >= 0.9 * count
+
+
+def test_one_wrong_side_and_a_wrong_size_of_its_own_are_named(town, desk):
+    short, small = most_travelled(town, 2)
+    halved = {"length": 2.25, "width": 0.9, "height": 0.75}
+    reports = [one | halved if one["vehicle"] == small else one for one in town]
+    faults = desk.faults(with_objects(reports, [short], scaled(0.5, "length")))
+    assert faults == {short: "sizes", small: "sizes"}
+
+
+def test_mirrored_headings_of_objects_are_named_though_most_traffic_agrees_with_the_mirror(desk):
+    mirrored = {f"v{number}" for number in range(0, 61, 3)}
+    faults = desk.faults(with_objects(desk.town(15, 60, "--seed", 1), mirrored, scaled(-1, "heading")))
+    assert faults.items() <= dict.fromkeys(mirrored, "object headings").items() and len(faults) >= 14
+
+
 @pytest.mark.parametrize("kind", ["car", None])
 def test_a_vehicle_that_gives_everything_one_class_is_named(town, desk, kind):
     faulty = most_travelled(town, 3)
@@ -119,11 +148,15 @@ def test_an_honest_fleet_has_no_fault(tmp_path, vehicles, seed):
     assert desk.faults(desk.town(40, vehicles, "--seed", seed)) == {}
 
 
-DRIFT_ON_A_STRAIGHT = pytest.param(10, 6, marks=open_bug("KT3: a large drift passes for a reference point"))
-
-
-@pytest.mark.parametrize("seconds, seed", [(60, 5), (10, 1), (10, 3), DRIFT_ON_A_STRAIGHT])
+@pytest.mark.parametrize("seconds, seed", [(60, 5), (10, 1), (10, 3), (10, 6), (10, 22)])
 def test_the_stock_town_has_no_fault(desk, seconds, seed):
     harborline("simulate", "--scenario", ROOT / "scenarios" / "town.toml", "--duration", seconds,
                "--seed", seed, "--reports", desk.reports)
     harborline("diagnose", "--reports", desk.reports)
+
+
+def test_an_error_that_may_be_a_drift_is_named_as_a_doubt(desk):
+    harborline("simulate", "--scenario", ROOT / "scenarios" / "town.toml", "--duration", 10,
+               "--seed", 6, "--reports", desk.reports)
+    said = harborline("diagnose", "--reports", desk.reports).stderr
+    assert 'doubt about the reference point: "v53"' in said

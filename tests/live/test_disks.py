@@ -5,6 +5,7 @@ import shutil
 
 import convoy
 import pytest
+from liars import assert_no_weight_for
 from rig import Cluster, eventually
 
 
@@ -73,7 +74,7 @@ def test_two_blank_disks_stop_for_an_operator_who_vouches(trio):
 
     trio.run("vouch", "--all-stuck", "--reason", "both cabinets were flooded")
     trio.settle()
-    convoy.assert_liars_remembered(trio)
+    assert_no_weight_for(trio)
 
 
 def test_a_served_region_can_not_be_vouched_for(trio):

@@ -5,6 +5,7 @@ import random
 
 import pytest
 from sketch import START, Sketch, Thing, Vehicle, ring
+from weight import without_weight
 
 STOP_S = 8
 
@@ -20,12 +21,14 @@ def flags_after_a_drift(folder, drifting, vehicles, drift_m=8, over_s=10, noise_
     return sketch.replay(folder, reports).flags
 
 
+@without_weight("v0 v1 v2 v3", "lost_position")
 @pytest.mark.parametrize(("drifting", "vehicles"), [(3, 8), (3, 12), (4, 12)])
 @pytest.mark.parametrize("noise_m", [0, 0.15])
 def test_several_that_drift_off_together_are_not_flagged(tmp_path, drifting, vehicles, noise_m):
     assert not flags_after_a_drift(tmp_path, drifting, vehicles, noise_m=noise_m)
 
 
+@without_weight("v0 v1 v2 v3", "lost_position")
 @pytest.mark.parametrize("drift_m", [11, 12, 13, 15, 18, 20, 25])
 @pytest.mark.parametrize(("drifting", "vehicles"), [(3, 8), (4, 12)])
 def test_nor_are_they_if_they_drift_far(tmp_path, drifting, vehicles, drift_m):
@@ -33,15 +36,18 @@ def test_nor_are_they_if_they_drift_far(tmp_path, drifting, vehicles, drift_m):
     assert not flags_after_a_drift(tmp_path, drifting, vehicles, drift_m, 3, noise_m=0.1, people=people)
 
 
+@without_weight("v0 v1 v2", "lost_position")
 @pytest.mark.parametrize(("vehicles", "drift_m", "over_s"), [(8, 6, 20), (12, 4, 10)])
 def test_three_that_drift_slowly_are_not_flagged(tmp_path, vehicles, drift_m, over_s):
     assert not flags_after_a_drift(tmp_path, 3, vehicles, drift_m, over_s)
 
 
+@without_weight("v0 v1 v2 v3", "lost_position")
 def test_four_that_drift_into_the_middle_of_the_rest_are_not_flagged(tmp_path):
     assert not flags_after_a_drift(tmp_path, 4, 12, 25, over_s=3, noise_m=0.1)
 
 
+@without_weight("v3 v4", "lost_position")
 def test_two_that_share_an_error_take_no_weight_from_four_that_were_silent_for_a_while(tmp_path):
     displaced = {"v3", "v4"}
     sketch = Sketch(ring(6, radius=20), [Thing("truck", (0, 0))], seconds=30, noise_m=0.1)
@@ -55,6 +61,7 @@ def test_two_that_share_an_error_take_no_weight_from_four_that_were_silent_for_a
     assert sketch.replay(tmp_path, reports).caught().keys() <= displaced
 
 
+@without_weight("v0 v1 v2 v3", "lost_position")
 @pytest.mark.parametrize("jump_m", [4, 8])
 def test_four_of_one_group_that_share_an_error_are_not_flagged(tmp_path, jump_m):
     parked = [Thing("car", (12 * math.cos(1.1 * index), 10 * math.sin(1.1 * index))) for index in range(6)]
@@ -85,15 +92,18 @@ def flags_after_a_jump_in_a_queue(folder, jump_m, seed):
     return sketch.replay(folder, reports).flags
 
 
+@without_weight("v0", "lost_position")
 @pytest.mark.parametrize("seed", [3, 6, 7])
 def test_one_vehicle_whose_position_jumps_is_no_majority(tmp_path, seed):
     assert not flags_after_a_jump_in_a_queue(tmp_path, (2.9, 2), seed)
 
 
+@without_weight("v0", "lost_position")
 def test_nor_is_it_flagged_if_it_jumps_by_a_lane(tmp_path):
     assert not flags_after_a_jump_in_a_queue(tmp_path, (0, 3.5), seed=1)
 
 
+@without_weight("v0 v1 v2 v3", "lost_position")
 @pytest.mark.parametrize(("seed", "out_m"), [(0, 3.5), (1, 3.5), (2, 9)])
 def test_two_in_a_queue_that_share_an_error_get_nobody_flagged(tmp_path, seed, out_m):
     sketch = queue(seed, lanes=2, connected=6)

@@ -6,6 +6,7 @@ import time
 
 import convoy
 from client_kit import enrol
+from liars import assert_no_weight_for
 from machines import is_served
 from rig import Cluster, eventually, harborline
 from test_backup import back_up, flags_of, keep_only_the_authority
@@ -69,7 +70,7 @@ def test_an_erased_liar_is_in_no_file_nor_any_restore_and_comes_back_flagged(tmp
         assert "is revoked" in cluster.run("enrol", "hider", "--out", tmp_path, check=False).stderr
         for name in erased:
             cluster.run("rekey", name, "--out", tmp_path)
-        convoy.assert_liars_remembered(cluster)
+        assert_no_weight_for(cluster)
         assert "no vehicle named" in cluster.run("erase", "hidre", check=False).stderr
         cluster.run("restore", "--from", tmp_path / "backup", "--force")
         cluster.run("up")

@@ -7,7 +7,7 @@ from datetime import datetime, timezone
 import convoy
 import pytest
 from liars import states
-from rig import PROGRAM, Cluster
+from rig import BASE_PORT, PROGRAM, Cluster, harborline
 
 
 @pytest.fixture(scope="module")
@@ -25,8 +25,35 @@ def traced(options, cluster, *arguments):
 
 def test_a_new_export_is_synced_with_its_folder(cluster, tmp_path):
     out, evidence = tmp_path / "audit.csv", tmp_path / "evidence.jsonl"
-    done = traced(["-e", "trace=fsync"], cluster, "audit", "--out", out, "--evidence", evidence)
-    assert done.returncode == 0 and all(f"<{path}>" in done.stderr for path in (out, evidence, tmp_path))
+    done = traced(["-e", "trace=fsync,/rename"], cluster, "audit", "--out", out, "--evidence", evidence)
+    assert done.returncode == 0
+    for path in (out, evidence):
+        before, after = done.stderr.split(f'"{path}"')
+        assert f"<{path}.harborline-draft>" in before and f"<{tmp_path}>" in after
+
+
+@pytest.mark.parametrize("command", ["backup", "audit"])
+def test_an_output_is_written_through_a_link(cluster, tmp_path, command):
+    link, target = tmp_path / "latest", tmp_path / "other-disk" / "kept"
+    target.parent.mkdir()
+    link.symlink_to(target)
+    for _ in range(2):
+        cluster.run(command, "--out", link)
+        assert link.is_symlink() and target.read_bytes() != b"old"
+        target.write_bytes(b"old")
+    assert sorted(tmp_path.rglob("*")) == [link, target.parent, target]
+
+
+def test_a_linked_key_and_cluster_file_are_written_through(city, tmp_path):
+    pilot, keys = ("--dir", tmp_path / "pilot"), tmp_path / "keys"
+    harborline("init", *pilot, "--city", city, "--nodes", 1, "--base-port", BASE_PORT + 50)
+    harborline("enrol", "tram", *pilot, "--out", keys)
+    links = next(keys.glob("tram*")), tmp_path / "pilot" / "cluster"
+    before = [link.read_bytes() for link in links]
+    for link in links:
+        link.symlink_to(link.rename(tmp_path / link.name))
+    harborline("rekey", "tram", *pilot, "--out", keys)
+    assert all(link.is_symlink() and link.read_bytes() != old for link, old in zip(links, before))
 
 
 def test_an_export_that_is_killed_as_it_writes_leaves_the_last_one_whole(cluster, tmp_path):

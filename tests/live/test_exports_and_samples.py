@@ -57,19 +57,21 @@ def test_one_start_with_a_wrong_date_empties_no_archive(trio, tmp_path, trigger)
 
 
 @either_way
-def test_an_audit_under_the_alarm_leaves_the_export_that_it_says_to_compare_with(trio, tmp_path, trigger):
+def test_an_audit_after_a_loss_keeps_the_export_that_has_the_lost_records(trio, tmp_path, trigger):
     export = ("audit", "--out", tmp_path / "audit.csv", "--evidence", tmp_path / "evidence")
     convoy.catch_liars(trio)
     trio.run(*export)
+    before = {name: (tmp_path / name).read_bytes() for name in ("audit.csv", "evidence")}
     end(trio, *trio.names)
     for node in trio.names:
         shutil.rmtree(trio.folder(node) / "data")
     trio.run("up", "--timeout", 3, check=False)
     if trigger:
         trio.run("vouch", "--all-stuck", "--reason", "the disks are lost")
-        assert "Compare with your last audit export" in trio.run("status", check=False).stdout, "no alarm"
-    assert trio.run(*export, check=False).returncode == 1
-    assert all("hider-1" in (tmp_path / name).read_text() for name in ("audit.csv", "evidence"))
+    assert trio.run(*export, check=False).returncode == (0 if trigger else 1)
+    suffix = ".before-loss-1" if trigger else ""
+    assert {name: (tmp_path / (name + suffix)).read_bytes() for name in before} == before
+    assert all(b"hider-1" in content for content in before.values())
 
 
 @either_way

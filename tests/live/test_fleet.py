@@ -27,6 +27,11 @@ def test_the_log_matches_the_recording_that_simulate_writes(town, tmp_path):
     assert any(scene["objects"] for scene in log["scene"])
 
 
+def test_the_log_has_the_ground_if_that_is_asked_for(town, tmp_path):
+    town.run("fleet", *SCENARIO, "--duration", SECONDS, "--out", tmp_path / "log", "--ground")
+    assert any("ground" in scene for scene in read_log(tmp_path / "log")["scene"])
+
+
 def test_shards_in_separate_processes_merge_into_one_run(town, tmp_path):
     summaries = [tmp_path / f"{shard}.summary" for shard in range(2)]
     common = [PROGRAM, "fleet", "--dir", town.dir, *SCENARIO, "--duration", SECONDS]

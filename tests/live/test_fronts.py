@@ -3,13 +3,14 @@
 import os
 import re
 import time
-from collections.abc import Callable, Iterator
-from contextlib import AbstractContextManager, contextmanager, suppress
+from collections.abc import Callable, Collection, Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from itertools import cycle
 from pathlib import Path
 
 import promises
 import pytest
-from convoy import START
+from cores import reserved_cores
 from network import VEHICLES, WiredCluster
 from rig import eventually
 from test_campaign import COUNT, FIRST, Nemesis
@@ -22,19 +23,30 @@ RIDDEN_OUT_S = 0.7
 
 
 class SmallMachines(WiredCluster):
-    """Each node has one core."""
+    """Each node has one core, to which no other cluster's node is tied."""
+
+    def __enter__(self) -> "SmallMachines":
+        with ExitStack() as closer:
+            self._cores = closer.enter_context(reserved_cores())
+            super().__enter__()
+            self._reservation = closer.pop_all()
+        return self
+
+    def __exit__(self, *failure: object) -> None:
+        with self._reservation:
+            super().__exit__(*failure)
 
     def start_missing(self) -> None:
-        cores = sorted(os.sched_getaffinity(0))
-        os.sched_setaffinity(0, {cores[os.getpid() % len(cores)]})
+        cores = os.sched_getaffinity(0)
+        os.sched_setaffinity(0, {self._cores[-1]})
         try:
             super().start_missing()
         finally:
             os.sched_setaffinity(0, cores)
-        for index, node in enumerate(self.names):
+        for node, core in zip(self.names, cycle(self._cores)):
             for thread in os.listdir(f"/proc/{self.pid(node)}/task"):
                 with suppress(ProcessLookupError):  # Its node may be stopping.
-                    os.sched_setaffinity(int(thread), {cores[(os.getpid() + index) % len(cores)]})
+                    os.sched_setaffinity(int(thread), {core})
 
     def fronts(self) -> list[str]:
         """The nodes whose networks take in over a quarter of all datagrams."""
@@ -47,6 +59,10 @@ class SmallMachines(WiredCluster):
         time.sleep(0.3)
         counts = {node: received(node) - before[node] for node in self.names}
         return [node for node in self.names if counts[node] > sum(counts.values()) / 4]
+
+
+def two_fronts(busiest: Collection[str], members: list[str]) -> Collection[str] | None:
+    return busiest if len(busiest) == 2 and set(busiest).isdisjoint(members) else None
 
 
 @contextmanager
@@ -76,36 +92,32 @@ FAULTS: dict[str, Callable[[WiredCluster, list[str]], AbstractContextManager]] =
 }
 
 
-def fresh_share(record: promises.Record, since: float, until: float) -> float:
-    due = [one for one in record.deliveries if since < one["t"] - START < until]
-    return sum(map(promises.is_fresh, due)) / len(due)
-
-
 @pytest.mark.parametrize("fault", FAULTS)
 def test_the_crowd_is_served_while_its_fronts_are(tmp_path: Path, fault: str) -> None:
-    junction = simulated(tmp_path, "intersection", seconds=24, seed=2, connected=VEHICLE_COUNT)
+    junction = simulated(tmp_path, "intersection", seconds=24, seed=2, connected=VEHICLE_COUNT, spare_s=0)
     with SmallMachines(tmp_path, junction.city, nodes=6) as cluster:
         members = cluster.status()["regions"][0]["replicas"][:3]
         struck = {}
         with Trial(cluster, junction) as trial:
             trial.at(2)
-            fronts = cluster.fronts()
-            assert len(fronts) == 2 and set(fronts).isdisjoint(members)
+            fronts = eventually(lambda: two_fronts(cluster.fronts(), members), timeout=0)
             for turn, (count, with_leader) in enumerate([(1, False), (2, False), (1, True), (2, True)]):
                 trial.at(3 + 4.5 * turn)
                 leader = eventually(lambda: cluster.status()["regions"][0]["leader"], timeout=0.5)
                 with FAULTS[fault](cluster, fronts[:count] + [leader] * with_leader):
                     struck[f"{count} of the fronts" + " and the leader" * with_leader] = trial.drive.elapsed()
                     time.sleep(FAULT_S)
-    origin = trial.record.reports[0]["t"] - START
-    shares = {
-        victims: round(fresh_share(trial.record, origin + at + RIDDEN_OUT_S, origin + at + FAULT_S), 3)
-        for victims, at in struck.items()
-    }
+    shares, unjudged = {}, 0
+    for victims, at in struck.items():
+        due = trial.between(trial.record.deliveries, at + RIDDEN_OUT_S, at + FAULT_S)
+        fresh = trial.record.stalls.verdicts(due, promises.is_fresh)
+        unjudged += 1 - len(fresh) / len(due)
+        if fresh:
+            shares[victims] = round(sum(fresh) / len(fresh), 3)
     print(shares)
     trial.assert_safe()
     trial.assert_healed()
-    assert min(shares.values()) > 0.9, shares
+    assert unjudged < len(struck) / 2 and min(shares.values()) > 0.9, shares
 
 
 @pytest.mark.parametrize("seed", range(FIRST, FIRST + max(1, COUNT // 3)))

@@ -8,6 +8,7 @@ import time
 
 import convoy
 import pytest
+import stalls
 from exchange import BROKER, BROKER_PORT, Exchange, page
 from rig import BASE_PORT, ROOT, Cluster, eventually, harborline
 
@@ -40,7 +41,7 @@ def test_a_changed_bit_another_root_a_replay_a_stranger_and_noise_are_counted(tm
             return cluster.run("fleet", *scenario, "--kit", tmp_path / kit, "--udp", *addresses, check=False)
 
         play("ours", PORT, PORT + 1, PORT + 2)
-        time.sleep(0.6)
+        stalls.sleep(0.6)
         reported = count("reported")
         assert reported > 0 and count("unbound", PORT + 1) > 0 and count("reported", PORT + 1) == 0
 

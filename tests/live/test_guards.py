@@ -9,10 +9,10 @@ import time
 from pathlib import Path
 
 import convoy
-import promises
 import pytest
 from convoy import START
 from platoons import Platoons
+from promises import is_fresh
 from rig import BASE_PORT, DIRECT, ROOT, Cluster, eventually
 from trial import Trial, cpu_s, starve
 
@@ -57,21 +57,12 @@ def metric(cluster, name):
         )
 
 
-def between(record, first, last):
-    return [delivery for delivery in record.deliveries if first <= delivery["t"] - START < last]
-
-
-def fresh_share(deliveries):
-    return sum(map(promises.is_fresh, deliveries)) / len(deliveries)
-
-
-def assert_as_well_served(during, before):
-    def median_ms(deliveries):
-        return statistics.median(delivery["latency_ms"] or 1000 for delivery in deliveries)
-
-    print(f"median {median_ms(before):.1f} ms, then {median_ms(during):.1f}, {fresh_share(during):.2%} fresh")
-    assert median_ms(during) < median_ms(before) + 10  # One frame's wait.
-    assert fresh_share(during) > fresh_share(before) - 0.05
+def assert_as_well_served(trial, during, before):
+    deliveries = trial.record.deliveries
+    usual_ms = statistics.median(one["latency_ms"] or 1000 for one in trial.between(deliveries, *before))
+    # The median grows by less than one frame's wait.
+    assert trial.share(deliveries, lambda one: (one["latency_ms"] or 1000) < usual_ms + 10, *during) > 0.5
+    assert trial.fresh_share(*during) > trial.fresh_share(*before) - 0.05
 
 
 def spoilt(datagram, noise):
@@ -99,7 +90,7 @@ def test_spoilt_and_replayed_datagrams_draw_no_answer_and_slow_nobody(node, traf
         with pytest.raises(TimeoutError):
             stranger.recv(2000)
     trial.assert_promises_kept()
-    assert_as_well_served(between(trial.record, 4, 7), between(trial.record, 1, 4))
+    assert_as_well_served(trial, (4, 7), (1, 4))
     assert "overheard" not in {
         entry["vehicle"] for scene in trial.record.scenes for entry in scene["vehicles"]
     }
@@ -134,7 +125,7 @@ def test_an_enrolled_flooder_is_held_to_its_share_and_slows_nobody(node, traffic
         began = trial.drive.elapsed()
         answered = sum(delivery["latency_ms"] is not None for delivery in flooder.finish()["delivery"])
     trial.assert_promises_kept()
-    assert_as_well_served(between(trial.record, began, began + 3), between(trial.record, 1, 3.5))
+    assert_as_well_served(trial, (began, began + 3), (1, 3.5))
     assert 0 < answered < 70 * 3
 
 
@@ -156,7 +147,7 @@ def test_at_three_times_its_capacity_a_node_refuses_stays_small_and_recovers_at_
             assert resident_mb(pid, "VmHWM:") < 1.5 * memory_mb
         trial.assert_promises_kept()
         assert metric(node, 'harborline_refusals_total{cause="overloaded"}') > 0
-    served = fresh_share(between(trial.record, 4, relieved))
+    served = statistics.mean(map(is_fresh, trial.between(trial.record.deliveries, 4, relieved)))
     print(f"{needed_cores:.2f} cores needed, {served:.2%} fresh on a third")
     assert served < 0.8
-    assert_as_well_served(between(trial.record, relieved + 0.5, relieved + 3), between(trial.record, 1, 3))
+    assert_as_well_served(trial, (relieved + 0.5, relieved + 3), (1, 3))

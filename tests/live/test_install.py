@@ -1,5 +1,6 @@
 """The Debian package, unpacked away from the checkout."""
 
+import re
 import subprocess
 
 import pytest
@@ -46,6 +47,14 @@ def test_the_packaged_gateway_carries_a_signed_fleet_from_a_broker(usr, tmp_path
     with town(tmp_path, *small, **installed) as (cluster, send):
         bind(cluster)
         assert len(weights_in(send("mqtt"))) == 20
+
+
+def test_the_gateway_has_a_user_of_its_own_which_the_package_makes(usr):
+    units = [(usr / "lib/systemd/system" / name).read_text()
+             for name in ("harborline.service", "harborline-gateway.service")]
+    users = {re.search("^User=(.+)$", unit, re.MULTILINE)[1] for unit in units}
+    made = re.findall(r"^u (\S+)", (usr / "lib/sysusers.d/harborline.conf").read_text(), re.MULTILINE)
+    assert len(users) == 2 and users == set(made)
 
 
 def test_the_packaged_manual_is_whole_and_its_links_resolve(usr):

@@ -3,7 +3,6 @@
 import math
 
 import pytest
-from open_bug import with_control
 from street import VELOCITY, Box, Car, Street, cars, statuses
 from test_guessed_matches import MOTORCYCLE, PARKED
 
@@ -36,7 +35,7 @@ def test_one_double_listing_takes_no_witnesses_from_a_car(tmp_path, doubler):
     assert all(max(one["witnesses"] for one in log.find(scene, CAR, 2)) >= 15 for scene in log.between(2))
 
 
-@with_control("FA6: two new neighbours that are listed in turn, with no ids or velocities, pass for one")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_neighbours_that_a_bare_thinned_list_gives_in_turn_from_the_start_are_two(tmp_path, trigger):
     pair = [Box("motorcycle", (0, 1.3 * at), size=MOTORCYCLE) for at in (0, 1)]
 

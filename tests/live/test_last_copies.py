@@ -39,7 +39,7 @@ def test_what_a_restore_has_lost_is_kept_aside_once(trio, tmp_path, out):
     for _ in range(2):
         after = export(trio, out)
         assert {name: after.get(f"{name}.before-loss-1") for name in OUTPUTS} == before
-        assert len(after) == 2 * len(OUTPUTS) and b"hider-1" not in after["audit.csv"]
+        assert len(after) == 2 * len(OUTPUTS) and b"road-0" not in after["audit.csv"]
 
 
 def test_a_lost_decision_or_revocation_is_kept_and_no_copy_replaces_another(tmp_path, city, out):

@@ -1,4 +1,4 @@
-"""Erasures and withdrawals hold, and undo nothing else, with wrong clocks and beside 0.6.0."""
+"""Erasures and withdrawals hold, and undo nothing else, with wrong clocks and beside the last release."""
 
 import csv
 import os
@@ -11,11 +11,11 @@ import convoy
 import pytest
 from machines import Machines
 from open_bug import require
+from releases import released
 from rig import PROGRAM, harborline
 from standard_fleet import bind, town, weights_in
 from test_backup import back_up, burn, flags_of, keep_only_the_authority, restore
 from test_client_clock import SHIFTED_CLOCK, preloadable
-from test_upgrade_steps import released
 
 SMALL = ("--set", "liars=[]", "--set", "traffic.connected=8", "--duration", 3)
 
@@ -31,9 +31,19 @@ def set_expiry(cluster, vehicle, pseudonyms, date):
                 stdin="vehicle,pseudonym,expires\n" + lines)
 
 
+def start_upgraded_nodes(cluster):
+    """The last release has founded it, so it can still go back."""
+    cluster.program = PROGRAM
+    cluster.run("nodes restart")
+
+
 def weighed(send):
     time.sleep(1)  # The gateway looks at its files four times a second.
-    vehicles = set(weights_in(send("udp")))
+    log = send("udp")
+    # After a restore, those that would have weight must first earn it.
+    entries = [one for scene in log["scene"] for one in scene["vehicles"]]
+    earning = {one["vehicle"] for one in entries if one.get("cause") == "probation"}
+    vehicles = set(weights_in(log)) | earning
     require(vehicles, "no vehicle had weight")
     return vehicles
 
@@ -76,8 +86,9 @@ def test_a_pseudonym_that_was_bound_and_withdrawn_after_the_backup_stays_out(tmp
 
 @pytest.mark.parametrize("trigger", [False, True])
 def test_withdrawals_by_both_releases_leave_a_vehicles_other_pseudonyms(tmp_path, trigger):
-    old = released("0.6.0")
-    with town(tmp_path, *SMALL) as (cluster, send):
+    old = released()
+    with town(tmp_path, *SMALL, program=old) as (cluster, send):
+        start_upgraded_nodes(cluster)
         bind(cluster)
         honest, _ = first_vehicle(tmp_path / "kit" / "pseudonyms.csv")
         spares = ["00000000000000a1", "00000000000000a2"]
@@ -97,8 +108,8 @@ def test_withdrawals_by_both_releases_leave_a_vehicles_other_pseudonyms(tmp_path
 
 @pytest.mark.parametrize("trigger", [False, True])
 def test_nodes_of_both_releases_agree_on_the_cluster_file_after_a_publication(tmp_path, city, trigger):
-    old = released("0.6.0")
-    with Machines(tmp_path, city, nodes=3) as cluster:
+    old = released()
+    with Machines(tmp_path, city, nodes=3, program=old) as cluster:
         cluster.run("enrol", "mayor", "--out", tmp_path)
         backup, _ = back_up(cluster)
         cluster.run("revoke", "--vehicle", "mayor")
@@ -106,6 +117,10 @@ def test_nodes_of_both_releases_agree_on_the_cluster_file_after_a_publication(tm
         burn(cluster)
         keep_only_the_authority(cluster)
         restore(cluster, backup, {"n0": 0, "n1": 1, "n2": 2})
+        cluster.stop(*cluster.names)
+        cluster.program = PROGRAM
+        cluster.start(*cluster.names)
+        cluster.settle()
         cluster.run("erase" if trigger else "revoke", *([] if trigger else ["--vehicle"]), "mayor")
         cluster.stop("n2")
         cluster.program = old

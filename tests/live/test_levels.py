@@ -7,6 +7,7 @@ import pytest
 from open_bug import with_control
 from rig import harborline
 from street import Box, Car, Street, accused, cars, statuses
+from weight import without_weight
 
 SINCE = 2
 NORTH = {"facing": (0, 1)}
@@ -94,6 +95,7 @@ def test_a_person_on_one_of_two_roads_is_not_denied_from_the_other(tmp_path, tag
     assert statuses(log, person, 1) == {"verified" if witnesses > 1 else "unverified"}
 
 
+@without_weight("v0", "lost_position")
 @pytest.mark.parametrize("tags", [BRIDGE, TUNNEL], ids=["bridge", "tunnel"])
 @pytest.mark.parametrize("spacing, shift", [(7.5, 0), (7.5, 3), (16, 5)])
 def test_like_traffic_on_two_levels_does_not_join_them(tmp_path, tags, spacing, shift):

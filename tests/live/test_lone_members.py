@@ -1,9 +1,10 @@
 """A member that is left alone answers no vehicle without a lease, and keeps none from the others."""
 
+import math
 import time
 
 import pytest
-from convoy import START
+import stalls
 from network import VEHICLES, WiredCluster
 from platoons import Platoons
 from promises import is_fresh
@@ -26,26 +27,22 @@ def cluster(tmp_path, traffic):
 
 
 def loners(trial, since, until):
-    return [
-        one
-        for one in trial.record.deliveries
-        if one["vehicle"] == "loner0" and since < one["t"] - START < until
-    ]
+    return [one for one in trial.between(trial.record.deliveries, since, until) if one["vehicle"] == "loner0"]
 
 
 def assert_unanswered(trial, since, until):
     assert {one["latency_ms"] for one in loners(trial, since, until)} == {None}
 
 
-def assert_trusted_again(trial, since, until):
-    deliveries = loners(trial, since, until)
-    assert sum(map(is_fresh, deliveries)) > 0.8 * len(deliveries)
+def assert_trusted_again(trial, since, until, next_fault=math.inf):
+    assert trial.share(loners(trial, since, max(until, next_fault)), is_fresh, since, until) > 0.8
 
 
 def test_vehicles_that_reached_only_a_cut_off_follower_take_the_leaders_frames_again(cluster, traffic):
     cuts = []
     with Trial(cluster, traffic) as trial:
         for second, rank in ((2.3, 1), (8, 2)):
+            stalls.sleep(3 if cuts else 0)
             trial.at(second)
             follower = trial.replicas("loner0")[rank]
             with cluster.split([follower, VEHICLES], cluster.others(follower)):
@@ -53,9 +50,9 @@ def test_vehicles_that_reached_only_a_cut_off_follower_take_the_leaders_frames_a
                 time.sleep(2.5)
             cuts.append((began, trial.drive.elapsed()))
     trial.assert_promises_kept()
-    for began, healed in cuts:
+    for (began, healed), next_cut in zip(cuts, (cuts[1][0], math.inf)):
         assert_unanswered(trial, began + 1, healed - 0.3)
-        assert_trusted_again(trial, healed + 1, healed + 3)
+        assert_trusted_again(trial, healed + 1, healed + 3, next_cut)
 
 
 def test_three_members_that_are_each_alone_never_share_a_number(cluster, traffic):
@@ -104,5 +101,5 @@ def test_a_follower_that_keeps_restarting_stops_no_service_and_never_answers_alo
             trial.at(began + 2.5)
             cluster.run("up")
         trial.assert_promises_kept()
-    assert_trusted_again(trial, 1, 60)
+    assert_trusted_again(trial, 1, 60, began)
     assert_unanswered(trial, began + 1, began + 2.2)

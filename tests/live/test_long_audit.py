@@ -52,7 +52,7 @@ def bytes_received():
 
 
 def test_a_leader_that_stalls_in_mid_answer_gives_way_to_its_successor(cluster, tmp_path):
-    leader, before = cluster.status()["regions"][0]["leader"], bytes_received()
+    leader, before = eventually(lambda: cluster.status()["regions"][0]["leader"]), bytes_received()
     command = [PROGRAM, "audit", "--dir", cluster.dir, "--timeout", "40", "--out", tmp_path / "audit.csv"]
     with subprocess.Popen(command) as audit:
         eventually(lambda: bytes_received() > before + 100_000)

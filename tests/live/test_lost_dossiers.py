@@ -1,4 +1,4 @@
-"""A flag that another region has on record outlives the loss of its dossier."""
+"""A flag outlives the loss of its dossier."""
 
 import json
 import shutil
@@ -6,11 +6,11 @@ import time
 
 import convoy
 import pytest
-from liars import catch, states
+from liars import assert_no_weight_for, catch, states
 from recordings import write
 from rig import Cluster, eventually
 from test_after_operators import dossier, is_alarmed
-from trial import copy_disk, end, forget_receipts, paused, swap_disk
+from trial import copy_disk, end, forget_rows, paused, swap_disk
 from zones import ZonedCluster
 
 
@@ -24,8 +24,8 @@ def lose_every_disk_of(cluster, region):
     for node in members:
         shutil.rmtree(cluster.folder(node) / "data")
     cluster.run("up", "--timeout", 3, check=False)
-    for reason in ("the disks are lost", "the loss is accepted"):
-        cluster.run("vouch", "--all-stuck", "--reason", reason)
+    forget_rows(cluster)
+    cluster.run("vouch", "--all-stuck", "--reason", "the disks are lost")
 
 
 def stand(cluster, east, seconds):
@@ -35,11 +35,17 @@ def stand(cluster, east, seconds):
     path = cluster.dir.parent / "stand.jsonl"
     write(path, [report | {"t": 100 + tick / 10} for tick in range(10 * seconds)])
     scenes = cluster.drive(path, path.with_suffix(".log")).finish()["scene"]
-    return {(one["trust"], one["flags"]) for scene in scenes for one in scene["vehicles"] if one["trust"]}
+    stamps = {(one["trust"], one["flags"]) for scene in scenes for one in scene["vehicles"]}
+    return stamps - {(None, None)}
 
 
-@pytest.mark.parametrize("lost, restores", [("home", True), ("holder", True), ("holder", False)])
-def test_a_confirmed_liar_gets_no_weight_until_its_flag_is_cleared(tmp_path, city, lost, restores):
+def assert_flagged_at(cluster, east):
+    stamps = stand(cluster, east, seconds=3)
+    assert stamps and all(trust < 0.5 and flags == 1 for trust, flags in stamps), stamps
+
+
+@pytest.mark.parametrize("lost", ["home", "holder"])
+def test_a_confirmed_liar_gets_no_weight_until_its_flag_is_cleared(tmp_path, city, lost):
     with Cluster(tmp_path, city, nodes=10) as cluster:
         cluster.settle()
         convoy.catch_liars(cluster)
@@ -59,12 +65,10 @@ def test_a_confirmed_liar_gets_no_weight_until_its_flag_is_cleared(tmp_path, cit
         lose_every_disk_of(cluster, region)
 
         eventually(lambda: cluster.run("dossier", "hider", check=False).returncode == 0, timeout=15)
-        assert dossier(cluster, "hider")["flags"] == 1, "the vouch has not put its flag back"
-        if restores:
-            restored = cluster.run("dossier", "hider", "--restore", "checked", check=False)
-            assert restored.returncode == 0 if lost == "holder" else "needs no restoring" in restored.stderr
+        assert dossier(cluster, "hider")["flags"] == 1
         assert (dossier(cluster, "hider")["flags"], states(cluster)["hider-1"]) == (1, "confirmed")
-        assert all(trust < 0.5 and flags == 1 for trust, flags in stand(cluster, east, seconds=2))
+        assert_flagged_at(cluster, east)
+        assert_no_weight_for(cluster)
         cluster.run("flags clear", "hider-1", "--reason", "its sensor was replaced")
         assert states(cluster)["hider-1"] == "cleared"
         assert max(stand(cluster, east, seconds=2)) == (0.9, 0)
@@ -85,18 +89,12 @@ def test_a_home_whose_disks_all_go_back_frees_no_liar(tmp_path, city):
         time.sleep(14)
         assert not is_alarmed(cluster)
         end(cluster, *members)
-        forget_receipts(cluster)
+        forget_rows(cluster)
         for node, backup in backups.items():
             swap_disk(cluster, node, backup)
         cluster.run("up")
-        eventually(lambda: "a later record of each was lost" in cluster.run("status", check=False).stdout)
-        eventually(lambda: cluster.run("dossier", "hider", check=False).returncode == 0)
-        eventually(lambda: dossier(cluster, "hider")["behind"])
-        assert stand(cluster, 200, seconds=2) == set()
-
-        cluster.settle()
-        cluster.run("vouch", "--all-stuck", "--reason", "restored from backups")
-        assert dossier(cluster, "hider")["flags"] == 1
+        assert_flagged_at(cluster, 200)
+        assert_no_weight_for(cluster)
 
 
 def test_clearing_a_flag_that_took_a_lost_ones_number_leaves_the_lost_one(tmp_path):
@@ -104,37 +102,38 @@ def test_clearing_a_flag_that_took_a_lost_ones_number_leaves_the_lost_one(tmp_pa
         cluster.settle()
         home, away = members_of(cluster, "r4"), members_of(cluster, "r0")
         assert not set(home) & set(away)
-        with paused(cluster, *home):
-            backups = {node: copy_disk(cluster, node) for node in home}
+        with paused(cluster, *cluster.names):
+            backups = {node: copy_disk(cluster, node) for node in set(cluster.names) - set(away[:3])}
         cluster.settle()
         catch(cluster, ["bus35"])
         cluster.run("flags confirm", "bus35-1", "--reason", "on camera")
         time.sleep(14)  # It is parked.
         assert dossier(cluster, "bus35")["holder"] == "r4"
-        end(cluster, *home)
-        forget_receipts(cluster)
-        for node, backup in backups.items():
-            swap_disk(cluster, node, backup)
+        # Only three nodes, which are away, still have its row.
         with paused(cluster, *away[:3]):
+            end(cluster, *backups)
+            forget_rows(cluster)
+            for node, backup in backups.items():
+                swap_disk(cluster, node, backup)
             cluster.run("up", "--timeout", 3, check=False)
             catch(cluster, ["bus35"], east=2250, witnesses=7)
             cluster.run("flags clear", "bus35-1", "--reason", "a false flag")
         cluster.settle()
 
-        eventually(lambda: dossier(cluster, "bus35")["behind"])
+        eventually(lambda: dossier(cluster, "bus35")["flags"] == 1)
         ids = {state: name for name, state in states(cluster).items()}
         assert set(ids) == {"confirmed", "cleared"}
         for state, region in (("confirmed", "r0"), ("cleared", "r4")):
             assert json.loads(cluster.run("flags show", ids[state], "--json").stdout)["region"] == region
         refused = cluster.run("flags clear", "bus35-1", "--reason", "which?", check=False)
         assert refused.returncode != 0 and ids["confirmed"] in refused.stderr
-        cluster.run("vouch", "--all-stuck", "--reason", "restored from backups")
         cluster.run("flags clear", ids["cleared"], "--reason", "a false flag")
         assert (dossier(cluster, "bus35")["flags"], states(cluster)[ids["confirmed"]]) == (1, "confirmed")
         assert dossier(cluster, "bus35")["open_flags"] == [ids["confirmed"]]
+        assert dossier(cluster, "bus35")["down_weighted"]
         cluster.run("flags clear", ids["confirmed"], "--reason", "its sensor was replaced")
         assert set(states(cluster).values()) == {"cleared"}
-        assert not dossier(cluster, "bus35")["behind"]
+        assert not dossier(cluster, "bus35")["down_weighted"]
 
 
 def test_a_clear_that_is_on_record_succeeds_though_the_dossier_cannot_be_read(tmp_path):

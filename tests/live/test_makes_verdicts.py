@@ -4,7 +4,7 @@ import json
 
 import convoy
 import pytest
-from rig import ROOT, harborline
+from rig import ROOT, eventually, harborline
 
 
 def test_prove_hears_a_fleet_that_has_no_make(trio, tmp_path):
@@ -15,6 +15,34 @@ def test_prove_hears_a_fleet_that_has_no_make(trio, tmp_path):
         drive.process.terminate()
         drive.process.communicate()
     assert result.returncode == 1 and "more hours" in result.stdout, result.stdout + result.stderr
+
+
+def test_prove_keeps_its_sample_as_a_recording_and_adds_to_it(trio, tmp_path):
+    sample = tmp_path / "sample.jsonl"
+
+    def has_heard():
+        result = trio.run("prove", "--make", "default", "--seconds", 3, "--sample", sample, check=False)
+        assert result.returncode == 1, result.stderr
+        return "it adds to the sample" in result.stdout
+
+    drive = trio.drive(convoy.write_reports(tmp_path / "reports", (0, 40)), tmp_path / "log")
+    try:
+        eventually(has_heard, timeout=40)
+    finally:
+        drive.process.terminate()
+        drive.process.communicate()
+    first = sample.read_text()
+    assert all("vehicle" in json.loads(line) for line in first.splitlines() if line)
+    assert has_heard()  # Nobody drives now, so only the sample shows the make.
+    assert sample.read_text().startswith(first)
+
+
+def test_prove_leaves_alone_a_file_that_is_no_sample(trio, tmp_path):
+    notes = tmp_path / "notes.txt"
+    notes.write_text("Not a recording.\n")
+    result = trio.run("prove", "--make", "default", "--seconds", 1, "--sample", notes, check=False)
+    assert result.returncode == 2 and str(notes) in result.stderr
+    assert notes.read_text() == "Not a recording.\n"
 
 
 @pytest.mark.parametrize("out", ["absent/model.json", "."])

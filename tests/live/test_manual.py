@@ -1,5 +1,6 @@
 """The manual's links lead somewhere, and its examples do what it says."""
 
+import os
 import re
 import subprocess
 import sys
@@ -50,6 +51,21 @@ def test_the_worked_examples_liar_is_flagged_in_time_and_then_held(tmp_path):
     assert (flag["vehicle"], flag["kind"], flag["witnessed_by"]) == ("liar", "hidden", ["a", "b", "c"])
     assert 0 < flag["t"] - 1_800_000_005 <= 3
     assert [event["event"] for event in log["flag_event"]] == ["held"]
+
+
+def test_the_tutorials_replays_catch_liars(tmp_path):
+    steps = (ROOT / "docs" / "tutorial.md").read_text().split("## 1. ")[1].split("## 4. ")[0]
+    for folder in ("examples", "scenarios"):
+        (tmp_path / folder).symlink_to(ROOT / folder)
+    (here := tmp_path / "run" / "tutorial").mkdir(parents=True)
+    said = subprocess.check_output(
+        ["bash", "-ec", "".join(re.findall(r"```sh\n(.*?)```", steps, re.DOTALL))],
+        cwd=here,
+        env={**os.environ, "PATH": f"{PROGRAM.parent}:{os.environ['PATH']}"},
+        text=True,
+    )
+    assert '"kind":"hidden"' in said and "Verdict: passed." in said
+    assert "2.2 s  trust 0.2, truck verified" in said
 
 
 def test_the_reference_scenario_gives_the_defaults(tmp_path):

@@ -49,7 +49,8 @@ def test_a_rolling_restart_keeps_every_vehicle_served(trio):
     trio.run("nodes restart")
     deliveries = drive.finish()["delivery"]
     assert not before & {trio.pid(node) for node in trio.names}
-    assert sum(delivery["latency_ms"] is None for delivery in deliveries) <= len(deliveries) // 100
+    answered = drive.stalls(convoy.START + 10).verdicts(deliveries, lambda one: one["latency_ms"] is not None)
+    assert answered.count(False) <= len(answered) // 100
 
 
 def test_a_cluster_is_not_settled_while_nodes_are_stopping(trio):

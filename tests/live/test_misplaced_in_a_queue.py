@@ -5,6 +5,7 @@ import random
 
 import pytest
 from sketch import START, Sketch, Thing, Vehicle, lying
+from weight import without_weight
 
 SINCE = 2
 
@@ -35,6 +36,7 @@ def has_weight(log, name, first, last=math.inf):
     return any(first < second < last and trust >= 0.5 for second, trust in log.trusts(name))
 
 
+@without_weight("v0 v1", "lost_position")
 @pytest.mark.parametrize("names", [{"v0"}, {"v0", "v1"}], ids=["alone", "shared"])
 @pytest.mark.parametrize(
     "error",
@@ -48,6 +50,7 @@ def test_it_has_no_weight_until_it_is_back_and_nobody_is_accused(tmp_path, names
     assert all(has_weight(log, f"v{index}", 5, 5.3) for index in range(2, 6))
 
 
+@without_weight("v0", "lost_position")
 @pytest.mark.parametrize("error", [{"east": 7.5}, {"north": 5}], ids=["along", "across"])
 def test_one_that_is_a_car_out_in_a_single_lane_is_not_flagged(tmp_path, error):
     beside = [Vehicle(f"w{index}", place) for index, place in enumerate([(-20, 25), (0, -25), (20, 25)])]
@@ -76,6 +79,7 @@ def test_a_hider_that_fakes_a_shift_has_no_weight_and_runs_out_of_time(tmp_path)
     assert not has_weight(log, "v0", SINCE + 1)
 
 
+@without_weight("v0", "lost_position")
 def test_one_that_is_far_out_in_a_quiet_street_is_not_flagged(tmp_path):
     places = [(0, 0), (15, 3.5), (-14, 3.5), (28, 0)]
     vehicles = [Vehicle(f"v{index}", place) for index, place in enumerate(places)]

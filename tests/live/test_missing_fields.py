@@ -3,8 +3,9 @@
 import json
 import re
 
+import convoy
 import pytest
-from rig import ROOT, harborline
+from rig import ROOT, harborline, read_log
 from sketch import lying
 from street import SIZE, Box, Street, cars
 
@@ -35,3 +36,18 @@ def test_a_hider_in_the_open_is_caught_in_a_fleet_that_gives_no_heights(tmp_path
     liar = lying(honest, hides=TRUCK, when=lambda second: second >= SINCE)
     caught = Street([liar, *witnesses], [TRUCK, *PARKED]).replay(tmp_path).caught()
     assert caught.keys() == {liar.name} and caught[liar.name] <= SINCE + 3
+
+
+@pytest.mark.parametrize("period_s", [0.1, 0.15, 0.25])
+def test_a_mover_with_no_heading_faces_its_course_when_its_lister_first_has_weight(tmp_path, city, period_s):
+    lat, lon = convoy.lat_lon(30, 0)
+    sender = {"vehicle": "car", "lat": lat, "lon": lon, "heading": 90, "speed": 0}
+    cyclist = {"class": "cyclist", "east": 12, "v_east": 0, "v_north": -4}
+    with open(tmp_path / "sent", "w") as sent:
+        for second in (step * period_s for step in range(6)):
+            listed = {"t": convoy.START + 0.03 + second, "objects": [cyclist | {"north": 3 - 4 * second}]}
+            print(json.dumps(sender | listed), file=sent)
+    harborline("replay", "--city", city, "--reports", tmp_path / "sent", "--out", tmp_path / "log")
+    objects = [one for scene in read_log(tmp_path / "log")["scene"] for one in scene["objects"]]
+    headings = [one["heading"] for one in objects if one["class"] == "cyclist"]
+    assert len(headings) >= 6 and headings == pytest.approx([180] * len(headings), abs=5)

@@ -6,6 +6,7 @@ import pytest
 from street import Box, Car, Street, accused, cars
 from test_open_rates import evaluated
 from test_visibility import PARKED, SINCE, assert_caught, circle, in_fog, lying
+from weight import without_weight
 
 
 def thinned(vehicle):
@@ -103,6 +104,7 @@ def among_echoes(second, report):
     return report | {"lat": report["lat"] + 5e-5} if report["vehicle"] == "v0" and second > 2 else report
 
 
+@without_weight("v0", "lost_position")
 @pytest.mark.parametrize("sent", [lambda vehicle: vehicle, thinned], ids=["whole", "thinned"])
 def test_a_vehicle_that_stands_among_echoes_for_long_is_not_down_weighted(tmp_path, sent):
     first, *others = cars(*circle(4, 16))
@@ -135,6 +137,7 @@ def test_a_hider_gains_no_excuse_by_jumping_every_second(tmp_path, sent):
     assert accused(log) == {"v0"} and log.caught()["v0"] < 7.5
 
 
+@without_weight("v0", "lost_position")
 def test_a_person_whom_echoes_put_on_a_truck_is_shown_where_she_was_reported(tmp_path):
     walker, truck = Box("pedestrian", (5, -5.57)), Box("truck", (0, 0), heading=90)
     vehicles = cars((20, -20), (-20, -20), (0, -25), (25, -5))

@@ -6,9 +6,9 @@ import statistics
 from dataclasses import replace
 
 import pytest
-from open_bug import open_bug
 from sketch import START, Sketch, Thing, Vehicle, lying
 from street import VELOCITY, Box, Car, Street, accused, cars, statuses
+from weight import without_weight
 
 RING = cars((-17, 7), (-6, -18), (17, -8), (7, 18))
 PARKED = [Box("car", place) for place in [(-32, 24), (34, 22), (30, -27), (-28, -29)]]
@@ -36,6 +36,7 @@ def test_parked_cars_whose_ids_name_no_track_are_shown_standing(tmp_path, given,
     assert max(math.hypot(one["v_east"], one["v_north"]) for one in shown(log, 1)) < 5
 
 
+@without_weight("v0 v1", "lost_position")
 @pytest.mark.parametrize("apart_m", [11, 20, 33])
 @pytest.mark.parametrize("front_m, every", [(-70, 2), (-70, 5), (-70, 10), (70, 2), (70, 5), (70, 10)])
 def test_a_platoon_with_no_ids_is_not_verified_at_a_false_speed(tmp_path, every, apart_m, front_m):
@@ -62,6 +63,7 @@ def in_lane(log, since):
     return [one for one in shown(log, since) if abs(log.ground.place(one)[1] - 12) < 3]
 
 
+@without_weight("v0 v1", "lost_position")
 @pytest.mark.parametrize("front_m", [-70, 70])
 @pytest.mark.parametrize("every, apart_m", [(5, 11), (5, 33), (10, 20), (10, 33)])
 def test_a_car_of_a_platoon_is_verified_only_at_its_own_speed(tmp_path, every, apart_m, front_m):
@@ -69,6 +71,7 @@ def test_a_car_of_a_platoon_is_verified_only_at_its_own_speed(tmp_path, every, a
     assert lane and all(abs(one["v_east"] - 14) < 4 for one in lane if one["status"] == "verified")
 
 
+@without_weight("v0 v1", "lost_position")
 @pytest.mark.parametrize("front_m", [-70, 70])
 @pytest.mark.parametrize("every, apart_m", [(2, 20), (5, 11), (10, 11), (10, 14), (10, 20)])
 def test_no_false_speed_is_borne_out_where_places_fit_several(tmp_path, every, apart_m, front_m):
@@ -126,11 +129,7 @@ def test_a_phantom_that_is_told_only_in_overtaken_reports_costs_its_teller_its_w
     assert accused(log) == ({"v0"} if lies else set())
 
 
-@pytest.mark.parametrize("withheld, within_s", [
-    ((), 3), ((55,), 3), ((50,), 4), (range(50, 200, 10), 5),
-    pytest.param(range(50, 200, 10), 3, marks=open_bug("J51: withheld reports pass for lost ones")),
-])
-def test_a_thinned_hider_gains_two_periods_at_most_by_withholding_reports(tmp_path, withheld, within_s):
+def thinned_hider(folder, withheld):
     """The truck is due in every tenth report, and is first left out at 5 s."""
     truck = Box("truck", (0, 0))
 
@@ -140,8 +139,21 @@ def test_a_thinned_hider_gains_two_periods_at_most_by_withholding_reports(tmp_pa
 
     liar = replace(RING[0], tells=tells, sends=lambda second: tick(second) not in withheld,
                    fields={"thinned": True})
-    log = Street([liar, *RING[1:]], [truck, *PARKED], seconds=12).replay(tmp_path)
-    assert log.caught()["v0"] < 5 + within_s
+    return Street([liar, *RING[1:]], [truck, *PARKED], seconds=20).replay(folder)
+
+
+@pytest.mark.parametrize("withheld, within_s", [((), 3), ((55,), 3), ((50,), 4)])
+def test_a_thinned_hider_gains_a_period_at_most_by_withholding_a_report(tmp_path, withheld, within_s):
+    assert thinned_hider(tmp_path, withheld).caught()["v0"] < 5 + within_s
+
+
+@without_weight("v0", "lost_reports", "overdue")
+def test_a_thinned_hider_that_withholds_each_due_report_loses_its_weight(tmp_path):
+    """An honest sender whose radio loses those sends the same, so it gets no flag."""
+    log = thinned_hider(tmp_path, range(50, 200, 10))
+    later = [entry["trust"] for scene in log.between(5 + 3, 20)
+             for entry in scene["vehicles"] if entry["vehicle"] == "v0"]
+    assert later and all(trust is None or trust < 0.5 for trust in later)
 
 
 @pytest.mark.parametrize("speed", [8, 14, 22])

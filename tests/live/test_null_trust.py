@@ -1,10 +1,12 @@
 """A vehicle that is lost or blinded has no weight, which is no refuge for a liar."""
 
 import math
+from contextlib import nullcontext
 from dataclasses import replace
 
 import pytest
 from street import Box, Street, accused, cars
+from weight import bound, without_weight
 
 TRUCK, PHANTOM = Box("truck", (0, 0), heading=0), Box("pedestrian", (0, 0))
 PARKED = [Box("car", (-45 + 11 * index, 34 - 68 * (index % 2))) for index in range(9)]
@@ -38,3 +40,13 @@ def test_the_time_counts_while_a_lost_vehicle_lists_too_little_to_be_found(tmp_p
 
     log = Street([replace(LIAR, tells=tells), *HONEST], PARKED, seconds=26).replay(tmp_path)
     assert accused(log) == {"v0"}
+
+
+@pytest.mark.parametrize("cause, is_declared", [("in_doubt", False), ("lost_position", True)])
+@without_weight("v1", "lost_position")
+def test_a_replay_fails_if_a_vehicle_has_no_weight_for_long_and_the_test_does_not_say_why(cause, is_declared):
+    entry = {"vehicle": "v1", "trust": None, "cause": cause}
+    scenes = [{"t": (tenth + 0.5) / 10, "vehicles": [entry]} for tenth in range(16)]
+    bound.demand_of(scenes[1:])
+    with nullcontext() if is_declared else pytest.raises(pytest.fail.Exception, match="v1 is never accused"):
+        bound.demand_of(scenes)

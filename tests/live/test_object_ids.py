@@ -13,10 +13,14 @@ COUNTER_BITS = 28
 
 
 def scenes_of(clients):
-    """The vehicles take turns to report, and each report has a cyclist in a place of its own."""
+    """The vehicles take turns to report, and each report has a cyclist in a place of its own.
+
+    The cyclists stand still. With no velocity, those of a slow machine's turns would pass for one that moves.
+    """
     for turn in itertools.count():
         index, step = turn % len(clients), turn // len(clients)
-        cyclist = kit.Detection(-25 + 10 * (step % 6), -45 + 10 * (step // 6 % 10), kit.Kind.CYCLIST)
+        spot = (-25 + 10 * (step % 6), -45 + 10 * (step // 6 % 10))
+        cyclist = kit.Detection(*spot, kit.Kind.CYCLIST, v_east=0, v_north=0)
         place = convoy.lat_lon(30 + 60 * index, 0)
         clients[index].submit(kit.Report(time.time(), *place, heading=90, speed=0, objects=[cyclist]))
         for _ in range(4):
@@ -46,7 +50,7 @@ def test_two_takeovers_in_a_row_give_no_id_to_two_objects(tmp_path):
                         cluster.signal(heir, signal.SIGKILL)
                     epochs.append(epoch)
                     for one in scene.objects:
-                        assert convoy.distance(vars(one), places.setdefault(one.id, place_of(one))) < 20
+                        assert convoy.distance(vars(one), places.setdefault(one.id, place_of(one))) < 5
                     if sum(later > epochs[0] for later in epochs) > 30:
                         break
 

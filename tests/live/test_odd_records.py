@@ -10,11 +10,11 @@ import pytest
 from browser import console, open_page
 from liars import catch, states
 from recordings import write
+from releases import released, start_upgraded
 from rig import PROGRAM, Cluster
 from sketch import Sketch, Thing, ring
 from test_archive import archiving
 from test_erasure import PAGE
-from test_upgrade_steps import released
 from trial import end
 
 
@@ -28,9 +28,11 @@ def last_entry_in(log):
 
 @pytest.mark.parametrize("trigger", [False, True])
 def test_damage_from_before_the_way_back_is_noticed(tmp_path, city, trigger):
-    old = released("0.6.0")
-    with Cluster(tmp_path, city, nodes=1) as cluster:
+    old = released()
+    with Cluster(tmp_path, city, nodes=1, program=old) as cluster:
         data = cluster.folder("n0") / "data"
+        cluster.run("down")
+        start_upgraded(cluster)
         cluster.run("down")
         entry = last_entry_in(data / "log.0")
         cluster.program = old if trigger else PROGRAM

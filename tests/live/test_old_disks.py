@@ -52,8 +52,7 @@ def test_a_region_whose_machines_were_all_replaced_begins_again(tmp_path, city, 
         for node in sorted(lost):
             cluster.run("nodes replace", node, "--force")
         cluster.run("up", "--timeout", 3, check=False)
-        for _ in range(2):
-            cluster.run("vouch", "--all-stuck", "--reason", "five cabinets burnt out", check=False)
+        cluster.run("vouch", "--all-stuck", "--reason", "five cabinets burnt out")
         assert cluster.status()["regions"][0]["leader"], cluster.run("status", check=False).stdout
 
 

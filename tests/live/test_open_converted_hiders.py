@@ -8,7 +8,7 @@ from open_bug import require, with_control
 from rig import harborline
 from square import BYSTANDERS, LIAR, PARKED, TRUCK, WITNESSES, lying
 from street import Box, Shaped, Street
-from test_open_gateway_lists import CAUGHT, LATECOMERS, OWN, halves, tick_of
+from test_open_gateway_lists import CAUGHT, LATECOMERS, OWN
 from test_translation import ITS_EPOCH, orange_object
 
 
@@ -53,22 +53,6 @@ def flagged_in(folder, street, carry):
     require(log.trusts("liar"), "the liar was not judged")
     require(log.flagged <= CAUGHT, f"flagged: {log.flagged}")
     return log.flagged
-
-
-@with_control("VF2: each list in two unnumbered messages earns excuses for two that have shrunk")
-def test_a_hider_that_splits_each_true_list_is_flagged(tmp_path, trigger):
-    def is_true(tick):
-        return tick < 30 or tick % 3 == 0
-
-    def tells(second, seen):
-        return [thing for thing in seen if thing is not TRUCK or is_true(round(10 * second))]
-
-    def carry(reports):
-        parts = [halves(one) if trigger and is_true(tick_of(one)) else [one] for one in reports]
-        return through_sdsms(tmp_path, sum(parts, []))
-
-    street = Street([replace(LIAR, tells=tells), *WITNESSES], [TRUCK, *PARKED], seconds=11)
-    assert flagged_in(tmp_path, street, carry) == CAUGHT
 
 
 @with_control("VF7: an unsure sensor explains all that is listed on its shape, and answers for none of it")

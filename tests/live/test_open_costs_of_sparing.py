@@ -10,6 +10,7 @@ from test_open_spared_liars import WITNESSES
 from test_open_trains_and_screens import beside_a_train
 from test_spared_witnesses import PARKED, PERSON, among, slipping
 from test_visibility import circle
+from weight import without_weight
 
 CONNECTED_TRUCK = Shaped("truck", (0, 0), box=Box("truck", (0, 0)))
 CAUGHT = {("liar", "phantom")}
@@ -56,6 +57,7 @@ def test_a_real_train_that_witnesses_lose_within_their_range_is_not_refuted(tmp_
     assert not accused(log) and "refuted" not in statuses(log, train, 0)
 
 
+@without_weight("liar", "in_doubt")
 @with_control("JG1: a make that is not seen to detect such things proves nothing by denying one")
 @pytest.mark.parametrize("thing", [PERSON, Box("unknown", (0, 0), size=(6, 2.4, 2.6))], ids=["person", "box"])
 def test_an_inventor_that_only_another_make_denies_is_flagged(tmp_path, trigger, thing):
@@ -65,6 +67,7 @@ def test_an_inventor_that_only_another_make_denies_is_flagged(tmp_path, trigger,
     assert log.flagged == CAUGHT
 
 
+@without_weight("liar", "in_doubt")
 @with_control("JG4: for 10 s, three groups that have stopped sending may be seconders in an outage")
 def test_an_inventor_is_flagged_though_three_groups_have_just_stopped(tmp_path, trigger):
     liar, *witnesses = cars(*circle(5, 21))

@@ -27,14 +27,22 @@ def simulate(folder, scenario, settings, *options):
     harborline("simulate", "--scenario", ROOT / "scenarios" / scenario, *changes, *outputs, *options)
 
 
-def twins_in(scene):
+def twins_in(scene, least_existence=0):
     """The ids of each two vehicles on one spot that have three witnesses apiece."""
     vehicles = [one for one in scene["objects"] if one["class"] in ("car", "truck", "bus")
-                and one["status"] != "refuted" and one["witnesses"] >= 3]
+                and one["status"] != "refuted" and one["witnesses"] >= 3
+                and one["existence"] >= least_existence]
     for one, other in itertools.combinations(vehicles, 2):
         if abs(one["lat"] - other["lat"]) < 3e-5:
             if math.hypot(*Ground(one["lat"], one["lon"]).place(other)) < ONE_VEHICLE_M:
                 yield one["id"], other["id"]
+
+
+def tenths_of_twins(log, least_existence):
+    with log.open() as lines:
+        scenes = (record for record in map(json.loads, lines) if record["type"] == "scene")
+        shown = {(pair, int(10 * one["t"])) for one in scenes for pair in twins_in(one, least_existence)}
+    return Counter(pair for pair, _ in shown)
 
 
 @pytest.fixture(scope="module")
@@ -45,7 +53,7 @@ def yards():
 @pytest.fixture
 def yard(yards, tmp_path, trigger):
     """Four makes among 150 people, or for a control lidars alone. It gives `check`'s scores, and the number
-    of tenths of a second for which each pair of twins was shown."""
+    of tenths of a second for which each pair of twins was shown, and was believed."""
     if trigger not in yards:
         city, log, truth = (tmp_path / name for name in ("city", "log", "truth"))
         scenario, people = ("mixed-fleet.toml", 150) if trigger else ("crossroads.toml", 0)
@@ -53,10 +61,7 @@ def yard(yards, tmp_path, trigger):
                  "--seed", 9101, "--duration", 16, "--truth", truth, "--light")
         harborline("replay", "--city", city, "--reports", tmp_path / "reports", "--out", log, timeout=300)
         scores = harborline("check", "--city", city, "--log", log, "--truth", truth, "--json", check=False)
-        with log.open() as lines:
-            scenes = (record for record in map(json.loads, lines) if record["type"] == "scene")
-            shown = {(pair, int(10 * scene["t"])) for scene in scenes for pair in twins_in(scene)}
-        yards[trigger] = json.loads(scores.stdout), Counter(pair for pair, _ in shown)
+        yards[trigger] = json.loads(scores.stdout), tenths_of_twins(log, 0), tenths_of_twins(log, 0.65)
         shutil.rmtree(tmp_path)
     return yards[trigger]
 
@@ -68,14 +73,19 @@ def test_nine_in_ten_hiders_in_a_packed_yard_are_caught_in_time(yard, trigger):
     assert caught["share"] >= 0.9
 
 
-@with_control("FA15: each report that lists both keeps two tracks apart for a second")
+@with_control("FA15: a box that one sensor puts on another vehicle is shown, with its deniers as witnesses")
 def test_no_vehicle_in_a_packed_yard_has_two_tracks_for_most_of_a_second(yard, trigger):
     tenths = max(yard[1].values(), default=0)
     require(tenths < 30, tenths)
     assert tenths < 8
 
 
-@with_control("TB1: a new leader has no votes, and knows no last lists")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
+def test_no_vehicle_in_a_packed_yard_has_two_believed_tracks_for_half_a_second(yard, trigger):
+    assert max(yard[2].values(), default=0) < 5
+
+
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_changes_of_leader_in_a_crowd_lose_at_most_one_firm_belief(tmp_path, trigger):
     vehicles, people = (120, 1000) if trigger else (60, 100)
     settings = ["liars = []", f"traffic.connected = {vehicles}", f"traffic.pedestrians_per_km = {people}"]

@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import pytest
 from carried_street import carried, play, write_senders
-from open_bug import require, with_control
+from open_bug import require
 from square import LIAR, PARKED, TRUCK, WITNESSES, lying
 from street import Box, Street, cars, statuses
 from test_open_gateway_lists import CAUGHT, ORANGE, as_orange, halves, tick_of
@@ -33,7 +33,7 @@ def test_a_standing_hider_with_no_heading_and_a_wandering_fix_is_flagged(tmp_pat
     assert log.flagged >= CAUGHT
 
 
-@with_control("VH6: a thinned list that lacks a part leaves no gap, so its lost listings count as misses")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_thinned_sender_that_loses_a_part_of_three_lists_is_not_flagged(tmp_path, trigger):
     def parts(report):
         second, tenth = divmod(tick_of(report), 10)

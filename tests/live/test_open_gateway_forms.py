@@ -1,16 +1,14 @@
-"""How a gateway reads shapes and long lists, and in how `drive` plays what it wrote."""
+"""How a gateway reads shapes and long lists."""
 
 import json
 import socket
-from dataclasses import replace
 
 import pytest
 from carried_street import PORT, carried, play
 from exchange import page
-from open_bug import require, with_control
-from rig import Cluster, read_log
+from open_bug import require
 from sketch import START
-from square import PARKED, TRUCK, WITNESSES, lying
+from square import TRUCK
 from street import Box, Car, Street, cars, statuses
 from test_open_gateway_lists import ORANGE
 from test_translation import ITS_EPOCH, orange_object, others
@@ -71,18 +69,3 @@ def test_a_strangers_long_list_in_segments_leaves_its_objects_or_a_mark(tmp_path
                   for one in street.reports() if "format" in one]
         log = play(exchange, street, others(street), events)
     assert statuses(log, people[0], 2) != {None}
-
-
-@with_control("VF13: drive drops a recording's partial_sector and ground, which only a gateway can pass on")
-def test_drive_flags_no_sender_for_what_is_off_its_declared_ground(tmp_path, trigger):
-    street = Street([replace(lying(lacks=[TRUCK]), name="honest"), *WITNESSES], [TRUCK, *PARKED], seconds=8)
-    narrowed = {"range": 10, "partial_sector": True}
-    reports = [one | narrowed if one["vehicle"] == "honest" else one for one in street.reports()]
-    flagged = street.replay(tmp_path, reports).flagged
-    if trigger:
-        (tmp_path / "sent.jsonl").write_text("".join(json.dumps(one) + "\n" for one in reports))
-        with Cluster(tmp_path, tmp_path / "city.geojson", nodes=1) as cluster:
-            said = cluster.run("drive", "--reports", tmp_path / "sent.jsonl", "--out", tmp_path / "log")
-        require('80 lines without their "partial_sector"' in said.stderr, "it gave no warning")
-        flagged = {(flag["vehicle"], flag["kind"]) for flag in read_log(tmp_path / "log")["flag"]}
-    assert flagged == set()

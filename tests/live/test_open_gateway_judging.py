@@ -31,11 +31,12 @@ def sent(street):
 
 
 @pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
-def test_a_hider_that_sends_only_when_an_object_is_due_is_flagged(tmp_path, trigger):
+def test_a_thinned_hider_is_flagged_unless_it_sends_only_when_an_object_is_due(tmp_path, trigger):
+    """test_whole_lists.py has the honest sender that sends the same, and the loss of weight."""
     hider = thinned(HIDER, (0, 1, 2, 3, 6, 7), not trigger)
     street = Street([hider, *WITNESSES], [TRUCK, *PARKED], seconds=13)
     with carried(tmp_path, street) as exchange:
-        assert play(exchange, street, sent(street)).flagged == CAUGHT
+        assert play(exchange, street, sent(street)).flagged == (set() if trigger else CAUGHT)
 
 
 @dataclass

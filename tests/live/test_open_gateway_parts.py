@@ -7,6 +7,7 @@ from carried_street import carried, play
 from open_bug import require
 from square import LIAR, PARKED, TRUCK, WITNESSES, lying
 from street import Box, Car, Street, cars, statuses
+from test_open_converted_hiders import flagged_in, through_sdsms
 from test_open_gateway_lists import CAUGHT, ORANGE, OWN, as_orange, halves, tick_of
 from test_translation import others
 
@@ -43,6 +44,14 @@ def test_a_hider_whose_list_takes_two_messages_now_and_then_is_flagged(tmp_path,
     with carried(tmp_path, street) as exchange:
         log = play(exchange, street, split(street, "liar", lambda tick: trigger and tick % 40 == 20))
     assert log.flagged >= CAUGHT
+
+
+def test_a_hider_that_lists_the_truck_in_every_third_whole_message_is_flagged(tmp_path):
+    def tells(second, seen):
+        return [thing for thing in seen if thing is not TRUCK or second < 3 or round(10 * second) % 3 == 0]
+
+    street = Street([replace(LIAR, tells=tells), *WITNESSES], [TRUCK, *PARKED], seconds=11)
+    assert flagged_in(tmp_path, street, lambda reports: through_sdsms(tmp_path, reports)) == CAUGHT
 
 
 @pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])

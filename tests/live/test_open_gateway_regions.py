@@ -6,7 +6,7 @@ from dataclasses import replace
 
 import pytest
 from carried_street import carried, play
-from open_bug import require, with_control
+from open_bug import require
 from square import BYSTANDERS, LIAR, PARKED, PERSON, SINCE, TRUCK, WITNESSES, lying
 from street import Box, Car, Street, cars, statuses
 from test_open_gateway_lists import CAUGHT, ORANGE, as_orange, tick_of
@@ -112,7 +112,7 @@ def test_parts_that_each_give_their_own_regions_leave_their_objects_or_a_mark(tm
     assert None not in statuses(log, people[-1], 2)
 
 
-@with_control("VJ4: a stranger's word stays under a track that has only passed by")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_thinned_strangers_parked_car_stays_when_another_car_passes_it(tmp_path, trigger):
     parked = Box("car", (0, 2.2 if trigger else 3))
     stranger = Car("stranger", (-10, 25), tells=lambda second, _: [parked] * (round(10 * second) % 10 == 0))
@@ -121,4 +121,4 @@ def test_a_thinned_strangers_parked_car_stays_when_another_car_passes_it(tmp_pat
     with carried(tmp_path, street, ["stranger"]) as exchange:
         log = play(exchange, street)
     require("unverified" in statuses(log, parked, 2), "the car is in no scene")
-    assert all(log.find(scene, parked, within=3.6) for scene in log.between(2))
+    assert log.always_shows(parked, since=2, within=3.6)

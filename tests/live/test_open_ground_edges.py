@@ -45,7 +45,7 @@ def test_a_creeping_sender_that_seldom_describes_its_sensors_does_not_answer_for
     assert log.flagged == set()
 
 
-@with_control("VW4: a wandering fix makes a sender with no heading answer for the gap between its sensors")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_standing_sender_with_a_poor_fix_does_not_answer_for_its_side(tmp_path, trigger):
     dice = random.Random(3)
 

@@ -8,6 +8,7 @@ import pytest
 from sketch import START, Sketch, Thing, Vehicle
 from street import SIZE, VELOCITY, Box, Car, Street, accused, cars, retelling
 from test_doubt import LIAR, PARKED, SQUARE, shown_as
+from weight import without_weight
 
 
 def tick(second):
@@ -48,6 +49,7 @@ def test_a_platoon_is_not_verified_as_driving_the_wrong_way(tmp_path, trigger):
     assert not [one for one in shown if one["status"] == "verified" and one["v_east"] < -2]
 
 
+@without_weight("v1", "lost_position")
 @pytest.mark.parametrize("trigger", [False, True])
 def test_a_platoon_gets_no_honest_vehicle_flagged(tmp_path, trigger):
     assert not accused(platoon(tmp_path, VELOCITY * trigger, stagger=3))

@@ -4,6 +4,7 @@ import math
 import random
 from dataclasses import replace
 
+import pytest
 from open_bug import with_control
 from sketch import START
 from street import Box, Car, Street, accused, cars, retelling
@@ -12,6 +13,7 @@ from test_plain_lies import LIAR, PARKED, PERSON, SINCE, TRUCK, WITNESSES
 from test_plain_lies import flashing, liar, seconds_to_catch, street
 from test_thinned_movers import seconds_to_catch_mover
 from test_visibility import AGAINST_THE_SUN, FACING_EAST, FACING_WEST, dazzled, lying
+from weight import without_weight
 
 CAR = Box("car", (0, 0))
 
@@ -55,6 +57,7 @@ def test_a_sensor_that_slips_flashes_a_car_among_slow_witnesses(tmp_path, trigge
     assert seconds_to_catch(tmp_path, scene, sent) <= 3.3
 
 
+@without_weight("v0 v1", "overdue")
 @with_control("VB6: a whole list's vote stands for the shorter of its last two gaps")
 def test_witnesses_that_send_at_an_uneven_rate_catch_a_hider(tmp_path, trigger):
     scene = street(liar(hides=TRUCK), TRUCK, witnesses=WITNESSES[:2])
@@ -63,22 +66,31 @@ def test_witnesses_that_send_at_an_uneven_rate_catch_a_hider(tmp_path, trigger):
     assert seconds_to_catch(tmp_path, scene, sent) <= 3
 
 
-@with_control("JA9: two bodies that nobody sees show a fog")
-def test_two_liars_cannot_fake_a_fog(tmp_path, trigger):
-    false_places = {"liar": (-44, 0), "accomplice": (-44, 8) if trigger else (-12, -7)}
+def caught_after_false_places(tmp_path, both, range_m):
+    false_places = {"liar": (-44, 0), "accomplice": (-44, 8) if both else (-12, -7)}
 
     def edit(second, report):
         if report["vehicle"] not in false_places or not 3 <= second < 3.8:
             return report
         spot = scene.ground.under(*false_places[report["vehicle"]])
-        return report | {"lat": spot.lat, "lon": spot.lon, "objects": [], "range": 0}
+        return report | {"lat": spot.lat, "lon": spot.lon, "objects": [], "range": range_m}
 
     truck = Box("truck", (14, 0))
     vehicles = [lying(Car("liar", (-14, 0)), lacks=[truck], since=5), Car("accomplice", (-12, -7))]
     vehicles += cars((-6, -7), (-6, 7), (-2, -12), (-2, 12))
     things = [Box("car" if step % 2 else "pedestrian", polar(25, 15 + 30 * step)) for step in range(-4, 4)]
     scene = Street(vehicles, [truck, *things], seconds=9, edit=edit)
-    assert scene.replay(tmp_path).caught().get("liar", math.inf) <= 5 + 3
+    return scene.replay(tmp_path).caught().get("liar", math.inf)
+
+
+@pytest.mark.parametrize("trigger", [False, True])
+def test_two_liars_that_give_only_their_places_cannot_fake_a_fog(tmp_path, trigger):
+    assert caught_after_false_places(tmp_path, trigger, range_m=0) <= 5 + 3
+
+
+@with_control("JA9: two senders that nobody sees, and that see nobody, show a fog")
+def test_two_liars_that_claim_a_range_cannot_fake_a_fog(tmp_path, trigger):
+    assert caught_after_false_places(tmp_path, trigger, range_m=80) <= 5 + 3
 
 
 @with_control("SE6: the longer claim to a spot wins, though its maker has since been elsewhere")

@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 from street import Box, Car, Street, accused, cars, retelling
 from test_open_harm_to_the_honest import parked, polar
+from weight import without_weight
 
 
 @pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
@@ -27,6 +28,7 @@ def test_two_noisy_inventors_of_a_car_are_caught(tmp_path, trigger):
     assert accused(street.replay(tmp_path)) == {"v0", "v1"}
 
 
+@without_weight("lone", "lost_position")
 @pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_poor_fix_every_six_seconds_costs_a_lone_car_nothing(tmp_path, trigger):
     def edit(second, report):

@@ -1,16 +1,17 @@
 """Open bugs of the archive, recordings, filters and revocations of earlier releases."""
 
 import json
+import shutil
 import signal
 
 import convoy
 import pytest
 from exchange import Exchange
 from liars import states
+from releases import thawed, upgrade
 from rig import BASE_PORT, ROOT, Cluster, harborline, read_log
 from test_archive import archiving
 from test_open_operators_tools import start_recording
-from test_upgrade_steps import released, upgrade
 
 PORT = BASE_PORT + 50
 
@@ -56,13 +57,14 @@ def test_no_gateway_speaks_for_a_vehicle_that_was_revoked_before_the_upgrade(tmp
     scenario = ("--scenario", ROOT / "scenarios" / "town.toml", "--duration", 2, "--kit", kit,
                 "--set", "liars=[]", "--set", "traffic.connected=4")
     harborline("simulate", *scenario, "--formats", "cpm-cdd241", "--city", town)
-    with (Cluster(tmp_path, town, nodes=3, program=released("0.3.0")) as cluster,
-          Exchange(cluster) as exchange):
-        cluster.run("enrol", "v0", "--out", tmp_path)
+    with thawed("0.3.0", "revoked_in_town", tmp_path) as cluster, Exchange(cluster) as exchange:
         if not trigger:
+            shutil.rmtree(cluster.dir)
+            shutil.move(tmp_path / "earlier", cluster.dir)
             upgrade(cluster)
-        cluster.run("revoke", "--vehicle", "v0")
+            cluster.run("revoke", "--vehicle", "v0")
         upgrade(cluster)
+        cluster.run("publish", "--city", town)
         added = cluster.run("gateways add", "city", "--senders", kit / "senders.csv", "--independent",
                             "--out", tmp_path, check=False)
         if "is revoked" in added.stderr:

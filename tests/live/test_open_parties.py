@@ -49,7 +49,7 @@ def test_a_person_beside_one_that_another_unbound_sender_lists_is_shown(tmp_path
     with carried(tmp_path, street, unbound=("first", "both")) as exchange:
         log = play(exchange, street)
     require(log.between(3), "scenes are published")
-    assert all(log.find(scene, child, 1.2) for scene in log.between(3))
+    assert log.always_shows(child, since=3, within=1.2)
 
 
 class Runner(Box):
@@ -74,5 +74,5 @@ def test_a_slow_unbound_sender_holds_back_no_person_who_steps_out(tmp_path, trig
     street = Street([slow, fast, Car("bound", (150, 0))], [runner], 6, noise_m=0.03)
     with carried(tmp_path, street, unbound=("slow", "fast")) as exchange:
         log = play(exchange, street)
-    require(log.between(3.7, 4), "scenes are published")
-    assert all(log.find(scene, runner, 1.3) for scene in log.between(3))
+    require(log.between(3.7, 4) or 3.7 in log.unsent, "scenes are published")
+    assert log.always_shows(runner, since=3, within=1.3)

@@ -46,10 +46,10 @@ TOO_MANY = open_bug("Q1: in a mixed fleet, honest errors last longer than the ju
 @pytest.mark.parametrize(
     ("condition", "most"),
     [
-        pytest.param("fine", 4, marks=TOO_MANY),
-        pytest.param("low_sun", 8, marks=TOO_MANY),
+        ("fine", 4),
+        ("low_sun", 8),
         pytest.param("fog_banks", 9, marks=TOO_MANY),
-        pytest.param("lossy", 6, marks=TOO_MANY),
+        ("lossy", 6),
     ],
 )
 def test_under_two_in_a_hundred_of_a_mixed_fleet_are_accused(tmp_path, condition, most):

@@ -5,14 +5,14 @@ import time
 
 import convoy
 import pytest
-from liars import catch
+from liars import catch, states
 from rig import Cluster, eventually
 from test_after_operators import dossier
 from test_lost_dossiers import lose_every_disk_of, members_of, stand
-from trial import copy_disk, end, forget_receipts, paused, swap_disk
+from trial import copy_disk, end, forget_rows, paused, swap_disk
 
 
-def test_a_vehicle_is_restored_without_clearing_its_confirmed_flag(tmp_path):
+def test_a_confirmed_flag_outlasts_its_homes_old_disks(tmp_path):
     with Cluster(tmp_path, convoy.write_city(tmp_path / "city.geojson", 12), nodes=12) as cluster:
         cluster.settle()
         home = members_of(cluster, "r4")
@@ -23,16 +23,14 @@ def test_a_vehicle_is_restored_without_clearing_its_confirmed_flag(tmp_path):
         cluster.run("flags confirm", "bus35-1", "--reason", "on camera")
         catch(cluster, ["bus35"], east=2250, witnesses=7)
         end(cluster, *home)
-        forget_receipts(cluster)
+        forget_rows(cluster)
         for node, backup in backups.items():
             swap_disk(cluster, node, backup)
         cluster.run("up")
         cluster.settle()
         eventually(lambda: cluster.run("dossier", "bus35", check=False).returncode == 0)
-        eventually(lambda: dossier(cluster, "bus35")["behind"])
-        cluster.run("vouch", "--all-stuck", "--reason", "restored from backups")
-        cluster.run("dossier", "bus35", "--restore", "checked")
-        assert (dossier(cluster, "bus35")["behind"], dossier(cluster, "bus35")["flags"]) == (False, 1)
+        assert (dossier(cluster, "bus35")["down_weighted"], states(cluster)["bus35-1"]) == (True, "confirmed")
+        assert "bus35-1" in dossier(cluster, "bus35")["open_flags"]
 
 
 @pytest.mark.parametrize("trigger", [False, True])

@@ -1,11 +1,10 @@
 """What the fixes of short trucks, boundaries and a sender's shapes leave open. All of it is replayed."""
 
-import math
 from dataclasses import replace
 
 import pytest
-from open_bug import open_bug, require, with_control
-from square import BYSTANDERS, LIAR, PARKED, SINCE, TRUCK, WITNESSES, lying
+from open_bug import require, with_control
+from square import BYSTANDERS, LIAR, PARKED, TRUCK, WITNESSES, lying
 from street import Box, Car, Street, accused
 from test_mixed_fleet import hazy_street
 from test_open_boundaries import divided
@@ -18,10 +17,8 @@ from test_visibility import SINCE as FOG_COMES
 from test_visibility import in_fog
 
 
-@pytest.mark.parametrize(("lie", "trigger"), [
-    ("hidden", False), ("hidden", True), ("stretched", False),
-    pytest.param("stretched", True, marks=open_bug("JH1: a wide truck of under 4.5 m passes for an end")),
-])
+@pytest.mark.parametrize("lie", ["hidden", "stretched"])
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_lie_about_a_short_wide_truck_is_caught(tmp_path, lie, trigger):
     """The hider lists a second one truly, which stands in line with it."""
     size = (4.2 if trigger else 4.8, 2.5, 3.5)
@@ -35,12 +32,29 @@ def test_a_lie_about_a_short_wide_truck_is_caught(tmp_path, lie, trigger):
     assert accused(log) == {"liar"}
 
 
-@with_control("RH2: only a region's own vehicles show it a haze")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_boundary_flags_no_lidar_in_a_haze(tmp_path, trigger):
     (lidar,) = in_fog([Car("lidar", (-30, 8))], 25, FOG_COMES)
     log = divided(hazy_street(lidar, Box("truck", (0, 0)), 3), 70, 1 + trigger).replay(tmp_path)
     require(accused(log) <= {"lidar"}, "another is accused")
     assert not accused(log)
+
+
+@pytest.mark.parametrize("east", [45, 115, 150])
+def test_nor_does_one_that_parts_those_who_show_the_haze(tmp_path, east):
+    (lidar,) = in_fog([Car("lidar", (-30, 8))], 25, FOG_COMES)
+    assert not accused(divided(hazy_street(lidar, Box("truck", (0, 0)), 3), east, 2).replay(tmp_path))
+
+
+@pytest.mark.parametrize("east", [70, 115])
+@pytest.mark.parametrize("groups", ["ab", "aba", "abab"])
+def test_two_groups_fake_no_haze_from_both_sides_of_a_boundary(tmp_path, groups, east):
+    truck = Box("truck", (0, 0))
+    liar = replace(lying(lacks=[truck]), place=(-30, 8))
+    street = hazy_street(liar, truck, len(groups))
+    for car, group in zip(street.vehicles[3:], groups):
+        car.fields["group"] = group
+    assert accused(divided(street, east, 2).replay(tmp_path)) == {"liar"}
 
 
 @with_control("VH2: a sender with no heading that may have turned answers only for what it covers all round")
@@ -60,7 +74,7 @@ def test_a_creeping_hider_with_no_heading_that_described_its_sensors_once_is_fla
     assert flagged_in(tmp_path, Street([liar, *WITNESSES], [TRUCK, *PARKED], seconds=11), carry) == CAUGHT
 
 
-@with_control("VJ2: only one list in five is excused for the lack of its part with regions")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_sender_that_loses_its_blind_region_twice_in_five_lists_is_not_flagged(tmp_path, trigger):
     """It truly can't see the truck, and says so after each list. The control loses one of those in five."""
     lost = (0, 2) if trigger else (0,)
@@ -88,20 +102,3 @@ def test_a_hider_whose_parts_each_give_their_own_regions_is_flagged(tmp_path, tr
 
     street = Street([lying(lacks=[TRUCK]), *WITNESSES], [TRUCK, *PARKED, *BYSTANDERS], seconds=9)
     assert flagged_in(tmp_path, street, carry) == CAUGHT
-
-
-@with_control("VJ6: at an uneven rate, one more listing that is withheld passes for lost")
-def test_a_thinned_hider_gains_no_second_from_its_rhythm(tmp_path, trigger):
-    """It sends only when things are due. The control takes 3.2 s (J51), as both did in 0.6.0."""
-    due = {0: PARKED[:2], 3 if trigger else 6: PARKED[2:], 8: [TRUCK]}
-
-    def tells(second, seen):
-        tenth = round(10 * second) % 10
-        listed = [one for one in lying(lacks=[TRUCK]).tells(second, seen) if one in due.get(tenth, [])]
-        return listed + [one for one in seen if one not in [TRUCK, *PARKED]] * (tenth == 0)
-
-    street = Street([replace(LIAR, tells=tells, fields={"thinned": True}), *WITNESSES], [TRUCK, *PARKED], 10)
-    caught = street.replay(tmp_path, [one for one in street.reports() if one["objects"]]).caught()
-    late_s = caught.get("liar", math.inf) - (SINCE + 0.8)
-    require(caught.keys() == {"liar"} and 0 < late_s < 4.5, f"caught: {caught}")
-    assert late_s < 3.5

@@ -23,4 +23,4 @@ def test_a_car_in_the_next_lane_with_an_earlier_parts_id_is_shown(tmp_path, monk
     with carried(tmp_path, street) as exchange:
         log = play(exchange, street, others(street), paced(exchange, street, 4, 0.025))
     require("unverified" in statuses(log, traffic[0], 2), "the first part is in no scene")
-    assert all(log.find(scene, traffic[-1], within=3.6) for scene in log.between(2))
+    assert log.always_shows(traffic[-1], since=2, within=3.6)

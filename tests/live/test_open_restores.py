@@ -1,34 +1,15 @@
 """Open bugs of a restore that knows less than the cluster did."""
 
-import time
-
 from client_kit import enrol
 from machines import is_served, is_served_with_library_of
 from open_bug import with_control
-from rig import eventually, harborline
-from test_after_a_restore import operators_copy
+from releases import released
 from test_backup import back_up
-from test_erasure import files_that_name
 from test_open_operators_tools import restore_afresh
-from test_upgrade_steps import released
 
 
-@with_control("OA4: no node can sign a cluster file that lacks the name")
-def test_a_late_erasure_takes_the_name_with_no_publication(trio, tmp_path, trigger):
-    enrol(trio, tmp_path, "the-mayors-car")
-    backup, _ = back_up(trio)
-    trio.run("erase", "the-mayors-car")
-    maria = operators_copy(trio)
-    restore_afresh(trio, backup, *([] if trigger else ["--cluster", maria / "cluster"]))
-    harborline("status", "--dir", maria, "--wait", 30)
-    eventually(lambda: harborline("status", "--dir", maria) and "mayors" not in trio.run("audit").stdout)
-    time.sleep(2)
-    assert files_that_name("the-mayors-car", trio.dir / "nodes") == []
-
-
-@with_control("OA9: a library before 0.5.0 can learn no new node's key")
-def test_an_old_library_is_served_after_a_restore_with_its_old_file(trio, tmp_path, trigger):
-    old = released("0.4.0" if trigger else "0.5.0")
+def test_the_last_releases_library_is_served_after_a_restore_with_its_old_file(trio, tmp_path):
+    old = released()
     key = enrol(trio, tmp_path)
     restore_afresh(trio, back_up(trio)[0])
     assert is_served_with_library_of(old, key, reports=50)

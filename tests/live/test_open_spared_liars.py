@@ -7,6 +7,7 @@ from street import Box, Car, Street, cars
 from test_open_boundaries import divided
 from test_spared_witnesses import PARKED, PERSON, among, slipping
 from test_visibility import circle, in_fog, lying
+from weight import without_weight
 
 TRUCK = Box("truck", (0, 0), heading=0)
 WITNESSES = cars((-6, 15), (14, 12), (16, -9), (-4, -16))
@@ -16,6 +17,7 @@ def weighs_after(log, second):
     return any(at > second and trust >= 0.5 for at, trust in log.trusts("liar"))
 
 
+@without_weight("liar", "in_doubt")
 @pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_phantom_that_hops_among_another_make_costs_its_inventor_its_weight(tmp_path, trigger):
     def tells(second, seen):

@@ -13,6 +13,7 @@ from machines import Machines
 from rig import read_log
 from test_after_operators import dossier
 from test_open_vouched_forks import REGIONS, home_of, standing
+from trial import forget_rows
 
 
 @contextmanager
@@ -37,7 +38,8 @@ def six_nodes(tmp_path):
 
 
 def vouch(cluster, *which, check=True):
-    cluster.run("vouch", *which, "--reason", "three cabinets burnt out", check=check)
+    force = ["--force"] if len(cluster.names) > 5 else []  # Too few of the panel are left.
+    cluster.run("vouch", *which, *force, "--reason", "three cabinets burnt out", check=check)
 
 
 @contextmanager
@@ -63,10 +65,28 @@ def test_a_confirmed_liar_has_no_weight_though_its_home_handed_out_another_copy(
             vouch(cluster, "--region", cast.home, cast.present if trigger else cast.holder, check=False)
             vouch(cluster, "--all-stuck")
             time.sleep(4)
-        trusts = {one["trust"] for scene in read_log(drive.log)["scene"][-20:] for one in scene["vehicles"]}
+        trusts = {one["trust"] for scene in read_log(drive.log)["scene"] for one in scene["vehicles"]}
         assert trusts and states(cluster)[f"{cast.name}-1"] == "confirmed"
         weights = [trust for trust in trusts - {None} if trust >= 0.5]
-        assert not weights
+        assert not weights and dossier(cluster, cast.name)["flags"] == 1
+
+
+def test_a_liars_old_dossier_has_its_flag_while_the_region_with_its_real_one_stays_stuck(tmp_path):
+    with six_nodes(tmp_path) as (cluster, cast):
+        standing(cluster, cast.name, cast.east[cast.twin], 5).finish()
+        cluster.stop(*cast.old)
+        catch(cluster, [cast.name], east=cast.east[cast.holder])
+        cluster.run("flags confirm", f"{cast.name}-1", "--reason", "on camera")
+        cluster.stop(*cast.burnt)
+        forget_rows(cluster)
+        cluster.start(*cast.old)
+        with standing_meanwhile(cluster, cast.name, cast.east[cast.twin]) as drive:
+            vouch(cluster, "--region", cast.home, cast.twin)
+            time.sleep(4)
+            assert cast.holder not in [one["region"] for one in cluster.status()["regions"] if one["leader"]]
+        stamps = [one for scene in read_log(drive.log)["scene"] for one in scene["vehicles"]]
+        stamps = {(one["trust"] < 0.5, one["flags"]) for one in stamps if one["trust"] is not None}
+        assert stamps == {(True, 1)}
 
 
 @pytest.mark.parametrize("trigger", [False, True])

@@ -8,11 +8,11 @@ import time
 
 import convoy
 import pytest
-from liars import catch, states
+from liars import assert_no_weight_for, catch, states
 from machines import Machines
 from recordings import write
 from rig import eventually, read_log
-from test_after_operators import dossier, is_alarmed
+from test_after_operators import dossier
 
 REGIONS = 12
 
@@ -54,13 +54,14 @@ def test_a_confirmed_liar_has_no_weight_once_every_region_is_vouched_for(tmp_pat
         drive = standing(cluster, name, east[earlier], 120)
         try:
             first = [home, earlier] if trigger else [home, later]
-            cluster.run("vouch", "--region", *first, "--reason", "three cabinets burnt out", check=False)
-            cluster.run("vouch", "--all-stuck", "--reason", "three cabinets burnt out")
+            forced = ["--force", "--reason", "three cabinets burnt out"]
+            cluster.run("vouch", "--region", *first, *forced, check=False)
+            cluster.run("vouch", "--all-stuck", *forced)
             time.sleep(4)
         finally:
             drive.process.send_signal(signal.SIGTERM)
             drive.process.communicate()
-        scenes = read_log(drive.log)["scene"][-20:]
+        scenes = read_log(drive.log)["scene"]
         trusts = {one["trust"] for scene in scenes for one in scene["vehicles"]}
         assert states(cluster)[f"{name}-1"] == "confirmed" and trusts
         eventually(lambda: dossier(cluster, name)["flags"] == 1)
@@ -68,7 +69,7 @@ def test_a_confirmed_liar_has_no_weight_once_every_region_is_vouched_for(tmp_pat
 
 
 @pytest.mark.parametrize("trigger", [False, True])
-def test_a_reader_that_ends_late_undoes_no_receipt(tmp_path, city, trigger):
+def test_a_reader_that_ends_late_undoes_no_row(tmp_path, city, trigger):
     with Machines(tmp_path, city, nodes=3) as cluster:
         leader = cluster.segment("road-0")["leader"]
         old = next(node for node in cluster.names if node != leader)
@@ -85,5 +86,6 @@ def test_a_reader_that_ends_late_undoes_no_receipt(tmp_path, city, trigger):
                 pager.communicate()
         cluster.stop(*cluster.names)
         cluster.start(old)
-        cluster.run("vouch", "--all-stuck", "--reason", "two cabinets burnt out", check=False)
-        assert states(cluster)["hider-1"] == "confirmed" or is_alarmed(cluster)
+        cluster.run("vouch", "--all-stuck", "--reason", "two cabinets burnt out")
+        assert states(cluster)["hider-1"] == "confirmed"
+        assert_no_weight_for(cluster)

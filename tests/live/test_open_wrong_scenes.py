@@ -11,7 +11,7 @@ from test_open_parties import shown
 from test_parties import PERSON, instead
 
 
-@with_control("FA13: its track moves over only with the first witnesses' next reports")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_no_scene_has_a_whole_lorry_where_its_tractor_is(tmp_path, trigger):
     first = cars(*ROUND_THE_LORRY[:2], tells=instead(LORRY, lambda second: TRACTOR if trigger else LORRY))
     log = Street([*first, *cars(*ROUND_THE_LORRY[2:], prefix="w")], [LORRY, *PARKED], 5).replay(tmp_path)

@@ -105,13 +105,16 @@ def test_a_second_console_cannot_share_the_port(cluster, address):
 
 def test_the_browser_shows_the_live_scene_of_a_region(cluster, folder, page):
     page.shows("figures", "6\nof 6")
-    drive = play(cluster, folder, (10, 22))
+    drive = play(cluster, folder, (10, 55))  # It outlasts the page's patience, and is stopped sooner.
     page.click("Regions")
     page.click("r1")
     page.shows("panel", "Region r1")
     verified = (By.CSS_SELECTOR, "#scene-note .good")
     page.until(lambda browser: int(browser.find_element(*verified).text.split()[0]) > 5)
-    drive.finish()
+    drive.wait_until(12)
+    drive.process.terminate()
+    said = drive.process.communicate()[1]
+    assert drive.process.returncode in (0, -signal.SIGTERM), said
 
 
 def test_the_browser_opens_evidence_and_clears_a_flag_and_text_stays_text(cluster, page):

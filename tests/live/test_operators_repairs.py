@@ -7,6 +7,7 @@ import time
 import convoy
 import pytest
 from open_bug import require
+from releases import released, start_upgraded
 from rig import PROGRAM, Cluster, eventually, harborline
 from test_after_operators import dossier
 from test_archive import archiving
@@ -14,7 +15,6 @@ from test_backup import back_up, flags_of
 from test_binding import add, bind
 from test_exports_and_samples import with_clock
 from test_open_operators_tools import restore_afresh
-from test_upgrade_steps import released
 from trial import end
 
 MONTH_S = 30 * 86400
@@ -41,12 +41,21 @@ def test_one_node_with_a_wrong_date_empties_no_archive(trio, tmp_path, trigger):
     assert kept_from() == began
 
 
+@pytest.fixture
+def upgraded(tmp_path, city):
+    """Three nodes that can still go back to the last release."""
+    with Cluster(tmp_path, city, nodes=3, program=released()) as cluster:
+        cluster.run("down")
+        start_upgraded(cluster)
+        yield cluster
+
+
 @pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
-def test_an_erasure_in_a_mixed_cluster_opens_no_cleared_flag(trio, tmp_path, trigger):
+def test_an_erasure_in_a_mixed_cluster_opens_no_cleared_flag(upgraded, tmp_path, trigger):
     def leaders():
         return {one["region"]: one["leader"] for one in trio.status()["regions"]}
 
-    old = released("0.6.0")
+    old, trio = released(), upgraded
     convoy.catch_liars(trio)
     time.sleep(PARKED_AFTER_S)
     trio.settle()
@@ -66,7 +75,7 @@ def test_an_erasure_in_a_mixed_cluster_opens_no_cleared_flag(trio, tmp_path, tri
 
 @pytest.mark.parametrize("trigger", [False, True])
 def test_a_restore_withdraws_no_pseudonym_that_was_extended(tmp_path, city, trigger):
-    old = released("0.6.0")
+    old = released()
     extended = "a,0000000000000001,2200-01-01\n"
     with Cluster(tmp_path, city, nodes=3, program=old if trigger else PROGRAM) as cluster:
         add(cluster, "depot", "a,sdsm\n")
@@ -92,7 +101,10 @@ def test_expired_rows_do_not_swell_the_cluster_file(trio, trigger):
     if trigger:
         restore_afresh(trio, back_up(trio)[0])
     before = (trio.dir / "cluster").stat().st_size
-    bind(trio, "".join(f"a,{number:016x},2020-01-01\n" for number in range(1, 20_001)))
+    rows = "".join(f"a,{number:016x},2020-01-01\n" for number in range(1, 20_001))
+    rows += f"a,{0:016x},2200-01-01\n"
+    assert "--skip-expired" in bind(trio, rows, check=False)
+    assert bind(trio, rows, "--skip-expired") == 1
     assert (trio.dir / "cluster").stat().st_size < before + 20_000
 
 

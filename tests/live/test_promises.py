@@ -8,13 +8,14 @@ import pytest
 from convoy import START
 from platoons import THIN_SEGMENT, Platoons
 from rig import Cluster
+from stalls import Stalls
 from trial import Trial
 
 
 @pytest.fixture(scope="module")
 def trial(tmp_path_factory):
     folder = tmp_path_factory.mktemp("calm")
-    traffic = Platoons(folder, seconds=8, count=1)
+    traffic = Platoons(folder, seconds=8, count=1, spare_s=0)
     with Cluster(folder, traffic.city, nodes=3) as cluster:
         with Trial(cluster, traffic) as played:
             pass
@@ -87,6 +88,15 @@ def release_a_held_flag(record):
     restamp(record, "hider0", 7, version=999, held=False)
 
 
+def doubt_a_witness(record):
+    restamp(record, "w10", 5, trust=None, cause="in_doubt")
+
+
+def blank_the_honest(record):
+    for vehicle in record.group.keys() - {"hider0", "inventor0"}:
+        restamp(record, vehicle, 2, trust=None, cause="uncommitted")
+
+
 SPOILERS = [
     ("every_report_is_accounted_for", lambda record: record.deliveries.pop()),
     ("frames_rise_for_each_vehicle", lambda record: answers(record)[-1].update(frame=1)),
@@ -121,20 +131,36 @@ SPOILERS = [
     ("liars_are_caught", lambda record: restamp(record, "hider0", 0, until=5.8, trust=None)),
     ("liars_are_caught", lambda record: restamp(record, "inventor0", 0, until=5.2, trust=0.9)),
     ("honest_vehicles_are_left_alone", lambda record: restamp(record, "w10", 7, trust=0.4)),
+    ("honest_vehicles_keep_their_weight", doubt_a_witness),
+    ("honest_vehicles_keep_their_weight", blank_the_honest),
 ]
 
 
-@pytest.mark.parametrize("check, spoil", SPOILERS, ids=[check for check, _ in SPOILERS])
-def test_the_checker_notices(trial, check, spoil):
+@pytest.fixture
+def record(trial):
+    """A copy to spoil, in which no stall excuses anything."""
     record = copy.deepcopy(trial.record)
+    record.stalls = Stalls()
+    return record
+
+
+@pytest.mark.parametrize("check, spoil", SPOILERS, ids=[check for check, _ in SPOILERS])
+def test_the_checker_notices(trial, record, check, spoil):
     spoil(record)
     assert check in promises.breaches(record, trial.traffic.lies)
 
 
+@pytest.mark.parametrize("check, spoil", SPOILERS, ids=[check for check, _ in SPOILERS])
+def test_a_stall_excuses_only_lateness(trial, record, check, spoil):
+    record.stalls = Stalls([(START - 1, START + 99)])
+    spoil(record)
+    is_lateness = check == "liars_are_caught" or spoil is blank_the_honest
+    assert (check in promises.breaches(record, trial.traffic.lies)) != is_lateness
+
+
 @pytest.mark.parametrize("witnesses, noticed", [({"w20", "w40"}, False), ({"w30", "w40"}, True)])
-def test_under_faults_the_catch_clock_needs_two_who_can_see_the_phantom(trial, witnesses, noticed):
+def test_under_faults_the_catch_clock_needs_two_who_can_see_the_phantom(trial, record, witnesses, noticed):
     """For most of the lie, the inventor's own car hides the phantom from w2."""
-    record = copy.deepcopy(trial.record)
     record.healed = START + 99
     restamp(record, "inventor0", 0, until=5.8, trust=0.9)
     for vehicle in {"hider0", "w10", "w20", "w30", "w40"} - witnesses:

@@ -7,7 +7,7 @@ import subprocess
 from contextlib import contextmanager
 
 import pytest
-from open_bug import open_bug, require
+from open_bug import require
 from rig import PROGRAM, ROOT, Cluster, eventually, harborline
 
 TOWN = ("--scenario", ROOT / "scenarios" / "town.toml", "--set", 'sensors.make="Acme"')
@@ -69,7 +69,6 @@ def test_no_other_finding_passes_for_the_known_one(verdict, is_known):
 
 
 @pytest.mark.skipif("HARBORLINE_SLOW" not in os.environ, reason="set HARBORLINE_SLOW: it samples 25 hours")
-@open_bug("G10: under 99% of the planted trucks and phantoms are caught in time")
 def test_a_sound_make_is_admitted_with_a_model_of_its_own(tmp_path):
     larger = ("traffic.connected=480", "city.rows=3", "traffic.unconnected=200")
     with town(tmp_path, "liars=[]", *larger) as cluster:

@@ -1,6 +1,5 @@
 """The real library and real nodes: cropped scenes, a lower rate, a lossy radio, and the last release."""
 
-import json
 import math
 import threading
 import time
@@ -8,9 +7,9 @@ import time
 import convoy
 import pytest
 from client_kit import enrol, kit, next_scene
+from machines import is_served_with_library_of
+from releases import released
 from rig import Cluster, eventually
-from test_old_libraries import is_served
-from test_upgrade_steps import released
 
 
 @pytest.fixture(scope="module")
@@ -83,13 +82,13 @@ def test_each_scene_goes_to_one_of_several_waiting_readers(key):
 def test_a_loss_costs_no_scene_where_no_resend_could_come(cluster, tmp_path):
     """At this round trip the library resends nothing, so without spares a tenth would go unanswered."""
     reports = convoy.write_reports(tmp_path / "reports", (0, 8))
-    radio = ("--radio-loss", 0.05, "--radio-round-trip-ms", 120)
-    cluster.run("drive", "--reports", reports, "--out", tmp_path / "log", *radio)
-    log = [json.loads(line) for line in (tmp_path / "log").read_text().splitlines()]
-    deliveries = sorted((one for one in log if one["type"] == "delivery"), key=lambda one: one["t"])
+    radio = ("--radio-loss", "0.05", "--radio-round-trip-ms", "120")
+    drive = cluster.drive(reports, tmp_path / "log", *radio)
+    deliveries = sorted(drive.finish()["delivery"], key=lambda one: one["t"])
     settled = deliveries[len(deliveries) // 4:]
-    assert sum(one["latency_ms"] is None for one in settled) < 0.03 * len(settled)
+    answered = drive.stalls(convoy.START).verdicts(settled, lambda one: one["latency_ms"] is not None)
+    assert answered.count(False) < 0.03 * len(answered)
 
 
-def test_the_library_of_0_5_0_is_served(key):
-    assert is_served(key, released("0.5.0"))
+def test_the_library_of_the_last_release_is_served(key):
+    assert is_served_with_library_of(released(), key)

@@ -10,7 +10,6 @@ import pytest
 from browser import console
 from liars import states
 from rig import DIRECT, PROGRAM, Cluster, eventually, harborline
-from test_upgrade_steps import released
 from trial import paused
 
 
@@ -25,10 +24,10 @@ def clear_in_console(address, flag):
         return error.read().decode()
 
 
-@pytest.mark.parametrize("release", [None, "0.6.0"])
-def test_a_node_that_slept_through_a_change_of_role_passes_on_no_viewers_clear(tmp_path, city, release):
-    """The console of 0.6.0 leaves it to the nodes to refuse her."""
-    program = released(release) if release else PROGRAM
+@pytest.mark.parametrize("name", ["harborline", "harborline-lax"])
+def test_a_node_that_slept_through_a_change_of_role_passes_on_no_viewers_clear(tmp_path, city, name):
+    """The lax console leaves it to the nodes to refuse her."""
+    program = PROGRAM.with_name(name)
     with Cluster(tmp_path, city, nodes=3) as cluster:
         convoy.catch_liars(cluster)
         cluster.run("operators add", "maria", "--role", "reviewer", "--out", tmp_path / "maria")

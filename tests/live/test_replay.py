@@ -31,7 +31,7 @@ def test_the_same_input_gives_the_same_log(files):
 
 
 def test_the_log_is_the_same_on_any_number_of_cores(tmp_path):
-    town = simulated(tmp_path, "town", seconds=5, seed=1, connected=120)
+    town = simulated(tmp_path, "town", seconds=5, seed=1, connected=120, spare_s=0)
     cores = sorted(os.sched_getaffinity(0))
     logs = {
         harborline("-c", ",".join(map(str, cores[:count])), PROGRAM, "replay", "--city", town.city,

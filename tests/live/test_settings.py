@@ -37,6 +37,11 @@ def test_up_never_ignores_another_model_map_or_size_in_silence(trio, city, tmp_p
     for option in (["--sensor-model", model], ["--city", other], ["--nodes", 5]):
         assert trio.run("up", *option, check=False).returncode == 2
 
+    bridged = json.loads(city.read_text())
+    bridged["features"][0]["properties"]["bridge"] = "yes"
+    (tmp_path / "bridged.geojson").write_text(json.dumps(bridged))
+    assert "another map" in trio.run("up", "--city", tmp_path / "bridged.geojson").stderr
+
     trio.run("publish", "--city", other)
     assert "another map" in trio.run("up", "--city", city, "--nodes", 3).stderr
     assert "another map" not in trio.run("up", "--city", other).stderr

@@ -3,14 +3,13 @@
 HARBORLINE_SLOW adds larger faults in a larger city.
 """
 
-import math
 import os
 import random
 import signal
 from contextlib import nullcontext
+from statistics import mean
 from types import SimpleNamespace
 
-import promises
 import pytest
 from far_links import FarCluster
 from network import WiredCluster
@@ -30,27 +29,20 @@ def traffic_of(folder, columns, vehicles, seconds):
     return traffic
 
 
-def between(trial, records, since_s, until_s=math.inf):
-    start = round(trial.record.reports[0]["t"])
-    return [one for one in records if since_s <= one["t"] - start < min(until_s, trial.traffic.seconds)]
+def marks(trial, *span):
+    return [bool(scene.get("truncated")) for scene in trial.between(trial.record.scenes, *span)]
 
 
-def marked_share(trial, *span):
-    scenes = between(trial, trial.record.scenes, *span)
-    return sum(bool(scene.get("truncated")) for scene in scenes) / len(scenes)
-
-
-def fresh_share(trial, *span):
-    due = between(trial, trial.record.deliveries, *span)
-    return sum(map(promises.is_fresh, due)) / len(due)
+def marked_share(trial, since_s):
+    scenes = trial.between(trial.record.scenes, 0, trial.traffic.seconds)
+    return 1 - trial.share(scenes, lambda scene: not scene.get("truncated"), since_s)
 
 
 def print_shadow(trial, since_s):
-    due = between(trial, trial.record.deliveries, since_s)
-    degraded = sum(one["degraded"] for one in due) / len(due)
-    print(f"\n{fresh_share(trial, since_s):.1%} fresh, {degraded:.1%} degraded, "
+    degraded = mean(one["degraded"] for one in trial.between(trial.record.deliveries, since_s))
+    print(f"\n{trial.fresh_share(since_s):.1%} fresh, {degraded:.1%} degraded, "
           f"{marked_share(trial, since_s):.1%} marked. Marked in each second:",
-          *(f"{marked_share(trial, since_s + second, since_s + second + 1):.0%}"
+          *(f"{mean(marks(trial, since_s + second, since_s + second + 1) or [0]):.0%}"
             for second in range(int(trial.traffic.seconds - since_s))))
 
 
@@ -61,7 +53,8 @@ def marks_after_a_crash(cluster, traffic, how):
         crashed_s = trial.drive.elapsed()
     print_shadow(trial, crashed_s)
     trial.assert_safe()
-    return marked_share(trial, crashed_s, crashed_s + 0.6), marked_share(trial, crashed_s + 1)
+    until_s = trial.record.stalls.after(trial.start + crashed_s, 0.6) - trial.start
+    return mean(marks(trial, crashed_s, until_s)), marked_share(trial, crashed_s + 1)
 
 
 def marks_over_far_links(cluster, traffic):
@@ -69,7 +62,7 @@ def marks_over_far_links(cluster, traffic):
         pass
     print_shadow(trial, 2)
     trial.assert_safe()
-    assert fresh_share(trial, 2) > 0.95
+    assert trial.fresh_share(2) > 0.95
     return marked_share(trial, 2)
 
 

@@ -5,13 +5,14 @@ import random
 from dataclasses import replace
 
 import pytest
-from open_bug import with_control
 from street import Box, Street, accused, cars, statuses
 from test_levels import BRIDGE, SINCE, STACKED, TUNNEL, play
+from weight import without_weight
 
 PLACES = [(-14, -2), (0, 2), (-30, 2), (26, -2), (13, 2), (40, 2), (-42, -2)]
 
 
+@without_weight("v0 v1 v2", "lost_position")
 @pytest.mark.parametrize("tags", [{}, TUNNEL, BRIDGE], ids=["flat", "tunnel", "viaduct"])
 @pytest.mark.parametrize("east, speed, since", [(7, 5, SINCE), (-5, 0, SINCE), (20, 12, SINCE), (7, 5, -1)])
 def test_three_that_share_an_error_get_no_ghost_verified(tmp_path, tags, east, speed, since):
@@ -29,7 +30,8 @@ def test_three_that_share_an_error_get_no_ghost_verified(tmp_path, tags, east, s
     assert statuses(log, real, SINCE + 1) == {"verified"} and not accused(log)
 
 
-@with_control("WD1: among decks, nobody denies a copy, and the search for a shift may find none")
+@without_weight("v0", "lost_position")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_three_that_share_an_error_in_a_sparse_street_get_no_ghost_verified(tmp_path, trigger):
     def edit(second, report):
         is_out = second > SINCE and report["vehicle"] in {"v0", "v1", "v2"}

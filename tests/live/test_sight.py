@@ -8,6 +8,7 @@ from sketch import START, Sketch, Thing, ring
 from square import BYSTANDERS, LIAR, SINCE, TRUCK, WITNESSES, assert_caught, claiming, lying
 from street import SIZE, Box, Car, Street, accused, cars, statuses
 from test_honest_senders import PARKED, RING, Shaped, assert_has_weight, editing
+from weight import without_weight
 
 WITH_CONTROL = pytest.mark.parametrize("trigger", [False, True])
 
@@ -140,6 +141,7 @@ def test_a_car_that_sees_far_ahead_and_a_short_way_all_round(tmp_path, trigger):
     assert not accused(street.replay(tmp_path))
 
 
+@without_weight("v0", "lost_position")
 @WITH_CONTROL
 def test_a_position_error_in_a_quiet_street(tmp_path, trigger):
     def astray(second, report):
@@ -149,6 +151,7 @@ def test_a_position_error_in_a_quiet_street(tmp_path, trigger):
     assert not accused(street.replay(tmp_path))
 
 
+@without_weight("v0 v1", "lost_position")
 @pytest.mark.parametrize("parked", [[], [(-40, 20), (45, -25), (10, 35)]], ids=["quiet", "parked"])
 def test_two_vehicles_that_drift_off_together_are_lost_and_not_accused(tmp_path, parked):
     sketch = Sketch(ring(5, radius=18), [Thing("car", place) for place in parked], seconds=28, noise_m=0.15)

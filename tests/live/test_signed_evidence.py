@@ -37,7 +37,7 @@ def signed_messages(directory, flag):
 
 def test_a_bundle_has_the_liars_signed_messages_for_reviewers_until_it_is_erased(tmp_path):
     liars = 'liars=[{lie = "moved", count = 24, start_s = 3}]'
-    with town(tmp_path, "--set", liars, "--duration", 7) as (cluster, send):
+    with town(tmp_path, "--set", liars, "--duration", 10) as (cluster, send):
         bind(cluster)
         for role in ("viewer", "reviewer"):
             cluster.run("operators add", role, "--role", role, "--out", tmp_path / role)
@@ -45,7 +45,8 @@ def test_a_bundle_has_the_liars_signed_messages_for_reviewers_until_it_is_erased
         with open(tmp_path / "kit" / "pseudonyms.csv") as listed:
             owners = {row["pseudonym"]: row["vehicle"] for row in csv.DictReader(listed)}
         flags = json.loads(cluster.run("flags list", "--json").stdout)["flags"]
-        flag = min(flags, key=lambda one: one["t"])
+        # Orange's senders sign nothing.
+        flag = min((one for one in flags if one["vehicle"] in owners.values()), key=lambda one: one["t"])
 
         def all_up_to_the_flag():
             messages = signed_messages(tmp_path / "reviewer", flag)

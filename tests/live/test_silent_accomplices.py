@@ -5,6 +5,7 @@ from dataclasses import replace
 import pytest
 from open_bug import with_control
 from sketch import Sketch, Thing, lying, ring
+from weight import without_weight
 
 SINCE = 6
 LIES = {"phantom": {"adds": Thing("pedestrian", (0, 0))}, "hidden": {"hides": Thing("truck", (0, 0))}}
@@ -33,11 +34,13 @@ def test_accomplices_that_tie_the_votes_and_fall_silent_delay_no_catch(tmp_path,
     assert caught.keys() == {"v0"} and caught["v0"] <= SINCE + 3
 
 
+@without_weight("v0 v1 v2", "in_doubt")
 @pytest.mark.parametrize("lie", LIES)
 def test_one_of_a_majority_whose_radios_fail_is_not_outvoted(tmp_path, lie):
     assert "v3" not in play(tmp_path, lie, 3, 4, range(4, 7), SPEAKS["once"]).caught()
 
 
+@without_weight("v0", "in_doubt")
 @with_control("WD2: the silent keep a majority for 10 s")
 def test_accomplices_that_outnumber_the_witnesses_and_fall_silent_delay_no_catch(tmp_path, trigger):
     caught = play(tmp_path, "hidden", 4, 3 if trigger else 4, range(1, 4), SPEAKS["once"]).caught()

@@ -11,6 +11,7 @@ from lateness import give_up
 from network import VEHICLES, WiredCluster, shell
 from rig import read_log
 from sketch import Log, Sketch, Thing, lying, ring
+from trial import end
 
 
 def street(folder):
@@ -82,7 +83,7 @@ def test_a_liar_is_caught_though_the_link_to_the_next_leader_is_slow(tmp_path, t
         leaders = [cluster.segment(name)["leader"] for name in ("main", "next")]
         for caller, called in (leaders, leaders[::-1]):
             delay_calls(cluster, closer, caller, called, 0.11 if trigger else 0.002)
-        cluster.kill(leaders[1])
+        end(cluster, leaders[1])
         time.sleep(0.2)
         cluster.start_missing()
         cluster.settle()

@@ -6,6 +6,7 @@ import pytest
 from open_bug import open_bug
 from street import Box, Car, Street, accused, cars, statuses
 from test_visibility import circle, in_the_dark, lying
+from weight import without_weight
 
 PARKED = [Box("car", place) for place in [(36, -13), (-9, 31), (13, -32), (-34, 17), (41, 15), (-27, -23)]]
 PERSON = Box("pedestrian", (1, 1))
@@ -21,6 +22,7 @@ def among(make, lister):
     return [lister, *cars(*places[1:], fields={"make": make})]
 
 
+@without_weight("lidar", "in_doubt")
 def test_a_lidar_is_not_accused_by_enrolled_cameras_that_see_no_people(tmp_path):
     lidar, *cameras = among("camera", Car("lidar", None))
     log = Street([lidar, *in_the_dark(cameras)], [PERSON, *PARKED], 20).replay(tmp_path)
@@ -41,6 +43,7 @@ def test_an_inventor_has_no_weight_until_other_makes_see_people_and_is_then_flag
     assert set(log.caught()) == {"liar"} and 10 < log.caught()["liar"] < 12
 
 
+@without_weight("one", "in_doubt")
 @pytest.mark.parametrize(
     ("speed", "omits", "make", "caught"),
     [(0, (), "camera", False), (3, (), "camera", True), (0, ("class",), "camera", True),
@@ -59,6 +62,7 @@ def in_an_outage(seconders, hiders, back_s):
     return lying(Car("lister", places[0]), adds=[PERSON], since=7), silent, cars(*places[-hiders:])
 
 
+@without_weight("lister", "in_doubt")
 @pytest.mark.parametrize("seconders", [3, 4])
 def test_two_hiders_frame_nobody_while_its_seconders_radio_is_out(tmp_path, seconders):
     lister, silent, hiders = in_an_outage(seconders, 2, back_s=12)

@@ -1,6 +1,5 @@
 """SUMO's roads, buildings and traffic land where their files say."""
 
-import gzip
 import json
 import math
 
@@ -90,13 +89,6 @@ def test_a_floating_car_heads_the_way_that_it_moves(tmp_path, place):
     first, *_, last = (step["objects"][0] for step in read(tmp_path / "truth"))
     course = math.degrees(math.atan2(*Ground(first["lat"], first["lon"]).place(last)))
     assert (last["heading"] - course + 180) % 360 - 180 == pytest.approx(0, abs=0.5)
-
-
-def test_a_compressed_network_is_refused_with_the_cause(tmp_path):
-    packed = tmp_path / "a.net.xml.gz"
-    packed.write_bytes(gzip.compress(f"<net>{location()}{edge('a', '0,0 100,0')}</net>".encode()))
-    refused = harborline("city", "import", packed, "--out", tmp_path / "city.geojson", check=False)
-    assert refused.returncode == 2 and "it is compressed" in refused.stderr
 
 
 # One junction, at 53.54 N and 9.97 E in WGS84, in UTM zone 32 of two datums.

@@ -11,6 +11,7 @@ from sketch import Log, Sketch, Thing, Vehicle
 from test_crowd import OneCoreCluster
 from test_slow_senders import once_a_second, play, silently_lacking
 from trial import pause
+from weight import without_weight
 
 
 def thinned(cars, *motion, **fields):
@@ -69,7 +70,8 @@ def test_what_slow_senders_see_stays_when_a_cut_heals(tmp_path, rank, trigger=Tr
             answered_at[turn] = time.time() if slow[turn].read(timeout=0.02) else math.inf
             if scene and not (scene.stale or scene.degraded or scene.truncated):
                 # It owes the walker of each sender whose last report any node answered 100 ms before.
-                owed = sum(when <= scene.time - 0.1 for when in answered_at)
+                # A report stands for 1.3 s, which is outrun only if this test is held up.
+                owed = sum(0.1 <= scene.time - when < 1.2 for when in answered_at)
                 yield sum(one.kind == kit.Kind.PEDESTRIAN for one in scene.objects), owed
 
     with WiredCluster(tmp_path, tmp_path / "city.geojson", nodes=3) as cluster, ExitStack() as closer:
@@ -89,6 +91,7 @@ def test_what_slow_senders_see_stays_when_a_cut_heals(tmp_path, rank, trigger=Tr
     assert all(shown >= owed for shown, owed in walkers)
 
 
+@without_weight("slow", "overdue")
 def test_what_a_sender_of_changing_rate_sees_stays_in_the_scene(tmp_path, trigger=True):
     """It reports once a second. The trigger is one more report, 0.2 s after every second one of those."""
     walker = Thing("pedestrian", (10, 8))

@@ -1,10 +1,11 @@
 """`status` doesn't call a region served while its vehicles get nothing from it."""
 
 import convoy
+from liars import assert_no_weight_for
 from open_bug import with_control
 from promises import is_fresh
 from rig import Cluster
-from trial import copy_disk, forget_receipts, swap_disk
+from trial import copy_disk, forget_rows, swap_disk
 
 
 def drive(cluster, name):
@@ -34,14 +35,14 @@ def test_a_region_whose_frames_went_back_with_every_disk_is_not_called_served(tm
 
 
 @with_control("Z7: disks that all go back look sound, if no operator has looked since they were copied")
-def test_flags_that_were_lost_with_every_disk_raise_the_alarm(trio, trigger):
+def test_flags_that_were_lost_with_every_disk_come_back(trio, trigger):
     copies = {node: copy_disk(trio, node) for node in trio.names}
     convoy.catch_liars(trio)
     trio.run("flags list")
     trio.run("down")
     if trigger:
-        forget_receipts(trio)
+        forget_rows(trio)
     for node, copy in copies.items():
         swap_disk(trio, node, copy)
     trio.run("up", check=False)
-    assert any(region["alarms"] or not region["served"] for region in trio.status()["regions"])
+    assert_no_weight_for(trio)

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import signal
 import socket
 import stat
@@ -10,6 +11,7 @@ import subprocess
 import convoy
 import pytest
 from rig import BASE_PORT, PROGRAM, Cluster, eventually, harborline
+from trial import end
 
 
 def start_node(*options):
@@ -77,7 +79,10 @@ def test_an_unserved_segment_has_no_leader_and_status_says_why(trio):
     trio.kill("n1", "n2")
     eventually(lambda: all(entry["leader"] is None for entry in trio.status()["segments"]))
     said = trio.run("status").stdout
-    assert "No answer from n1, n2" in said and "Not served" in said and "vouch" in said
+    # They share a paragraph, unless they were last heard in different seconds.
+    silent = {advice: names for names, advice in re.findall(r"No answer from (.*)\n((?:  .*\n)+)", said)}
+    assert sorted(", ".join(silent.values()).split(", ")) == ["n1", "n2"]
+    assert "Not served" in said and "vouch" in said
     assert trio.run("status", "--wait", 0.2, check=False).returncode == 1
 
 
@@ -145,3 +150,15 @@ def test_a_machine_needs_only_the_cluster_file_and_its_own_folder(tmp_path, city
         for process in processes:
             process.kill()
             process.wait()
+
+
+def test_status_names_the_node_that_a_region_goes_back_to(trio):
+    def region():
+        return trio.status()["regions"][0]
+
+    preferred = region()["preferred_leader"]
+    end(trio, preferred)
+    eventually(lambda: region()["leader"] not in (None, preferred))
+    assert region()["preferred_leader"] == preferred
+    trio.run("up")
+    eventually(lambda: region()["leader"] == preferred, timeout=60)

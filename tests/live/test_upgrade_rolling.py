@@ -5,7 +5,6 @@ import shutil
 import signal
 import subprocess
 
-import promises
 import pytest
 from platoons import Platoons
 from rig import PROGRAM, eventually, harborline
@@ -19,12 +18,12 @@ def give_zones(cluster, count):
 
 
 def on_next(cluster):
-    return {node["node"] for node in cluster.status()["nodes"] if node.get("formats") == [5, 6]}
+    return {node["node"] for node in cluster.status()["nodes"] if node.get("formats") == [5, 7]}
 
 
 def stored_anew(cluster):
     files = {node: (cluster.folder(node) / "data").iterdir() for node in cluster.names}
-    return {node for node, each in files.items() if any(b"FORMAT 6" in file.read_bytes() for file in each)}
+    return {node for node, each in files.items() if any(b"FORMAT 7" in file.read_bytes() for file in each)}
 
 
 def restart_with_a_crash(cluster):
@@ -53,14 +52,14 @@ def go_on_halfway_back_and_on_again(cluster):
     cluster.run("nodes restart", *half)
     assert on_next(cluster) == everyone - set(half)
     refusal = cluster.run("upgrade", check=False)
-    assert refusal.returncode == 2 and all(f"{node} (speaks 5)" in refusal.stderr for node in half)
+    assert refusal.returncode == 2 and all(f"{node} (speaks 5 to 6)" in refusal.stderr for node in half)
 
     cluster.install(NEXT)
     restart_with_a_crash(cluster)
-    assert cluster.status()["format"] == 5 and not stored_anew(cluster)
+    assert cluster.status()["format"] == 6 and not stored_anew(cluster)
     assert "`harborline upgrade` raises it" in cluster.run("status").stdout
     cluster.run("upgrade")
-    assert cluster.status()["format"] == 6
+    assert cluster.status()["format"] == 7
     eventually(lambda: stored_anew(cluster) == everyone)
 
 
@@ -74,8 +73,7 @@ def test_a_cluster_goes_to_the_next_format_under_load(tmp_path):
             print(f"upgraded after {trial.drive.elapsed():.1f} s")
         trial.assert_promises_kept()
         trial.assert_every_liar_caught()
-        deliveries = trial.record.deliveries
-        assert sum(map(promises.is_fresh, deliveries)) >= 0.999 * len(deliveries)
+        assert trial.fresh_share() >= 0.999
         assert trial.record.longest_gap() <= 0.5
 
         cluster.kill(*cluster.names)
@@ -106,13 +104,13 @@ def test_the_format_is_raised_only_by_a_new_command_that_every_node_answers(read
     ready.start("n1")
     ready.settle()
     assert [json.loads(ready.run("upgrade", "--json").stdout)["raised"] for _ in range(2)] == [True, False]
-    assert "format 6 is in force" in harborline("status", "--dir", ready.dir, check=False).stderr
+    assert "format 7 is in force" in harborline("status", "--dir", ready.dir, check=False).stderr
 
 
 def test_an_old_program_stays_down_even_on_a_machine_restored_from_before(ready, tmp_path):
     def assert_refused(times):
         eventually(lambda: ready.exits["n0"].count(STAYS_DOWN) == times)
-        assert "format 6 is in force in this cluster, and this program speaks 5" in ready.log("n0")
+        assert "format 7 is in force in this cluster, and this program speaks 5 to 6" in ready.log("n0")
 
     ready.run("upgrade")
     ready.install(PROGRAM, "n0")

@@ -11,6 +11,7 @@ import time
 
 import convoy
 import pytest
+import stalls
 from rig import BASE_PORT, ROOT, Cluster, eventually
 
 PLACE = convoy.lat_lon(1250, 0)
@@ -137,20 +138,24 @@ def test_a_restarted_client_is_served_and_a_revoked_one_is_not(kit, cluster, cre
     with kit.Client(credentials) as client:
         assert scene_for(kit, client)
         cluster.run("revoke", "--vehicle", credentials.stem)
-        time.sleep(0.5)
+        stalls.sleep(0.5)
         assert scene_for(kit, client) is None
 
 
 def test_a_vehicle_that_knows_neither_its_heading_nor_its_speed_is_served(kit, credentials):
     def report():
-        client.submit(kit.Report(time.time(), *convoy.lat_lon(2250, 0), objects=[cyclist]))
-        return client.read(timeout=0.15)
+        now = time.time()
+        north = 3 - 4 * (now - began)
+        cyclist = kit.Detection(12, north, kit.Kind.CYCLIST, v_east=0, v_north=-4, heading=3601)
+        client.submit(kit.Report(now, *convoy.lat_lon(2250, 0), objects=[cyclist]))
+        time.sleep(0.1)
+        return client.read(timeout=0.05)
 
-    cyclist = kit.Detection(12, 3, kit.Kind.CYCLIST, v_east=0, v_north=-4, heading=3601)
     with kit.Client(credentials) as client:
-        objects = {item.kind: item for item in eventually(report).objects}
-    assert objects[kit.Kind.CYCLIST].heading == pytest.approx(180, abs=5)
-    assert abs(objects[kit.Kind.CAR].v_east) + abs(objects[kit.Kind.CAR].v_north) < 1
+        began = time.time()
+        scenes = [{item.kind: item for item in eventually(report).objects} for _ in range(3)]
+    assert [one[kit.Kind.CYCLIST].heading for one in scenes] == pytest.approx([180] * 3, abs=5)
+    assert all(abs(one[kit.Kind.CAR].v_east) + abs(one[kit.Kind.CAR].v_north) < 1 for one in scenes)
 
 
 @pytest.mark.parametrize("restore", ["a backup", "nothing"])

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 import pytest
 from street import SIZE, Box, Car, Shaped, Street, accused, cars, statuses
+from weight import without_weight
 
 PARKED = [Box("car", place) for place in [(-44, 14), (41, 27), (36, -31), (-27, -38)]]
 SINCE = 3
@@ -312,6 +313,7 @@ def test_two_hiders_cannot_fake_a_low_sun(tmp_path):
     assert accused(Street(vehicles, [truck, *PARKED], 20).replay(tmp_path)) == {"liar0", "liar1"}
 
 
+@without_weight("lidar", "in_doubt")
 @pytest.mark.parametrize("night", [True, False])
 def test_only_a_make_that_is_seen_to_detect_people_refutes_anothers(tmp_path, night):
     lone, places = Box("pedestrian", (1, 1)), circle(4, 21)

@@ -7,9 +7,11 @@ import time
 from contextlib import ExitStack, contextmanager
 
 import convoy
+from liars import assert_no_weight_for, catch, states
 from network import WiredCluster
 from rig import PROGRAM, Cluster, eventually
-from trial import copy_disk, end, flagged_vehicles, swap_disk
+from test_open_vouched_forks import standing
+from trial import copy_disk, end, flagged_vehicles, forget_rows, swap_disk
 
 
 @contextmanager
@@ -48,20 +50,22 @@ def test_a_node_that_is_cut_off_gets_no_vouch_for_a_served_region(tmp_path, city
                 assert refused.returncode == 1 and "being served" in refused.stdout
 
 
-def test_a_region_with_no_copy_left_begins_again_under_an_alarm(trio):
+def test_a_region_with_no_copy_left_begins_again_with_one_vouch_and_its_liars_flags(trio):
+    convoy.catch_liars(trio)
+    trio.run("flags confirm", "hider-1", "--reason", "on camera")
     trio.run("down")
     for node in trio.names:
         shutil.rmtree(trio.folder(node) / "data")
     assert trio.run("up", "--timeout", 2, check=False).returncode == 2
 
     trio.run("vouch", "--all-stuck", "--reason", "every disk is lost")
-    assert all(region["leader"] and region["alarms"] for region in trio.status()["regions"])
-    trio.run("vouch", "--all-stuck", "--reason", "the loss is accepted")
     trio.settle()
-    convoy.catch_liars(trio)
+    assert states(trio)["hider-1"] == "confirmed"
+    assert_no_weight_for(trio)
+    catch(trio, ["newcomer"], lie=lambda truck, second: [] if second > 8 else [truck], seconds=13, east=1250)
 
 
-def test_a_vouch_waits_for_a_node_that_is_starting_to_show_that_records_were_lost(tmp_path, city):
+def test_a_vouch_waits_for_a_node_that_is_starting_with_the_only_copy_of_a_flag(tmp_path, city):
     with Cluster(tmp_path, city, nodes=4) as cluster:
         late, *restored = cluster.segment("road-0")["replicas"]
         end(cluster, *cluster.names)
@@ -69,6 +73,7 @@ def test_a_vouch_waits_for_a_node_that_is_starting_to_show_that_records_were_los
         cluster.run("up")
         convoy.catch_liars(cluster)
         end(cluster, *cluster.names)
+        forget_rows(cluster)
         for node in restored:
             swap_disk(cluster, node, copies[node])
         with started(cluster, restored):
@@ -79,14 +84,33 @@ def test_a_vouch_waits_for_a_node_that_is_starting_to_show_that_records_were_los
             with started(cluster, [late]):
                 vouch.wait()
                 cluster.run("status", "--wait", 10, check=False)
-                assert "knew of commits that are lost" not in cluster.run("status", check=False).stdout
+                assert_no_weight_for(cluster)
                 # Either history may win, and the other is kept aside.
                 assert list(cluster.dir.glob("nodes/*/data/superseded-*"))
 
 
-def test_a_vouch_that_could_not_put_flags_back_says_so_and_fails(trio):
+def test_one_vouch_is_enough_though_other_regions_stay_stuck(trio):
+    convoy.catch_liars(trio)
     trio.kill("n1", "n2")
-    vouch = trio.run("vouch", "--region", "r0", "--reason", "two cabinets burnt out", check=False)
-    assert "r0: served again" in vouch.stdout and "may still lack their flags" in vouch.stdout
-    assert vouch.returncode == 1
+    vouch = trio.run("vouch", "--region", "r0", "--reason", "two cabinets burnt out")
+    assert "r0: served again" in vouch.stdout and "on probation" in vouch.stdout
+    assert "r0" not in trio.run("vouch", "--all-stuck", "--reason", "two cabinets burnt out").stdout
+    assert_no_weight_for(trio)
+
+
+def test_a_vehicle_that_is_enrolled_after_a_vouch_is_spared_the_probation(trio, tmp_path):
+    def first_trust(name):
+        scenes = standing(trio, name, 250, 2).finish()["scene"]
+        return [one["trust"] for scene in scenes for one in scene["vehicles"] if one["vehicle"] == name][-1]
+
+    def enrol(name):
+        trio.run("enrol", name, "--out", tmp_path / "keys")
+
+    trio.kill("n0")
+    eventually(lambda: all(one["leader"] for one in trio.status()["regions"]))
+    enrol("before")
+    trio.kill("n1")
     trio.run("vouch", "--all-stuck", "--reason", "two cabinets burnt out")
+    trio.run("up")
+    enrol("after")
+    assert (first_trust("before"), first_trust("after")) == (None, 0.9)

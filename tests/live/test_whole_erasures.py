@@ -55,4 +55,4 @@ def test_no_region_keeps_a_trace_of_an_erased_vehicles_closed_flag(trio, tmp_pat
     backup, _ = back_up(trio)
     assert [has_outcomes(backup, name) for name in ("hider", "inventor")] == [False, True]
     trio.run("rekey", "hider", "--out", tmp_path)
-    assert "hider-1" not in flags_of(trio) and not dossier(trio, "hider")["behind"]
+    assert "hider-1" not in flags_of(trio) and not dossier(trio, "hider")["down_weighted"]

@@ -4,6 +4,7 @@ import time
 
 import promises
 import pytest
+import stalls
 from network import WiredCluster
 from platoons import Platoons
 from trial import Trial, end, pause
@@ -31,7 +32,7 @@ def assert_no_worse_than_one_fault(trial):
     stamps = trial.record.stamps()
     for lie in trial.traffic.lies:
         caught = [stamp["t"] for stamp in stamps[lie.vehicle] if stamp["trust"] < promises.DOWN_WEIGHTED]
-        assert caught and caught[0] - lie.begins < CAUGHT_WITHIN_S, lie.vehicle
+        assert caught and caught[0] < trial.record.stalls.after(lie.begins, CAUGHT_WITHIN_S), lie.vehicle
 
 
 def test_a_zone_of_ten_is_paused(tmp_path, traffic):
@@ -64,13 +65,12 @@ def test_a_killed_zones_replicas_are_rebuilt_and_move_back_when_it_returns(tmp_p
             trial.at(1)
             zone = zone_that_leads(trial, "hider1")
             end(cluster, *zone)
-            trial.at(38)
+            stalls.sleep(38 - trial.drive.elapsed())
             status = cluster.status()
         assert {(len(region["replicas"]), region["working"]) for region in status["regions"]} == {(5, 5)}
         assert most_in_a_zone(status) == 3
         assert_no_worse_than_one_fault(trial)
-        deliveries = trial.record.deliveries
-        assert sum(map(promises.is_fresh, deliveries)) >= 0.999 * len(deliveries)
+        assert trial.fresh_share() >= 0.999
         cluster.run("up")
         cluster.settle()
         assert most_in_a_zone(cluster.status()) == 2

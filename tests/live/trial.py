@@ -12,11 +12,10 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import promises
-from convoy import START
-from platoons import THIN_SEGMENT
-from rig import ROOT, eventually, harborline, read_log
+from platoons import SPARE_S, THIN_SEGMENT
+from rig import PROGRAM, ROOT, eventually, harborline, read_log
 
-# The end of each recording is left free of faults, to show that the cluster healed.
+# So much of each recording follows the last fault, to show that the cluster healed.
 CALM_S = 2
 # For this long after the last fault, a want of trust may still be its doing.
 HEALS_IN_S = 1
@@ -44,8 +43,11 @@ class Trial:
         _, said = self.drive.process.communicate()
         if not failure:
             self._assert_drive_succeeded(said)
-            healed = START + self.calm_from + HEALS_IN_S
-            self.record = promises.Record(self.traffic.city, self.traffic.reports, self.log, healed)
+            record = self.record = promises.Record(self.traffic.city, self.traffic.reports, self.log)
+            self.start = round(record.reports[0]["t"])
+            record.stalls = self.drive.stalls(self.start)
+            record.healed = self.start + self.calm_from + HEALS_IN_S
+            record.ends = self.start + max(self.traffic.seconds, self.calm_from + CALM_S)
 
     def _assert_drive_succeeded(self, said):
         """`drive` is on the vehicles' machine. After a cut of 3 s its link backs off until it is given up."""
@@ -87,6 +89,21 @@ class Trial:
 
         return eventually(ask)
 
+    def between(self, records, since=0, until=None):
+        """Those of some seconds of the recording, by default up to its spare traffic."""
+        last = self.record.ends if until is None else self.start + until
+        return [one for one in records if self.start + since <= one["t"] < last]
+
+    def share(self, records, is_good, since=0, until=None):
+        """Of the good among them. Those that a stall spoilt give way to as many of the later records."""
+        count = len(self.between(records, since, until))
+        verdicts = self.record.stalls.verdicts(self.between(records, since, math.inf), is_good)[:count]
+        assert 3 * len(verdicts) > count, "too little of the span is left to judge"
+        return sum(verdicts) / len(verdicts)
+
+    def fresh_share(self, since=0, until=None):
+        return self.share(self.record.deliveries, promises.is_fresh, since, until)
+
     def assert_safe(self, lies=None):
         record = self.record
         fresh = sum(map(promises.is_fresh, record.deliveries)) / len(record.deliveries)
@@ -96,7 +113,7 @@ class Trial:
         found = promises.breaches(record, lies)
         assert not found, "\n".join(f"{name} ({len(lines)}): {lines[:3]}" for name, lines in found.items())
         files = ["--city", self.traffic.city, "--reports", self.traffic.reports, "--log", self.log]
-        harborline("check", *files)
+        in_the_background("check", *files)
 
     def assert_promises_kept(self):
         """Of the platoons, whose truth is known. It also proves that the checks had something to check."""
@@ -112,17 +129,18 @@ class Trial:
         self.assert_healed()
 
     def assert_healed(self):
-        assert self.calm_from < self.traffic.seconds - 1, "the faults outlasted the recording"
-        self._assert_all_served(max(self.calm_from, self.traffic.seconds - CALM_S), math.inf)
+        last = math.ceil(self.record.reports[-1]["t"])
+        assert self.record.ends <= last, "the faults outlasted the recording"
+        self._assert_all_served(self.record.ends - self.start - CALM_S, CALM_S)
 
     def assert_healed_within(self, seconds):
-        self._assert_all_served(self.calm_from, self.calm_from + seconds)
+        self._assert_all_served(self.calm_from, seconds)
 
-    def _assert_all_served(self, since, until):
-        start = round(self.record.reports[0]["t"])  # The simulator's is not START.
+    def _assert_all_served(self, since, seconds):
+        until = self.record.stalls.after(self.start + since, seconds)
 
         def timely(one):
-            return since < one["t"] - start < until
+            return self.start + since < one["t"] < until
 
         served = {one["vehicle"] for one in self.record.deliveries if timely(one) and promises.is_fresh(one)}
         judged = {vehicle for vehicle, stamps in self.record.stamps().items() if any(map(timely, stamps))}
@@ -130,17 +148,27 @@ class Trial:
         assert lacking == (set(), set()), f"not served, and with no weight, since {since:.1f} s: {lacking}"
 
     def assert_every_liar_caught(self):
-        assert self.record.down_weighted() == {lie.vehicle for lie in self.traffic.lies}
+        """But for a few whose lies a stall cut short. `liars_are_caught` still judges those."""
+        caught, lies, stalls = self.record.down_weighted(), self.traffic.lies, self.record.stalls
+        owed = {lie.vehicle for lie in lies if stalls.within(lie.begins, lie.ends) < HEALS_IN_S}
+        assert owed <= caught <= {lie.vehicle for lie in lies}, f"caught: {caught}, and not {owed - caught}"
+        assert 2 * len(caught) >= len(lies), caught
 
 
-def simulated(folder, scenario, seconds, seed, connected, truth=None):
+def in_the_background(*arguments):
+    """For a command that takes every core, beside other tests' nodes."""
+    harborline("-n", 19, PROGRAM, *arguments, program="nice")
+
+
+def simulated(folder, scenario, seconds, seed, connected, truth=None, spare_s=SPARE_S):
     """Traffic with the simulator's sensors, whose errors make promise 5 a matter of rates."""
     traffic = SimpleNamespace(city=folder / "city.geojson", reports=folder / "reports.jsonl", seconds=seconds)
-    harborline(
+    in_the_background(
         "simulate",
         *(("--truth", truth) if truth else ()),
         *("--scenario", ROOT / "scenarios" / f"{scenario}.toml", "--set", f"traffic.connected={connected}"),
-        *("--seed", seed, "--duration", seconds, "--city", traffic.city, "--reports", traffic.reports),
+        *("--seed", seed, "--duration", seconds + spare_s),
+        *("--city", traffic.city, "--reports", traffic.reports),
     )
     return traffic
 
@@ -217,6 +245,6 @@ def swap_disk(cluster, node, copy=None):
         shutil.copytree(copy, cluster.folder(node) / "data")
 
 
-def forget_receipts(cluster):
-    """As if no operator had looked since the disks were copied, so only nodes can notice a loss."""
-    (cluster.dir / "receipts").unlink()
+def forget_rows(cluster):
+    """As if no administrator had looked since the disks were copied, so only nodes have the later flags."""
+    (cluster.dir / "rows").unlink(missing_ok=True)

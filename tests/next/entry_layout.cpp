@@ -1,4 +1,4 @@
-// In format 6 an entry begins with a word that tests look for, and its checksum has another seed.
+// In format 7 an entry begins with a word that tests look for, and its checksum has another seed.
 #include "node/entry_layout.h"
 
 #include "base/codec.h"
@@ -8,7 +8,7 @@
 namespace harborline::node {
 namespace {
 
-constexpr std::array<std::uint8_t, 8> kWord{'F', 'O', 'R', 'M', 'A', 'T', ' ', '6'};
+constexpr std::array<std::uint8_t, 8> kWord{'F', 'O', 'R', 'M', 'A', 'T', ' ', '7'};
 
 }  // namespace
 
@@ -17,8 +17,8 @@ Bytes wrap(const google::protobuf::MessageLite& message, Format format) {
   const auto size = static_cast<std::uint32_t>(content.size());
   Bytes bytes;
   Writer writer(bytes);
-  if (format != kFirstFormat) writer(kWord);
-  writer(hash_of(content, format == kFirstFormat ? size : ~size), size);
+  if (format > kFormatOfRows) writer(kWord);
+  writer(hash_of(content, format <= kFormatOfRows ? size : ~size), size);
   writer.append(content.data(), size);
   return bytes;
 }

@@ -2,6 +2,6 @@
 
 namespace harborline {
 
-Formats spoken_formats() { return {kFirstFormat, Format{6}}; }
+Formats spoken_formats() { return {kFirstFormat, Format{7}}; }
 
 }  // namespace harborline

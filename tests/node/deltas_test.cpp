@@ -6,13 +6,13 @@
 
 #include "base/codec.h"
 #include "deltas/rounds.h"
+#include "judge/dossier.h"
 #include "node/store.h"
 #include "region/keys.h"
 #include "region/region.pb.h"
 #include "schema/message.h"
 #include "tests/base/scratch_folder.h"
 #include "tracker/saved_tracks.pb.h"
-#include "trust/dossier.h"
 
 namespace harborline::node {
 namespace {
@@ -32,18 +32,18 @@ class DeltasTest : public testing::Test {
 
   Bytes dossier(int vehicle) {
     const float time_s = static_cast<float>(round) / 10;
-    trust::Dossier dossier{.broad = {time_s, noise()}, .judged = WallTime{round * 100ms}};
+    judge::Dossier dossier{.broad = {time_s, noise()}, .source = {.judged = WallTime{round * 100ms}}};
     dossier.bearings.position = Vec2{14 * time_s + noise(), static_cast<float>(vehicle)};
     for (int object = (round + vehicle) / 10; dossier.pairs.size() < 5; ++object) {
-      trust::Pair pair{.position = {static_cast<float>(9 * object) + noise(), 5 * time_s},
+      judge::Pair pair{.position = {static_cast<float>(9 * object) + noise(), 5 * time_s},
                        .velocity = {0, 5}};
-      if (object % 2 == 0) pair.lengthen(trust::open_view(1 + noise()), time_s);
+      if (object % 2 == 0) pair.lengthen(judge::open_view(1 + noise()), time_s);
       dossier.pairs.push_back(pair);
     }
     for (int object = round / 3; object < round / 3 + 40; ++object)
-      dossier.last_list.places +=
+      dossier.source.last_list.places +=
           {static_cast<char>(17 * object + object % 3 * round), static_cast<char>(object)};
-    return trust::stored(dossier);
+    return judge::stored(dossier);
   }
 
   Bytes tracks() {
@@ -128,10 +128,10 @@ TEST_F(DeltasTest, AFieldOfALaterVersionIsKeptAndCostsNothingWhileItStaysTheSame
   for (int repeat = 0; repeat < 300; ++repeat) pass(changes);
   EXPECT_LT(pass(changes).size(), changes.size());
   const Bytes& stored = changes.back().value.value();
-  trust::Dossier dossier = trust::read_dossier(stored).value();
-  EXPECT_EQ(trust::stored(dossier), stored);
+  judge::Dossier dossier = judge::read_dossier(stored).value();
+  EXPECT_EQ(judge::stored(dossier), stored);
   dossier.clear_flags();
-  const Bytes cleared = trust::stored(dossier);
+  const Bytes cleared = judge::stored(dossier);
   EXPECT_NE(std::search(cleared.begin(), cleared.end(), field.begin(), field.end()), cleared.end());
 }
 

@@ -7,6 +7,7 @@
 #include <random>
 
 #include "base/codec.h"
+#include "judge/dossier.h"
 #include "node/disk_thread.h"
 #include "region/format.h"
 #include "released/log.h"
@@ -16,7 +17,6 @@
 #include "replica/messages.h"
 #include "replica/stubs.h"
 #include "tests/cluster/sample.h"
-#include "trust/dossier.h"
 
 namespace harborline::node {
 namespace {
@@ -259,8 +259,8 @@ TEST_F(StoreTest, SetsAnotherNodesDataAsideAndStartsBlank) {
 
 TEST_F(StoreTest, LeavesDataOfALaterFormatAloneAndDoesNotStart) {
   commit({write_of(0, {1}, {})});
-  const auto checksum = static_cast<std::int64_t>(XXH3_64bits_withSeed(kOwner.data(), kOwner.size(), 6));
-  tamper(fmt::format("UPDATE label SET format = 6, checksum = {}", checksum).c_str());
+  const auto checksum = static_cast<std::int64_t>(XXH3_64bits_withSeed(kOwner.data(), kOwner.size(), 7));
+  tamper(fmt::format("UPDATE label SET format = 7, checksum = {}", checksum).c_str());
   EXPECT_THROW(DiskThread(folder, kOwner), Error);
   EXPECT_THROW(contents_of(folder), LaterFormat);
 }
@@ -279,8 +279,9 @@ TEST_F(StoreTest, TakesOverTheThirdFormatWholeAndLabelsItSoThatItsReleaseRefuses
       if (kept == (key.table == Table::kParked ? replica::stub_of(value) : value)) continue;
       // A held dossier gives way to its later working copy.
       ASSERT_EQ(key.table, Table::kDossier);
-      EXPECT_GT(trust::read_dossier(kept).value().judged, trust::read_dossier(value).value().judged);
-      EXPECT_EQ(trust::read_dossier(kept).value().stamp(), trust::read_dossier(value).value().stamp());
+      EXPECT_GT(judge::read_dossier(kept).value().source.judged,
+                judge::read_dossier(value).value().source.judged);
+      EXPECT_EQ(judge::read_dossier(kept).value().stamp(), judge::read_dossier(value).value().stamp());
     }
   }
   EXPECT_TRUE(opened.at(RegionId{1}).second.contains({Table::kWorking, 2}));

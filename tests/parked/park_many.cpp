@@ -3,9 +3,9 @@
 #include <fmt/format.h>
 
 #include "custody/custody.h"
+#include "judge/dossier.h"
 #include "node/store.h"
 #include "schema/message.h"
-#include "trust/dossier.h"
 
 namespace harborline {
 namespace {
@@ -20,11 +20,11 @@ wire::PublicKey owner_of(const std::filesystem::path& folder) {
 
 // About as large as one that has driven through a city.
 Bytes parked_dossier(std::uint64_t version) {
-  trust::Dossier dossier{.version = version, .pairs = std::vector<trust::Pair>(trust::kMaxPairs)};
-  dossier.last_list.places.resize(140, static_cast<char>(version));
+  judge::Dossier dossier{.version = version, .pairs = std::vector<judge::Pair>(judge::kMaxPairs)};
+  dossier.source.last_list.places.resize(140, static_cast<char>(version));
   custody::pb::Home home;
   home.set_hop(1);
-  home.set_dossier(schema::field_of(trust::stored(dossier)));
+  home.set_dossier(schema::field_of(judge::stored(dossier)));
   return schema::serialize(home);
 }
 

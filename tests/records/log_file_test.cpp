@@ -25,19 +25,20 @@ class Log : public testing::Test {
   VehicleId v17_ = names_.add("v17");
   VehicleId v4_ = names_.add("v4");
   WallTime time_{1799150000140ms};
-  SceneRecord scene_{.scene = {.frame = FrameNumber{(1ULL << 53) - 1},
-                               .time = time_,
-                               .objects = {{ObjectId{0x4f1},
-                                            ObjectClass::kTruck,
-                                            Status::kVerified,
-                                            5,
-                                            {},
-                                            {-8, 0.1F},
-                                            270,
-                                            {10, 2.5F, 3.5F},
-                                            0.98F,
-                                            0.04F}}},
-                     .vehicles = {{v17_, Stamp{5120, 0.49999F, 1}}, {v4_, std::nullopt}}};
+  SceneRecord scene_{
+      .scene = {.frame = FrameNumber{(1ULL << 53) - 1},
+                .time = time_,
+                .objects = {{ObjectId{0x4f1},
+                             ObjectClass::kTruck,
+                             Status::kVerified,
+                             5,
+                             {},
+                             {-8, 0.1F},
+                             270,
+                             {10, 2.5F, 3.5F},
+                             0.98F,
+                             0.04F}}},
+      .vehicles = {{v17_, Stamp{5120, 0.49999F, 1}}, {v4_, std::nullopt, {}, Cause::kBlinded}}};
 };
 
 TEST_F(Log, ASceneHasThePublishedFields) {
@@ -45,8 +46,21 @@ TEST_F(Log, ASceneHasThePublishedFields) {
     "frame":9007199254740991,"t":1799149990.14,"stale":false,"degraded":false,
     "objects":[{"id":"4f1","class":"truck","lat":53.54,"lon":9.97,"status":"verified","existence":0.98,"witnesses":5,
       "v_east":-8,"v_north":0.1,"heading":270,"length":10,"width":2.5,"height":3.5,"age":0.04}],
-    "vehicles":[{"vehicle":"v17","trust":0.49999,"flags":1,"version":5120,"lat":53.54,"lon":9.97},
-      {"vehicle":"v4","trust":null,"flags":null,"version":null,"lat":53.54,"lon":9.97}]})"));
+    "vehicles":[{"vehicle":"v17","trust":0.49999,"flags":1,"version":5120,"cause":"flagged","lat":53.54,"lon":9.97},
+      {"vehicle":"v4","trust":null,"flags":null,"version":null,"cause":"blinded","lat":53.54,"lon":9.97}]})"));
+}
+
+TEST_F(Log, OnlyAVehicleWithNoWeightHasACause) {
+  scene_.vehicles = {{v17_, Stamp{1, 0.5F}, {}, Cause::kOverdue}, {v4_, Stamp{1, 0.4F}}};
+  const json written = json::parse(line_of(scene_))["vehicles"];
+  EXPECT_FALSE(written[0].contains("cause"));
+  EXPECT_EQ(written[1]["cause"], "poor_record");
+}
+
+TEST_F(Log, ACauseThatALaterReleaseAddsIsReadAsUnknown) {
+  json written = json::parse(line_of(scene_));
+  written["vehicles"][1]["cause"] = "eclipse";
+  EXPECT_EQ(json::parse(line_of(read(written.dump()).value_or(Record{})))["vehicles"][1]["cause"], "unknown");
 }
 
 TEST_F(Log, NamesTheFieldsThatAreBorneOut) {

@@ -1,1 +1,1 @@
-harborline_test(region hl_region hl_released)
+harborline_test(region LONGEST_S 60 hl_host hl_region hl_released)

@@ -7,6 +7,9 @@
 namespace harborline::region {
 namespace {
 
+using intake::Novelty;
+using intake::Verdict;
+
 constexpr Verdict kNew{Novelty::kNew};
 constexpr Verdict kShowOnly{Novelty::kShowOnly};
 constexpr Verdict kRepeated{Refusal::kRepeated};
@@ -15,10 +18,10 @@ class AdmissionTest : public testing::Test {
  protected:
   // A report with weight arrives 100 ms after the last, dated this long after the first.
   Verdict next(Duration dated, std::uint32_t content = 0) {
-    return visitor.admit({{start + dated, content}, {}, true, last_judged}, now += 100ms);
+    return order.admit({{start + dated, content}, {}, true, last_judged}, now += 100ms);
   }
 
-  Visitor visitor;
+  intake::Order order;
   Instant now{1h};
   WallTime start = from_unix_seconds(1799150000);
   std::optional<WallTime> last_judged;
@@ -84,7 +87,7 @@ TEST_F(AdmissionTest, WhatTheDossierHasJudgedIsNotNewToAnotherLeader) {
 }
 
 TEST_F(AdmissionTest, ACopyWithWeightReplacesOneWithoutOnce) {
-  ASSERT_EQ(visitor.admit({.name = {start}}, now), kNew);
+  ASSERT_EQ(order.admit({.name = {start}}, now), kNew);
   EXPECT_EQ(next(0ms), kNew);
   EXPECT_EQ(next(0ms), kRepeated);
 }

@@ -92,6 +92,27 @@ TEST_F(FullArchive, KeepsTheSignedMessagesOfAClipForAsLongAsThat) {
   EXPECT_EQ(stored(), 0);
 }
 
+TEST_F(FullArchive, ANewLeaderDropsASuspectsMessagesAndNoOthers) {
+  const VehicleId flagged{1};
+  const VehicleId spared{2};
+  const Key unexplained{Table::kOriginal, 3};
+  state[unexplained] = {1};
+  for (const VehicleId vehicle : {flagged, spared}) {
+    archive.suspect(vehicle, time);
+    EXPECT_FALSE(archive.keep(vehicle, std::vector<Original>{{time - 1s, {1}}}));
+  }
+  sync();
+  archive = Archive(state);
+  raise(flagged, 1);
+  sync();
+  archive.release_suspects(time + 10s);
+  sync();
+  std::vector<std::uint64_t> kept;
+  for (const auto& [key, value] : entries_of(state, Table::kOriginal)) kept.push_back(key.id);
+  EXPECT_EQ(kept, (std::vector{raw(flagged), unexplained.id}));
+  EXPECT_FALSE(Archive(state).has_suspects());
+}
+
 TEST_F(FullArchive, BoundsTheSignedMessagesOfOneVehicle) {
   raise(kCrowd, 1);
   sync();

@@ -26,6 +26,7 @@ class Cast : public Street {
     std::function<Duration()> delay;  // How old this report is when it comes.
     std::function<bool()> is_heard;   // If not, the radio loses this report.
     bool on_trial = false;
+    bool numbered = false;  // As by the client library.
   };
 
   void play(Duration span) {
@@ -79,13 +80,14 @@ class Cast : public Street {
     Identity sender{vehicle_id(car.name), group_id("", car.name)};
     sender.thinned = car.thinned;
     sender.on_trial = car.on_trial;
-    deliver(site, sender, sent);
+    deliver(site, sender, sent, car.numbered ? std::optional(round / car.every) : std::nullopt);
   }
-  void deliver(int site, const Identity& sender, const Report& sent) {
+  void deliver(int site, const Identity& sender, const Report& sent,
+               std::optional<std::uint32_t> number = {}) {
     if (holding_) {
       residents_.emplace_back(site, sender, sent);
     } else {
-      sites.at(site).region->accept(sender, sent, Waiter{{}, now.mono}, now);
+      sites.at(site).region->accept(sender, sent, Waiter{{}, now.mono}, now, number);
     }
   }
 

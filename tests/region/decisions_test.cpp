@@ -1,8 +1,9 @@
 // What a dossier's holder does with orders that are stale, late or repeated.
-#include "trust/decisions.h"
+#include "judge/decisions.h"
 
 #include <gmock/gmock.h>
 
+#include "judge/merging.h"
 #include "tests/region/street.h"
 
 namespace harborline::region {
@@ -19,10 +20,10 @@ class DecisionsTest : public testing::Test, protected Street {
   }
 
   Site& holder() { return sites[east_m < 0 ? 0 : 1]; }
-  const trust::Dossier& dossier() { return holder().region->holdings().all().at(liar).dossier; }
+  const judge::Dossier& dossier() { return holder().region->holdings().all().at(liar).dossier; }
   // As an operator would write it now.
   Bytes order(FlagEventKind kind, const std::string& by, std::uint32_t serial = 1) {
-    return inquiry(liar, {}, FlagEvent{liar, serial, now.wall, by, "why", kind}, trust::seen_in(dossier()));
+    return inquiry(liar, {}, FlagEvent{liar, serial, now.wall, by, "why", kind}, judge::seen_in(dossier()));
   }
   // Returns the refusal.
   std::string deliver(const Bytes& message) {
@@ -94,24 +95,24 @@ TEST_F(DecisionsTest, EveryCopyOfAnOrderIsAnsweredAndOneIsRecorded) {
 TEST_F(DecisionsTest, ACopyThatIsTooOldToBeKnownIsRefused) {
   const Bytes first = order(kHeld, "ada");
   ASSERT_EQ(deliver(first), "");
-  for (std::size_t other = 0; other < trust::kDecisionsRemembered; ++other)
+  for (std::size_t other = 0; other < judge::kDecisionsRemembered; ++other)
     ASSERT_EQ(deliver(order(kHeld, std::to_string(other))), "");
   EXPECT_NE(deliver(first), "");
-  EXPECT_EQ(recorded(), 1 + trust::kDecisionsRemembered);
+  EXPECT_EQ(recorded(), 1 + judge::kDecisionsRemembered);
 }
 
 TEST(Decisions, AHeldFlagIsClearedBehindOneThatWasWorkedOff) {
-  trust::Dossier dossier{.flags_raised = 2, .open_flags = {{.serial = 1, .hold = HoldCause::kOperator}}};
-  EXPECT_TRUE(trust::carry_out({.serial = 1}, trust::seen_in(dossier), dossier).carried_out);
+  judge::Dossier dossier{.flags_raised = 2, .open_flags = {{.serial = 1, .hold = HoldCause::kOperator}}};
+  EXPECT_TRUE(judge::carry_out({.serial = 1}, judge::seen_in(dossier), dossier).carried_out);
   EXPECT_TRUE(dossier.open_flags.empty());
 }
 
 TEST(Decisions, MergingTwoCopiesKeepsAConfirmationOfEither) {
-  trust::Dossier plain{.flags_raised = 1, .open_flags = {{.serial = 1, .hold = HoldCause::kDuration}}};
-  trust::Dossier confirmed = plain;
-  trust::carry_out({.serial = 1, .kind = kConfirmed}, {}, confirmed);
+  judge::Dossier plain{.flags_raised = 1, .open_flags = {{.serial = 1, .hold = HoldCause::kDuration}}};
+  judge::Dossier confirmed = plain;
+  judge::carry_out({.serial = 1, .kind = kConfirmed}, {}, confirmed);
   plain.merge_flags(confirmed);
-  EXPECT_EQ(trust::firmness_of(plain.open_flags.at(0)), trust::Firmness::kConfirmed);
+  EXPECT_EQ(judge::firmness_of(plain.open_flags.at(0)), judge::Firmness::kConfirmed);
 }
 
 TEST(Archive, AnEventThatIsDroppedLeavesItsOutcomeOnce) {
@@ -139,29 +140,61 @@ TEST(Archive, AnEventThatIsDroppedLeavesItsOutcomeOnce) {
                   Pair(VehicleId{2}, ElementsAre(FieldsAre(3, kCleared, HoldCause::kNone, FlagTag::kNone)))));
 }
 
-TEST(LostFlags, ALostConfirmationIsPutBackOnce) {
-  trust::Dossier dossier{.flags_raised = 1, .open_flags = {{.serial = 1}}};
-  const FlagEvent order{.serial = 1, .kind = FlagEventKind::kHeld};
-  const trust::Seen seen{.lost = trust::LostFlag{.confirmed = true}};
-  EXPECT_TRUE(trust::carry_out(order, seen, dossier).carried_out);
-  EXPECT_FALSE(trust::carry_out(order, seen, dossier).carried_out);
-  EXPECT_TRUE(dossier.stamp().held);
-  EXPECT_EQ(trust::firmness_of(dossier.open_flags.front()), trust::Firmness::kConfirmed);
+record::Row row_with(std::uint32_t serial, record::Firmness firmness) {
+  return record::Row({{.key = {serial}, .firmness = firmness}});
 }
 
-TEST(LostFlags, EachIsPutBackOnceInAnyOrderAndNeverAfterItsClear) {
-  trust::Dossier dossier;
-  const auto put_back = [&](std::uint32_t serial) {
-    const trust::Seen seen{.lost = trust::LostFlag{FlagKind::kPhantom, serial == 3}};
-    return trust::carry_out({.serial = serial, .kind = FlagEventKind::kHeld}, seen, dossier).carried_out;
+TEST(LostFlags, ALostConfirmationIsMergedBackOnce) {
+  judge::Dossier dossier{.flags_raised = 1, .open_flags = {{.serial = 1}}};
+  EXPECT_TRUE(judge::absorb(row_with(1, record::Firmness::kConfirmed), dossier));
+  EXPECT_FALSE(judge::absorb(row_with(1, record::Firmness::kConfirmed), dossier));
+  EXPECT_TRUE(dossier.stamp().held);
+  EXPECT_EQ(judge::firmness_of(dossier.open_flags.front()), judge::Firmness::kConfirmed);
+}
+
+TEST(LostFlags, AVeryOldDossiersNewFlagOutlastsARowOfManyLaterClosings) {
+  record::Row row;
+  for (std::uint32_t serial = 5; serial < 5 + record::Row::kMostClosed; ++serial)
+    row.close({{.key = {serial}, .firmness = record::Firmness::kOpen}});
+  judge::Dossier dossier{.flags_raised = 3, .open_flags = {{.serial = 3, .tag = FlagTag{7}}}};
+  EXPECT_TRUE(judge::absorb(row, dossier));
+  row.merge(judge::row_of(dossier));
+  EXPECT_EQ(row.open_count(), 1U);
+  EXPECT_FALSE(judge::absorb(row, dossier));
+  EXPECT_EQ(dossier.stamp().flags, 1U);
+}
+
+TEST(LostFlags, TheRowOutlastsADossiersMemoryOfAClear) {
+  judge::Dossier dossier;
+  judge::absorb(row_with(1, record::Firmness::kConfirmed), dossier);
+  judge::Dossier old = dossier;
+  record::Row row;
+  for (std::uint32_t serial = 2; serial < 50; ++serial) {
+    dossier.clear_flags();
+    row.merge(judge::row_of(dossier));
+    ASSERT_FALSE(judge::absorb(row, dossier));
+    ASSERT_LE(dossier.closed_flags.entries().size(), record::Row::kMostClosed);
+    judge::absorb(row_with(serial, record::Firmness::kHeld), dossier);
+  }
+  EXPECT_FALSE(row.merge(judge::row_of(old)));
+  EXPECT_TRUE(judge::absorb(row, old));
+  EXPECT_EQ(old.stamp().flags, 0U);
+  EXPECT_FALSE(judge::absorb(row, old));
+}
+
+TEST(LostFlags, EachIsMergedBackOnceInAnyOrderAndNeverAfterItsClear) {
+  judge::Dossier dossier;
+  const auto merge_back = [&](std::uint32_t serial) {
+    return judge::absorb(
+        row_with(serial, serial == 3 ? record::Firmness::kConfirmed : record::Firmness::kOpen), dossier);
   };
-  EXPECT_TRUE(put_back(3) && put_back(1));
-  EXPECT_FALSE(put_back(3));
+  EXPECT_TRUE(merge_back(3) && merge_back(1));
+  EXPECT_FALSE(merge_back(3));
   ASSERT_EQ(dossier.stamp().flags, 2);
   EXPECT_TRUE(dossier.stamp().down_weighted() && dossier.stamp().held);
-  EXPECT_EQ(trust::firmness_of(dossier.open_flags.back()), trust::Firmness::kConfirmed);
+  EXPECT_EQ(judge::firmness_of(dossier.open_flags.back()), judge::Firmness::kConfirmed);
   dossier.clear_flags();
-  EXPECT_FALSE(put_back(3) || put_back(1));
+  EXPECT_FALSE(merge_back(3) || merge_back(1));
 }
 
 }  // namespace

@@ -52,7 +52,7 @@ class DoubtTest : public testing::Test, protected Cast {
       };
     }
   }
-  const trust::Dossier& dossier_of(std::string_view name) const {
+  const judge::Dossier& dossier_of(std::string_view name) const {
     return sites[0].region->holdings().all().at(vehicle_id(name)).dossier;
   }
 };
@@ -72,7 +72,7 @@ TEST_F(DoubtTest, TwoHidersDoNotOutvoteAnHonestVehicleWhoseSecondersAreCutOff) {
   play(4s);
   EXPECT_TRUE(dossier_of("one").stamp().down_weighted());
   EXPECT_TRUE(dossier_of("other").stamp().down_weighted());
-  EXPECT_GE(dossier_of("honest").trust, trust::kNewcomerTrust);
+  EXPECT_GE(dossier_of("honest").trust, judge::kNewcomerTrust);
   EXPECT_FALSE(std::ranges::any_of(sites[0].scenes, [](const SceneRecord& record) {
     return object_at(record, kWalker).value().status == Status::kRefuted;
   }));
@@ -446,13 +446,35 @@ class ParkingTest : public DoubtTest {
   }
 };
 
-TEST_F(ParkingTest, TakeoversAloneDoNotKeepThemMissing) {
-  park_two_at(-450);
-  for (int turn = 0; turn < 5; ++turn, play(1500ms)) {
-    if (turn == 3) lie();
-    fail_over(0);
+// The same reports come whether she is invented, or real and hidden by the three.
+class ParkingBesideIt : public ParkingTest, public testing::WithParamInterface<bool> {
+ protected:
+  void let_her_come() {
+    if (!GetParam()) return lie();
+    things = {{ObjectClass::kPedestrian, {-450, 1}}};
+    for (Car& hider : std::span(cars).subspan(1))
+      hider.tamper = [](std::vector<Thing>& seen) { seen.erase(seen.begin()); };
   }
-  EXPECT_TRUE(dossier_of("liar").stamp().down_weighted());
+  void expect_no_weight_and_no_flag() {
+    EXPECT_FALSE(sites[0].stamp_of("liar")) << round;
+    EXPECT_TRUE(sites[0].flags.empty()) << round;
+  }
+  void expect_later_witnesses_to_decide() {
+    cars.insert(cars.end(), {{"later", {-455, -18}}, {"later too", {-445, 20}}});
+    play(3s);
+    EXPECT_EQ(dossier_of("liar").stamp().down_weighted(), !GetParam());
+  }
+};
+
+// Their radios may have failed, and the three may be hiding her.
+TEST_P(ParkingBesideIt, TakeoversEndNoDoubtAndLaterWitnessesDo) {
+  park_two_at(-450);
+  for (int turn = 0; turn < 20; ++turn, play(1500ms)) {
+    if (turn == 3) let_her_come();
+    if (turn > 4) expect_no_weight_and_no_flag();
+    if (turn < 5 || turn == 15) fail_over(0);
+  }
+  expect_later_witnesses_to_decide();
 }
 
 TEST_F(ParkingTest, ANewLeaderKnowsHowFarTheySaw) {
@@ -505,14 +527,17 @@ TEST_F(ParkingTest, IfTheyTurnUpItHasItsWeightBack) {
   EXPECT_FALSE(sites[0].stamp_of("liar").value().down_weighted());
 }
 
-TEST_F(ParkingTest, ThoseThatStaySilentBetweenAMembersStallsAreNotWaitedFor) {
+TEST_P(ParkingBesideIt, NorDoTheLullsBetweenAMembersStalls) {
   park_two_at(-450);
-  for (int turn = 0; turn < 65; ++turn, play(100ms)) {
-    if (turn == 35) lie();
+  for (int turn = 0; turn < 300; ++turn, play(100ms)) {
+    if (turn == 35) let_her_come();
+    if (turn >= 65) expect_no_weight_and_no_flag();
     if (turn % 20 < 3) sites[0].region->note_cut(now.mono);
   }
-  EXPECT_THAT(sites[0].flags, SizeIs(1));
+  expect_later_witnesses_to_decide();
 }
+
+INSTANTIATE_TEST_SUITE_P(IfSheIsReal, ParkingBesideIt, testing::Bool());
 
 TEST_F(DoubtTest, ALieInACutIsFlaggedAfterItOnlyIfTheNeighbourHadNobodyThere) {
   for (const bool somebody : {true, false}) {
@@ -552,38 +577,23 @@ TEST_F(DoubtTest, WhatOneListsThatDoubtHasLeftWithNoWeightIsNotRefutedNextDoor) 
   }
 }
 
-// The eastern region has stopped, and its members say so.
-class StoppedNeighbour : public DoubtTest {
- protected:
-  bool is_flagged(const std::vector<Vec2>& eastern, std::size_t heard_by_members) {
-    cars = {{"liar", {-28, 0}}, {"a", {-45, 0}}, {"b", {-42, 22}}, {"c", {-12, 20}}};
-    for (const Vec2 place : eastern) cars.push_back({"east" + std::to_string(cars.size()), place});
-    play(4s);
-    cut();
-    std::vector<fusion::Whereabouts> heard;
-    for (const Vec2 place : std::span(eastern).first(heard_by_members))
-      heard.push_back(fusion::Whereabouts::after(500ms, place, 0, 45));
-    sites[0].unserved = {45, heard};
-    play(1s);
-    fail_over(0);
-    play(3s);
-    cars[0].tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, {-26, 11}}); };
-    play(3s);
-    EXPECT_TRUE(sites[0].stamp_of("liar").value_or(Stamp{}).down_weighted());
-    return !sites[0].flags.empty();
-  }
-};
-
-TEST_F(StoppedNeighbour, FreesNoLiarIfItIsEmpty) { EXPECT_TRUE(is_flagged({}, 0)); }
-
-TEST_F(StoppedNeighbour, NorIfItsVehiclesAreFarOff) {
-  EXPECT_TRUE(is_flagged({{150, 0}, {170, 0}, {190, 0}}, 3));
-}
-
-TEST_F(StoppedNeighbour, ThoseWithinSightAreWaitedFor) { EXPECT_FALSE(is_flagged({{12, 0}, {12, 20}}, 2)); }
-
-TEST_F(StoppedNeighbour, SoAreThoseThatItsMembersDoNotHear) {
-  EXPECT_FALSE(is_flagged({{150, 0}, {170, 0}, {190, 0}}, 1));
+// The eastern region's members say that it has stopped. A majority of them may be serving it beyond a cut, so
+// an honest vehicle and three hiders would send the same (long_cut_test.cpp).
+TEST_F(DoubtTest, ALiarBesideAStoppedRegionHasNoWeightAndIsFlaggedOnceThatIsBack) {
+  cars = {{"liar", {-28, 0}}, {"a", {-45, 0}}, {"b", {-42, 22}}, {"c", {-12, 20}}};
+  play(4s);
+  cut();
+  sites[0].unserved = {45};
+  play(1s);
+  fail_over(0);
+  play(3s);
+  cars[0].tamper = [](std::vector<Thing>& seen) { seen.push_back({ObjectClass::kPedestrian, {-26, 11}}); };
+  play(3s);
+  for (int tenth = 0; tenth < 300; ++tenth, play(100ms)) ASSERT_FALSE(sites[0].stamp_of("liar")) << tenth;
+  EXPECT_TRUE(sites[0].flags.empty());
+  cut(false);
+  play(3s);
+  EXPECT_THAT(sites[0].flags, SizeIs(1));
 }
 
 TEST_F(DoubtTest, ALiarGainsNothingFromACutAndItsRunGoesOnAfterIt) {
@@ -780,7 +790,7 @@ TEST_F(DoubtTest, ManyShortCutsDoNotAddUpAgainstAnHonestVehicle) {
     things.clear();
     play(4s);
   }
-  EXPECT_GE(dossier_of("honest").trust, trust::kNewcomerTrust);
+  EXPECT_GE(dossier_of("honest").trust, judge::kNewcomerTrust);
 }
 
 TEST_F(DoubtTest, ALiarOutOfTheMissingWitnessesSightIsCaughtAsEver) {

@@ -1,5 +1,4 @@
 // While the roads change, a far sighting may be on ground that only another region's map gives that region.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/contains.h"
@@ -23,7 +22,7 @@ bool is_refused_shown_or_marked(bool far_has_yet_to_change) {
       .origin = {53.54, 9.97}, .region_count = 3, .segments = roads(0), .other_segments = roads(-3000)});
   const City warned(CityPlan{
       .origin = {53.54, 9.97}, .region_count = 3, .segments = roads(-3000), .other_segments = roads(0)});
-  const trust::SensorModel model;
+  const judge::SensorModel model;
   Now now{Instant{1h}, from_unix_seconds(1799150000)};
   std::deque<Street::Site> sites(3);
   for (std::size_t index = 0; Street::Site & site : sites) {
@@ -58,10 +57,8 @@ TEST(FarObject, IsNotLostUnseenInACutIfBothRegionsHaveTheNewRoads) {
   EXPECT_TRUE(is_refused_shown_or_marked(false));
 }
 
-// An open bug (FC4).
 TEST(FarObject, NorIfItsListersRegionHasYetToChangeItsRoads) {
-  const bool is_safe = is_refused_shown_or_marked(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_safe), "is_safe");
+  EXPECT_TRUE(is_refused_shown_or_marked(true));
 }
 
 }  // namespace

@@ -147,7 +147,7 @@ void expect_no_harm(Crossing& street, int listed, int period, std::optional<std:
     if (failing_site && turn % 41 == 20) street.fail_over(*failing_site);
     street.play(100ms);
     for (const Cast::Car& car : std::span(street.cars).subspan(3))
-      ASSERT_GE(street.trust_of(car), trust::kNewcomerTrust) << car.name << " in round " << turn;
+      ASSERT_GE(street.trust_of(car), judge::kNewcomerTrust) << car.name << " in round " << turn;
   }
   EXPECT_FALSE(street.was_verified());
 }

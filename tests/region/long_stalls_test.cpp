@@ -135,12 +135,9 @@ TEST(LongStalls, PeopleWhoComeAndGoInThemAreHeldAgainstNobody) {
     EXPECT_FALSE(flickering_person_raises_a_flag(-1, seed)) << seed;
 }
 
-// Expected to fail: Z6. The test above is its control.
 TEST(LongStalls, NorAreTheyIfEveryWitnessIsInTheNextRegion) {
-  int flagged = 0;
-  for (std::uint32_t seed = 0; seed < 20; ++seed) flagged += flickering_person_raises_a_flag(1, seed) ? 1 : 0;
-  EXPECT_LE(flagged, 15) << "it is 11";
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flagged, 0), "flagged");
+  for (std::uint32_t seed = 0; seed < 20; ++seed)
+    EXPECT_FALSE(flickering_person_raises_a_flag(1, seed)) << seed;
 }
 
 TEST(LongStalls, ASlowSendersOwnRegionShowsItsNewTrustNoLaterThanTheNext) {

@@ -1,5 +1,4 @@
-// Known issues of a change of leader. Each is expected to fail, after its control.
-#include <gtest/gtest-spi.h>
+// A change of leader may cost time, and never an answer.
 #include <gtest/gtest.h>
 
 #include <set>
@@ -45,11 +44,9 @@ bool is_posing_liar_flagged(bool leader_changes) {
   return is_flagged(street, "liar");
 }
 
-// journal/bugs/RH11-a-change-of-leader-gives-a-liar-its-witnesss-spot.md
-TEST(OpenCosts, ATakeoverGivesNoLiarItsWitnesssSpot) {
+TEST(Tenures, ATakeoverGivesNoLiarItsWitnesssSpot) {
   ASSERT_TRUE(is_posing_liar_flagged(false));
-  const bool flagged = is_posing_liar_flagged(true);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(flagged), "flagged");
+  EXPECT_TRUE(is_posing_liar_flagged(true));
 }
 
 // The radio of four seconders beyond the boundary is out from 5 to 12 s. A person comes at 7 s, and two on
@@ -74,11 +71,9 @@ bool is_honest_flagged(std::optional<int> takeover_tick) {
   return is_flagged(street, "honest");
 }
 
-// journal/bugs/RH5-a-change-of-leader-forgets-a-radios-outage.md
-TEST(OpenCosts, ATakeoverBeforeAnOutageOfANeighboursWitnessesFlagsNobodyHonest) {
+TEST(Tenures, ATakeoverBeforeAnOutageOfANeighboursWitnessesFlagsNobodyHonest) {
   ASSERT_FALSE(is_honest_flagged(std::nullopt));
-  const bool flagged = is_honest_flagged(35);
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(flagged), "flagged");
+  for (const int tick : {22, 29, 35, 44, 49}) EXPECT_FALSE(is_honest_flagged(tick)) << tick;
 }
 
 // The west has shown a truck for a second, on one sender's word, when the east gets a new leader. A vehicle
@@ -103,12 +98,43 @@ std::size_t ids_of_truck_in_the_west(int rounds_per_report) {
   return ids.size();
 }
 
-// journal/bugs/RL4-an-object-changes-its-id-near-a-takeover.md
-TEST(OpenCosts, ATruckThatASlowSenderListsKeepsItsIdThroughANeighboursTakeover) {
-  ASSERT_EQ(ids_of_truck_in_the_west(1), 1);
-  const std::size_t ids = ids_of_truck_in_the_west(5);
-  ASSERT_GE(ids, 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ids, 1), "ids");
+TEST(Ids, ATruckThatASlowSenderListsKeepsItsIdThroughANeighboursTakeover) {
+  for (const int rounds_per_report : {1, 5, 7, 10})
+    EXPECT_EQ(ids_of_truck_in_the_west(rounds_per_report), 1) << rounds_per_report;
+}
+
+// A truck brakes hard from just before an outage of a second, which ends with a new leader. Another, so far
+// ahead in its lane, has left the view.
+std::size_t ids_of_braking_truck(float gap_m, bool time_is_sure) {
+  Cast street;
+  street.sites[0].time_is_sure = time_is_sure;
+  for (const Vec2 place : {Vec2{-250, -12}, {-230, 12}, {-270, 12}}) {
+    street.cars.push_back(
+        {.name = fmt::format("at{}", place.x), .place = place, .range_m = 120, .is_heard = [&] {
+           return street.round < 30 || street.round >= 40;
+         }});
+  }
+  Cast::Thing truck{ObjectClass::kTruck, {-290, 0}, {8, 0}, Size{10, 2.5F, 3.5F}};
+  std::set<ObjectId> ids;
+  while (street.round < 52) {
+    street.things = {truck};
+    if (street.round < 27) street.things.emplace_back(truck).place.x += gap_m;
+    if (street.round == 30) street.sites[0].stalled = true;
+    if (street.round == 40) street.fail_over(0);
+    street.play(100ms);
+    if (street.round > 28) truck.velocity.x = std::max(truck.velocity.x - 0.6F, 0.0F);
+    truck.place += truck.velocity * 0.1F;
+    if (street.round == 16 || street.round == 52)
+      ids.insert(Cast::object_at(street.sites[0].scenes.back(), truck.place).value().id);
+  }
+  return ids.size();
+}
+
+TEST(Ids, ATruckThatBrakesThroughATakeoverKeepsItsOwn) {
+  for (const bool time_is_sure : {true, false}) {
+    for (const float gap_m : {-20, -13, 13, 20})
+      EXPECT_EQ(ids_of_braking_truck(gap_m, time_is_sure), 1) << gap_m << " " << time_is_sure;
+  }
 }
 
 }  // namespace

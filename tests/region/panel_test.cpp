@@ -1,6 +1,5 @@
 #include "region/panel.h"
 
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <set>
@@ -25,7 +24,7 @@ class PanelTest : public testing::Test {
   }
 
   City city_{{53.54, 9.97}, {{"road", {{-500, 0}, {0, 0}}}}, {}};
-  trust::SensorModel model_;
+  judge::SensorModel model_;
   Street::Site site_;
   Panel panel_{city_, RegionId{0}, model_, nullptr, 2, site_};
   std::set<ObjectId> given_;
@@ -120,13 +119,9 @@ TEST(Panel, NoDeskConvictsForATimeInWhichReportsWereLost) {
   }
 }
 
-// Expected to fail: journal/bugs/CK5-a-clerk-changes-a-fast-cars-id.md.
 TEST(Clerks, GiveALoneFastCarNoMoreIdsThanOneEngineDoes) {
-  ASSERT_EQ(ids_of_a_fast_car(3, "a"), ids_of_a_fast_car(1, "a"));
-  const std::size_t ids = ids_of_a_fast_car(3, "b");
-  const std::size_t usual = ids_of_a_fast_car(1, "b");
-  ASSERT_LE(ids, usual + 1);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(ids, usual), "ids");
+  for (const std::string sensor : {"a", "b", "c", "d", "e", "f"})
+    EXPECT_EQ(ids_of_a_fast_car(3, sensor), ids_of_a_fast_car(1, sensor)) << sensor;
 }
 
 }  // namespace

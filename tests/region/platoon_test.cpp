@@ -1,5 +1,4 @@
 // Cars pass in a platoon. Four honest vehicles list them once a second, with no velocities.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -47,18 +46,20 @@ std::size_t flags_beside(const Platoon& platoon) {
   return street.sites[0].flags.size();
 }
 
-// Both are expected to fail: journal/bugs/RF7-a-handover-flags-a-slow-sender-beside-a-platoon.md.
 TEST(Platoon, GetsNobodyFlaggedInATakeover) {
-  ASSERT_EQ(flags_beside({}), 0);
-  ASSERT_EQ(flags_beside({.takeover_tick = 90, .gives_velocities = true}), 0);
-  const std::size_t flags = flags_beside({.takeover_tick = 90});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flags, 0), "flags");
+  EXPECT_EQ(flags_beside({}), 0);
+  EXPECT_EQ(flags_beside({.takeover_tick = 90, .gives_velocities = true}), 0);
+  EXPECT_EQ(flags_beside({.takeover_tick = 90}), 0);
 }
 
-TEST(Platoon, NorIfItIsFastAndClose) {
-  ASSERT_EQ(flags_beside({.speed_mps = 17, .gap_m = 15, .gives_velocities = true}), 0);
-  const std::size_t flags = flags_beside({.speed_mps = 17, .gap_m = 15});
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(flags, 0), "flags");
+TEST(Platoon, NorAtAnySpeedOrSpacing) {
+  EXPECT_EQ(flags_beside({.speed_mps = 17, .gap_m = 15, .gives_velocities = true}), 0);
+  for (const float speed_mps : {6, 9, 11, 14, 17, 20, 25}) {
+    for (const float gap_m : {9, 12, 15, 20, 28}) {
+      EXPECT_EQ(flags_beside({{}, speed_mps, gap_m}) + flags_beside({70, speed_mps, gap_m}), 0)
+          << speed_mps << " m/s, " << gap_m << " m apart";
+    }
+  }
 }
 
 }  // namespace

@@ -87,7 +87,7 @@ class Roads {
   }
 
   City city_;
-  trust::SensorModel model_;
+  judge::SensorModel model_;
   Now now_{Instant{1h}, from_unix_seconds(1799150000)};
   std::deque<Street::Site> sites_;
   std::vector<bool> answered_;

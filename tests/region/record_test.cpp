@@ -3,12 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "judge/decisions.h"
 #include "region/keys.h"
 #include "released/stored.pb.h"
 #include "released/tables.h"
 #include "schema/message.h"
 #include "tests/region/street.h"
-#include "trust/decisions.h"
 
 namespace harborline::region {
 namespace {
@@ -16,7 +16,7 @@ namespace {
 class RecordTest : public testing::Test, protected Street {
  protected:
   Bytes dossier_of(std::string_view name) const {
-    return trust::stored(west.region->holdings().all().at(vehicle_id(name)).dossier);
+    return judge::stored(west.region->holdings().all().at(vehicle_id(name)).dossier);
   }
   void catch_liar(float east_m) {
     gather(east_m, 2s);
@@ -24,7 +24,7 @@ class RecordTest : public testing::Test, protected Street {
   }
   Finding order(FlagEventKind kind, std::uint32_t serial, float east_m = -250, const char* by = "ada") {
     const FlagEvent event{vehicle_id("liar"), serial, now.wall, by, "checked", kind};
-    const trust::Seen seen = trust::seen_in(west.region->holdings().all().at(event.vehicle).dossier);
+    const judge::Seen seen = judge::seen_in(west.region->holdings().all().at(event.vehicle).dossier);
     west.region->receive(RegionId{}, inquiry(event.vehicle, {}, event, seen), now);
     gather(east_m, 500ms);
     return west.findings.back();
@@ -59,10 +59,10 @@ TEST_F(RecordTest, ACrashJustAfterAnArrivalLosesNoEvidence) {
   gather(14.9F, 20s);
   gather(15.1F, 400ms);
   wait(110ms);
-  const Bytes before = trust::stored(east.region->holdings().all().at(liar).dossier);
+  const Bytes before = judge::stored(east.region->holdings().all().at(liar).dossier);
   fail_over(1);
   wait(400ms);
-  EXPECT_EQ(trust::stored(east.region->holdings().all().at(liar).dossier), before);
+  EXPECT_EQ(judge::stored(east.region->holdings().all().at(liar).dossier), before);
 }
 
 // The first leaves a track that nobody reports again, and the second sees another object on its path.
@@ -94,8 +94,8 @@ TEST_F(RecordTest, APowerCutLosesAtMostARoundOfEvidenceAndNoShownStamp) {
     gather(-250, 2s + cut * 100ms);
     const Stamp shown = west.stamp_of("a").value();
     cut_power(0);
-    const trust::Dossier& restored = west.region->holdings().all().at(vehicle_id("a")).dossier;
-    EXPECT_LE(now.wall - restored.judged, 2 * kRound);
+    const judge::Dossier& restored = west.region->holdings().all().at(vehicle_id("a")).dossier;
+    EXPECT_LE(now.wall - restored.source.judged, 2 * kRound);
     EXPECT_GE(restored.version, shown.version);
   }
 }
@@ -150,6 +150,7 @@ TEST_F(RecordTest, ANeighbourThatKnowsALaterStampRaisesTheAlarmAndEndsTheWeight)
   gather(-20, 3500ms, true);
   ASSERT_EQ(west.flags.size(), 1U);
   EXPECT_FALSE(west.region->rollback_seen());
+  lose_rows();
   roll_back(old);
   gather(-20, 400ms);
   EXPECT_TRUE(west.region->rollback_seen());
@@ -159,23 +160,48 @@ TEST_F(RecordTest, ANeighbourThatKnowsALaterStampRaisesTheAlarmAndEndsTheWeight)
   gather(-20, 3s);
   EXPECT_TRUE(west.region->rollback_seen());
   EXPECT_FALSE(west.stamp_of("liar"));
-  EXPECT_EQ(order(FlagEventKind::kCleared, 0, -20).refusal, "");
-  gather(-20, 3s);
-  EXPECT_TRUE(west.stamp_of("liar"));
+  gather(-20, 5s);
+  EXPECT_EQ(west.stamp_of("liar").value().trust, 0.5F) << "it has earned that, with no operator";
 }
 
-TEST_F(RecordTest, DossiersThatARollbackHasLostComeBackWithoutWeightUntilTheyAreRestored) {
+TEST_F(RecordTest, WithItsRowSuchALiarNeverHasWeight) {
+  gather(-20, 2s);
+  const State old = west.committed;
+  gather(-20, 3500ms, true);
+  roll_back(old);
+  west.scenes.clear();
+  gather(-20, 20s);
+  for (const SceneRecord& scene : west.scenes) {
+    for (const Contributor& one : scene.vehicles)
+      ASSERT_TRUE(one.vehicle != vehicle_id("liar") || one.cause());
+  }
+  EXPECT_EQ(west.stamp_of("liar").value().flags, 1U);
+}
+
+TEST_F(RecordTest, NorWithoutItsRowUnderFormat5) {
+  gather(-20, 2s);
+  const State old = west.committed;
+  gather(-20, 3500ms, true);
+  lose_rows();
+  west.is_upgraded = false;
+  roll_back(old);
+  gather(-20, 20s);
+  EXPECT_FALSE(west.stamp_of("liar"));
+}
+
+TEST_F(RecordTest, DossiersThatARollbackHasLostComeBackOnProbation) {
   gather(250, 2s);
   const State old = west.committed;
   gather(-250, 3s);
   ASSERT_EQ(west.region->holdings().all().size(), 4U);
   roll_back(old);
   gather(-250, 6s);
-  ASSERT_EQ(west.region->dossiers_behind(), 4U);
-  EXPECT_FALSE(west.stamp_of("liar"));
-  EXPECT_EQ(order(FlagEventKind::kCleared, 0).refusal, "");
-  gather(-250, 3s);
-  EXPECT_TRUE(west.stamp_of("liar"));
+  for (const char* name : {"liar", "a", "b", "c"}) {
+    EXPECT_TRUE(west.region->holdings().all().at(vehicle_id(name)).dossier.on_probation);
+    EXPECT_FALSE(west.stamp_of(name));
+  }
+  gather(-250, 6s);
+  EXPECT_EQ(west.stamp_of("liar").value().trust, 0.5F);
 }
 
 TEST_F(RecordTest, AStateThatLacksCommitsGivesNoWeightAndLetsNoDossierLeave) {
@@ -221,7 +247,7 @@ TEST_F(RecordTest, AnInquiryWaitsForAParkedDossierToBeRead) {
   EXPECT_TRUE(home.findings.empty());
   home.reads_stalled = false;
   wait(200ms);
-  EXPECT_EQ(trust::read_dossier(home.findings.at(0).dossier).value().open_flags.size(), 1U);
+  EXPECT_EQ(judge::read_dossier(home.findings.at(0).dossier).value().open_flags.size(), 1U);
 }
 
 TEST_F(RecordTest, EachOrderIsArchivedAndPublishedAndASecondClearIsRefused) {

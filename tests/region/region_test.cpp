@@ -1,11 +1,11 @@
 #include <gtest/gtest.h>
 
 #include "base/contains.h"
+#include "judge/decisions.h"
 #include "region/keys.h"
 #include "region/rhythm.h"
 #include "schema/records.h"
 #include "tests/region/street.h"
-#include "trust/decisions.h"
 
 namespace harborline::region {
 namespace {
@@ -20,7 +20,7 @@ class RegionTest : public testing::Test, protected Street {
   Finding clear(std::uint32_t through_serial) {
     const VehicleId liar = vehicle_id("liar");
     const FlagEvent clearance{liar, through_serial, now.wall, "ada", "faulty lidar replaced"};
-    const trust::Seen seen = trust::seen_in(west.region->holdings().all().at(liar).dossier);
+    const judge::Seen seen = judge::seen_in(west.region->holdings().all().at(liar).dossier);
     west.region->receive(RegionId{}, inquiry(liar, {}, clearance, seen), now);
     gather(-250, 500ms);
     return west.findings.back();
@@ -1000,7 +1000,7 @@ TEST_F(RegionTest, AWrongHintOfTheHolderDoesNotKeepAVehicleFromBeingJudged) {
     auto envelope = schema::parse<pb::Envelope>(message).value();
     // A later stamp would show that the dossier had been rolled back.
     for (pb::View& view : *envelope.mutable_views()->mutable_views())
-      *view.mutable_stamp() = schema::to_message(trust::Dossier{}.stamp());
+      *view.mutable_stamp() = schema::to_message(judge::Dossier{}.stamp());
     west.region->receive(from, schema::serialize(envelope), now);
   }
   Street unhinted;

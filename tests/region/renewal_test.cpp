@@ -10,7 +10,7 @@ namespace {
 TEST(Renewal, ARegionAsksForANewEpochAnHourBeforeItsNumbersRunOutAndNeverRepeatsOne) {
   constexpr std::uint32_t kLeft = 600'000;
   const City city({53.54, 9.98}, {{"quay", {{-150, 0}, {150, 0}}}});
-  const trust::SensorModel model;
+  const judge::SensorModel model;
   fusion::Engine engine(city, RegionId{0}, model);
   Street::Site site;
   Framer framer(city.segments_of(RegionId{0}), Epoch{7}, site.counters, kCounterLimit - kLeft);

@@ -35,7 +35,7 @@ class ShedWitnesses : public testing::TestWithParam<std::tuple<int, int>>, prote
 TEST_P(ShedWitnesses, ThreeLiarsVerifyNoPhantomAndDiscreditNobody) {
   for (int turn = 0; turn < 600; ++turn, play(100ms)) {
     for (Car& liar : std::span(cars).first(3)) liar.tamper = turn % 40 < 20 ? invent : nullptr;
-    for (const Car& car : honest()) ASSERT_GE(trust_of(car), trust::kNewcomerTrust) << turn;
+    for (const Car& car : honest()) ASSERT_GE(trust_of(car), judge::kNewcomerTrust) << turn;
     for (Site& site : sites) {
       for (const SceneRecord& record : std::exchange(site.scenes, {}))
         ASSERT_NE(object_at(record, kPlace).value_or(SceneObject{}).status, Status::kVerified) << turn;

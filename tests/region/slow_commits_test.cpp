@@ -12,7 +12,7 @@ class SlowCommits : public testing::Test, protected Street {
     for (const Instant end = now.mono + span; now.mono < end; gather(-250, 100ms, hiding))
       sites[0].region->still_leads(now.mono, now.mono);
   }
-  const trust::Dossier& liar() const {
+  const judge::Dossier& liar() const {
     return sites[0].region->holdings().all().at(vehicle_id("liar")).dossier;
   }
   bool has_flag() const { return liar().flags_raised > 0; }
@@ -74,9 +74,9 @@ TEST_F(SlowCommits, SoDoesOneAfterAFlagThatHasYetToBeProposed) {
   ASSERT_FALSE(has_flag());
   const Changes sent = lie_on_stalled_disks(5);
   ASSERT_TRUE(has_flag());
-  const WallTime judged = liar().judged;
+  const WallTime judged = liar().source.judged;
   crash_after(sent);
-  const Duration lost = judged - liar().judged;
+  const Duration lost = judged - liar().source.judged;
   EXPECT_LT(lost, 150ms);
   EXPECT_TRUE(has_flag());
   EXPECT_EQ(sites[0].region->archive().flags().size(), 1);

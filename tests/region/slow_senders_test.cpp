@@ -1,6 +1,8 @@
 // What only a slow or thinned sender sees is in every scene that is not marked.
 #include <gtest/gtest.h>
 
+#include "base/codec.h"
+#include "region/keys.h"
 #include "tests/region/cast.h"
 
 namespace harborline::region {
@@ -67,6 +69,30 @@ TEST_P(SlowSender, AfterAPowerCut) {
   expect_whole_scenes();
 }
 
+// A backup has no round, and every dossier in it is parked.
+TEST_P(SlowSender, AfterARestore) {
+  play(4200ms);
+  for (const std::size_t site : {0, 1}) {
+    sites.at(site).committed = {{kFormatKey, encode(kFormat)}};
+    vouch(site);
+  }
+  expect_whole_scenes();
+}
+
+TEST_P(SlowSender, AfterAVouchForACopyFromBeforeItCame) {
+  const Car sender = cars[0];
+  cars.erase(cars.begin());
+  play(2s);
+  const std::array old{sites[0].committed, sites[1].committed};
+  cars.insert(cars.begin(), sender);
+  play(2200ms);
+  for (const std::size_t site : {0, 1}) {
+    sites.at(site).committed = old.at(site);
+    vouch(site);
+  }
+  expect_whole_scenes();
+}
+
 TEST_P(SlowSender, AfterACutThatLostItsView) {
   play(4s);
   cut();
@@ -102,6 +128,24 @@ TEST_P(SlowSender, WhatItSawGoesOnceItHasStopped) {
   cars.erase(cars.begin());
   play(1500ms);
   for (const Site& site : sites) EXPECT_FALSE(object_at(site.scenes.back(), kParked));
+}
+
+TEST(ThinnedSender, IsAwaitedThoughNoCommitHasItsFirstReport) {
+  Cast street;
+  street.cars = {{"west", {-300, 0}}};
+  street.things = {{ObjectClass::kCar, {-100, 6}}};
+  street.play(2s);
+  street.sites[0].stalled = true;
+  street.cars.push_back({.name = "sender", .place = {-120, 0}, .thinned = true, .tamper = [&](auto& seen) {
+                           if (street.round % 10 != 0) seen.clear();
+                         }});
+  street.play(100ms);
+  street.fail_over(0);
+  street.sites[0].scenes.clear();
+  street.play(2s);
+  for (const SceneRecord& record : street.sites[0].scenes)
+    EXPECT_TRUE(record.scene.truncated || Cast::object_at(record, street.things[0].place));
+  EXPECT_FALSE(street.sites[0].scenes.back().scene.truncated);
 }
 
 INSTANTIATE_TEST_SUITE_P(OrThinned, SlowSender, testing::Bool());

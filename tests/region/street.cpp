@@ -1,5 +1,7 @@
 #include "tests/region/street.h"
 
+#include "replica/doubt.h"
+
 namespace harborline::region {
 
 std::optional<Stamp> Street::Site::stamp_of(std::string_view name) const {
@@ -58,12 +60,39 @@ void Street::restart(std::size_t site) {
   fail_over(site);
 }
 
+void Street::vouch(std::size_t site) {
+  sites[site].epoch += 1000;
+  const Epoch epoch{sites[site].epoch + 1};
+  apply_changes({replica::doubt_from(epoch), {{Table::kVouch, raw(epoch)}, Bytes{}}}, sites[site].committed);
+  restart(site);
+}
+
+void Street::lose_rows() {
+  for (Site& site : sites) site.own_rows = std::make_unique<record::SharedRows>();
+  levelled_ = {};
+}
+
+void Street::level_rows() {
+  const auto revisions = [this] {
+    return std::pair(sites[0].own_rows->revision(), sites[1].own_rows->revision());
+  };
+  if (sites[0].cut_off || sites[1].cut_off) {
+    levelled_ = {};
+  } else if (levelled_ != revisions()) {
+    for (std::size_t from = 0; from < 2; ++from)
+      sites[1 - from].own_rows->merge(sites[from].own_rows->read(std::mem_fn(&record::RowTable::all)));
+    levelled_ = revisions();
+  }
+  for (Site& site : sites) site.own_rows->note_stored(site.own_rows->revision());
+}
+
 void Street::wait(Duration span) {
   for (const Instant end = now.mono + span; now.mono < end;) step();
 }
 
 void Street::step() {
   now = {now.mono + 5ms, now.wall + 5ms};
+  level_rows();
   for (std::size_t index = 0; index < 2; ++index) {
     Site& site = sites[index];
     if (site.pending && !site.stalled) {

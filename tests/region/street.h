@@ -27,10 +27,16 @@ class Street {
       if (const auto* flag = std::get_if<FlagRecord>(&record)) flags.push_back(*flag);
       if (const auto* event = std::get_if<FlagEvent>(&record)) events.push_back(*event);
     }
-    std::optional<fusion::Unserved> unserved_in(RegionId /*region*/, Instant /*now*/) const override {
+    std::optional<witnesses::Unserved> unserved_in(RegionId /*region*/, Instant /*now*/) const override {
       return unserved;
     }
     void settle(Finding finding) override { findings.push_back(std::move(finding)); }
+    const record::SharedRows& rows() const override { return *own_rows; }
+    void share(const record::Rows& news) override { own_rows->merge(news); }
+    Epoch home_epoch(VehicleId vehicle) const override {
+      return enrolled.contains(vehicle) ? enrolled.at(vehicle) : Epoch{};
+    }
+    bool has_format_of_rows() const override { return is_upgraded; }
     custody::Shelf shelf() override {
       return [this](const Key& key) -> std::optional<ByteView> {
         const auto parked = committed.find(key);
@@ -48,10 +54,13 @@ class Street {
     Restart restart;
     std::size_t engines = 1;  // Of its next leader.
     bool stalled = false;     // Its commits wait.
-    bool cut_off = false;     // Its mail is lost.
+    bool cut_off = false;     // Its mail is lost, and no row passes between the sites.
     bool allows_orders = true;
+    bool is_upgraded = true;
+    std::map<VehicleId, Epoch> enrolled;  // In which epoch of this site.
+    std::unique_ptr<record::SharedRows> own_rows = std::make_unique<record::SharedRows>();
     bool reads_stalled = false;
-    std::optional<fusion::Unserved> unserved;  // In the other region, if that has stopped.
+    std::optional<witnesses::Unserved> unserved;  // In the other region, if that has stopped.
     Duration mail_delay{};
     std::deque<std::tuple<Instant, RegionId, Bytes>> in_flight;
     State committed;
@@ -82,6 +91,10 @@ class Street {
   void cut_power(std::size_t site);
   // The same, on disks in doubt, which may have an old state.
   void restart(std::size_t site);
+  // The same, on an operator's word.
+  void vouch(std::size_t site);
+  // As if every node that had them were lost.
+  void lose_rows();
   void wait(Duration span);
   // "liar" and three honest vehicles stand round a truck, and report ten times a second.
   void gather(float east_m, Duration span, bool hiding = false);
@@ -94,12 +107,14 @@ class Street {
 
  private:
   void step();
+  void level_rows();
   Now now_at(const Site& site) const { return {now.mono, now.wall + site.clock_error}; }
 
   City city_;
-  trust::SensorModel model_;
+  judge::SensorModel model_;
   std::array<RegionId, 2> ids_{};
   std::uint64_t tickets_ = 0;
+  std::pair<std::uint64_t, std::uint64_t> levelled_;  // The revisions of the sites' rows.
 };
 
 }  // namespace harborline::region

@@ -3,12 +3,12 @@
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
+#include "judge/dossier.h"
+#include "judge/dossier.pb.h"
 #include "region/keys.h"
 #include "region/region.pb.h"
 #include "replica/messages.h"
 #include "schema/stored_flags.h"
-#include "trust/dossier.h"
-#include "trust/dossier.pb.h"
 
 namespace harborline::released {
 namespace {
@@ -63,7 +63,7 @@ TEST(ReleasedValues, AVouchKeepsItsOperatorAndReason) {
 
 TEST(ReleasedValues, ARunOfMissesWithFewerCuesKeepsItsLengthAndThePairAfterIt) {
   pb::Dossier old;
-  for (const auto& [lie, cues] : {std::pair{trust::Lie::kHidden, 14}, std::pair{trust::Lie::kPhantom, 1}}) {
+  for (const auto& [lie, cues] : {std::pair{judge::Lie::kHidden, 14}, std::pair{judge::Lie::kPhantom, 1}}) {
     old.add_pairs(raw(lie));
     for (int number = 1; number < 13 + cues; ++number) old.add_pairs(200);
   }
@@ -71,12 +71,12 @@ TEST(ReleasedValues, ARunOfMissesWithFewerCuesKeepsItsLengthAndThePairAfterIt) {
   home.set_dossier(std::string("\x80\x00", 2) + old.SerializeAsString());
   home =
       schema::parse<custody::pb::Home>(converted({Table::kParked}, schema::serialize(home))).value_or(home);
-  const auto pairs = trust::read_dossier(schema::bytes_in(home.dossier())).value_or(trust::Dossier{}).pairs;
+  const auto pairs = judge::read_dossier(schema::bytes_in(home.dossier())).value_or(judge::Dossier{}).pairs;
   ASSERT_EQ(pairs.size(), 2);
-  EXPECT_FLOAT_EQ(pairs[0].length_s, 200 / trust::kStepsPerUnit);
+  EXPECT_FLOAT_EQ(pairs[0].length_s, 200 / judge::kStepsPerUnit);
   EXPECT_EQ(pairs[0].agreed_s, 0);
-  EXPECT_NEAR(pairs[0].cues[trust::kHeightM], trust::open_view(0)[trust::kHeightM], 0.01);
-  EXPECT_EQ(pairs[1].lie, trust::Lie::kPhantom);
+  EXPECT_NEAR(pairs[0].cues[judge::kHeightM], judge::open_view(0)[judge::kHeightM], 0.01);
+  EXPECT_EQ(pairs[1].lie, judge::Lie::kPhantom);
 }
 
 }  // namespace

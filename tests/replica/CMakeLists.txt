@@ -1,1 +1,1 @@
-harborline_test(replica hl_replica)
+harborline_test(replica LONGEST_S 45 hl_replica)

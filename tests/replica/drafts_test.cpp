@@ -1,5 +1,4 @@
 // What a leader sends ahead while its commit waits.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/replica/rig.h"
@@ -49,6 +48,7 @@ TEST(Drafts, NoneUndoesALaterCommit) {
   EXPECT_EQ(at_successor(rig), Bytes{2});
 }
 
+// A way that grows longer delays each message just as a standing queue does, so it gets none either.
 TEST(Drafts, NoneIsSentOnQuickDisksOrOverASlowNetwork) {
   Rig rig(5);
   EXPECT_FALSE(wants_draft_soon(rig));
@@ -61,6 +61,7 @@ Duration longest_unsent(Duration distance, Duration sync_time) {
   Rig rig(5);
   set_sync_times(rig, sync_time);
   for (int node = 0; node < 5; ++node) rig.distance[node] = distance / 2;
+  rig.kill(0);  // So the leader has never known a shorter way.
   rig.run(5s);
   rig.run_until([&] { return rig.leader().has_value(); }, 10s);
   Registers& leader = rig.at(rig.leader().value());
@@ -75,12 +76,9 @@ Duration longest_unsent(Duration distance, Duration sync_time) {
   return longest;
 }
 
-// EH3, of the known issues. It passes only for as long as its inner check fails.
-TEST(OpenBugs, AFarLeadersCrashLosesAboutOneRoundOfEvidence) {
-  ASSERT_LT(longest_unsent(0ms, 85ms * 2), 150ms) << "the control";
-  const Duration far = longest_unsent(85ms, 2ms);
-  ASSERT_LT(far, 250ms) << "worse than the known issue";
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(far, 150ms), "far");
+TEST(Drafts, AFarLeadersCrashLosesAboutOneRoundOfEvidence) {
+  EXPECT_LT(longest_unsent(0ms, 85ms * 2), 150ms);
+  EXPECT_LT(longest_unsent(85ms, 2ms), 150ms);
 }
 
 }  // namespace

@@ -100,29 +100,6 @@ TEST(LargeCopies, ElectionsEndThoughEachLeaderBeginsWithALongRound) {
   EXPECT_LE(epoch, first + 4);
 }
 
-TEST(LargeCopies, ANodeThatDoesNotSayThatItTakesManifestsGetsTheCopyInOneMessage) {
-  Rig rig(3);
-  age(rig, Table::kOriginal);
-  rig.kill(2);
-  rig.disk(2).reset();
-  rig.block(2, 0);
-  std::vector<pb::Message> said;
-  rig.on_send = [&](int from, int to, const Bytes& bytes) {
-    const pb::Message message = schema::parse<pb::Message>(bytes).value();
-    EXPECT_FALSE(message.has_manifest());
-    if (from == 2 && to == 0) said.emplace_back(message).clear_takes_manifests();
-  };
-  rig.start(2);
-  rig.run_until(
-      [&] {
-        for (const pb::Message& message : std::exchange(said, {}))
-          rig.at(0).receive(NodeId{2}, kRegion, schema::serialize(message), rig.now());
-        return false;
-      },
-      2s);
-  EXPECT_EQ(rig.status(2).role, Role::kFollower);
-}
-
 // The standbys miss a flag, and the only member left that has it can't read its parked dossiers.
 void vouch_past_a_hung_disk(Rig& rig, const std::optional<Change>& parked_meanwhile) {
   age(rig);

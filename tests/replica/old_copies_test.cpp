@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest-spi.h>
 
+#include "base/codec.h"
 #include "base/error.h"
 #include "replica/messages.h"
 #include "replica/timing.h"
@@ -25,7 +26,17 @@ int leader_of(Rig& rig) {
 
 const State& served(Rig& rig) { return rig.at(leader_of(rig)).state(kRegion); }
 
-bool has_alarm(Rig& rig) { return served(rig).contains({Table::kLoss}); }
+// The epoch from which the region's dossiers are on probation.
+std::optional<Epoch> doubt_of(Rig& rig) {
+  return served(rig).contains(kDoubtKey) ? decode<Epoch>(served(rig).at(kDoubtKey)) : std::nullopt;
+}
+
+// A loss has begun a probation, and no vouch.
+bool has_alarm(Rig& rig) {
+  return doubt_of(rig) && !served(rig).contains({Table::kVouch, raw(*doubt_of(rig))});
+}
+
+bool is_on_probation_since_a_vouch(Rig& rig) { return doubt_of(rig) && !has_alarm(rig); }
 
 void commit_flag(Rig& rig) {
   rig.put(kFlag, Bytes{1});
@@ -62,7 +73,7 @@ void expect_alarm_on_return_of_first(Rig& rig) {
   rig.start(0);
   rig.run(8s);
   EXPECT_TRUE(has_alarm(rig));
-  EXPECT_TRUE(rig.set_aside[0].contains(kFlag) || served(rig).contains(kFlag));
+  EXPECT_TRUE(served(rig).contains(kFlag));
   EXPECT_TRUE(rig.has_replica(0));
 }
 
@@ -238,7 +249,7 @@ TEST(OldCopies, ASecondVouchDoesNotOutlastTheRegionsReturn) {
   }
 }
 
-TEST(OldCopies, ACopyThatAVouchPassedOverRaisesTheAlarmOnceAndIsKept) {
+TEST(OldCopies, ACopyThatAVouchPassedOverIsMergedBackAndKeptAndBeginsNoSecondProbation) {
   Rig rig(5);
   rig.expects_loss = true;
   strand_a_flag(rig);
@@ -247,13 +258,18 @@ TEST(OldCopies, ACopyThatAVouchPassedOverRaisesTheAlarmOnceAndIsKept) {
   rig.run(2s);
   vouch(rig, 3);
   rig.run(3s);
-  expect_alarm_on_return_of_first(rig);
+  ASSERT_TRUE(is_on_probation_since_a_vouch(rig));
+  const std::optional<Epoch> doubt = doubt_of(rig);
+  ASSERT_FALSE(served(rig).contains(kFlag));
+  rig.start(0);
+  rig.run(8s);
+  EXPECT_TRUE(served(rig).contains(kFlag));
+  EXPECT_TRUE(rig.has_replica(0));
 
-  vouch(rig, leader_of(rig));
-  rig.run(1s);
+  EXPECT_THROW(vouch(rig, leader_of(rig)), Error);
   rig.start(1);
   rig.run(5s);
-  EXPECT_FALSE(has_alarm(rig));
+  EXPECT_EQ(doubt_of(rig), doubt);
   EXPECT_TRUE(rig.set_aside[1].contains(kFlag));
 }
 
@@ -272,11 +288,8 @@ TEST(OldCopies, AVouchFoundsARegionAgainOnlyOnceEveryNodeSaysThatItHasNoCopy) {
   vouch(rig, 0);
   rig.run(5s);
   EXPECT_EQ(rig.members(), (std::set{0, 1, 2}));
-  EXPECT_TRUE(has_alarm(rig));
-  vouch(rig, 0);
-  rig.run(1s);
   EXPECT_EQ(rig.leader(), 0);
-  EXPECT_FALSE(has_alarm(rig));
+  EXPECT_TRUE(is_on_probation_since_a_vouch(rig));
 }
 
 TEST(OldCopies, AVouchFoundsARegionAgainThoughAFormerMemberNamesRevokedNodes) {
@@ -300,7 +313,7 @@ TEST(OldCopies, AVouchFoundsARegionAgainThoughAFormerMemberNamesRevokedNodes) {
     vouch(rig, first);
     rig.run(8s);
     EXPECT_EQ(rig.members(), (std::set{first, 3, 4, 5}));
-    EXPECT_TRUE(has_alarm(rig));
+    EXPECT_TRUE(is_on_probation_since_a_vouch(rig));
   }
 }
 
@@ -428,35 +441,48 @@ TEST(OldCopies, AFlagOrAStepOfTrustThatNoDiskKnowsToBeCommittedComesBackWithItsM
   }
 }
 
-TEST(OldCopies, AMemberKeepsItsSalvageThroughRestartsUntilALeaderHasStoredIt) {
-  const auto has_salvage = [](Rig& rig) {
-    return read_header(rig.disk(1).value().header).value().has_salvage();
+TEST(OldCopies, AMemberKeepsItsRemainsThroughRestartsUntilALeaderHasStoredThem) {
+  const auto has_remains = [](Rig& rig) {
+    return read_header(rig.disk(1).value().header).value().has_remains();
   };
   Rig rig(5);
   lose_last_commit(rig, kFlag, 1, 50ms);
-  rig.absorbs = false;
+  rig.merges = false;
   rig.start(1);
   rig.run(5s);
   EXPECT_EQ(rig.status(1).role, Role::kFollower);
-  EXPECT_TRUE(has_salvage(rig));
+  EXPECT_TRUE(has_remains(rig));
   rig.cut_power(1);
   rig.start(1);
-  rig.absorbs = true;
+  rig.merges = true;
   rig.run(5s);
   EXPECT_TRUE(served(rig).contains(kFlag));
-  EXPECT_FALSE(has_salvage(rig));
+  EXPECT_FALSE(has_remains(rig));
 }
 
-TEST(OldCopies, AMemberThatHasNoMoreThanTheRestartedOnesSalvagesNothing) {
+TEST(OldCopies, AMemberHandsOverEveryPageOfItsRemains) {
+  const Key dossier{Table::kDossier, 1};
   Rig rig(5);
-  rig.absorbs = false;
+  restore_all_but_the_first(rig, [&] {
+    rig.put(dossier, Bytes{1});
+    commit_flag_and_rest(rig);
+  });
+  rig.idle = false;
+  expect_alarm_on_return_of_first(rig);
+  EXPECT_TRUE(served(rig).contains(dossier));
+  EXPECT_FALSE(read_header(rig.disk(0).value().header).value().has_remains());
+}
+
+TEST(OldCopies, AMemberThatHasNoMoreThanTheRestartedOnesLeavesNoRemains) {
+  Rig rig(5);
+  rig.merges = false;
   commit_flag_and_rest(rig);
   for (int node = 0; node < 5; ++node) rig.cut_power(node);
   for (const int node : {1, 2, 3, 4, 0}) {
     rig.start(node);
     rig.run(2s);
   }
-  EXPECT_FALSE(read_header(rig.disk(0).value().header).value().has_salvage());
+  EXPECT_FALSE(read_header(rig.disk(0).value().header).value().has_remains());
 }
 
 TEST(OldCopies, NodesThatWereLongAwayLeaveTimeForACallUnlessEveryMemberIsThere) {
@@ -547,7 +573,7 @@ TEST(OldCopies, AQuorumThatAVouchLeftBehindAsksThePreferredNodesBeforeItElects) 
   }
 }
 
-TEST(OldCopies, SuchAQuorumThatLedUnderAnOldClusterFileRaisesTheAlarmOnlyIfItChangedSomething) {
+TEST(OldCopies, SuchAQuorumThatLedUnderAnOldClusterFileHasWhatItChangedMergedBack) {
   for (const bool changes : {false, true}) {
     Rig rig(8);
     vouch_and_move_on(rig);
@@ -564,8 +590,10 @@ TEST(OldCopies, SuchAQuorumThatLedUnderAnOldClusterFileRaisesTheAlarmOnlyIfItCha
     rig.prefer({5, 6, 7});
     rig.run(50ms);
     EXPECT_FALSE(rig.at(1).leading(kRegion));
+    rig.asleep = rig.idle = false;
     rig.run(8s);
-    EXPECT_EQ(has_alarm(rig), changes);
+    EXPECT_EQ(served(rig).contains(kFlag), changes);
+    EXPECT_TRUE(is_on_probation_since_a_vouch(rig));
   }
 }
 
@@ -596,7 +624,46 @@ TEST(OldCopies, ASecondVouchLiftsTheFenceAndOutranksTheFirst) {
   vouch(rig, 1);
   rig.run(8s);
   EXPECT_GT(rig.at(leader_of(rig)).leading(kRegion), rig.fence);
+  EXPECT_GT(doubt_of(rig), rig.fence);
+  rig.asleep = false;
+  rig.start(0);
+  rig.run(8s);
+  EXPECT_TRUE(served(rig).contains(kFlag));
+  EXPECT_TRUE(rig.has_replica(0));
+}
+
+TEST(OldCopies, ALossBeginsOneProbationHoweverManyMembersShowItAndALaterLossAnother) {
+  Rig rig(5);
+  restore_all_but_the_first(rig, [&] { commit_flag(rig); });
   expect_alarm_on_return_of_first(rig);
+  const std::optional<Epoch> first = doubt_of(rig);
+  renew_epochs(rig, 2);
+  rig.run(5s);
+  EXPECT_EQ(doubt_of(rig), first);
+
+  restore_all_but(0, rig, [&] {
+    rig.put({Table::kFlag, 2}, Bytes{2});
+    rig.run(4s);
+  });
+  rig.run(1s);
+  rig.start(0);
+  rig.run(8s);
+  EXPECT_GT(doubt_of(rig), first);
+}
+
+TEST(OldCopies, UnderFormat5ALossRaisesTheLastReleasesAlarmWhichTheUpgradeEnds) {
+  Rig rig(5);
+  rig.is_upgraded = false;
+  restore_all_but_the_first(rig, [&] { commit_flag(rig); });
+  expect_alarm_on_return_of_first(rig);
+  renew_epochs(rig, 1);
+  EXPECT_TRUE(served(rig).contains({Table::kLoss}));
+  const std::optional<Epoch> doubt = doubt_of(rig);
+  rig.is_upgraded = true;
+  renew_epochs(rig, 1);
+  EXPECT_GT(doubt_of(rig), doubt);
+  EXPECT_FALSE(served(rig).contains({Table::kLoss}));
+  EXPECT_TRUE(has_alarm(rig));
 }
 
 TEST(OldCopies, AVouchStandsWhenTheLostMembersReturn) {

@@ -1,20 +1,20 @@
 #include <gtest/gtest.h>
 
 #include "custody/custody.pb.h"
+#include "judge/dossier.h"
 #include "replica/copy.h"
 #include "replica/stubs.h"
 #include "schema/message.h"
-#include "trust/dossier.h"
 
 namespace harborline::replica {
 namespace {
 
 Bytes parked_with(std::uint32_t flags) {
-  trust::Dossier dossier{.flags_raised = flags};
+  judge::Dossier dossier{.flags_raised = flags};
   for (std::uint32_t serial = 1; serial <= flags; ++serial) dossier.open_flags.push_back({.serial = serial});
   custody::pb::Home home;
   home.set_hop(2);
-  home.set_dossier(schema::field_of(trust::stored(dossier)));
+  home.set_dossier(schema::field_of(judge::stored(dossier)));
   return schema::serialize(home);
 }
 

@@ -13,7 +13,8 @@ constexpr int kNodes = 7;
 // Draws faults, within the register's one assumption: a second disk goes bad only once the first is mended.
 class Nemesis {
  public:
-  explicit Nemesis(Rig& rig) : rig_(rig), backups_(kNodes) {}
+  explicit Nemesis(Rig& rig, bool spoils_disks = true)
+      : rig_(rig), spoils_disks_(spoils_disks), backups_(kNodes) {}
 
   void strike() {
     const int node = static_cast<int>(rig_.draw(kNodes));
@@ -43,6 +44,25 @@ class Nemesis {
     }
   }
 
+  // Two nodes stay off after a blackout, or the cluster file names another panel.
+  void strike_at_panel() {
+    if (rig_.draw(3) == 0) {
+      rig_.layout.active.clear();
+      for (int node = 0; node < kNodes; ++node) {
+        if (rig_.draw(4) != 0) rig_.layout.active.push_back(static_cast<NodeId>(node));
+      }
+      return shuffle_preference();
+    }
+    const std::uint64_t first_off = rig_.draw(kNodes);
+    const std::uint64_t second_off = rig_.draw(kNodes);
+    for (int node = 0; node < kNodes; ++node) {
+      const bool stays_off = std::cmp_equal(node, first_off) || std::cmp_equal(node, second_off);
+      if (stays_off || rig_.draw(4) != 0) rig_.cut_power(node);
+      if (!stays_off && !rig_.is_up(node)) rig_.start(node);
+    }
+    if (rig_.draw(2) == 0) spoil_disk(static_cast<int>(rig_.draw(kNodes)));
+  }
+
   void relent() {
     rig_.heal();
     for (int node = 0; node < kNodes; ++node) {
@@ -61,7 +81,7 @@ class Nemesis {
   }
 
   void spoil_disk(int node) {
-    if (spoilt_.value_or(node) != node) return;
+    if (!spoils_disks_ || spoilt_.value_or(node) != node) return;
     spoilt_ = node;
     spoilt_at_ = rig_.now();
     rig_.cut_power(node);
@@ -88,6 +108,7 @@ class Nemesis {
   }
 
   Rig& rig_;
+  bool spoils_disks_;
   std::vector<std::optional<StoredReplica>> backups_;
   std::optional<int> spoilt_;
   Instant spoilt_at_;
@@ -121,6 +142,16 @@ void expect_healing(Rig& rig) {
   EXPECT_LT(longest_gap, kHandoverGap);
 }
 
+void end_faults(Rig& rig, Nemesis& nemesis) {
+  rig.loss_percent = 0;
+  rig.jitter = {};
+  for (int node = 0; node < kNodes; ++node) {
+    if (rig.has_failed_disk(node)) rig.kill(node);
+  }
+  nemesis.relent();
+  expect_healing(rig);
+}
+
 void run_seed(std::uint64_t seed, std::size_t ballast_bytes) {
   SCOPED_TRACE(testing::Message() << "seed " << seed);
   Rig rig(kNodes, seed, 3 + static_cast<int>(seed % 3));
@@ -140,32 +171,59 @@ void run_seed(std::uint64_t seed, std::size_t ballast_bytes) {
                      : void(rig.run_until([&] { return rig.traffic.writes > writes; }, 1s));
   }
 
-  rig.loss_percent = 0;
-  rig.jitter = {};
-  for (int node = 0; node < kNodes; ++node) {
-    if (rig.has_failed_disk(node)) rig.kill(node);
-  }
-  nemesis.relent();
-  expect_healing(rig);
+  end_faults(rig, nemesis);
   EXPECT_LT(rig.epoch(), 100);
-  EXPECT_FALSE(rig.status(4).lacks_commits) << "a false alarm";
+  EXPECT_FALSE(rig.disk(4).value().state.contains(kDoubtKey)) << "a false alarm";
   EXPECT_TRUE(rig.set_aside.empty());
 }
 
-void run_seeds(std::size_t ballast_bytes) {
+void for_each_seed(const std::function<void(std::uint64_t)>& run) {
   std::uint64_t first = 1;
   std::uint64_t count = 40;
   if (const char* seeds = std::getenv("HARBORLINE_SEEDS")) {
     char colon = 0;
     std::istringstream(seeds) >> first >> colon >> count;
   }
-  for (std::uint64_t seed = first; seed < first + count && !testing::Test::HasFailure(); ++seed)
-    run_seed(seed, ballast_bytes);
+  for (std::uint64_t seed = first; seed < first + count && !testing::Test::HasFailure(); ++seed) run(seed);
+}
+
+void run_seeds(std::size_t ballast_bytes) {
+  for_each_seed([=](std::uint64_t seed) { run_seed(seed, ballast_bytes); });
 }
 
 TEST(RandomFaults, LoseNoCommitAndHealOnceTheyStop) { run_seeds(0); }
 
 TEST(RandomFaults, LoseNoCommitWhereCopiesCrossInSlices) { run_seeds(400'000); }
+
+// Faults last long enough for a majority to restart the region, and some nodes stay off while it moves.
+void run_seed_with_panel(std::uint64_t seed, std::size_t& restarts) {
+  SCOPED_TRACE(testing::Message() << "seed " << seed);
+  Rig rig(kNodes, seed, 3 + static_cast<int>(seed % 3));
+  rig.seat_panel();
+  rig.has_old_disk = seed % 2 == 0;
+  Nemesis nemesis(rig, rig.has_old_disk);
+  rig.loss_percent = rig.draw(2) * 5;
+  rig.jitter = 15ms * rig.draw(2);
+  for (int strike = 0; strike < 60; ++strike) {
+    rig.draw(3) == 0 ? nemesis.strike_at_panel() : nemesis.strike();
+    const std::size_t writes = rig.traffic.writes + rig.draw(16);
+    if (rig.draw(2) == 0) rig.run(1ms * rig.draw(4000));
+    if (rig.draw(2) == 0) rig.run_until([&] { return rig.traffic.writes > writes; }, 3s);
+  }
+  end_faults(rig, nemesis);
+  rig.run(2s);  // For the last change of panel.
+  restarts += rig.restarts_by_majority.size();
+  EXPECT_EQ(rig.disk(4).value().state.contains(kDoubtKey), !rig.restarts_by_majority.empty());
+  EXPECT_FALSE(rig.at(4).latest_restart(kRegion).awaits_panel);
+  EXPECT_FALSE(rig.status(4).lacks_charter);
+  EXPECT_TRUE(rig.has_old_disk || rig.set_aside.empty());
+}
+
+TEST(RandomFaults, WithAPanelLoseACommitOnlyToAnOldDiskAndThenBeginAProbation) {
+  std::size_t restarts = 0;
+  for_each_seed([&](std::uint64_t seed) { run_seed_with_panel(seed, restarts); });
+  EXPECT_GT(restarts, 0);
+}
 
 TEST(RandomFaults, GarbledMessagesAndHeadersStopNoNode) {
   std::vector<Bytes> samples;

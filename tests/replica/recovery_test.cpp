@@ -69,7 +69,7 @@ TEST(Recovery, AFollowerRestartsWhileTheOldLeaderIsStillDead) {
   }
 }
 
-TEST(Recovery, TwoOldDisksAndAnAbsentNodeRaiseAnAlarmUntilAnOperatorVouches) {
+TEST(Recovery, TwoOldDisksAndAnAbsentNodeBeginAProbationWithNoOperator) {
   for (const bool epoch_is_reused : {false, true}) {
     Rig rig(4);
     rig.expects_loss = true;
@@ -81,15 +81,13 @@ TEST(Recovery, TwoOldDisksAndAnAbsentNodeRaiseAnAlarmUntilAnOperatorVouches) {
     for (const int node : {1, 2, 3}) rig.disk(node) = old_disks.at(node - 1);
     for (const int node : {1, 2, 3}) rig.start(node);
     rig.run(1s);
-    EXPECT_FALSE(rig.status(1).lacks_commits);
+    EXPECT_FALSE(rig.disk(1).value().state.contains(kDoubtKey));
 
     rig.start(0);
     rig.run(5s);
-    const int leader = rig.leader().value_or(0);
-    EXPECT_TRUE(rig.status(leader).lacks_commits);
-    EXPECT_THAT(rig.status(leader).trouble, HasSubstr("commits that are lost"));
-    vouch(rig, leader);
+    EXPECT_TRUE(rig.disk(1).value().state.contains(kDoubtKey));
     rig.run(5s);
+    EXPECT_TRUE(rig.disk(1).value().state.contains(kFlag));
     EXPECT_EQ(rig.leader(), 0);
     EXPECT_EQ(rig.status(0).trouble, "");
     EXPECT_EQ(rig.status(0).waiting_on, std::vector<NodeId>{});

@@ -62,19 +62,23 @@ class Rig::Node final : public Environment {
     return rig_.old_files.contains(index) ? rig_.old_files.at(index) : rig_.preferred_;
   }
   const Layout& layout() override { return rig_.layout; }
+  std::vector<RegionId> regions() override { return {kRegion}; }
   Epoch fence(RegionId /*region*/) override { return rig_.fence; }
   bool is_revoked(NodeId node) override { return rig_.revoked.contains(raw(node)); }
   bool was_long_away() override { return rig_.long_away; }
-  Bytes salvage_from(const State& state) override {
-    std::string packed;
+  bool has_format_of_rows() override { return rig_.is_upgraded; }
+  std::vector<Bytes> remains_of(const LostCopy& copy) override {
+    std::vector<Bytes> pages;
     for (const Table table : {Table::kFlag, Table::kDossier}) {
-      for (const auto& [key, value] : entries_of(state, table)) pack_change(key, &value, packed);
+      std::string packed;
+      for (const auto& [key, value] : entries_of(copy.state, table)) pack_change(key, &value, packed);
+      if (!packed.empty()) pages.emplace_back(packed.begin(), packed.end());
     }
-    return {packed.begin(), packed.end()};
+    return pages;
   }
-  bool absorb(RegionId /*region*/, ByteView salvage, Instant /*now*/) override {
-    if (!rig_.absorbs) return false;
-    Changes lacking = unpack_changes(schema::field_of(salvage)).value_or(Changes{});
+  bool merge(RegionId /*region*/, ByteView remains) override {
+    if (!rig_.merges) return false;
+    Changes lacking = unpack_changes(schema::field_of(remains)).value_or(Changes{});
     std::erase_if(lacking, [this](const Change& change) { return disk->state.contains(change.key); });
     std::ranges::copy(lacking, std::back_inserter(rig_.extra_));
     return lacking.empty();
@@ -162,10 +166,12 @@ void Rig::host(Node& node) {
     if (node.pending && !registers.has_pending(kRegion)) {
       // A deposed leader may learn late of a commit, which its successors must then have.
       const bool is_late = descends(last_committed_, *node.pending);
-      EXPECT_TRUE(expects_loss || is_late || descends(*node.pending, last_committed_))
+      const bool is_forgiven =
+          has_old_disk && restarts_by_majority.upper_bound(*epoch) != restarts_by_majority.end();
+      EXPECT_TRUE(expects_loss || is_late || is_forgiven || descends(*node.pending, last_committed_))
           << "commits have forked";
-      if (!is_late) last_committed_ = *node.pending;
-      committed_round_ = std::max(committed_round_, node.pending_round);
+      if (!is_late && !is_forgiven) last_committed_ = *node.pending;
+      if (!is_forgiven) committed_round_ = std::max(committed_round_, node.pending_round);
       node.pending.reset();
       ++commits_;
     }
@@ -201,6 +207,14 @@ void Rig::check_new_leader(Node& node, Epoch epoch) {
   EXPECT_EQ(proposed_record(state), proposals_.at(adopted).state) << "the state is one that nobody proposed";
   const bool is_late = descends(last_committed_, adopted) && proposals_.at(last_committed_).epoch > epoch;
   const bool is_checked = !expects_loss && epoch == leaders_.rbegin()->first;
+  // With an old disk, a restart by a majority may lack commits, and must then have begun a probation.
+  const auto doubt = state.contains(kDoubtKey) ? decode<Epoch>(state.at(kDoubtKey)) : std::nullopt;
+  if (doubt && doubt == node.registers->latest_restart(kRegion).by_majority &&
+      restarts_by_majority.insert(*doubt).second && has_old_disk) {
+    if (!descends(adopted, last_committed_)) ++restarts_with_loss;
+    last_committed_ = adopted;
+    committed_round_ = 0;
+  }
   EXPECT_TRUE(!is_checked || descends(adopted, last_committed_) || is_late) << "a commit is lost";
   const std::size_t round = number_in(state, kRoundKey);
   EXPECT_TRUE(!is_checked || round >= committed_round_) << "working state is lost";
@@ -321,6 +335,15 @@ void Rig::prefer(const std::vector<int>& nodes) {
       registers.placement_changed(expected, now_);
     });
   }
+}
+
+void Rig::seat_panel() {
+  for (const auto& node : nodes_) layout.active.push_back(id_of(node->index));
+  std::vector<int> nodes(preferred_.size());
+  std::ranges::transform(preferred_, nodes.begin(), [](NodeId node) { return raw(node); });
+  prefer(nodes);
+  EXPECT_LT(run_until([this] { return leader() && !status(leader().value_or(0)).lacks_charter; }, 1s), 1s);
+  run(kSettling + kRound);
 }
 
 Bytes Rig::noise(std::size_t bytes) {

@@ -46,6 +46,8 @@ class Rig {
   void fail_disk(int node);
   void set_sync_time(int node, Duration time);
   void prefer(const std::vector<int>& nodes);
+  // Lists every node as active, so that they have a panel, and runs until the region has its charter.
+  void seat_panel();
   // Added to the next proposal.
   void put(Key key, std::optional<Bytes> value) { extra_.push_back({key, std::move(value)}); }
 
@@ -71,6 +73,9 @@ class Rig {
   bool asleep = false;             // They propose nothing at all.
   std::uint64_t held_percent = 0;  // Of proposals, those that change working state alone.
   bool expects_loss = false;
+  bool has_old_disk = false;  // So a restart by a majority may lack commits. No other takeover may.
+  std::set<Epoch> restarts_by_majority;
+  int restarts_with_loss = 0;
   bool clients_complain = false;  // Every node is told every 5 ms that the leader doesn't answer.
   std::uint64_t loss_percent = 0;
   Duration jitter{};                                 // Reorders messages, and repeats a few.
@@ -82,8 +87,9 @@ class Rig {
   std::set<int> revoked;
   Epoch fence{};
   std::map<int, std::vector<NodeId>>
-      old_files;        // The preferred nodes, for those that have an old cluster file.
-  bool absorbs = true;  // Leaders take salvage, which is every flag and dossier of a state.
+      old_files;  // The preferred nodes, for those that have an old cluster file.
+  bool is_upgraded = true;
+  bool merges = true;  // Leaders take remains, which are every flag and dossier of a state.
   bool long_away = false;
   std::map<int, State> set_aside;  // By node, the copies that it has kept aside.
   Duration longest_leaderless{};

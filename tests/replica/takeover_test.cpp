@@ -13,6 +13,24 @@ TEST(Takeover, ABrokenLinkEndsACrashAtOnce) {
   EXPECT_EQ(rig.status(2).route.leader, NodeId{1});
 }
 
+TEST(Takeover, ACandidateThatLostItsQuorumLeavesItsFollowerStranded) {
+  int candidates = 0;
+  for (Duration apart{}; apart < 20ms; apart += 250us) {
+    Rig rig(5);
+    rig.run(1s);
+    rig.kill(0);
+    rig.run(apart);
+    rig.kill(3);
+    rig.kill(4);
+    rig.run(3s);
+    if (rig.status(1).role != Role::kCandidate) continue;
+    ++candidates;
+    for (int look = 0; look < 20; ++look, rig.run(100ms))
+      ASSERT_TRUE(rig.at(1).is_stranded(kRegion, rig.now()) && rig.at(2).is_stranded(kRegion, rig.now()));
+  }
+  EXPECT_GT(candidates, 0);
+}
+
 TEST(Takeover, AClientsComplaintEndsAPauseQuickly) {
   Rig rig;
   rig.pause(0);

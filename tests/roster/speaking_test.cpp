@@ -34,6 +34,7 @@ class Speaking : public testing::Test {
     Writer writer(message);
     wire::Request{.sequence = sequence}.head_fields(writer);
     wire::write_report(report_, message);
+    if (sender.certificate().withdrawal == wire::kNamesSigners) wire::append_signers(signers_, message);
     Bytes sealed;
     sender.seal(samples::contact(0), {}, message, sealed);
     return sealed;
@@ -42,7 +43,7 @@ class Speaking : public testing::Test {
     const auto opened = node_.open(datagram, {}, now_);
     if (const auto* refusal = std::get_if<Refusal>(&opened)) return name_of(*refusal);
     last_ = *std::get<const wire::Request*>(opened);
-    return "accepted";
+    return cluster_.withdrawals.allow(last_) ? "accepted" : "withdrawn";
   }
   std::string_view outcome(const wire::Credentials& credentials) {
     client::Sealer sender = start(credentials);
@@ -59,6 +60,7 @@ class Speaking : public testing::Test {
                         [this](const wire::Certificate& given) { return cluster_.holder_of(given); },
                         std::ref(random_)};
   Report report_ = samples::report(1);
+  std::optional<wire::Signers> signers_;
   wire::Request last_;
 };
 
@@ -87,7 +89,7 @@ TEST_F(Speaking, BindingsFromBeforeAWithdrawalSpeakForEveryVehicleButThatOne) {
   EXPECT_EQ(outcome_with(7), "accepted");
   EXPECT_EQ(outcome_with(6), "accepted");
   cluster::Cluster later = cluster_;
-  later.withdrawals[bus_] = 7;
+  later.withdrawals.floors[bus_].number = 7;
   EXPECT_FALSE(cluster::has_revocations_of(cluster_, later));
   cluster::take_revocations(cluster_, later);
   node_.revocations_changed();
@@ -96,6 +98,31 @@ TEST_F(Speaking, BindingsFromBeforeAWithdrawalSpeakForEveryVehicleButThatOne) {
   EXPECT_EQ(outcome_with(6), "revoked");
   EXPECT_EQ(outcome(depot_.credentials_of(vehicle_id("tram"))), "accepted");
   EXPECT_EQ(outcome(samples::credentials("bus")), "accepted");
+}
+
+TEST_F(Speaking, EachReportOfOneSessionIsHeldAgainstThePseudonymsThatItNames) {
+  constexpr wire::PseudonymHash kStolen{1};
+  constexpr wire::PseudonymHash kOther{2};
+  wire::Credentials credentials = depot_.credentials_of(bus_);
+  credentials.certificate.withdrawal = wire::kNamesSigners;
+  client::Sealer session = start(credentials);
+  std::uint32_t sequence = 0;
+  const auto outcome_with = [&](const std::optional<wire::Signers>& signers) {
+    signers_ = signers;
+    return outcome(request(session, ++sequence));
+  };
+  EXPECT_EQ(outcome_with(wire::Signers{7, kStolen}), "accepted");
+  cluster_.withdrawals.end(kStolen, cluster::Withdrawals::kAtOnce);
+  cluster_.withdrawals.floors[bus_] = {7, true};
+  node_.revocations_changed();
+  EXPECT_EQ(outcome_with(wire::Signers{7, kStolen}), "withdrawn");
+  EXPECT_EQ(outcome_with(wire::Signers{7, kOther, kStolen}), "withdrawn");
+  EXPECT_EQ(outcome_with(wire::Signers{6, kOther}), "withdrawn");
+  EXPECT_EQ(outcome_with(wire::Signers{7, kOther}), "accepted");
+  EXPECT_EQ(outcome_with(std::nullopt), "accepted");
+  EXPECT_EQ(last_.report.objects.size(), 1U);
+  credentials.certificate.withdrawal = 7;
+  EXPECT_EQ(outcome(credentials), "revoked");
 }
 
 TEST_F(Speaking, OnlyAGatewayMayPleadALoss) {

@@ -34,7 +34,8 @@ TEST(StoredFlags, AFlagKeepsEveryField) {
                                 45,
                                 80,
                                 120,
-                                {truck}}}};
+                                {truck}}},
+                              {{"age_s", 2.5F, 1.5F}}};
   EXPECT_EQ(encode(read_flag(kKey, stored(evidence)).value()), encode(evidence));
 }
 

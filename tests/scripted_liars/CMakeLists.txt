@@ -1,1 +1,1 @@
-harborline_test(scripted_liars LONG hl_check hl_replay hl_sim)
+harborline_test(scripted_liars LONGEST_S 280 hl_check hl_replay hl_sim)

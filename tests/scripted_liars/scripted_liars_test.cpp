@@ -61,7 +61,7 @@ sim::Scenario shortened(const std::string& script) {
 
 check::Summary replayed(const sim::Scenario& scenario) {
   sim::World world(scenario);
-  const trust::SensorModel model;
+  const judge::SensorModel model;
   replay::Replay service(world.city(), model);
   check::Checker checker(world.city());
   const auto pass_on_records = [&] {

@@ -66,6 +66,34 @@ TEST(FloatingCars, TramsAndCoachesHaveSumosOwnLengths) {
   EXPECT_EQ(steps.at(0).at(1).size.length, 14);
 }
 
+TEST(FloatingCars, ATypeThatWasChangedForOneVehicleIsStillThatType) {
+  const auto steps = read_trace(R"(<timestep time="0">
+        <vehicle id="f.1" x="11.33" y="44.5" angle="90" type="coach@f.1" speed="0"/>
+        <vehicle id="a@b" x="11.331" y="44.5" angle="90" type="tram@a@b@a@b" speed="0"/>
+        <vehicle id="cab" x="11.332" y="44.5" angle="90" type="DEFAULT_TAXITYPE@cab" speed="0"/>
+      </timestep>
+)");
+  EXPECT_EQ(steps.at(0).at(0).size.length, 14);
+  EXPECT_EQ(steps.at(0).at(1).size.length, 22);
+  EXPECT_EQ(steps.at(0).at(2).kind, ObjectClass::kCar);
+}
+
+TEST(FloatingCars, PassengersAreLeftOutThoughNoAttributeNamesTheirVehicle) {
+  testing::internal::CaptureStderr();
+  const auto steps = read_trace(R"(<timestep time="0">
+        <person id="in a waiting bus" x="11.33" y="44.5" angle="90" speed="0"/>
+        <vehicle id="bus" x="11.33" y="44.5" angle="90" type="bus" speed="0"/>
+        <vehicle id="train" x="11.331" y="44.5" angle="90" type="DEFAULT_RAILTYPE" speed="1"/>
+        <person id="in a slow train" x="11.331" y="44.5" angle="90" speed="1"/>
+        <person id="in a car that is not traced" x="11.332" y="44.5" angle="90" speed="14"/>
+        <person id="before the bus" x="11.330006" y="44.5" angle="0" speed="1.2"/>
+      </timestep>
+)");
+  EXPECT_THAT(testing::internal::GetCapturedStderr(), HasSubstr("left out as passengers"));
+  ASSERT_EQ(steps.at(0).size(), 2);
+  EXPECT_NEAR(steps[0][1].velocity.y, 1.2, 0.01);
+}
+
 TEST(FloatingCars, RefusalsNameTheLineAndTheCure) {
   const auto step = [](std::string_view vehicle) {
     return fmt::format("<timestep time=\"0\">\n<vehicle id=\"1\" angle=\"0\" speed=\"0\" {}/>\n</timestep>\n",
@@ -73,6 +101,7 @@ TEST(FloatingCars, RefusalsNameTheLineAndTheCure) {
   };
   EXPECT_THAT(refusal_of(step(R"(x="512.3" y="88")")), HasSubstr("fcd.xml:2: x and y are not longitude"));
   EXPECT_THAT(refusal_of(step(R"(x="11.33" y="44.5" type="tank")")), HasSubstr("\"tank\" is in none of"));
+  EXPECT_THAT(refusal_of(step(R"(x="51.2" y="8")")), HasSubstr("--fcd-output.geo"));
   EXPECT_THAT(refusal_of(step(R"(x="nan" y="44.5")")), HasSubstr("no number for \"x\""));
   EXPECT_THAT(refusal_of("<timestep time=\"0\"/>\n<timestep time=\"1\"/>\n"),
               HasSubstr("fcd.xml:3: steps must be"));

@@ -70,6 +70,18 @@ TEST_F(InheritedBeliefs, ATwinThatTookTheCrowdsVotesTakesTheBeliefAndTheIdToo) {
   EXPECT_EQ(track.tally.ballot.seen, 31);
 }
 
+TEST_F(InheritedBeliefs, TwoThatTheLastLeaderKeptApartMergeOnlyOnceAllHaveBeenHeard) {
+  list({truck({20, 0})}, 5);
+  tracker.end_round(now);
+  tracks[tracks.spawn(truck({21, 0}), 0, now)].belief.working = {8, 0};
+  change_leader(true);
+  for (const std::size_t count : {2, 2, 2, 1}) {
+    list({truck({20.4F, 0})}, 1);
+    tracker.end_round(now);
+    EXPECT_EQ(tracks.in_id_order().size(), count);
+  }
+}
+
 TEST_F(InheritedBeliefs, ALoneVehiclesFreshTwinDoesNotClearARefutedTrack) {
   const Slot refuted = tracks.find(list({truck({20, 0})}, 1));
   tracks[refuted].belief.working = {1, 8};

@@ -1,10 +1,9 @@
 // The codecs against bytes that other encoders wrote.
-#include <absl/strings/escaping.h>
 #include <gtest/gtest.h>
 
 #include "base/error.h"
-#include "records/json_fields.h"
 #include "tests/v2x/samples.h"
+#include "tests/v2x/vectors.h"
 #include "v2x/bits.h"
 #include "v2x/sdsm.h"
 
@@ -12,19 +11,6 @@ namespace harborline::v2x {
 namespace {
 
 using cpm::Dictionary;
-using records::JsonElement;
-
-void for_each_vector(const std::string& file, const std::function<void(const Bytes&, JsonElement)>& check) {
-  records::LineReader lines(HARBORLINE_SOURCE_DIR "/tests/v2x/vectors/" + file + ".jsonl");
-  int count = 0;
-  for (; const auto line = lines.next(); ++count) {
-    const JsonElement vector = records::parse_json(line->text);
-    SCOPED_TRACE(fmt::format("{}:{}", file, line->number));
-    const std::string bytes = absl::HexStringToBytes(vector["hex"].get_c_str().value());
-    check(Bytes(bytes.begin(), bytes.end()), vector);
-  }
-  EXPECT_GT(count, 5);
-}
 
 std::int64_t number_at(JsonElement value, std::string_view pointer) {
   return value.at_pointer(pointer).get_int64().value();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <random>
+#include <span>
 
 namespace harborline::v2x {
 namespace {
@@ -20,9 +21,9 @@ struct Splitter {
     if (auto list = parts.end_wait(date)) lists.push_back(std::move(*list));
     date += gap;
   }
-  std::ptrdiff_t denying_with_under(std::size_t objects) const {
+  std::ptrdiff_t taken_for_whole_with_under(std::size_t objects) const {
     return std::ranges::count_if(
-        lists, [=](const Report& list) { return list.range_m > 0 && list.objects.size() < objects; });
+        lists, [=](const Report& list) { return !list.follows_loss && list.objects.size() < objects; });
   }
 
   Parts parts;
@@ -30,7 +31,7 @@ struct Splitter {
   std::vector<Report> lists;
 };
 
-TEST(Parts, AListThatLostAPartIsShownAndSeldomJudgedAtAnyRate) {
+TEST(Parts, AListThatLostAPartIsShownAndNeverTakenForWholeAtAnyRate) {
   for (const Duration gap : {100ms, 500ms, 1000ms}) {
     Splitter sender;
     std::minstd_rand random(7);
@@ -44,7 +45,7 @@ TEST(Parts, AListThatLostAPartIsShownAndSeldomJudgedAtAnyRate) {
       heard += list >= 3 && (first || second) ? 1 : 0;
     }
     EXPECT_GE(sender.lists.size(), heard) << gap / 1ms;
-    EXPECT_LE(sender.denying_with_under(40), 15) << gap / 1ms;
+    EXPECT_EQ(sender.taken_for_whole_with_under(40), 0) << gap / 1ms;
   }
 }
 
@@ -71,18 +72,81 @@ TEST(Parts, AnObjectThatIsListedAgainUnderOneDateCountsOnceAndItsNeighbourIsKept
   EXPECT_EQ(count_with(nameless, {0.7F, 0}, 100ms), 2);
 }
 
-TEST(Parts, OneSplitListExcusesOnlyTwoShortOnes) {
+// It sends two messages under each date, of people at these distances to the east.
+struct Lister {
+  std::size_t people_after(std::span<const float> first, std::span<const float> second) {
+    date += 200ms;
+    Report list = message_of(first);
+    Report next = message_of(second);
+    parts.join(list, date);
+    if (!parts.is_continued_by(next, date + later)) return first.size();
+    parts.join(next, date + later);
+    return next.objects.size();
+  }
+  Report message_of(std::span<const float> places) const {
+    Report message{.measured = date};
+    for (const float east : places)
+      message.objects.push_back({.id = id, .kind = ObjectClass::kPedestrian, .offset = {east, 0}});
+    return message;
+  }
+
+  std::optional<std::uint32_t> id;
+  Duration later{};
+  Parts parts{};
+  WallTime date = from_unix_seconds(1'800'000'000);
+};
+
+using Places = std::vector<float>;
+
+TEST(Parts, APersonWhoIsListedAgainIsOneWithNoIdOrIfBothListsComeAtOnce) {
+  for (const Lister& lister : {Lister{std::nullopt, 100ms}, Lister{7, 0ms}}) {
+    Lister among_others = lister;
+    EXPECT_EQ(among_others.people_after(Places{0, 4, 8}, Places{1.2F, 4.1F, 7.8F}), 3);
+    EXPECT_EQ(among_others.people_after(Places{0, 4, 8}, Places{0.5F, 4.6F, 7.3F}), 3);
+    EXPECT_EQ(among_others.people_after(Places{0, 4, 8}, Places{0.7F, 0.1F, 4.1F, 7.8F}), 4);
+    Lister alone = lister;
+    EXPECT_EQ(alone.people_after(Places{0}, Places{0.2F}), 1);
+    EXPECT_EQ(alone.people_after(Places{0}, Places{0.5F}), 1);
+  }
+}
+
+TEST(Parts, NeitherAMessageThatComesTwiceNorAWholeListTakesAFurtherPartsNeighbour) {
+  Lister lister;
+  EXPECT_EQ(lister.people_after(Places{0}, Places{0}), 1);
+  EXPECT_EQ(lister.people_after(Places{0}, Places{0.7F}), 2);
+  EXPECT_EQ(lister.people_after(Places{0, 4, 8}, Places{0.1F, 4.1F, 8.1F}), 3);
+  EXPECT_EQ(lister.people_after(Places{0, 4, 8}, Places{0.7F, 12}), 5);
+}
+
+// Nothing can be right about both, and a missing person is the worse error.
+TEST(Parts, TwoWhoWalkTogetherInTwoPartsAndOneWhoIsFirstListedAgainFarOffAreTheSameMessages) {
+  const auto sent_of = [](const Places& people, const Places& errors) {
+    return Places{people.front() + errors.front(), people.back() + errors.back()};
+  };
+  const Places sent = sent_of({0, 0.5F}, {0, 0});
+  ASSERT_EQ(sent, sent_of({0.25F}, {-0.25F, 0.25F}));
+  for (Lister lister : {Lister{std::nullopt, 100ms}, Lister{7, 0ms}})
+    EXPECT_EQ(lister.people_after(std::span(sent).first(1), std::span(sent).last(1)), 2);
+}
+
+TEST(Parts, AShortListMayLackAPartUntilOneMessageHasHeldAsMuchAsTwo) {
   Splitter sender;
   sender.send(0, 30);
   sender.send(30, 40);
   sender.lists.clear();
-  for (int list = 0; list < 40; ++list) {
+  const auto send_short_lists = [&] {
+    for (int list = 0; list < 100; ++list) {
+      sender.wait(1s);
+      sender.send(0, 39);
+    }
     sender.wait(100ms);
-    sender.send(0, list % 2 == 0 ? 39 : 40);
-  }
-  sender.wait(100ms);
-  EXPECT_EQ(sender.lists.size(), 40);
-  EXPECT_EQ(sender.denying_with_under(40), 18);
+  };
+  send_short_lists();
+  EXPECT_EQ(sender.lists.size(), 100);
+  EXPECT_EQ(sender.taken_for_whole_with_under(40), 0);
+  sender.send(0, 40);
+  send_short_lists();
+  EXPECT_EQ(sender.taken_for_whole_with_under(40), 100);
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // A report with every kind of object, and senders to say it.
 #pragma once
 
+#include "geonet/oer.h"
 #include "v2x/translator.h"
 
 namespace harborline::v2x::samples {
@@ -28,6 +29,24 @@ inline Translator translator_for(const Outfit& outfit) {
   Translator translator;
   translator.add_sender(outfit, std::array{kStation, kStation + 1});
   return translator;
+}
+
+inline Bytes in_unsecured_wrapper(const Bytes& message) {
+  return geonet::Writer().number(0x0380, 2).octets(message).written;
+}
+
+// Its signer and its signature are blank.
+inline Bytes in_signed_wrapper(const Bytes& message) {
+  return geonet::Writer().number(0x03810040, 4).bytes(in_unsecured_wrapper(message)).bytes(Bytes(88)).written;
+}
+
+// Of IEEE 1609.3. The extension is its channel.
+inline Bytes in_short_message(const Bytes& data, bool has_extension = false) {
+  geonet::Writer writer;
+  has_extension ? writer.number(0x0B010F01B4, 5) : writer.byte(0x03);
+  writer.number(0x008010, 3);
+  data.size() < 0x80 ? writer.byte(data.size()) : writer.number(0x8000 | data.size(), 2);
+  return writer.bytes(data).written;
 }
 
 }  // namespace harborline::v2x::samples

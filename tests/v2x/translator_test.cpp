@@ -248,7 +248,7 @@ TEST(Outlook, EachUnnumberedPartsBlindRegionHoldsForTheWholeList) {
   }
 }
 
-TEST(Outlook, ALastPartWithOnlyABlindRegionIsAwaitedAndAListThatLostItDeniesNothing) {
+TEST(Outlook, ALastPartWithOnlyABlindRegionIsAwaitedAndEachListThatLostItSaysSo) {
   Translator translator = samples::translator_for(kVan);
   Report sent = report_with(3);
   sent.heading_deg = 90;
@@ -265,15 +265,14 @@ TEST(Outlook, ALastPartWithOnlyABlindRegionIsAwaitedAndAListThatLostItDeniesNoth
     for (const bool is_last : {false, true}) EXPECT_EQ(send(is_last).outcome, Translation::kRepeat);
     EXPECT_FALSE(translator.take_overdue(sent.measured + 99ms));
   }
+  for (int list = 0; list < 20; ++list, sent.measured += 100ms) {
+    send(false);
+    const Report rest = translator.take_overdue(sent.measured + 99ms).value().first.report;
+    EXPECT_EQ(rest.objects.size(), 3);
+    EXPECT_TRUE(rest.follows_loss);
+  }
   send(false);
-  const Report rest =
-      translator.take_overdue(sent.measured + 99ms).value_or(std::pair<Translation, WallTime>{}).first.report;
-  EXPECT_EQ(rest.objects.size(), 3);
-  EXPECT_EQ(rest.range_m, 0);
-  sent.measured += 100ms;
-  send(false);
-  const auto next = translator.take_overdue(sent.measured + 99ms);
-  EXPECT_TRUE(next && next->first.report.range_m > 0) << "only one list is excused";
+  EXPECT_FALSE(send(true).report.follows_loss);
 }
 
 TEST(Outlook, ShapesThatEveryPartRepeatsDoNotPileUp) {

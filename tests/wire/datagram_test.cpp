@@ -11,27 +11,25 @@ namespace {
 constexpr Protection kLossy{.loss_steps = 10, .is_only_try = true};
 
 // As a restored snapshot seals: with the same key, counter and random numbers every time.
-std::vector<Bytes> sealed(ByteView message, const Protection& protection = {},
-                          Version version = Version::kSecond, const Header& header = AnswerHeader{},
-                          const CipherKey& key = {}) {
+std::vector<Bytes> sealed(ByteView message, const Protection& protection = {}) {
   Bytes all;
   std::uint32_t counter = 7;
   const Volley volley = seal_message(
-      header, message, key, counter, [] { return 4; }, all, protection, version);
+      AnswerHeader{}, message, {}, counter, [] { return 4; }, all, protection);
   std::vector<Bytes> datagrams;
   for_each_datagram(
       all, [&](ByteView one) { datagrams.emplace_back(one.begin(), one.end()); }, volley.datagram_bytes);
   return datagrams;
 }
 
-std::vector<Bytes> messages_in(const std::vector<Bytes>& datagrams, const CipherKey& key = {}) {
+std::vector<Bytes> messages_in(const std::vector<Bytes>& datagrams) {
   Reassembler reassembler;
   std::vector<Bytes> messages;
   OpenBuffer buffer;
   Bytes joined;
   for (const Bytes& datagram : datagrams) {
     const auto parsed = parse_datagram(datagram);
-    const auto piece = parsed ? open_piece(*parsed, key, buffer) : std::nullopt;
+    const auto piece = parsed ? open_piece(*parsed, {}, buffer) : std::nullopt;
     if (const auto message = piece ? reassembler.add(0, *piece, joined) : std::nullopt)
       messages.emplace_back(message->begin(), message->end());
   }
@@ -39,16 +37,14 @@ std::vector<Bytes> messages_in(const std::vector<Bytes>& datagrams, const Cipher
 }
 
 TEST(Datagram, ClonesThatDrawTheSameNumbersShareNoNonceForDifferentMessages) {
-  for (const Version version : {Version::kFirst, Version::kSecond}) {
-    std::set<Bytes> salts;
-    for (std::size_t place = 0; place < 500; ++place) {
-      Bytes message(500);
-      message[place] = 1;
-      const Bytes datagram = sealed(message, {}, version).at(0);
-      salts.emplace(datagram.begin() + 11, datagram.begin() + 23);
-    }
-    EXPECT_EQ(salts.size(), 500);
+  std::set<Bytes> salts;
+  for (std::size_t place = 0; place < 500; ++place) {
+    Bytes message(500);
+    message[place] = 1;
+    const Bytes datagram = sealed(message).at(0);
+    salts.emplace(datagram.begin() + 11, datagram.begin() + 23);
   }
+  EXPECT_EQ(salts.size(), 500);
 }
 
 TEST(Datagram, AnyOfThePiecesThatAreEnoughGiveTheMessageOnceAndFewerGiveNothing) {
@@ -81,21 +77,12 @@ TEST(Datagram, NoProtectionThatAClientCanAskForTakesOverThreeTimesThePieces) {
   }
 }
 
-TEST(Datagram, ARequestOfTheFirstVersionIsAnsweredInIt) {
-  const Credentials old = samples::credentials("old");
-  const SharedKeys keys =
-      agree_as_vehicle(old.key, old.certificate.key, old.seeds[0].key).value_or(SharedKeys{});
-  Responder node(NodeId{}, samples::key(0), samples::authority().public_key(), samples::as_certified,
-                 [] { return 9; });
-  const Bytes request = sealed(samples::request_of(samples::report(3)), {}, Version::kFirst,
-                               CertifiedHeader{.certificate = old.certificate}, keys.send)
-                            .at(0);
-  ASSERT_EQ(request[0], 0x10);
-  ASSERT_TRUE(std::holds_alternative<const Request*>(node.open(request, {}, {})));
-  Bytes answer;
-  node.seal(vehicle_id("old"), {}, answer);
-  EXPECT_EQ(answer.at(0), 0x12);
-  EXPECT_EQ(messages_in({answer}, keys.receive).at(0), (Bytes{9, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0, 0}));
+TEST(Datagram, OneOfAnotherVersionIsNotParsed) {
+  Bytes datagram = sealed(Bytes(50)).at(0);
+  for (int version = 0; version < 16; ++version) {
+    datagram[0] = version << 4 | AnswerHeader::kType;
+    EXPECT_EQ(parse_datagram(datagram).has_value(), version == 2) << version;
+  }
 }
 
 }  // namespace

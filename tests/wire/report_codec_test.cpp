@@ -110,5 +110,21 @@ TEST(ReportCodec, AHeadingOutsideTheCircleStaysUnknownAndSoDoesAnUnknownSpeed) {
   }
 }
 
+TEST(ReportCodec, CarriesTheSendersOwnClassAndLeavesItToNoLaterReport) {
+  Report sent = samples::report(2);
+  Report got;
+  for (int kind = raw(ObjectClass::kLast); kind >= 0; --kind) {
+    sent.kind = static_cast<ObjectClass>(kind);
+    ASSERT_TRUE(read_report(bytes_of(sent), got));
+    EXPECT_EQ(got.kind, sent.kind);
+  }
+}
+
+TEST(ReportCodec, RefusesASenderOfNoClass) {
+  Report sent = samples::report(2);
+  sent.kind = static_cast<ObjectClass>(kObjectClassCount);
+  EXPECT_FALSE(read_report(bytes_of(sent), sent));
+}
+
 }  // namespace
 }  // namespace harborline::wire

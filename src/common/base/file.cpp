@@ -63,11 +63,16 @@ bool InputFile::await(std::chrono::microseconds timeout) const {
 }
 
 std::string InputFile::read_all(std::size_t max_bytes) {
+  return read_to_end([this](std::span<char> into) { return read_some(into); }, name_, max_bytes);
+}
+
+std::string read_to_end(const std::function<std::size_t(std::span<char>)>& read_some, std::string_view name,
+                        std::size_t max_bytes) {
   std::string text;
   std::array<char, 1 << 16> block{};
   while (const std::size_t count = read_some(block)) {
     text.append(block.data(), count);
-    if (text.size() > max_bytes) throw Error("{}: over the limit of {} MiB", name_, max_bytes >> 20);
+    if (text.size() > max_bytes) throw Error("{}: over the limit of {} MiB", name, max_bytes >> 20);
   }
   return text;
 }

@@ -4,6 +4,7 @@
 #include <chrono>
 #include <cstdio>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <span>
 #include <string>
@@ -22,6 +23,10 @@ bool is_one_file(const std::filesystem::path& one, const std::filesystem::path& 
 // Refuses an output that is an input or another output, under whatever name. Empty paths are passed over.
 void require_apart(const Paths& inputs, const Paths& outputs);
 
+// All that `read_some` gives until it gives nothing. `name` is for the error, if that is over the limit.
+std::string read_to_end(const std::function<std::size_t(std::span<char>)>& read_some, std::string_view name,
+                        std::size_t max_bytes);
+
 class InputFile {
  public:
   explicit InputFile(const std::filesystem::path& path);
@@ -33,6 +38,7 @@ class InputFile {
   std::string read_all(std::size_t max_bytes);
 
   const std::string& name() const { return name_; }
+  int descriptor() const { return fileno(file_.get()); }
 
  private:
   std::string name_;

@@ -2,6 +2,6 @@
 
 namespace harborline {
 
-Formats spoken_formats() { return {kFirstFormat, kFirstFormat}; }
+Formats spoken_formats() { return {kFirstFormat, kFormatOfRows}; }
 
 }  // namespace harborline

@@ -11,6 +11,8 @@ enum class Format : std::uint8_t {};
 
 // It is in force where a cluster file names none. Earlier ones are only read, as a node starts.
 inline constexpr Format kFirstFormat{5};
+// Every node keeps the rows of flags, and knows probation.
+inline constexpr Format kFormatOfRows{6};
 
 struct Formats {
   Format oldest{};

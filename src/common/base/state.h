@@ -21,12 +21,12 @@ enum class Table : std::uint8_t {
   kChannel,       // Custody: sequence numbers to and from another region.
   kVouch,         // An operator's vouching for disks.
   kWorking,       // Working state, such as tracks, which can be made again.
-  kLoss,          // The register's word that this state lacks commits. An operator's vouch erases it.
+  kLoss,          // The word of 0.7.0 or earlier that this state lacks commits.
   kDossier,       // A held dossier.
   kOutcomes,      // What the events that the archive has dropped did to a vehicle's flags.
   kPassedOver,    // A member that a vouch or a revocation left out, for as long as it may still answer
                   // vehicles.
-  kAcceptedLoss,  // When an operator last accepted that this state lacks commits.
+  kAcceptedLoss,  // When the region last began afresh or from a backup, and kDoubtKey.
   kParked,        // Custody: a parked dossier.
   kAccess,        // An operator has recorded or exported some of the region.
   kOriginal,      // A signed message of a vehicle that was flagged here.
@@ -41,6 +41,9 @@ struct Key {
   auto operator<=>(const Key&) const = default;
   void fields(auto& io) { io(table, id, part); }
 };
+
+// The epoch from which a region doubts its earlier state, if it ever has.
+inline constexpr Key kDoubtKey{Table::kAcceptedLoss, 1};
 
 using State = std::map<Key, Bytes>;
 
@@ -67,7 +70,7 @@ struct Change {
 // Applied in order, all or none.
 using Changes = std::vector<Change>;
 
-// A quorum syncs every commit. Only the loss of one that touches the record raises an alarm.
+// A quorum syncs every commit. Only the loss of one that touches the record begins a probation.
 inline bool touches_record(const Changes& changes) {
   return std::ranges::any_of(changes,
                              [](const Change& change) { return change.key.table != Table::kWorking; });

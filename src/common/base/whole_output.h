@@ -7,9 +7,7 @@
 
 namespace harborline {
 
-// Writes all of an output that a user names, as OutputFile does. An earlier file is replaced in one step, and
-// keeps its owner and mode. If no new file can stand for it, as when it has a second name, it is written
-// over, and a crash may leave the whole text only beside it, as NAME.harborline-new. Throws Error.
+// Writes an export that a user names, by replace_file. "-" is standard output. Throws Error.
 void write_whole_output(const std::filesystem::path& path, std::string_view text);
 
 // Throws Error if an output plainly could not be written there. It changes nothing.

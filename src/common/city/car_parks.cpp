@@ -1,7 +1,6 @@
 #include "city/car_parks.h"
 
 #include "city/grid.h"
-#include "city/tags.h"
 
 namespace harborline {
 namespace {
@@ -46,8 +45,8 @@ void hatch(std::span<const Vec2> ring, Vec2 along, std::vector<Way>& out) {
 }  // namespace
 
 void append_decks(const Feature& feature, const Plane& plane, std::vector<Way>& out) {
-  if (!tag_is(feature, "parking", {"multi-storey", "rooftop"}) &&
-      (!tag_is(feature, "building", {"parking"}) || has_tag(feature, "parking")))
+  if (!feature.tags.is_any("parking", {"multi-storey", "rooftop"}) &&
+      (!feature.tags.is_any("building", {"parking"}) || feature.tags.has("parking")))
     return;
   for (const GeoPolygon& polygon : feature.polygons) {
     if (polygon.empty() || polygon.front().size() < 3) continue;

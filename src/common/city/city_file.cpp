@@ -10,8 +10,9 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "base/whole_output.h"
+#include "base/wide_text.h"
 #include "city/car_parks.h"
-#include "city/tags.h"
+#include "city/structures.h"
 
 namespace harborline {
 namespace {
@@ -71,12 +72,12 @@ std::string feature_of(const Building& building, const Plane& plane) {
 }
 
 RegionId region_of(const Feature& feature) {
-  const auto found = feature.properties.find("harborline_region");
-  if (found == feature.properties.end() || found->second.empty()) return kNoRegion;
+  const std::string given = feature.tags.text("harborline_region");
+  if (given.empty()) return kNoRegion;
   double number = 0;
-  if (!absl::SimpleAtod(found->second, &number) || !(number >= 0 && number < raw(kNoRegion)) ||
+  if (!absl::SimpleAtod(given, &number) || !(number >= 0 && number < raw(kNoRegion)) ||
       number != std::floor(number)) {
-    throw Error("harborline_region '{:.40}' is not a whole number under {}", found->second, raw(kNoRegion));
+    throw Error("harborline_region '{:.40}' is not a whole number under {}", given, raw(kNoRegion));
   }
   return static_cast<RegionId>(static_cast<std::uint16_t>(number));
 }
@@ -90,26 +91,27 @@ City with_given_regions(CityPlan plan) {
   return City(std::move(plan));
 }
 
-City city_of(const FeatureCollection& collection) {
+City city_of(FeatureCollection collection, Account& account) {
   CityPlan plan{.origin = collection.origin.value_or(centre_of(collection.features))};
   const Plane plane(plan.origin);
   for (std::size_t index = 0; index < collection.features.size(); ++index) {
     const Feature& feature = collection.features[index];
     if (is_barrier(feature)) {
-      append_barriers(feature, plane, plan.barriers);
+      append_barriers(feature, plane, plan.barriers, account);
       continue;
     }
     const std::string name = feature.id.empty() ? std::to_string(index) : feature.id;
     for (const GeoLine& line : feature.lines)
       plan.segments.push_back({name, on_plane(line, plane), region_of(feature)});
-    append_buildings(feature, plane, plan.buildings);
-    append_ways(feature, plane, plan.ways);
+    append_ways(feature, plane, plan.ways, account);
   }
+  std::erase_if(collection.features, is_barrier);
+  plan.buildings = buildings_of(collection.features, plan.ways, plane, account);
   ground_short_bridges(plan.ways);
   for (const Feature& feature : collection.features) append_decks(feature, plane, plan.ways);
   plan.ways = ways_that_matter(std::move(plan.ways));
-  for (const Feature& feature : collection.barriers) append_barriers(feature, plane, plan.barriers);
-  for (const Feature& feature : collection.ways) append_ways(feature, plane, plan.ways);
+  for (const Feature& feature : collection.barriers) append_barriers(feature, plane, plan.barriers, account);
+  for (const Feature& feature : collection.ways) append_ways(feature, plane, plan.ways, account);
   number_repeated_names(plan.segments);
   if (!contains(plan.segments, kNoRegion, &Segment::region)) return with_given_regions(std::move(plan));
   return City::with_own_regions(std::move(plan));
@@ -130,9 +132,12 @@ void number_repeated_names(std::vector<Segment>& segments) {
 }
 
 City parse_city(std::string_view geojson, std::string_view source) {
-  const FeatureCollection collection = parse_features(geojson, source);
+  Account account;
+  FeatureCollection collection = parse_features(geojson, source, account);
   try {
-    return city_of(collection);
+    City city = city_of(std::move(collection), account);
+    fmt::print(stderr, "{}", account.text(source));
+    return city;
   } catch (const Error& error) {
     throw Error("{}: {}", source, error.what());
   }
@@ -140,7 +145,7 @@ City parse_city(std::string_view geojson, std::string_view source) {
 
 City read_city(const std::filesystem::path& path) {
   InputFile file(path);
-  return parse_city(file.read_all(kMaxMapFileBytes), file.name());
+  return parse_city(read_text(file, kMaxMapFileBytes), file.name());
 }
 
 std::string to_geojson(const City& city) {

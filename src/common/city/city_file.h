@@ -11,7 +11,8 @@ namespace harborline {
 // A map is read whole, and takes about ten times its size in memory while it is.
 inline constexpr std::size_t kMaxMapFileBytes = std::size_t{512} << 20;
 
-// Both throw Error, naming the file and the line or feature. A path of "-" is standard input.
+// Both throw Error, naming the file and the line or feature, and say on standard error what they left out or
+// guessed. A path of "-" is standard input.
 City read_city(const std::filesystem::path& path);
 City parse_city(std::string_view geojson, std::string_view source);
 

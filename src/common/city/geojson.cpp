@@ -6,6 +6,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "base/wgs84.h"
 #include "base/wide_text.h"
@@ -30,6 +31,31 @@ std::string type_of(const json& object) {
 std::string text_of(const json& value) {
   if (value.is_string()) return value.get<std::string>();
   return value.is_number() || value.is_boolean() ? value.dump() : "";
+}
+
+// Longitude and latitude on WGS84, or on a datum that is within about two metres of it, by OGC's or EPSG's
+// code.
+constexpr std::string_view kLikeWgs84[] = {"crs84", "crs84h", "crs83", "84",   "wgs84", "3824", "4148",
+                                           "4151",  "4152",   "4167",  "4171", "4258",  "4269", "4283",
+                                           "4326",  "4490",   "4617",  "4619", "4674",  "4737", "4937",
+                                           "4979",  "6318",   "6668",  "6706", "7844"};
+
+// GeoJSON's first edition lets any object name its system, and ogr2ogr, QGIS and PostGIS still do.
+void require_wgs84(const json& object) {
+  const json& crs = member(object, "crs");
+  if (crs.is_null()) return;
+  std::string name = text_of(crs);
+  for (const char* key : {"name", "code", "urn", "href"}) {
+    if (name.empty()) name = text_of(member(member(crs, "properties"), key));
+  }
+  // It is "EPSG:4326", a URN or a URL, and has the code between such marks.
+  const std::vector<std::string> words = absl::StrSplit(absl::AsciiStrToLower(name), absl::ByAnyChar(":/#"));
+  if (std::ranges::any_of(words, [](const std::string& word) { return contains(kLikeWgs84, word); })) return;
+  throw Error(
+      "its \"crs\", {:?}, is not known to be longitude and latitude on WGS84. Convert it: ogr2ogr -t_srs "
+      "EPSG:4326 "
+      "wgs84.geojson FILE",
+      name.substr(0, 80));
 }
 
 const json& as_list(const json& value) {
@@ -71,6 +97,7 @@ void add_polygon(const json& rings, Feature& feature) {
 }
 
 void add_geometry(const json& geometry, Feature& feature) {
+  require_wgs84(geometry);
   const std::string type = type_of(geometry);
   const json& coordinates = member(geometry, "coordinates");
   if (type == "linestring") {
@@ -86,15 +113,12 @@ void add_geometry(const json& geometry, Feature& feature) {
   }
 }
 
-Feature read_feature(const json& source) {
+Feature read_feature(const json& source, Account& account) {
+  require_wgs84(source);
   if (!source.contains("geometry")) throw Error("it has no \"geometry\"");
   Feature feature;
   const json& properties = member(source, "properties");
-  for (const json* group : {&member(properties, "tags"), &properties}) {
-    if (!group->is_object()) continue;
-    for (const auto& item : group->items())
-      feature.properties[absl::AsciiStrToLower(item.key())] = text_of(item.value());
-  }
+  feature.tags = Tags(properties, account);
   feature.id = text_of(member(properties, "id"));
   if (feature.id.empty()) feature.id = text_of(member(source, "id"));
 
@@ -107,11 +131,14 @@ Feature read_feature(const json& source) {
   return feature;
 }
 
-std::vector<Feature> read_features(const json& list, std::string_view source, std::string_view noun) {
+std::vector<Feature> read_features(const json& list, std::string_view source, std::string_view noun,
+                                   Account& account) {
   std::vector<Feature> features;
   for (const json& feature : list) {
     try {
-      features.push_back(read_feature(feature));
+      Feature read = read_feature(feature, account);
+      read.label = read.id.empty() ? fmt::format("{} {}", noun, features.size()) : read.id;
+      features.push_back(std::move(read));
     } catch (const Error& error) {
       throw Error("{}: {} {}: {}", source, noun, features.size(), error.what());
     }
@@ -120,7 +147,7 @@ std::vector<Feature> read_features(const json& list, std::string_view source, st
 }
 
 json parse_json(std::string_view text, std::string_view source) {
-  refuse_wide_text(text, source);
+  require_plain_text(text, source);
   try {
     return json::parse(text);
   } catch (const json::exception& error) {
@@ -145,21 +172,27 @@ std::vector<absl::string_view> records_of(absl::string_view text) {
 
 }  // namespace
 
-FeatureCollection parse_features(std::string_view text, std::string_view source) {
+FeatureCollection parse_features(std::string_view text, std::string_view source, Account& account) {
   if (const auto records = records_of({text.data(), text.size()}); !records.empty()) {
     json list = json::array();
     for (const absl::string_view record : records)
       list.push_back(
           parse_json({record.data(), record.size()}, fmt::format("{}: feature {}", source, list.size())));
-    return {.features = read_features(list, source, "feature")};
+    return {.features = read_features(list, source, "feature", account)};
   }
   const json document = parse_json(text, source);
   const json& list = member(document, "features");
   if (!list.is_array())
     throw Error("{}: not a GeoJSON FeatureCollection: it has no \"features\" list", source);
-  FeatureCollection collection{read_features(list, source, "feature"),
-                               read_features(member(document, "harborline_barriers"), source, "barrier"),
-                               read_features(member(document, "harborline_ways"), source, "way")};
+  try {
+    require_wgs84(document);
+  } catch (const Error& error) {
+    throw Error("{}: {}", source, error.what());
+  }
+  FeatureCollection collection{
+      read_features(list, source, "feature", account),
+      read_features(member(document, "harborline_barriers"), source, "barrier", account),
+      read_features(member(document, "harborline_ways"), source, "way", account)};
   try {
     if (const json& origin = member(document, "harborline_origin"); !origin.is_null())
       collection.origin = read_position(origin);

@@ -1,7 +1,6 @@
 // The lines and polygons of a GeoJSON file, before anything is known of what they stand for.
 #pragma once
 
-#include <map>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -9,6 +8,7 @@
 
 #include "city/plan.h"
 #include "city/plane.h"
+#include "city/tags.h"
 
 namespace harborline {
 
@@ -16,9 +16,10 @@ using GeoLine = std::vector<LatLon>;
 using GeoPolygon = std::vector<GeoLine>;
 
 struct Feature {
-  std::string id;                                 // `properties.id`, else its own `id`, else empty.
-  std::map<std::string, std::string> properties;  // As text, by lower-case key, with those under `tags`.
-  std::vector<GeoLine> lines;                     // Each has two or more points.
+  std::string id;     // `properties.id`, else its own `id`, else empty.
+  std::string label;  // For messages: its id, else its place in the file.
+  Tags tags;
+  std::vector<GeoLine> lines;  // Each has two or more points.
   std::vector<GeoPolygon> polygons;
 };
 
@@ -29,8 +30,8 @@ struct FeatureCollection {
   std::optional<LatLon> origin;   // From `harborline_origin`.
 };
 
-// Throws Error, naming `source` and the line or the feature.
-FeatureCollection parse_features(std::string_view text, std::string_view source);
+// Throws Error, naming `source` and the line or the feature, as it does if a `crs` is not WGS84.
+FeatureCollection parse_features(std::string_view text, std::string_view source, Account& account);
 
 // The middle of the box around the features' lines.
 LatLon centre_of(const std::vector<Feature>& features);

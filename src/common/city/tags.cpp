@@ -1,161 +1,215 @@
 #include "city/tags.h"
 
 #include <absl/strings/ascii.h>
-#include <absl/strings/charconv.h>
 #include <absl/strings/match.h>
+#include <absl/strings/str_join.h>
+#include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
+#include <absl/strings/strip.h>
 #include <fmt/format.h>
+
+#include <charconv>
+#include <iomanip>
+#include <nlohmann/json.hpp>
+#include <optional>
+#include <sstream>
 
 #include "base/contains.h"
 
 namespace harborline {
 namespace {
 
+using nlohmann::json;
+
 constexpr float kMetresAFoot = 0.3048F;
-constexpr float kLaneM = 3.5F;
-constexpr float kPathM = 3;
-// OpenStreetMap has no more each way. Map editors also put the name of a file in "layer".
-constexpr float kMostLayers = 5;
-// A sensor on a car's roof sees all that matters over anything lower.
-constexpr float kLowestBarrierM = 0.7F;
-// Traffic passes under a building that starts this far up.
-constexpr float kHeadroomM = 2.5F;
+constexpr float kMetresAnInch = 0.0254F;
+constexpr std::pair<std::string_view, float> kUnitsM[] = {{"", 1},
+                                                          {"m", 1},
+                                                          {"meter", 1},
+                                                          {"meters", 1},
+                                                          {"metre", 1},
+                                                          {"metres", 1},
+                                                          {"cm", 0.01F},
+                                                          {"mm", 0.001F},
+                                                          {"ft", kMetresAFoot},
+                                                          {"feet", kMetresAFoot},
+                                                          {"foot", kMetresAFoot},
+                                                          {"'", kMetresAFoot},
+                                                          {"in", kMetresAnInch},
+                                                          {"\"", kMetresAnInch},
+                                                          {"''", kMetresAnInch}};
 
-// For a barrier with no height of its own. Too high costs witnesses and too low accuses the honest, so they
-// lean high.
-constexpr std::pair<std::string_view, float> kUsualHeightsM[] = {
-    {"noise_barrier", 4}, {"sound_barrier", 4}, {"city_wall", 6},         {"wall", 2.5F},
-    {"hedge", 2},         {"hedge_bank", 2.5F}, {"retaining_wall", 2.5F}, {"hoarding", 2.5F},
-    {"embankment", 3},    {"dyke", 3},          {"jersey_barrier", 1},    {"planter", 1}};
-constexpr float kSolidFenceM = 2;
+// How tables spell an empty cell, once they have been made text.
+constexpr std::string_view kBlanks[] = {"", "nan", "none", "null", "<na>"};
+constexpr std::string_view kNoes[] = {"no", "false", "f", "n", "0", "0.0"};
 
-// The number that a value starts with, as in "2", "2,5 m" or "1;2".
-std::optional<float> number(const Feature& feature, const char* key) {
-  std::string text = tag(feature, key);
-  std::ranges::replace(text, ',', '.');
-  const std::size_t sign = text.starts_with('+') || text.starts_with('~') ? 1 : 0;
-  float value = 0;
-  const bool parsed =
-      absl::from_chars(text.data() + sign, text.data() + text.size(), value).ec == std::errc{};
-  return parsed && std::isfinite(value) ? std::optional(value) : std::nullopt;
+std::string plain_key(std::string_view key) {
+  return absl::StrReplaceAll(absl::AsciiStrToLower(absl::StripAsciiWhitespace(std::string(key))),
+                             {{":", "_"}});
 }
 
-std::optional<float> metres(const Feature& feature, const char* key) {
-  const std::optional<float> value = number(feature, key);
-  if (!value || *value < 0) return std::nullopt;
-  const std::string text = tag(feature, key);
-  if (absl::StrContains(text, "'") || text.ends_with("ft") || text.ends_with("feet"))
-    return *value * kMetresAFoot;
-  return text.ends_with("cm") ? *value / 100 : *value;
+std::string scalar_text(const json& value) {
+  if (value.is_string()) return value.get<std::string>();
+  return value.is_number() || value.is_boolean() ? value.dump() : "";
 }
 
-// These kinds of tunnel are a roof over a road on the ground.
-bool is_gallery(const Feature& feature) {
-  return tag_is(feature, "tunnel", {"building_passage", "passage", "avalanche_protector"});
+std::string text_of(const json& value) {
+  if (!value.is_array()) return scalar_text(value);
+  return absl::StrJoin(value, ";", [](std::string* out, const json& item) { *out += scalar_text(item); });
 }
 
-std::int8_t level_of(const Feature& feature) {
-  if (is_gallery(feature) && !has_tag(feature, "bridge")) return 0;
-  const float layer = number(feature, "layer").value_or(0);
-  if (std::abs(layer) >= 1 && std::abs(layer) <= kMostLayers) return static_cast<std::int8_t>(layer);
-  // A car park's aisle may have only its storey. A ramp has two, as in "0;1", and is on the first.
-  const float storey = tag_is(feature, "highway", {"service"}) ? number(feature, "level").value_or(0) : 0;
-  if (std::abs(storey) >= 1) return static_cast<std::int8_t>(std::clamp(storey, -kMostLayers, kMostLayers));
-  if (has_tag(feature, "tunnel") || tag_is(feature, "location", {"underground"})) return -1;
-  return has_tag(feature, "bridge") && !tag_is(feature, "bridge", {"low_water_crossing"}) ? 1 : 0;
-}
-
-std::optional<float> usual_height_m(const Feature& feature) {
-  for (const auto& [kind, height_m] : kUsualHeightsM) {
-    for (const char* key : {"wall", "fence_type", "barrier", "man_made", "natural"}) {
-      if (tag_is(feature, key, {kind})) return height_m;
-    }
+// A list may be OpenStreetMap's "a;b", Python's "['a', 'b']", PostgreSQL's "{a,b}" or OGR's "(2:a,b)".
+std::vector<std::string> values_in(const std::string& text) {
+  absl::string_view rest = text;
+  const bool is_ogrs = text.starts_with('(') && text.ends_with(')') && absl::StrContains(text, ':');
+  const bool is_bracketed = is_ogrs || (text.starts_with('[') && text.ends_with(']')) ||
+                            (text.starts_with('{') && text.ends_with('}'));
+  if (is_bracketed) {
+    rest.remove_prefix(is_ogrs ? text.find(':') + 1 : 1);
+    rest.remove_suffix(1);
   }
-  const bool is_solid =
-      tag_is(feature, "fence_type", {"wood", "panel", "concrete", "corrugated_metal", "brick", "stone"});
-  return is_solid ? std::optional(kSolidFenceM) : std::nullopt;
+  std::vector<std::string> values;
+  for (absl::string_view value : absl::StrSplit(rest, absl::ByAnyChar(is_bracketed ? ",;" : ";"))) {
+    value = absl::StripAsciiWhitespace(value);
+    for (const char* quote : {"'", "\""}) {
+      if (is_bracketed && absl::ConsumePrefix(&value, quote)) absl::ConsumeSuffix(&value, quote);
+    }
+    if (std::string word = absl::AsciiStrToLower(value); !contains(kBlanks, word))
+      values.push_back(std::move(word));
+  }
+  return values;
 }
 
-bool stands_on_the_street(const Feature& feature) {
-  const bool rises =
-      number(feature, "building:levels").value_or(0) > 0 || metres(feature, "height").value_or(0) > 0;
-  const bool is_below =
-      tag_is(feature, "location", {"underground", "underwater"}) ||
-      (!rises && (number(feature, "layer").value_or(0) < 0 || number(feature, "building:levels") == 0 ||
-                  tag_is(feature, "parking", {"underground"})));
-  const bool is_above = metres(feature, "min_height").value_or(0) >= kHeadroomM ||
-                        number(feature, "building:min_level").value_or(0) >= 1;
-  const bool is_open = tag_is(feature, "building", {"no", "false", "roof", "canopy", "carport", "bridge"}) ||
-                       tag_is(feature, "wall", {"no"});
-  return !is_below && !is_above && !is_open;
+// Takes a number from the front of the text.
+std::optional<float> take_number(std::string_view& text) {
+  float value = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), value, std::chars_format::fixed);
+  if (error != std::errc{} || !std::isfinite(value)) return std::nullopt;
+  text = {end, text.end()};
+  return value;
+}
+
+// Takes a unit of length from the front of the text.
+std::optional<float> take_unit_m(std::string_view& text) {
+  const std::string_view name = text.substr(0, text.find_first_of("0123456789"));
+  const auto* unit = std::ranges::find(kUnitsM, name, [](const auto& entry) { return entry.first; });
+  if (unit == std::end(kUnitsM)) return std::nullopt;
+  text.remove_prefix(name.size());
+  return unit->second;
+}
+
+// Appends a value's number, or both ends of a range such as "2-3 m". False if any of it is something else.
+bool append_numbers(const std::string& value, Quantity quantity, std::vector<float>& out) {
+  const std::string tidy = absl::StrReplaceAll(value, {{",", "."}, {"\u2212", "-"}});
+  std::string_view rest = tidy;
+  if (rest.starts_with('+') || rest.starts_with('~')) rest.remove_prefix(1);
+  const std::optional<float> first = take_number(rest);
+  const std::string after = absl::StrReplaceAll(std::string(rest), {{" ", ""}});
+  rest = after;
+  std::optional<float> last = first;
+  if (rest.starts_with('-')) last = take_number(rest = rest.substr(1));
+  const std::optional<float> unit = quantity == Quantity::kMetres ? take_unit_m(rest) : 1;
+  if (!first || !last || !unit) return false;
+  float inches_m = 0;
+  if (*unit == kMetresAFoot && !rest.empty()) {
+    inches_m = take_number(rest).value_or(0) * kMetresAnInch;
+    if (!rest.empty() && take_unit_m(rest) != kMetresAnInch) return false;
+  }
+  const auto is_fit = [&](float number) {
+    if (quantity == Quantity::kLayer) return std::abs(number) <= kMostLayers && number == std::round(number);
+    return quantity == Quantity::kStorey || number >= 0;
+  };
+  for (const float number : {*first, *last}) out.push_back(number * *unit + inches_m);
+  return rest.empty() && is_fit(*first) && is_fit(*last);
+}
+
+// QGIS adds these two to what it merges: the name of a feature's source, and that source's file.
+bool is_source_name(const json& properties, const std::string& key) {
+  const auto path = properties.find("path");
+  return key == "layer" && path != properties.end() &&
+         absl::StrContains(absl::StrReplaceAll("/" + scalar_text(*path), {{"\\", "/"}}),
+                           "/" + scalar_text(properties.at(key)) + ".");
 }
 
 }  // namespace
 
-// ogr2ogr packs most tags into one property, as "key"=>"value" pairs.
-std::string tag(const Feature& feature, const char* key) {
-  const auto own = feature.properties.find(key);
-  if (own != feature.properties.end() && !own->second.empty())
-    return std::string(absl::StripAsciiWhitespace(own->second));
-  const auto others = feature.properties.find("other_tags");
-  if (others == feature.properties.end()) return "";
-  const std::string& packed = others->second;
-  const std::string opening = fmt::format(R"("{}"=>")", key);
-  const std::size_t found = packed.find(opening);
-  if (found == std::string::npos) return "";
-  const std::size_t start = found + opening.size();
-  return packed.substr(start, packed.find('"', start) - start);
-}
-
-bool tag_is(const Feature& feature, const char* key, std::initializer_list<std::string_view> values) {
-  return contains(values, absl::AsciiStrToLower(tag(feature, key)));
-}
-
-bool has_tag(const Feature& feature, const char* key) {
-  return !tag_is(feature, key, {"", "no", "none", "false", "f", "0"});
-}
-
-bool is_barrier(const Feature& feature) {
-  return !has_tag(feature, "highway") && !has_tag(feature, "building") &&
-         (has_tag(feature, "barrier") || usual_height_m(feature));
-}
-
-void append_barriers(const Feature& feature, const Plane& plane, std::vector<Barrier>& out) {
-  const std::optional<float> usual_m = usual_height_m(feature);
-  if (!usual_m) return;
-  const float height_m = metres(feature, "height").value_or(metres(feature, "est_height").value_or(*usual_m));
-  if (height_m < kLowestBarrierM) return;
-  const auto append = [&](const GeoLine& line) {
-    out.push_back({on_plane(line, plane), height_m, level_of(feature)});
-  };
-  std::ranges::for_each(feature.lines, append);
-  for (const GeoPolygon& polygon : feature.polygons) {
-    for (const GeoLine& ring : polygon) {
-      if (ring.size() >= 2) append(ring);
-    }
+Tags::Tags(const json& properties, Account& account) {
+  if (!properties.is_object()) return;
+  const auto is_packed = [](const std::string& key) { return plain_key(key).ends_with("tags"); };
+  for (const auto& item : properties.items()) {
+    if (!is_packed(item.key()) && !is_source_name(properties, item.key()))
+      add(item.key(), text_of(item.value()));
+  }
+  for (const auto& item : properties.items()) {
+    if (is_packed(item.key())) unpack(item.key(), item.value(), account);
   }
 }
 
-void append_buildings(const Feature& feature, const Plane& plane, std::vector<Building>& out) {
-  if (feature.polygons.empty() || !stands_on_the_street(feature)) return;
-  for (const GeoPolygon& polygon : feature.polygons) {
-    Building building;
-    for (const GeoLine& line : polygon) {
-      std::vector<Vec2> ring = on_plane(line, plane);
-      ring.erase(std::unique(ring.begin(), ring.end()), ring.end());
-      if (ring.size() > 1 && ring.front() == ring.back()) ring.pop_back();
-      if (ring.size() >= 3) building.rings.push_back(std::move(ring));
-    }
-    if (!building.rings.empty()) out.push_back(std::move(building));
+// They are a JSON object, such an object as text, or PostgreSQL's hstore: "key"=>"value","key"=>"value".
+void Tags::unpack(const std::string& key, const json& packed, Account& account) {
+  const std::string text = text_of(packed);
+  const json parsed = text.starts_with('{') ? json::parse(text, nullptr, false) : json();
+  if (const json& object = parsed.is_object() ? parsed : packed; object.is_object()) {
+    for (const auto& item : object.items()) add(item.key(), text_of(item.value()));
+    return;
+  }
+  if (contains(kBlanks, absl::AsciiStrToLower(text))) return;
+  std::istringstream pairs(absl::StrReplaceAll(text, {{"=>NULL", R"(=>"")"}}));
+  for (char comma = ','; pairs; pairs >> comma) {
+    std::string name;
+    std::string value;
+    std::array<char, 2> arrow{};
+    pairs >> std::quoted(name) >> arrow[0] >> arrow[1] >> std::quoted(value);
+    if (!pairs || comma != ',' || arrow != std::array{'=', '>'})
+      return account.note(
+          "some tags are lost, since the property that packs them is cut short or of no known form", key);
+    add(name, value);
   }
 }
 
-void append_ways(const Feature& feature, const Plane& plane, std::vector<Way>& out) {
-  const bool is_path = tag_is(feature, "highway", {"footway", "cycleway", "path", "steps"});
-  const float by_lanes_m = is_path ? kPathM : number(feature, "lanes").value_or(2) * kLaneM;
-  const float width_m = std::clamp(metres(feature, "width").value_or(by_lanes_m), kPathM, kWidestWayM);
-  const std::int8_t level = level_of(feature);
-  const bool passage = level == 0 && (is_gallery(feature) || has_tag(feature, "covered"));
-  for (const GeoLine& line : feature.lines) out.push_back({on_plane(line, plane), width_m, level, passage});
+void Tags::add(std::string_view key, std::string_view text) {
+  std::string trimmed(text);
+  absl::StripAsciiWhitespace(&trimmed);
+  if (!contains(kBlanks, absl::AsciiStrToLower(trimmed))) texts_.emplace(plain_key(key), std::move(trimmed));
+}
+
+std::string Tags::text(std::string_view key) const {
+  const auto [first, end] = texts_.equal_range(plain_key(key));
+  return first == end ? "" : first->second;
+}
+
+std::vector<std::string> Tags::values(std::string_view key) const { return values_in(text(key)); }
+
+bool Tags::is_any(std::string_view key, Words words) const {
+  return std::ranges::any_of(values(key), [&](const std::string& value) { return contains(words, value); });
+}
+
+bool Tags::is_only(std::string_view key, Words words) const {
+  const std::vector<std::string> all = values(key);
+  return !all.empty() &&
+         std::ranges::all_of(all, [&](const std::string& value) { return contains(words, value); });
+}
+
+bool Tags::has(std::string_view key) const {
+  return std::ranges::any_of(values(key), [](const std::string& value) { return !contains(kNoes, value); });
+}
+
+bool Tags::denies(std::string_view key) const {
+  return std::ranges::any_of(values(key), [](const std::string& value) { return contains(kNoes, value); });
+}
+
+std::vector<float> Tags::numbers(std::string_view key, Quantity quantity, Account& account) const {
+  constexpr std::string_view kWanted[] = {"a count", "a length", "a storey's number",
+                                          "a whole number from -5 to 5"};
+  for (auto [each, end] = texts_.equal_range(plain_key(key)); each != end; ++each) {
+    std::vector<float> found;
+    const auto append = [&](const std::string& value) { return append_numbers(value, quantity, found); };
+    if (std::ranges::all_of(values_in(each->second), append)) return found;
+    account.note(
+        fmt::format("\"{}\" is ignored where it is not {}", key, kWanted[static_cast<int>(quantity)]),
+        each->second);
+  }
+  return {};
 }
 
 }  // namespace harborline

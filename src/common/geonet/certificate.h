@@ -16,7 +16,14 @@ enum class CertificateId : std::uint64_t {};
 std::string text_of(CertificateId id);
 
 // What a message is for: the standard's PSID.
-enum class Service : std::uint64_t { kCpm = 639, kSdsm = 0x8010 };
+enum class Service : std::uint64_t {
+  kBsm = 0x20,
+  kCam = 36,
+  kPsm = 0x27,
+  kVam = 638,
+  kCpm = 639,
+  kSdsm = 0x8010
+};
 
 struct Certificate {
   Bytes bytes;         // In the canonical form, which is what is hashed.

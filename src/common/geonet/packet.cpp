@@ -129,7 +129,8 @@ Packet open_packet(ByteView bytes) {
   return packet;
 }
 
-Bytes broadcast_of(ByteView message, std::uint32_t station_id, const Fix& fix, WallTime time) {
+Bytes broadcast_of(ByteView message, std::uint32_t station_id, const Fix& fix, WallTime time,
+                   std::uint16_t port) {
   if (message.size() + kBtpBytes > UINT16_MAX) throw Error("it is too long for a GeoNetworking packet");
   const long speed =
       fix.speed_mps ? std::clamp<long>(std::lround(*fix.speed_mps * 100), -kUnknownSpeed, kUnknownSpeed - 1)
@@ -142,7 +143,7 @@ Bytes broadcast_of(ByteView message, std::uint32_t station_id, const Fix& fix, W
   for (const double degrees : {fix.position.lat, fix.position.lon})
     writer.number(std::llround(degrees * kStepsInADegree), 4);
   writer.number(0x8000 | speed, 2).number(heading, 2).number(0, 4);
-  return writer.number(kCpmPort << 16, kBtpBytes).bytes(message).written;
+  return writer.number(std::uint32_t{port} << 16, kBtpBytes).bytes(message).written;
 }
 
 Bytes with_basic_header(ByteView rest, bool is_signed) {

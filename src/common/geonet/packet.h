@@ -6,7 +6,9 @@
 
 namespace harborline::geonet {
 
+inline constexpr std::uint16_t kCamPort = 2001;
 inline constexpr std::uint16_t kCpmPort = 2009;
+inline constexpr std::uint16_t kVamPort = 2018;
 
 // What a signed packet claims. Anyone can forge it: only a Verifier says whether it is so.
 struct Seal {
@@ -38,7 +40,8 @@ bool looks_like_packet(ByteView bytes);
 Packet open_packet(ByteView bytes);
 
 // A single-hop broadcast without its basic header, which is what a signature covers.
-Bytes broadcast_of(ByteView message, std::uint32_t station_id, const Fix& fix, WallTime time);
+Bytes broadcast_of(ByteView message, std::uint32_t station_id, const Fix& fix, WallTime time,
+                   std::uint16_t port = kCpmPort);
 Bytes with_basic_header(ByteView rest, bool is_signed);
 inline Bytes unsigned_packet(ByteView broadcast) { return with_basic_header(broadcast, false); }
 

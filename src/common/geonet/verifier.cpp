@@ -50,7 +50,7 @@ Verdict Verifier::learn(Certificate certificate, ById& into) const {
   }
 }
 
-Verdict Verifier::verify(const Seal& seal, WallTime now) {
+Verdict Verifier::verify(const Seal& seal, WallTime now, Service purpose) {
   if (!recent_.contains(seal.signer)) {
     auto known = earlier_.extract(seal.signer);
     if (recent_.size() >= remembered_) earlier_ = std::exchange(recent_, {});
@@ -65,8 +65,8 @@ Verdict Verifier::verify(const Seal& seal, WallTime now) {
   const Trusted& trusted = recent_.at(seal.signer);
   const Certificate& signer = trusted.certificate;
   if (!signer.is_valid_at(now) || !signer.is_valid_at(seal.made)) return Verdict::kOutOfDate;
-  const bool is_perception = seal.service == Service::kCpm || seal.service == Service::kSdsm;
-  if (!is_perception || !contains(signer.services, seal.service)) return Verdict::kNotPermitted;
+  const bool suits = seal.service == purpose || (seal.service == Service::kSdsm && purpose == Service::kCpm);
+  if (!suits || !contains(signer.services, seal.service)) return Verdict::kNotPermitted;
   return bears_out(trusted, seal, now) ? Verdict::kValid : Verdict::kBadSignature;
 }
 

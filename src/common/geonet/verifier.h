@@ -33,7 +33,8 @@ class Verifier {
            std::size_t remembered = kRemembered);
 
   // It does not judge the seal's age, or know a repeat.
-  Verdict verify(const Seal& seal, WallTime now);
+  // `purpose` is the service of the message within. That of CPMs stands for any list of objects.
+  Verdict verify(const Seal& seal, WallTime now, Service purpose = Service::kCpm);
   // Of a seal that it has just found valid.
   const Certificate& signer_of(const Seal& seal) const { return recent_.at(seal.signer).certificate; }
 

@@ -47,11 +47,21 @@ inline constexpr std::size_t kMaxEvidenceSamples = 40;
 inline constexpr std::size_t kMaxTestimonies = 6;
 inline constexpr std::size_t kMaxOccluders = 6;
 
+// One of the things that weighed most towards a flag.
+struct Factor {
+  std::string name;
+  float value = 0;
+  float nats = 0;  // That it added to the log odds of a lie. Zero if no trees weighed it.
+
+  void fields(auto& io) { io(name, value, nats); }
+};
+
 struct FlagEvidence {
   FlagRecord flag;
   std::vector<EvidenceSample> samples;  // Oldest first.
+  std::vector<Factor> factors;          // Weightiest first.
 
-  void fields(auto& io) { io(flag, samples); }
+  void fields(auto& io) { io(flag, samples, factors); }
 };
 
 }  // namespace harborline

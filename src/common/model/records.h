@@ -3,10 +3,12 @@
 
 #include <array>
 #include <optional>
+#include <span>
 #include <string>
 #include <variant>
 
 #include "base/contains.h"
+#include "model/cause.h"
 #include "model/scene.h"
 
 namespace harborline {
@@ -21,7 +23,13 @@ struct Stamp {
   std::uint32_t flags = 0;  // Those that are neither cleared nor worked off.
   bool held = false;        // One of them waits for an operator.
 
+  // Its trust is low only because its dossier may be old. It is a witness among those that are on trial, and
+  // scenes show no stamp for it, so this is not among the packed fields.
+  bool on_probation = false;
+
   bool down_weighted() const { return trust < kDownWeightedBelow; }
+  // What its votes count for, with those whose witness it is.
+  float say() const { return on_probation ? kDownWeightedBelow : down_weighted() ? 0 : trust; }
   bool operator==(const Stamp&) const = default;
   void fields(auto& io) { io(version, trust, flags, held); }
 };
@@ -31,9 +39,34 @@ struct Contributor {
   VehicleId vehicle{};
   std::optional<Stamp> stamp;  // Empty is null trust: the report had no weight.
   Vec2 position;               // As it claims.
+  Cause withheld{};            // Why it has no stamp. It is sent and stored apart, by withheld_in().
 
+  // Nothing if it has weight.
+  std::optional<Cause> cause() const {
+    if (!stamp) return withheld;
+    if (!stamp->down_weighted()) return std::nullopt;
+    return stamp->flags > 0 ? Cause::kFlagged : Cause::kPoorRecord;
+  }
   void fields(auto& io) { io(vehicle, stamp, position); }
 };
+
+// A byte for each that has no stamp.
+inline std::string withheld_in(std::span<const Contributor> vehicles) {
+  std::string causes;
+  for (const Contributor& contributor : vehicles) {
+    if (!contributor.stamp) causes.push_back(static_cast<char>(contributor.withheld));
+  }
+  return causes;
+}
+
+// Takes as many of those bytes as it needs, or as there are.
+inline void take_withheld(std::string_view& causes, std::span<Contributor> vehicles) {
+  for (Contributor& contributor : vehicles) {
+    if (contributor.stamp || causes.empty()) continue;
+    contributor.withheld = cause_numbered(static_cast<std::uint8_t>(causes.front()));
+    causes.remove_prefix(1);
+  }
+}
 
 struct SceneRecord {
   Scene scene;

@@ -45,8 +45,8 @@ struct Report {
   float range_m = 80;
   float fov_deg = 360;
   std::vector<Detection> objects;
-  // A gateway's word that it may have lost the reports just before this one. A sender's own counts for
-  // nothing.
+  // A gateway's word that it may have lost the reports just before this one, or a part of it. A sender's own
+  // counts for nothing.
   bool follows_loss = false;
   // Likewise, that `range_m` and `fov_deg` are only a part of the ground that the sender has declared. What
   // it lists elsewhere then shows no wider sector. It travels in a request's head, and is not stored.
@@ -54,6 +54,8 @@ struct Report {
   // Likewise, that it has left objects out, here. Its segment's scenes are then marked truncated.
   bool is_cut_short = false;
   Ground ground;  // All of it, if its sector is partial.
+  // What the sender itself is, if it says. The C++ library's `submit` takes it beside the report.
+  ObjectClass kind = ObjectClass::kUnknown;
 
   std::optional<float> heading() const {
     return is_heading(heading_deg) ? std::optional(heading_deg) : std::nullopt;

@@ -1,11 +1,13 @@
 // What the service says back. Positions, velocities and headings are on the city's plane.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "base/ids.h"
 #include "base/time.h"
 #include "model/object_class.h"
+#include "model/scene_ground.h"
 
 namespace harborline {
 
@@ -59,10 +61,11 @@ inline constexpr std::size_t kMaxSceneObjects = 6000;
 struct Scene {
   SegmentId segment{};
   FrameNumber frame{};
-  WallTime time;                     // The instant that the positions describe.
-  bool degraded = false;             // Made without trust.
-  bool truncated = false;            // Overload or a fault may have left objects out.
-  std::vector<SceneObject> objects;  // In rising order of id.
+  WallTime time;                      // The instant that the positions describe.
+  bool degraded = false;              // Made without trust.
+  bool truncated = false;             // Overload or a fault may have left objects out.
+  std::vector<SceneObject> objects;   // In rising order of id.
+  std::optional<SceneGround> ground;  // Only for those who ask. It travels apart from fields().
 
   void fields(auto& io) { io(segment, frame, time, degraded, truncated, objects); }
 };

@@ -42,6 +42,7 @@ class Field {
   bool is_true() const { return value_ && as<bool>("true or false"); }
   std::string_view text() const { return as<std::string_view>("text"); }
   simdjson::dom::array list() const { return as<simdjson::dom::array>("a list"); }
+  JsonElement element() const { return as<JsonElement>("an object"); }
   WallTime time() const;
   ObjectClass object_class() const;      // Unknown, unless it names one.
   bool is_word(const char* word) const;  // In any letter case, and with any spaces around it.

@@ -4,6 +4,11 @@
 
 namespace harborline::records {
 
+LineReader::LineReader(const std::filesystem::path& path, const std::string& name, std::size_t most_bytes)
+    : file_(path), name_(name.empty() ? file_.name() : name), most_bytes_(most_bytes) {
+  if (path != "-" && std::filesystem::is_regular_file(path)) unpacker_.emplace(file_);
+}
+
 // Reads until there is a line ending, and returns the size of the whole lines.
 std::size_t LineReader::fill(std::vector<char>& storage, std::size_t bytes) {
   std::size_t size = unfinished_.size();
@@ -11,7 +16,8 @@ std::size_t LineReader::fill(std::vector<char>& storage, std::size_t bytes) {
   std::ranges::copy(unfinished_, storage.begin());
   while (true) {
     storage.resize(size + bytes);
-    const std::size_t count = file_.read_some({storage.data() + size, bytes});
+    const std::span<char> space(storage.data() + size, bytes);
+    const std::size_t count = unpacker_ ? unpacker_->read_some(space) : file_.read_some(space);
     bytes_read_ += count;
     ended_ = count == 0;
     const std::size_t ending = std::string_view(storage.data() + size, count).rfind('\n');
@@ -25,7 +31,7 @@ std::size_t LineReader::fill(std::vector<char>& storage, std::size_t bytes) {
 
 void LineReader::split(std::string_view text, std::vector<Line>& lines) {
   constexpr std::string_view kByteOrderMark = "\xEF\xBB\xBF";
-  if (lines_read_ == 0) refuse_wide_text(text, name_);
+  if (lines_read_ == 0) require_plain_text(text, name_);
   const char* const end = text.data() + text.size();
   while (!text.empty()) {
     std::string_view line = text.substr(0, text.find('\n'));

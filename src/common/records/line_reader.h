@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/file.h"
+#include "base/unpacker.h"
 
 namespace harborline::records {
 
@@ -39,11 +40,10 @@ struct LineBlock {
 
 class LineReader {
  public:
-  // "-" is standard input. Throws Error, as do the reads, if the file can't be read. Messages about
-  // its lines use `name`, if one is given.
+  // "-" is standard input. A file may be gzipped, and a pipe may not. Throws Error, as do the reads, if the
+  // file can't be read. Messages about its lines use `name`, if one is given.
   explicit LineReader(const std::filesystem::path& path, const std::string& name = "",
-                      std::size_t most_bytes = kMaxLineBytes)
-      : file_(path), name_(name.empty() ? file_.name() : name), most_bytes_(most_bytes) {}
+                      std::size_t most_bytes = kMaxLineBytes);
 
   // Replaces the block with one line or more: about `bytes`, or what a pipe has ready. False at the end.
   bool next_block(LineBlock& block, std::size_t bytes = std::size_t{1} << 20);
@@ -62,6 +62,7 @@ class LineReader {
   void split(std::string_view text, std::vector<Line>& lines);
 
   InputFile file_;
+  std::optional<Unpacker> unpacker_;  // Unless it is a pipe, which is read as it comes.
   std::string name_;
   std::size_t most_bytes_;  // In a line.
   std::vector<char> unfinished_;

@@ -1,7 +1,7 @@
 #include "records/log_reader.h"
 
 #include "base/whole_number.h"
-#include "records/placed.h"
+#include "records/ground_json.h"
 
 namespace harborline::records {
 namespace {
@@ -78,18 +78,21 @@ class RecordParser {
   }
 
   Contributor contributor(JsonElement element) const {
-    const auto [vehicle, trust, flags, version, held, lat, lon] =
-        pick(element, {"vehicle", "trust", "flags", "version", "held", "lat", "lon"});
+    const auto [vehicle, trust, flags, version, held, cause, lat, lon] =
+        pick(element, {"vehicle", "trust", "flags", "version", "held", "cause", "lat", "lon"});
     Contributor result{.vehicle = names_.add(vehicle.name())};
     if (trust)
       result.stamp = Stamp{version.count(), trust.real(), flags.small_count_or_zero(), held.is_true()};
+    if (cause && !trust)
+      result.withheld = cause_numbered(std::ranges::find(kCauseNames, cause.text()) - kCauseNames.begin());
     if (lat) result.position = place(lat, lon);
     return result;
   }
 
   SceneRecord scene(JsonElement element) const {
-    const auto [segment, frame, t, stale, degraded, truncated, objects, vehicles] =
-        pick(element, {"segment", "frame", "t", "stale", "degraded", "truncated", "objects", "vehicles"});
+    const auto [segment, frame, t, stale, degraded, truncated, objects, vehicles, ground] =
+        pick(element,
+             {"segment", "frame", "t", "stale", "degraded", "truncated", "objects", "vehicles", "ground"});
     SceneRecord result{.scene = {.segment = segment_in(segment),
                                  .frame = FrameNumber{frame.count()},
                                  .time = t.time(),
@@ -98,6 +101,7 @@ class RecordParser {
                        .stale = stale.is_true()};
     result.scene.objects.reserve(objects.list().size());
     for (const JsonElement item : objects.list()) result.scene.objects.push_back(object(item));
+    if (ground) result.scene.ground = read_ground(ground, city_.plane());
     for (const JsonElement item : vehicles.list()) result.vehicles.push_back(contributor(item));
     return result;
   }

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "city/local_chart.h"
-#include "records/placed.h"
+#include "records/ground_json.h"
 
 namespace harborline::records {
 namespace {
@@ -73,17 +73,20 @@ void LogFormat::append(const Record& record, std::string& out) const {
   const Plane& plane = city.plane();
   const LocalChart chart = chart_of(scene, plane);
   out.reserve(out.size() + (scene.objects.size() + record.vehicles.size()) * kUsualItemBytes);
+  std::string ground;
+  if (scene.ground) append_ground(*scene.ground, plane, ground);
   JsonText json(out);
   json.text(R"({"type":"scene","segment":)", city.segment(scene.segment).name);
   json.integer(R"(,"frame":)", raw(scene.frame)).time(R"(,"t":)", scene.time + time_shift);
   json.boolean(R"(,"stale":)", record.stale).boolean(R"(,"degraded":)", scene.degraded);
   if (scene.truncated) json.raw(R"(,"truncated":true)");
   put_objects(scene, plane, chart, json);
-  json.raw(R"(,"vehicles":[)");
+  json.raw(ground).raw(R"(,"vehicles":[)");
   const VehicleNames::Lookup lookup(names);
   for (const Contributor& contributor : record.vehicles) {
     json.item().text(R"({"vehicle":)", lookup.name_of(contributor.vehicle));
     put(contributor.stamp, json);
+    if (const auto cause = contributor.cause()) json.text(R"(,"cause":)", name_of(*cause));
     put_place(chart.to_lat_lon(contributor.position), json);
     json.raw("}");
   }

@@ -236,8 +236,9 @@ class Pipe final : public RecordingLines::Source {
     late_ = entry.arrives < now_ - kTooLate ? late_ + 1 : 0;
     if (late_ < (is_live_ ? kMostLateLive : kMostLate)) return;
     throw Error(
-        "{}:{}: the recording has gone back {:.1f} s, which is too far to put in order in a pipe. "
-        "Save it to a file, and read that",
+        "{}:{}: the recording has gone back {:.1f} s, which is too far to put in order in a pipe or a "
+        "compressed file. "
+        "Save it to a file, unpacked, and read that",
         stream.name(), entry.number, seconds(now_ - entry.arrives));
   }
 
@@ -255,7 +256,7 @@ class Pipe final : public RecordingLines::Source {
 
 RecordingLines::RecordingLines(const std::filesystem::path& path, Arrivals arrivals, const std::string& name,
                                Pace pace) {
-  if (path != "-" && std::filesystem::is_regular_file(path)) {
+  if (path != "-" && std::filesystem::is_regular_file(path) && !Unpacker(InputFile(path)).is_packed()) {
     source_ = std::make_unique<IndexedFile>(path, arrivals, name);
   } else {
     source_ = std::make_unique<Pipe>(path, arrivals, name, pace);

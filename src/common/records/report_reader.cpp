@@ -89,12 +89,32 @@ Ground ground_in(const Field& field) {
 // Returns the field "objects", unread.
 Field read_sender(JsonElement element, RecordedReport& out) {
   const auto [t, arrives, vehicle, group, make, station, unbound, thinned, profile, follows_loss, lat, lon,
-              heading, speed, sigma, length, width, height, range, fov, partial, ground, cut_short, objects] =
-      pick(element,
-           {"t",       "arrives",          "vehicle",      "group",  "make",  "station", "unbound",
-            "thinned", "enrolled_profile", "follows_loss", "lat",    "lon",   "heading", "speed",
-            "sigma",   "length",           "width",        "height", "range", "fov",     "partial_sector",
-            "ground",  "cut_short",        "objects"});
+              heading, speed, sigma, kind, length, width, height, range, fov, partial, ground, cut_short,
+              objects] = pick(element, {"t",
+                                        "arrives",
+                                        "vehicle",
+                                        "group",
+                                        "make",
+                                        "station",
+                                        "unbound",
+                                        "thinned",
+                                        "enrolled_profile",
+                                        "follows_loss",
+                                        "lat",
+                                        "lon",
+                                        "heading",
+                                        "speed",
+                                        "sigma",
+                                        "class",
+                                        "length",
+                                        "width",
+                                        "height",
+                                        "range",
+                                        "fov",
+                                        "partial_sector",
+                                        "ground",
+                                        "cut_short",
+                                        "objects"});
   const Report defaults;
   Report& report = out.report;
   report.measured = t.time();
@@ -116,6 +136,7 @@ Field read_sender(JsonElement element, RecordedReport& out) {
   warn_if_no_heading(report.heading_deg);
   report.speed_mps = speed.real();
   report.sigma_m = sigma.real_or(defaults.sigma_m);
+  report.kind = kind.object_class();
   report.size = {length.real_or(0), width.real_or(0), height.real_or(0)};
   report.range_m = range.real_or(defaults.range_m);
   report.fov_deg = fov.real_or(defaults.fov_deg);

@@ -71,6 +71,7 @@ void put(const Detection& object, JsonText& json) {
   json.fixed<8>(R"(,"lat":)", report.position.lat).fixed<8>(R"(,"lon":)", report.position.lon);
   json.fixed<2>(R"(,"heading":)", report.heading_deg).fixed<2>(R"(,"speed":)", report.speed_mps);
   json.fixed<2>(R"(,"sigma":)", report.sigma_m);
+  if (report.kind != ObjectClass::kUnknown) json.text(R"(,"class":)", name_of(report.kind));
   put_given(report.size, json);
   json.fixed<2>(R"(,"range":)", report.range_m).fixed<2>(R"(,"fov":)", report.fov_deg);
   if (report.sector_is_partial) json.raw(R"(,"partial_sector":true)");

@@ -6,6 +6,8 @@
 
 #include "geonet/certificate.h"
 #include "roster/gateway_key.h"
+#include "wire/messages.h"
+#include "wire/signers.h"
 
 namespace harborline::roster {
 
@@ -18,10 +20,10 @@ struct Binding {
   void fields(auto& io) { io(pseudonym, vehicle, expires); }
 };
 
-// The last time that the expiry of one of a vehicle's pseudonyms was brought forward.
-struct Withdrawal {
+// A vehicle's number in cluster::Withdrawals.
+struct Floor {
   VehicleId vehicle{};
-  std::uint64_t number = 0;  // A later one has a higher.
+  std::uint64_t number = 0;
 
   void fields(auto& io) { io(vehicle, number); }
 };
@@ -30,9 +32,14 @@ struct BindingList {
   wire::PublicKey gateway{};
   std::uint64_t serial = 0;  // A later list has no lower one.
   std::vector<Binding> bindings;
-  std::vector<Withdrawal> withdrawals;
+  std::vector<Floor> floors;
+  // Of each binding. Without them, the file is of the first format, and its gateway names no signers.
+  std::optional<std::vector<wire::PseudonymHash>> hashes{};
 
-  void fields(auto& io) { io(gateway, serial, bindings, withdrawals); }
+  void fields(auto& io) {
+    io(gateway, serial, bindings, floors);
+    if (wire::has_more(io, hashes.has_value())) io(hashes);
+  }
 };
 
 // Replaces the file whole. It links pseudonyms to vehicles, so its owner alone may read it.
@@ -48,9 +55,10 @@ class Bindings {
 
   // The member's index, for a pseudonym whose signature has been verified. Nothing if it is unbound by then.
   std::optional<std::size_t> by_pseudonym(geonet::CertificateId pseudonym, WallTime now) const;
-  // The number of the member's latest withdrawal that these allow for. With none of its pseudonyms, that is
-  // any.
+  // For the member's certificate.
   std::uint64_t withdrawal_of(std::size_t member) const;
+  // Nothing if it is not bound, or these have no hashes.
+  std::optional<wire::Signers> signers_of(geonet::CertificateId pseudonym) const;
   std::uint64_t serial() const { return serial_; }
   std::size_t size() const { return bound_.size(); }
 
@@ -58,11 +66,13 @@ class Bindings {
   struct Bound {
     std::size_t member = 0;
     WallTime expires;
+    wire::PseudonymHash hash{};
   };
 
   std::uint64_t serial_ = 0;
   absl::flat_hash_map<geonet::CertificateId, Bound> bound_;
-  std::vector<std::uint64_t> withdrawals_;  // By member.
+  bool has_hashes_ = false;
+  std::vector<std::uint64_t> floors_;  // By member.
 };
 
 }  // namespace harborline::roster

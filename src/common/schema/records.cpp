@@ -70,8 +70,10 @@ EvidenceSample sample_in(const pb::EvidenceSample& message) {
 void put(const SceneRecord& record, pb::Scene* out) {
   out->set_scene(field_of(encode(record.scene)));
   out->set_vehicles(field_of(encode(record.vehicles)));
+  out->set_withheld(withheld_in(record.vehicles));
   out->set_stale(record.stale);
   out->set_serial(record.serial);
+  if (record.scene.ground) out->set_ground(field_of(encode(*record.scene.ground)));
   std::string& borne_out = *out->mutable_borne_out();
   for (const SceneObject& object : record.scene.objects)
     borne_out.push_back(static_cast<char>(object.borne_out.bits()));
@@ -84,6 +86,9 @@ std::optional<Record> scene_in(const pb::Scene& message) {
   const ByteView borne_out = bytes_in(message.borne_out());
   for (std::size_t row = 0; row < std::min(borne_out.size(), scene->objects.size()); ++row)
     scene->objects[row].borne_out = BorneOut::of(borne_out[row]);
+  if (!message.ground().empty()) scene->ground = decode<SceneGround>(bytes_in(message.ground()));
+  std::string_view withheld = message.withheld();
+  take_withheld(withheld, *vehicles);
   return SceneRecord{std::move(*scene), message.stale(), std::move(*vehicles), message.serial()};
 }
 
@@ -119,11 +124,12 @@ pb::Stamp to_message(const Stamp& stamp) {
   out.set_trust(stamp.trust);
   out.set_flags(stamp.flags);
   out.set_held(stamp.held);
+  out.set_on_probation(stamp.on_probation);
   return out;
 }
 
 Stamp from_message(const pb::Stamp& message) {
-  return {message.version(), message.trust(), message.flags(), message.held()};
+  return {message.version(), message.trust(), message.flags(), message.held(), message.on_probation()};
 }
 
 pb::Flag to_message(const FlagRecord& flag) {
@@ -196,12 +202,20 @@ pb::FlagEvidence to_message(const FlagEvidence& evidence) {
   pb::FlagEvidence out;
   *out.mutable_flag() = to_message(evidence.flag);
   for (const EvidenceSample& sample : evidence.samples) put(sample, out.add_samples());
+  for (const Factor& factor : evidence.factors) {
+    pb::FlagEvidence::Factor* written = out.add_factors();
+    written->set_name(factor.name);
+    written->set_value(factor.value);
+    written->set_nats(factor.nats);
+  }
   return out;
 }
 
 FlagEvidence from_message(const pb::FlagEvidence& message) {
   FlagEvidence evidence{.flag = from_message(message.flag())};
   for (const pb::EvidenceSample& sample : message.samples()) evidence.samples.push_back(sample_in(sample));
+  for (const pb::FlagEvidence::Factor& factor : message.factors())
+    evidence.factors.push_back({factor.name(), factor.value(), factor.nats()});
   return evidence;
 }
 

@@ -72,6 +72,12 @@ std::optional<cpm::Dimension> dimension_of(float metres) {
 
 }  // namespace
 
+ObjectClass class_of_type(int participant_type) {
+  return participant_type < std::ssize(kVehicleTypes) ? kVehicleTypes[participant_type] : kUnknown;
+}
+
+ObjectClass class_of(const cpm::RoadUser& user) { return kRoadUsers[user.index()]; }
+
 cpm::AngleValue in_tenths(float degrees) { return (rounded(10 * degrees, -7200, 7200) + 7200) % 3600; }
 
 Detection detection_of(const cpm::Object& object) {

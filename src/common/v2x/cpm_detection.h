@@ -6,6 +6,9 @@
 
 namespace harborline::v2x {
 
+ObjectClass class_of_type(int participant_type);
+ObjectClass class_of(const cpm::RoadUser& user);
+
 // As of the message's reference time, and from its reference position.
 Detection detection_of(const cpm::Object& object);
 cpm::Object cpm_object_of(const Detection& detection);

@@ -93,6 +93,16 @@ WallTime time_of(const cpm::Payload& payload) {
   return kItsEpoch + std::chrono::milliseconds(payload.management.time.value);
 }
 
+std::optional<float> sigma_of(const cpm::ReferencePosition& reference) {
+  if (reference.semi_major == 0 || reference.semi_major == cpm::Length::kMost) return std::nullopt;
+  return 0.01F * static_cast<float>(reference.semi_major) / kSigmasInEllipse;
+}
+
+cpm::ReferencePosition reference_at(LatLon place, float sigma_m) {
+  const cpm::Length bound = rounded(100 * kSigmasInEllipse * sigma_m, 1, 4094);
+  return {in_steps(place.lat), in_steps(place.lon), bound, bound};
+}
+
 Outlook CpmReader::read_sensors(const cpm::Payload& payload, const Outfit& outfit, Vec2 centre,
                                 const Report& report) {
   const bool is_fixed = outfit.station == Station::kRoadside;
@@ -222,8 +232,7 @@ Report CpmReader::report_of(const cpm::Payload& payload, const Outfit& outfit,
   Report report = outfit.blank_report();
   report.measured = time_of(payload);
   report.position = place_at(reference.lat, reference.lon);
-  if (reference.semi_major != 0 && reference.semi_major != cpm::Length::kMost)
-    report.sigma_m = 0.01F * static_cast<float>(reference.semi_major) / kSigmasInEllipse;
+  report.sigma_m = sigma_of(reference).value_or(report.sigma_m);
   for_each<cpm::FromVehicle>(payload, [&](const cpm::FromVehicle& vehicle) {
     if (vehicle.heading.is_available()) report.heading_deg = 0.1F * static_cast<float>(vehicle.heading.value);
   });
@@ -279,10 +288,8 @@ std::vector<cpm::Message> with_objects(const cpm::Message& head, std::span<const
 std::vector<cpm::Message> cpms_of(const Report& report, const Outfit& outfit, std::uint32_t station_id) {
   const Vec2 centre = centre_from_reference(report, outfit);
   const LatLon reference = displaced(report.position, centre * -1);
-  const cpm::Length bound = rounded(100 * kSigmasInEllipse * report.sigma_m, 1, 4094);
   cpm::Message head{.station = station_id};
-  head.payload.management = {cpm_time_of(report.measured),
-                             {in_steps(reference.lat), in_steps(reference.lon), bound, bound}};
+  head.payload.management = {cpm_time_of(report.measured), reference_at(reference, report.sigma_m)};
   const cpm::Angle heading{report.heading() ? in_tenths(report.heading_deg) : cpm::AngleValue{3601}};
   cpm::Sensors sensors(1);
   sensors.front().type = cpm::Sensor::kOwnSensorsFused;

@@ -18,6 +18,8 @@ constexpr cpm::Dictionary dictionary_of(Format format) {
 
 WallTime time_of(const cpm::Payload& payload);
 cpm::Time cpm_time_of(WallTime time);
+std::optional<float> sigma_of(const cpm::ReferencePosition& reference);
+cpm::ReferencePosition reference_at(LatLon place, float sigma_m);
 
 // Zero unless the report has a heading.
 Vec2 centre_from_reference(const Report& report, const Outfit& outfit);

@@ -53,6 +53,7 @@ struct Sweep {
   Length range;
   AngleValue start, end;
   std::optional<AngleValue> vertical_start, vertical_end;
+  std::optional<Point> offset{};  // From the point of the Radials that it is in. Only Orange's JSON has it.
 
   void fields(auto& io) { io(range, start, end, vertical_start, vertical_end); }
   bool operator==(const Sweep&) const = default;

@@ -11,9 +11,24 @@ namespace harborline::v2x {
 // No transport of these messages carries more than Orange's JSON for 255 objects.
 inline constexpr std::size_t kMaxMessageBytes = 256 << 10;
 
-enum class Syntax : std::uint8_t { kCpm, kFramedSdsm, kBareSdsm, kJson, kOtherService };
+enum class Syntax : std::uint8_t {
+  kCpm,
+  kFramedSdsm,
+  kBareSdsm,
+  kJson,
+  kCam,
+  kVam,
+  kBsm,
+  kPsm,
+  kOtherService
+};
 
+constexpr bool is_awareness(Syntax syntax) { return syntax >= Syntax::kCam && syntax <= Syntax::kPsm; }
+// Any sender may tell of itself, in either message of its own family of standards.
 bool is_syntax_of(Format format, Syntax syntax);
+// What a certificate must be allowed to sign.
+geonet::Service service_of(Format format);
+geonet::Service service_of(Syntax syntax);
 
 struct Envelope {
   Syntax syntax = Syntax::kBareSdsm;
@@ -24,6 +39,7 @@ struct Envelope {
   // Nothing marks a bare SDSM, so whatever is nothing else may be one. This says why it is nothing else.
   std::string doubt;
   std::optional<std::size_t> sender;
+  bool has_unchecked_signature = false;
 };
 
 struct KnownSender {
@@ -31,8 +47,8 @@ struct KnownSender {
   Format format{};
 };
 
-// The bytes are a message, or a GeoNetworking packet. A bare SDSM may begin as any of those does, so of two
-// readings the one counts that `find_sender` knows.
+// The bytes are a message, a GeoNetworking packet or IEEE 1609's wrapper. A bare SDSM may begin as any of
+// those does, so of two readings the one counts that `find_sender` knows.
 Envelope open_envelope(ByteView bytes,
                        absl::FunctionRef<std::optional<KnownSender>(const Envelope&)> find_sender);
 

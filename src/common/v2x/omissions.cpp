@@ -11,6 +11,7 @@ constexpr std::size_t kEnoughReports = 20;
 }  // namespace
 
 void Omissions::note(const Translation& translation) {
+  if (!translation.is_list) return;
   ++reports_;
   without_heading_ += translation.report.heading() ? 0 : 1;
   objects_ += translation.report.objects.size();
@@ -32,6 +33,15 @@ std::vector<std::string> Omissions::phrases(const SenderTranslator& sender) cons
   if (is_syntax_of(outfit.format, Syntax::kCpm) && !sender.knows_sensors())
     phrases.push_back(fmt::format("it describes no sensors, so it answers for {} m and {} degrees",
                                   outfit.range_m, outfit.fov_deg));
+  if (sender.header().is_speed_belied())
+    phrases.emplace_back("the speed in its GeoNetworking header does not fit its places, and is not used");
+  if (sender.header().is_heading_belied())
+    phrases.emplace_back("the heading in its GeoNetworking header does not fit its places, and is not used");
+  if (!sender.unknown_fields().empty())
+    phrases.push_back(fmt::format("its JSON has unknown fields, which are skipped: {:?}",
+                                  fmt::join(sender.unknown_fields(), ", ")));
+  if (sender.has_unchecked_signature())
+    phrases.emplace_back("its signatures are not checked, since they come with no GeoNetworking");
   return phrases;
 }
 

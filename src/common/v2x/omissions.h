@@ -1,4 +1,4 @@
-// What a sender keeps leaving out, though its messages decode.
+// What a sender keeps leaving out, and what of its messages is set aside, though they decode.
 #pragma once
 
 #include "v2x/translator.h"

@@ -78,10 +78,10 @@ void read(const Field& field, cpm::Point& point) {
 }
 
 void read(const Field& field, cpm::Sweep& sweep) {
-  read_members(
-      field,
-      {"range", "stationary_horizontal_opening_angle_start", "stationary_horizontal_opening_angle_end"},
-      sweep.range, sweep.start, sweep.end);
+  read_members(field,
+               {"range", "stationary_horizontal_opening_angle_start",
+                "stationary_horizontal_opening_angle_end", "shape_reference_point"},
+               sweep.range, sweep.start, sweep.end, sweep.offset);
 }
 
 void read(const Field& field, cpm::Shape& shape) {
@@ -106,7 +106,7 @@ void read(const Field& field, cpm::Shape& shape) {
   } else if (radial) {
     auto& it = shape.emplace<cpm::Radial>();
     read(radial, static_cast<cpm::Sweep&>(it));
-    read_members(radial, {"shape_reference_point"}, it.apex);
+    it.apex.swap(it.offset);
   } else if (radials) {
     auto& it = shape.emplace<cpm::Radials>();
     std::optional<cpm::Byte> trailer;
@@ -140,6 +140,16 @@ void read(const Field& field, cpm::Attitude& attitude) {
   attitude.yaw = mirrored(attitude.yaw);
 }
 
+void read(const Field& field, cpm::Group& group) {
+  Field profiles;
+  read_members(field, {"cluster_bounding_box_shape", "cluster_profiles"}, group.outline, profiles);
+  if (!profiles) return;
+  std::uint32_t bits = 0;
+  for (const Field& member : fields_of(profiles, {"pedestrian", "bicyclist", "motorcyclist", "animal"}))
+    bits = bits << 1 | (member.is_true() ? 1 : 0);
+  group.profiles.emplace().value = bits;
+}
+
 void read(const Field& field, cpm::Classification& given) {
   Field kind;
   read_members(field, {"object_class", "confidence"}, kind, given.confidence);
@@ -148,7 +158,7 @@ void read(const Field& field, cpm::Classification& given) {
   read_members(kind, {"vehicle", "vru", "group"}, vehicle, user, group);
   given.kind = Unknown{};
   if (vehicle && *vehicle <= cpm::VehicleType::kMost) given.kind = cpm::VehicleType{*vehicle};
-  if (group) given.kind = cpm::Group{};
+  if (group) read(group, given.kind.emplace<cpm::Group>());
   if (!user) return;
   // The schema misspells the motorcyclist.
   const auto [walks, cycles, rides, misspelt] =
@@ -194,7 +204,9 @@ Field body_of(std::string_view text) {
   const auto [type, version, body] =
       records::pick(records::parse_json(text, kMostBytes), {"message_type", "version", "message"});
   if (!type.is_word("cpm")) type.refuse("cpm");
-  if (!version.text().starts_with("2.")) version.refuse("2.x");
+  // Version 2.0 is laid out as version 1 is.
+  if (!version.text().starts_with("2.") || version.text().starts_with("2.0"))
+    version.refuse("2.1 or a later 2.x");
   return body;
 }
 

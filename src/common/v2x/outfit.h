@@ -6,8 +6,15 @@
 
 namespace harborline::v2x {
 
-enum class Format : std::uint8_t { kCpm211, kCpm241, kSdsm, kOrange };
-inline constexpr std::array<std::string_view, 4> kFormatNames{"cpm-cdd211", "cpm-cdd241", "sdsm", "orange"};
+enum class Format : std::uint8_t { kCpm211, kCpm241, kSdsm, kOrange, kCam, kVam, kBsm, kPsm };
+inline constexpr std::array<std::string_view, 8> kFormatNames{"cpm-cdd211", "cpm-cdd241", "sdsm", "orange",
+                                                              "cam",        "vam",        "bsm",  "psm"};
+
+// Its messages tell only of their sender.
+constexpr bool is_awareness(Format format) { return format >= Format::kCam; }
+constexpr bool is_saes(Format format) { return format == Format::kSdsm || format >= Format::kBsm; }
+// Its lists follow ETSI's rules, which thin them and let them pass on what others have said.
+constexpr bool is_cpm(Format format) { return !is_awareness(format) && !is_saes(format); }
 
 constexpr std::string_view name_of(Format format) { return kFormatNames[static_cast<std::size_t>(format)]; }
 

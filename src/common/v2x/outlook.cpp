@@ -196,7 +196,7 @@ void Outlook::append(const cpm::Shape& shape, std::vector<Patch>& patches) const
     const Vec2 apex = place_of(cpm::Point{given.x.value, given.y.value});
     // These count from east in both dictionaries.
     for (const cpm::Sweep& sweep : given.sweeps)
-      patches.push_back(wedge(apex, sector_of(sweep, cpm::Dictionary::kCdd241)));
+      patches.push_back(wedge(apex + place_of(sweep.offset), sector_of(sweep, cpm::Dictionary::kCdd241)));
   };
   std::visit(Overloaded{rectangle, polygon, radials,
                         [&](const cpm::Ellipse& given) { patches.push_back(ellipse(given)); },

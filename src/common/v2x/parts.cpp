@@ -11,12 +11,6 @@ namespace {
 constexpr std::size_t kMostObjects = 2 * kMaxDetections;
 // Longer judges a first part alone more seldom, and makes more lists wait.
 constexpr Duration kHabitLasts = 5s;
-// More of any of these rides out more losses, and lets a hider be judged more seldom.
-constexpr int kExcusesForAPart = 2;
-constexpr int kMostExcuses = 8;
-// After a whole list, so many may be excused in a row, or all for this long.
-constexpr int kExcusesInARow = 2;
-constexpr Duration kLongestExcuse = 450ms;
 // No two objects of a kind are nearer than this share of their width. One with the same id may be further
 // off, the later it comes. More of any of these shows a relisted object twice more seldom, and drops more
 // neighbours from a sender that reuses ids.
@@ -25,9 +19,6 @@ constexpr float kNoiseMps = 20;
 constexpr float kMostNoiseM = 2;
 // Two objects of one id and date are surely two if they are this far apart.
 constexpr float kSurelyTwoM = 15;
-// One list is excused for the lack of a part with only regions, once so many in a row have had one. Fewer
-// rides out more losses, and lets more lists deny nothing.
-constexpr int kBarePartIsUsualAfter = 4;
 
 }  // namespace
 
@@ -39,25 +30,46 @@ void deny_nothing(Report& list) {
 
 // A sender that dates its lists by its last fix gives several whole ones a date. An id alone does not show
 // that, since another sender may number each part's objects anew.
-bool Parts::is_new(const Detection& object, WallTime came) const {
+bool Parts::is_given_again(const Detection& known, const Detection& object, WallTime came,
+                           float noise_m) const {
+  if (known.id != object.id) return false;
   const bool is_named = object.id && std::chrono::abs(date_ - reused_id_at_) > kHabitLasts;
   const auto later_s =
       is_named ? static_cast<float>(seconds(std::clamp<Duration>(came - first_came_, {}, 1s))) : 0;
   const float width_m =
       std::min(size_or_typical(object.size, object.kind).width, typical_size(object.kind).width);
-  const float within_m = kOverlap * width_m + std::min(kNoiseMps * later_s, kMostNoiseM);
+  const float within_m = kOverlap * width_m + std::clamp(kNoiseMps * later_s, noise_m, kMostNoiseM);
   const Vec2 velocity = object.velocity.value_or(Vec2{});
-  return std::ranges::none_of(objects_, [&](const Detection& known) {
-    if (known.id != object.id) return false;
-    const Vec2 step = object.offset - known.offset;
-    const auto is_along = [&](Vec2 way) {
-      const float share = way == Vec2{} ? 0 : std::clamp(dot(step, way) / norm_squared(way), 0.0F, 1.0F);
-      return norm(step - way * share) < within_m;
-    };
-    // Its offsets may count from the sender's last fix, or from where the sender now is.
-    return step == Vec2{} || (known.kind == object.kind &&
-                              (is_along(velocity * later_s) || is_along((velocity - velocity_) * later_s)));
-  });
+  const Vec2 step = object.offset - known.offset;
+  const auto is_along = [&](Vec2 way) {
+    const float share = way == Vec2{} ? 0 : std::clamp(dot(step, way) / norm_squared(way), 0.0F, 1.0F);
+    return norm(step - way * share) < within_m;
+  };
+  // Its offsets may count from the sender's last fix, or from where the sender now is.
+  return step == Vec2{} || (known.kind == object.kind &&
+                            (is_along(velocity * later_s) || is_along((velocity - velocity_) * later_s)));
+}
+
+// One object can't show whether it is a neighbour or is listed again, but a message can. Parts have no object
+// in common, so a sender that gives most of them anew sends whole lists, whose objects pair off.
+std::vector<Detection> Parts::new_in(const Report& part, WallTime came) {
+  std::vector<Detection> unpaired = objects_;
+  std::size_t measured_anew = 0;
+  const auto pairs_off = [&](const Detection& one, float noise_m) {
+    const auto known = std::ranges::find_if(
+        unpaired, [&](const Detection& other) { return is_given_again(other, one, came, noise_m); });
+    if (known == unpaired.end()) return false;
+    measured_anew += known->offset != one.offset ? 1 : 0;
+    unpaired.erase(known);
+    return true;
+  };
+  std::vector<Detection> fresh = part.objects;
+  std::erase_if(fresh, [&](const Detection& one) { return pairs_off(one, 0); });
+  if (2 * measured_anew > objects_.size()) relisted_at_ = date_;
+  if (std::chrono::abs(date_ - relisted_at_) > kHabitLasts) return fresh;
+  std::vector<Detection> rest = fresh;
+  std::erase_if(rest, [&](const Detection& one) { return pairs_off(one, kMostNoiseM); });
+  return 2 * unpaired.size() < objects_.size() ? rest : fresh;
 }
 
 bool Parts::reuses_an_id(const Report& part) const {
@@ -68,32 +80,16 @@ bool Parts::reuses_an_id(const Report& part) const {
   });
 }
 
-bool Parts::is_continued_by(const Report& part, WallTime came) const {
-  return part.measured == date_ && objects_.size() < kMostObjects &&
-         std::ranges::any_of(part.objects, [&](const Detection& one) { return is_new(one, came); });
-}
-
-bool Parts::may_lack_a_part(const Report& list, int parts) const {
-  return excuses_ > 0 && parts < split_parts_ && list.objects.size() < whole_objects_ &&
-         (excused_since_ < kExcusesInARow || std::chrono::abs(list.measured - whole_at_) < kLongestExcuse);
-}
-
-void Parts::conclude(Report& list, int parts) {
-  if (may_lack_a_part(list, parts)) {
-    --excuses_;
-    ++excused_since_;
-    deny_nothing(list);
-  } else if ((parts == 1 || !has_bare_part_) && lists_with_bare_part_ == kBarePartIsUsualAfter) {
-    deny_nothing(list);
-  } else {
-    std::tie(whole_objects_, whole_at_, excused_since_) = std::tuple(list.objects.size(), list.measured, 0);
-  }
+bool Parts::is_continued_by(const Report& part, WallTime came) {
+  return part.measured == date_ && objects_.size() < kMostObjects && !new_in(part, came).empty();
 }
 
 std::optional<Report> Parts::stop_waiting() {
   std::optional<Report> list = std::exchange(waiting_, std::nullopt);
   if (list) {
-    conclude(*list, parts_);
+    list->follows_loss = (parts_ < whole_parts_ && list->objects.size() < whole_objects_) ||
+                         (gives_regions_apart_ && !has_regions_);
+    if (!list->follows_loss) std::tie(whole_parts_, whole_objects_) = std::pair(parts_, list->objects.size());
     list->measured += passed_on_++ * 1ms;
   }
   return list;
@@ -113,10 +109,9 @@ bool Parts::join(Report& part, WallTime came, bool has_regions) {
   std::optional<Report> earlier;
   if (std::exchange(date_, part.measured) != part.measured) {
     earlier = stop_waiting();
-    lists_with_bare_part_ =
-        has_bare_part_ && parts_ > 1 ? std::min(lists_with_bare_part_ + 1, kBarePartIsUsualAfter) : 0;
     parts_ = passed_on_ = 0;
-    has_bare_part_ = false;
+    had_bare_part_ = std::exchange(has_bare_part_, false);
+    has_regions_ = false;
     first_came_ = came;
     velocity_ = part.heading() ? direction_of(part.heading_deg) * part.speed().value_or(0) : Vec2{};
     objects_.clear();
@@ -124,11 +119,12 @@ bool Parts::join(Report& part, WallTime came, bool has_regions) {
   if (!waiting_) waiting_since_ = came;
   last_came_ = came;
   if (reuses_an_id(part)) reused_id_at_ = date_;
-  std::erase_if(part.objects, [&](const Detection& one) { return !is_new(one, came); });
+  part.objects = new_in(part, came);
   objects_.insert(objects_.end(), part.objects.begin(), part.objects.end());
+  has_regions_ |= has_regions;
   has_bare_part_ |= has_regions && part.objects.empty();
   if (++parts_ > 1) {
-    if (!part.objects.empty()) excuses_ = std::min(excuses_ + kExcusesForAPart, kMostExcuses);
+    gives_regions_apart_ |= has_bare_part_ && had_bare_part_;
     part.objects = objects_;
   }
   if (parts_ >= split_parts_ || std::chrono::abs(date_ - split_at_) > kHabitLasts)

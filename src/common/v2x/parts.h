@@ -9,8 +9,8 @@ void deny_nothing(Report& list);
 
 // Joins the unnumbered messages of one date. None says that another will follow. So a list that has fewer
 // parts than its sender's have lately had waits a moment for the rest. If that does not come, and the list
-// has shrunk or lacks its usual part with regions, a part may have been lost. It then shows its objects and
-// denies none.
+// has shrunk or lacks the regions that its sender gives apart, a part may have been lost. It then has
+// `follows_loss`, however often that happens.
 class Parts {
  public:
   // Longer joins parts that come further apart, and delays a list that has no more.
@@ -21,7 +21,7 @@ class Parts {
 
   WallTime date() const { return date_; }
   // Whether it is of the latest date, and has an object that no earlier part had.
-  bool is_continued_by(const Report& part, WallTime came) const;
+  bool is_continued_by(const Report& part, WallTime came);
   // True if the part has become a list to pass on, which may be the one before. One that adds to a list that
   // has already gone is dated 1 ms later, since a node takes one report of each date.
   bool join(Report& part, WallTime came, bool has_regions = false);
@@ -32,29 +32,29 @@ class Parts {
 
  private:
   std::optional<Report> stop_waiting();
-  bool is_new(const Detection& object, WallTime came) const;
+  bool is_given_again(const Detection& known, const Detection& object, WallTime came, float noise_m) const;
+  std::vector<Detection> new_in(const Report& part, WallTime came);
   bool reuses_an_id(const Report& part) const;
-  bool may_lack_a_part(const Report& list, int parts) const;
-  void conclude(Report& list, int parts);
 
   WallTime date_;
   WallTime first_came_;
   Vec2 velocity_;          // Its sender's.
   WallTime reused_id_at_;  // When it last gave one id to two objects of a date.
+  WallTime relisted_at_;   // When it last gave most of a date's objects anew.
   std::vector<Detection> objects_;
   int parts_ = 0;
-  int passed_on_ = 0;             // Of this date.
-  bool has_bare_part_ = false;    // With regions, and no objects.
-  int lists_with_bare_part_ = 0;  // In a row, before this one.
+  int passed_on_ = 0;                 // Of this date.
+  bool has_regions_ = false;          // Likewise.
+  bool has_bare_part_ = false;        // With regions, and no objects.
+  bool had_bare_part_ = false;        // The list before.
+  bool gives_regions_apart_ = false;  // Two of its lists in a row have had such a part.
   std::optional<Report> waiting_;
   WallTime waiting_since_;
   WallTime last_came_;
   int split_parts_ = 1;  // The most that its lists have lately had.
   WallTime split_at_;
-  int excuses_ = 0;                // Lists that may yet deny nothing. Only splitting a list earns them.
-  std::size_t whole_objects_ = 0;  // Of the last list that was taken for whole.
-  WallTime whole_at_;
-  int excused_since_ = 0;
+  int whole_parts_ = 1;  // These two are of the last list that was taken for whole.
+  std::size_t whole_objects_ = 0;
 };
 
 }  // namespace harborline::v2x

@@ -5,36 +5,31 @@
 namespace harborline::v2x::sdsm {
 namespace {
 
-constexpr int kMessageId = 41;
-
 using Dialect = std::monostate;
 
-// M is const for writing.
-template <class M>
-struct Frame {
-  struct Value {
-    M& message;
-
-    void code(auto& io) { io.nested(message); }
-  };
-
-  Value value;
-  Int<0, 32767> id = kMessageId;
-
-  void fields(auto& io) { io.extensible(id, value); }
-};
-
 }  // namespace
+
+std::optional<FrameHead> frame_of(ByteView bytes) {
+  if (bytes.size() < 4 || (bytes[0] & 0x7F) != 0) return std::nullopt;
+  if (bytes[2] >> 6 == 2) return FrameHead{bytes[1], 4, 4U + ((bytes[2] - 0x80U) << 8 | bytes[3])};
+  return FrameHead{bytes[1], 3, 3U + bytes[2]};
+}
 
 std::optional<std::uint32_t> source_of(ByteView bytes, Framing framing) {
   // The id follows one byte of the message. A frame puts its own id and a length before that.
   std::size_t start = 1;
   if (framing == Framing::kFramed) {
-    if (bytes.size() < 3 || (bytes[0] & 0x7F) != 0 || bytes[1] != kMessageId) return std::nullopt;
-    start += bytes[2] >> 6 == 2 ? 4 : 3;
+    const auto frame = frame_of(bytes);
+    if (!frame || frame->id != Message::kMessageId) return std::nullopt;
+    start += frame->start;
   }
   if (bytes.size() < start + 4) return std::nullopt;
   return BitReader(bytes.subspan(start, 4)).take(32);
+}
+
+bool is_another_frame(ByteView bytes) {
+  const auto frame = frame_of(bytes);
+  return frame && bytes[0] == 0 && frame->id != Message::kMessageId && frame->end == bytes.size();
 }
 
 Message decode(ByteView bytes, Framing framing) {

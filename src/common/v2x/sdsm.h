@@ -13,6 +13,10 @@ using Grade16 = Int<0, 15>;
 using Wide = Int<-32767, 32767>;
 using Speed = Int<0, 8191>;  // 0.02 m/s. The last value means unavailable.
 
+inline constexpr float kSpeedStepMps = 0.02F;
+inline constexpr float kHeadingStepDeg = 0.0125F;
+inline constexpr float kAccuracyStepM = 0.05F;
+
 struct DateTime {
   std::optional<Int<0, 4095>> year;  // Zero means unknown, as it does for the next two.
   std::optional<Int<0, 12>> month;
@@ -163,6 +167,7 @@ struct Object {
 };
 
 struct Message {
+  static constexpr int kMessageId = 41;
   enum Equipment : std::uint8_t { kUnknown, kRoadside, kOnBoard };
 
   Int<0, 127> count;
@@ -180,8 +185,33 @@ struct Message {
 // On the air a message is in a J2735 MessageFrame. Some roadside software passes it on without one.
 enum class Framing : bool { kFramed, kBare };
 
+// M is const for writing.
+template <class M>
+struct Frame {
+  struct Value {
+    M& message;
+
+    void code(auto& io) { io.nested(message); }
+  };
+
+  Value value;
+  Int<0, 32767> id = M::kMessageId;
+
+  void fields(auto& io) { io.extensible(id, value); }
+};
+
+// Where a frame's message lies among the bytes. They may end sooner.
+struct FrameHead {
+  int id = 0;
+  std::size_t start = 0;
+  std::size_t end = 0;
+};
+std::optional<FrameHead> frame_of(ByteView bytes);
+
 // The sender's id, if the bytes begin as such a message would.
 std::optional<std::uint32_t> source_of(ByteView bytes, Framing framing);
+// Whether the bytes are exactly the frame of another of SAE's messages, such as a signal's phases.
+bool is_another_frame(ByteView bytes);
 
 // Both throw Error, with only its cause.
 Message decode(ByteView bytes, Framing framing = Framing::kFramed);

@@ -8,49 +8,17 @@ namespace {
 
 namespace chrono = std::chrono;
 using enum ObjectClass;
+using sdsm::kAccuracyStepM;
+using sdsm::kHeadingStepDeg;
+using sdsm::kSpeedStepMps;
 
 // The 95% bound that each grade of a position stands for. The first grade is unavailable.
 constexpr std::array<float, 16> kBoundsM{0, 500, 200,  100,  50,   20,    10,    5,
                                          2, 1,   0.5F, 0.2F, 0.1F, 0.05F, 0.02F, 0.01F};
-constexpr float kSpeedStepMps = 0.02F;
-constexpr float kHeadingStepDeg = 0.0125F;
 constexpr int kNoHeading = decltype(sdsm::Common::heading)::kMost;
-constexpr float kAccuracyStepM = 0.05F;
 constexpr int kNoAccuracy = 255;
 constexpr int kLastMillisecond = 60999;  // Of a minute with a leap second.
 constexpr float kLongestCarM = 7;
-
-WallTime time_of(const sdsm::DateTime& given, WallTime arrives) {
-  if (!given.millisecond || *given.millisecond > kLastMillisecond) refuse("its time has no seconds");
-  Duration known = chrono::milliseconds(*given.millisecond);
-  Duration period = 1min;
-  const chrono::minutes ahead(given.minutes_ahead_of_utc.value_or(0).value);
-  if (const int minute = given.minute.value_or(60); minute < 60) {
-    known += chrono::minutes(minute) - ahead;
-    period = 1h;
-    if (const int hour = given.hour.value_or(31); hour < 24) {
-      known += chrono::hours(hour);
-      period = 24h;
-      const chrono::year_month_day date{chrono::year(given.year.value_or(0)),
-                                        chrono::month(given.month.value_or(0)),
-                                        chrono::day(given.day.value_or(0))};
-      if (date.ok() && date.year() != chrono::year(0)) return chrono::sys_days(date) + known;
-    }
-  }
-  return WallTime{known + (arrives.time_since_epoch() - known + period / 2) / period * period};
-}
-
-// By J2735's BasicVehicleClass. A light truck is a van or a pickup, which detectors take for a car.
-ObjectClass class_of(int code, float length_m) {
-  if (code >= 10 && code < 25) return kCar;
-  if (code >= 25 && code < 40) return kTruck;
-  if (code >= 40 && code < 50) return kMotorcycle;
-  if (code >= 50 && code < 60) return kBus;
-  if (code >= 82 && code <= 84) return kPedestrian;
-  if (code == 85) return kCyclist;
-  if (length_m == 0) return kUnknown;  // It may be a bus as well as a car.
-  return length_m > kLongestCarM ? kTruck : kCar;
-}
 
 void add_details(const sdsm::Vehicle& vehicle, Detection& detection) {
   if (vehicle.size) {
@@ -58,14 +26,14 @@ void add_details(const sdsm::Vehicle& vehicle, Detection& detection) {
     detection.size.width = 0.01F * static_cast<float>(vehicle.size->width);
   }
   detection.size.height = 0.05F * static_cast<float>(vehicle.height.value_or(0));
-  detection.kind = class_of(vehicle.kind.value_or(0), detection.size.length);
+  detection.kind = class_of_code(vehicle.kind.value_or(0));
+  // With no length either, it may be a bus as well as a car.
+  if (detection.kind == kUnknown && detection.size.length > 0)
+    detection.kind = detection.size.length > kLongestCarM ? kTruck : kCar;
 }
 
 void add_details(const sdsm::RoadUser& user, Detection& detection) {
-  const int type = user.type ? user.type->value : int{sdsm::RoadUser::kUnavailable};
-  if (type == sdsm::RoadUser::kPedestrian || type == sdsm::RoadUser::kWorker) detection.kind = kPedestrian;
-  if (type == sdsm::RoadUser::kCyclist) detection.kind = kCyclist;
-  if (type == sdsm::RoadUser::kAnimal) detection.kind = kUnknown;
+  detection.kind = class_of(user).value_or(detection.kind);
 }
 
 void add_details(const sdsm::Obstacle& obstacle, Detection& detection) {
@@ -113,8 +81,7 @@ sdsm::Object object_of(const Detection& detection) {
   std::optional<float> heading_deg = detection.heading_deg;
   if (heading_deg && !is_heading(*heading_deg)) heading_deg.reset();
   if (norm(velocity) > (heading_deg ? 1 : 0)) heading_deg = heading_of(velocity);
-  if (heading_deg)
-    common.heading = rounded((*heading_deg + 360) / kHeadingStepDeg, 0, 2 * kNoHeading) % kNoHeading;
+  if (heading_deg) common.heading = in_sae_steps(*heading_deg);
   if (detection.velocity) {
     common.speed = rounded(dot(velocity, direction_of(heading_deg.value_or(0))) / kSpeedStepMps, 0, 8190);
   }
@@ -132,10 +99,7 @@ sdsm::Object object_of(const Detection& detection) {
     object.details =
         sdsm::Vehicle{.size = sdsm::Footprint{rounded(100 * width, 0, 1023), rounded(100 * length, 0, 4095)},
                       .height = rounded(20 * height, 0, 127),
-                      .kind = detection.kind == kCar     ? 10
-                              : detection.kind == kTruck ? 25
-                              : detection.kind == kBus   ? 50
-                                                         : 40};
+                      .kind = code_of(detection.kind)};
   }
   return object;
 }
@@ -156,12 +120,69 @@ sdsm::DateTime date_of(WallTime time) {
 
 }  // namespace
 
+WallTime time_of(const sdsm::DateTime& given, WallTime arrives) {
+  if (!given.millisecond || *given.millisecond > kLastMillisecond) refuse("its time has no seconds");
+  Duration known = chrono::milliseconds(*given.millisecond);
+  Duration period = 1min;
+  const chrono::minutes ahead(given.minutes_ahead_of_utc.value_or(0).value);
+  if (const int minute = given.minute.value_or(60); minute < 60) {
+    known += chrono::minutes(minute) - ahead;
+    period = 1h;
+    if (const int hour = given.hour.value_or(31); hour < 24) {
+      known += chrono::hours(hour);
+      period = 24h;
+      const chrono::year_month_day date{chrono::year(given.year.value_or(0)),
+                                        chrono::month(given.month.value_or(0)),
+                                        chrono::day(given.day.value_or(0))};
+      if (date.ok() && date.year() != chrono::year(0)) return chrono::sys_days(date) + known;
+    }
+  }
+  return nearest_date(WallTime{known}, period, arrives);
+}
+
+// A light truck is a van or a pickup, which detectors take for a car.
+ObjectClass class_of_code(int code) {
+  if (code >= 10 && code < 25) return kCar;
+  if (code >= 25 && code < 40) return kTruck;
+  if (code >= 40 && code < 50) return kMotorcycle;
+  if (code >= 50 && code < 60) return kBus;
+  if (code >= 82 && code <= 84) return kPedestrian;
+  return code == 85 ? kCyclist : kUnknown;
+}
+
+int code_of(ObjectClass kind) { return std::array{0, 10, 25, 50, 40, 85, 82}.at(raw(kind)); }
+
+std::optional<ObjectClass> class_of(const sdsm::RoadUser& user) {
+  const int type = user.type ? user.type->value : int{sdsm::RoadUser::kUnavailable};
+  if (type == sdsm::RoadUser::kPedestrian || type == sdsm::RoadUser::kWorker) return kPedestrian;
+  if (type == sdsm::RoadUser::kCyclist) return kCyclist;
+  return type == sdsm::RoadUser::kAnimal ? std::optional(kUnknown) : std::nullopt;
+}
+
+std::optional<float> sigma_of(sdsm::Accuracy accuracy) {
+  if (accuracy.semi_major == kNoAccuracy) return std::nullopt;
+  return kAccuracyStepM * static_cast<float>(accuracy.semi_major);
+}
+
+sdsm::Accuracy accuracy_of(float sigma_m) {
+  const int steps = rounded(sigma_m / kAccuracyStepM, 0, kNoAccuracy - 1);
+  return {steps, steps};
+}
+
+sdsm::Position sae_position_of(LatLon place) {
+  const int lon = in_steps(place.lon);
+  return {in_steps(place.lat), lon == in_steps(-180) ? -lon : lon};
+}
+
+int in_sae_steps(float heading_deg) {
+  return rounded((heading_deg + 360) / kHeadingStepDeg, 0, 3 * kNoHeading) % kNoHeading;
+}
+
 Report report_of(const sdsm::Message& message, const Outfit& outfit, WallTime arrives) {
   Report report = outfit.blank_report();
   report.measured = time_of(message.time, arrives);
   report.position = place_at(message.position.lat, message.position.lon);
-  if (message.accuracy.semi_major != kNoAccuracy)
-    report.sigma_m = kAccuracyStepM * static_cast<float>(message.accuracy.semi_major);
+  report.sigma_m = sigma_of(message.accuracy).value_or(report.sigma_m);
   report.objects.reserve(message.objects.size());
   for (const sdsm::Object& object : message.objects) report.objects.push_back(detection_of(object));
   return report;
@@ -169,14 +190,12 @@ Report report_of(const sdsm::Message& message, const Outfit& outfit, WallTime ar
 
 std::optional<sdsm::Message> sdsm_of(const Report& report, const Outfit& outfit, std::uint32_t source_id) {
   if (report.objects.empty()) return std::nullopt;
-  const int accuracy = rounded(report.sigma_m / kAccuracyStepM, 0, kNoAccuracy - 1);
-  const int lon = in_steps(report.position.lon);
   sdsm::Message message{.source = source_id,
                         .equipment = {outfit.station == Station::kRoadside ? sdsm::Message::kRoadside
                                                                            : sdsm::Message::kOnBoard},
                         .time = date_of(report.measured),
-                        .position = {in_steps(report.position.lat), lon == in_steps(-180) ? -lon : lon},
-                        .accuracy = {accuracy, accuracy}};
+                        .position = sae_position_of(report.position),
+                        .accuracy = accuracy_of(report.sigma_m)};
   for (const Detection& detection : report.objects) message.objects.push_back(object_of(detection));
   return message;
 }

@@ -2,6 +2,7 @@
 
 #include "base/contains.h"
 #include "base/error.h"
+#include "model/family.h"
 #include "v2x/bits.h"
 #include "v2x/cpm_detection.h"
 #include "v2x/orange.h"
@@ -18,9 +19,15 @@ constexpr std::size_t kRememberedReports = 32;
 constexpr std::size_t kMostWaitingBytes = 128 << 10;
 constexpr std::size_t kMostWaitingBytesOfAStranger = 8 << 10;
 constexpr std::size_t kJsonBytesForOne = 16;
+// For fields that are not in the schema. It is a prime, so that no sender's own cycle hides a container.
+constexpr std::size_t kJsonSampledEvery = 53;
 // Sensors and regions for each of eight parts, which is as many as can be numbered. Each new part searches
 // them all again.
 constexpr std::size_t kMostHeads = 16;
+
+// A sender of CPMs sends one, and any sender tells of itself, at least once a second. Longer leaves one whose
+// lists have stopped out of the scene for longer.
+constexpr Duration kStandsFor = 1100ms;
 
 std::optional<cpm::Payload> decode_as(Format format, ByteView bytes, std::string& first_fault) try {
   return cpm::decode(bytes, dictionary_of(format)).payload;
@@ -92,14 +99,14 @@ bool adds_regions(const cpm::Payload& part, const cpm::Containers& heads) {
 }
 
 // A roadside unit that wraps a message anew gives its own fix.
-void complete_from(const geonet::Fix& fix, Report& report) {
+StatedMotion motion_in(const geonet::Fix& fix, const Report& report) {
   // An antenna is on its vehicle, and a fix may be a few tenths of a second old.
   constexpr float kLagS = 0.3F;
   const float reach_m =
       size_or_typical(report.size, ObjectClass::kCar).length + kLagS * std::abs(fix.speed_mps.value_or(0));
-  if (!(norm(step_between(fix.position, report.position)) <= reach_m)) return;
-  if (fix.speed_mps && std::abs(*fix.speed_mps) <= kMaxSpeedMps) report.speed_mps = *fix.speed_mps;
-  if (fix.heading_deg && !report.heading()) report.heading_deg = *fix.heading_deg;
+  if (!(norm(step_between(fix.position, report.position)) <= reach_m)) return {};
+  return {std::abs(fix.speed_mps.value_or(0)) <= kMaxSpeedMps ? fix.speed_mps : std::nullopt,
+          fix.heading_deg};
 }
 
 // The formats allow more than a report does, and one such object must not cost the sender its whole list.
@@ -123,23 +130,38 @@ std::size_t fit_to_limits(std::vector<Detection>& objects) {
 
 }  // namespace
 
+void give_a_length(Report& report) {
+  report.size = size_or_typical(report.size, report.kind != ObjectClass::kUnknown || report.size.length > 0
+                                                 ? apparent_class(report.kind, report.size.length)
+                                                 : ObjectClass::kCar);
+}
+
 SenderTranslator::SenderTranslator(const std::optional<Outfit>& outfit)
     : outfit_(outfit.value_or(Outfit{})),
+      enrolled_size_(outfit_.size),
       is_enrolled_(outfit),
       segments_(outfit ? kMostWaitingBytes : kMostWaitingBytesOfAStranger) {}
 
 Translation SenderTranslator::translate(const Envelope& envelope, WallTime arrives, IsTimely is_timely) {
   Translation result{.sender = envelope.sender};
+  has_unchecked_signature_ = envelope.has_unchecked_signature;
+  result.is_list = !is_awareness(envelope.syntax);
   for (const Format guess : {Format::kCpm241, Format::kSdsm, Format::kOrange}) {
-    if (!is_enrolled_ && !is_syntax_of(outfit_.format, envelope.syntax)) outfit_.format = guess;
+    if (!is_enrolled_ && result.is_list && !is_syntax_of(outfit_.format, envelope.syntax))
+      outfit_.format = guess;
   }
   try {
-    if (!is_syntax_of(outfit_.format, envelope.syntax)) {
+    if (is_enrolled_ && !is_syntax_of(outfit_.format, envelope.syntax)) {
       if (envelope.doubt.empty()) result.flaw = Translation::kWrongFormat;
       throw Error("it is enrolled as {}, and the message is of another format", name_of(outfit_.format));
     }
-    outfit_.format == Format::kSdsm ? translate_sdsm(envelope, arrives, is_timely, result)
-                                    : translate_cpm(envelope, arrives, is_timely, result);
+    if (!result.is_list) {
+      translate_awareness(envelope, arrives, is_timely, result);
+    } else if (outfit_.format == Format::kSdsm) {
+      translate_sdsm(envelope, arrives, is_timely, result);
+    } else {
+      translate_cpm(envelope, arrives, is_timely, result);
+    }
   } catch (const Error& fault) {
     result.outcome = Translation::kRefused;
     result.cause = fault.what();
@@ -151,10 +173,41 @@ Translation SenderTranslator::translate(const Envelope& envelope, WallTime arriv
   return result;
 }
 
+// While its lists come, a report with no objects between them would only hide their gaps from the judge. Nor
+// may the date of such a message then get its sender's clock distrusted.
+void SenderTranslator::translate_awareness(const Envelope& envelope, WallTime arrives, IsTimely is_timely,
+                                           Translation& result) {
+  const awareness::Message message = awareness::decode(envelope.message);
+  result.flaw = Translation::kUnusable;
+  AwarenessReader reader = awareness_;
+  std::optional<Report> report = reader.report_of(message, enrolled_size_, arrives);
+  result.outcome = Translation::kOtherService;
+  if (!report || (is_enrolled_ && outfit_.station == Station::kRoadside)) return;
+  // One that has been overtaken has nothing to add.
+  result.outcome = Translation::kRepeat;
+  if (self_ && report->measured <= self_->measured && self_->measured - report->measured < kStandsFor) return;
+  const bool is_merged = list_came_ && std::chrono::abs(arrives - *list_came_) < kStandsFor;
+  result.outcome = is_merged ? Translation::kMerged : Translation::kUntimely;
+  if (is_merged ? std::chrono::abs(arrives - report->measured) > kStandsFor : !is_timely(report->measured))
+    return;
+  awareness_ = reader;
+  self_ = report;
+  outfit_.size = report->size;
+  if (is_merged) return;
+  stood_in_ = report->measured;
+  if (!is_enrolled_) give_a_length(*report);
+  result.outcome = Translation::kReport;
+  result.report = std::move(*report);
+}
+
 cpm::Payload SenderTranslator::decode_cpm(const Envelope& envelope, Translation& result) {
   const ByteView bytes = envelope.message;
-  if (envelope.syntax == Syntax::kJson)
-    return orange::decode({reinterpret_cast<const char*>(bytes.data()), bytes.size()}).payload;
+  if (envelope.syntax == Syntax::kJson) {
+    const std::string_view text(reinterpret_cast<const char*>(bytes.data()), bytes.size());
+    if (is_enrolled_ && json_messages_++ % kJsonSampledEvery == 0)
+      orange::note_unknown(text, unknown_fields_);
+    return orange::decode(text).payload;
+  }
   std::string fault;
   if (auto payload = decode_as(outfit_.format, bytes, fault)) return std::move(*payload);
   const Format other = outfit_.format == Format::kCpm211 ? Format::kCpm241 : Format::kCpm211;
@@ -197,6 +250,7 @@ Report SenderTranslator::read_cpm(const cpm::Payload& payload, std::size_t inher
 void SenderTranslator::translate_cpm(const Envelope& envelope, WallTime arrives, IsTimely is_timely,
                                      Translation& result) {
   cpm::Payload payload = decode_cpm(envelope, result);
+  list_came_ = arrives;
   result.flaw = Translation::kUnusable;
   const bool may_continue = !payload.management.segment && time_of(payload) == parts_.date();
   if (!may_continue && !admits(time_of(payload), is_timely, result)) return;
@@ -227,6 +281,7 @@ void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives
                                       Translation& result) {
   const sdsm::Message message = sdsm::decode(
       envelope.message, envelope.syntax == Syntax::kBareSdsm ? sdsm::Framing::kBare : sdsm::Framing::kFramed);
+  list_came_ = arrives;
   result.flaw = Translation::kUnusable;
   if (!is_enrolled_)
     outfit_.station =
@@ -253,16 +308,21 @@ void SenderTranslator::note_passed_on(WallTime date) {
 
 void SenderTranslator::add_motion(const Envelope& envelope, Report& report) {
   if (outfit_.station != Station::kVehicle) return;
-  if (envelope.fix) complete_from(*envelope.fix, report);
-  motion_.complete(report);
+  const bool has_told = self_ && std::chrono::abs(report.measured - self_->measured) < kStandsFor;
+  motion_.complete(report, envelope.fix ? motion_in(*envelope.fix, report)
+                           : has_told   ? StatedMotion{self_->speed(), self_->heading()}
+                                        : StatedMotion{});
 }
 
 void SenderTranslator::finish(Report report, Translation& result) {
   motion_.allow_for_a_turn(report);
   if (is_enrolled_) long_objects_.allow_for(outfit_.format, report);
-  // An unbound sender is itself an object only if it has a size.
-  if (outfit_.station == Station::kVehicle && !is_enrolled_)
-    report.size = size_or_typical({}, ObjectClass::kCar);
+  if (self_) report.kind = self_->kind;
+  if (!is_enrolled_) report.size = outfit_.station == Station::kVehicle ? outfit_.size : Size{};
+  if (outfit_.station == Station::kVehicle && !is_enrolled_) give_a_length(report);
+  // Its own reports have filled the gap that lost lists would leave. A node takes one report of each date.
+  report.follows_loss |= std::exchange(has_listed_, true) && stood_in_;
+  if (std::exchange(stood_in_, std::nullopt) == report.measured) report.measured += 1ms;
   for (const Detection& object : report.objects)
     result.farthest_m = std::max(result.farthest_m, norm(object.offset) + object.size.length / 2);
   result.outcome = Translation::kReport;
@@ -311,7 +371,9 @@ std::optional<std::pair<Translation, WallTime>> Translator::take_overdue(WallTim
 std::vector<Bytes> messages_of(const Report& report, const Outfit& outfit, std::uint32_t station_id) {
   std::vector<Bytes> messages;
   if (outfit.format == Format::kOrange) refuse("Orange's JSON is read, and not written");
-  if (outfit.format != Format::kSdsm) {
+  if (is_awareness(outfit.format)) {
+    messages.push_back(awareness::encode(awareness_of(report, outfit.format, station_id)));
+  } else if (outfit.format != Format::kSdsm) {
     for (const cpm::Message& message : cpms_of(report, outfit, station_id))
       messages.push_back(cpm::encode(message, dictionary_of(outfit.format)));
   } else if (const auto message = sdsm_of(report, outfit, station_id)) {

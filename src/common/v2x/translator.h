@@ -3,6 +3,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
+#include "v2x/awareness_report.h"
 #include "v2x/cpm_report.h"
 #include "v2x/envelope.h"
 #include "v2x/long_objects.h"
@@ -13,18 +16,23 @@
 namespace harborline::v2x {
 
 struct Translation {
-  enum Outcome : std::uint8_t { kReport, kSegment, kRepeat, kOtherService, kUntimely, kRefused };
+  // A message is merged if it only tells of a sender whose lists are coming, and will go into those.
+  enum Outcome : std::uint8_t { kReport, kSegment, kMerged, kRepeat, kOtherService, kUntimely, kRefused };
   enum Flaw : std::uint8_t { kMalformed, kWrongFormat, kUnusable };
 
   Outcome outcome = kRefused;
   std::optional<std::size_t> sender;  // Its place in the order of adding.
   Report report;
+  bool is_list = true;       // Or else the report tells only of its sender.
   std::size_t left_out = 0;  // Objects beyond a report's limits.
   bool is_too_long = false;  // The list that it is a segment of has been given up.
   float farthest_m = 0;      // That any object reaches, with those.
   Flaw flaw = kMalformed;    // These two are of a refusal.
   std::string cause;
 };
+
+// An unbound sender is itself an object only if it has a size, so this fills in what it lacks.
+void give_a_length(Report& report);
 
 // For all the messages of one sender, whatever their station ids.
 class SenderTranslator {
@@ -46,8 +54,13 @@ class SenderTranslator {
   bool knows_sensors() const { return knows_sensors_; }
   bool names_a_new_sensor() const { return cpms_.names_a_new_sensor(); }
   bool has_named_sensors() const { return cpms_.has_named_sensors(); }
+  const HeaderCheck& header() const { return motion_.header(); }
+  const std::set<std::string>& unknown_fields() const { return unknown_fields_; }
+  bool has_unchecked_signature() const { return has_unchecked_signature_; }
 
  private:
+  void translate_awareness(const Envelope& envelope, WallTime arrives, IsTimely is_timely,
+                           Translation& result);
   cpm::Payload decode_cpm(const Envelope& envelope, Translation& result);
   // Its first containers are `inherited` from earlier parts.
   Report read_cpm(const cpm::Payload& payload, std::size_t inherited, const Envelope& envelope);
@@ -58,16 +71,25 @@ class SenderTranslator {
   void add_motion(const Envelope& envelope, Report& report);
   void finish(Report report, Translation& result);
 
-  Outfit outfit_;
+  Outfit outfit_;  // With the size that the sender tells, where none is enrolled.
+  Size enrolled_size_;
   bool is_enrolled_;
   bool knows_sensors_ = false;
+  bool has_unchecked_signature_ = false;  // Its last message.
+  std::size_t json_messages_ = 0;
+  std::set<std::string> unknown_fields_;
   Segments segments_;
   Parts parts_;
   cpm::Containers heads_;  // Sensors and regions, from the unnumbered CPMs of the latest date.
   CpmReader cpms_;
   Motion motion_;
   LongObjects long_objects_;
-  std::deque<WallTime> passed_on_;  // The dates of its latest reports.
+  std::deque<WallTime> passed_on_;  // The dates of its latest lists.
+  AwarenessReader awareness_;
+  std::optional<Report> self_;        // What it last told of itself.
+  std::optional<WallTime> stood_in_;  // The date of the last such report that went on since its last list.
+  bool has_listed_ = false;
+  std::optional<WallTime> list_came_;
 };
 
 // For a capture, in which a station id is taken at its word and no signature is checked.

@@ -13,7 +13,7 @@ struct Certificate {
   // The signature then covers the key alone. The gateway names the sender, and the cluster file says whether
   // it may, and who that is.
   bool is_gateways = false;
-  // A gateway's word: the latest withdrawal of one of this vehicle's pseudonyms that its bindings allow for.
+  // A gateway's word: this vehicle's floor in its bindings, or one of the two constants of signers.h.
   std::uint64_t withdrawal = 0;
 
   // Version 2 adds the sensor's fields. It is used only where they say something, so that every other

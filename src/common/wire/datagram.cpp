@@ -13,18 +13,15 @@ namespace {
 constexpr std::size_t kSaltBytes = crypto_aead_chacha20poly1305_ietf_NPUBBYTES;
 constexpr std::size_t kCounterBytes = sizeof(Piece::counter);
 constexpr std::size_t kTagBytes = crypto_aead_chacha20poly1305_ietf_ABYTES;
+constexpr std::size_t kPieceHeaderBytes = kCounterBytes + 3;
+constexpr std::size_t kSealBytes = kSaltBytes + kPieceHeaderBytes + kTagBytes;
+// The protocol's version is the high four bits of a sealed datagram's first byte.
+constexpr int kVersion = 2;
 constexpr int kVersionShift = 4;
 
-// The first version's pieces have no padding.
-std::size_t piece_header_bytes(Version version) {
-  return kCounterBytes + (version == Version::kFirst ? 2 : 3);
-}
-std::size_t seal_bytes(Version version) { return kSaltBytes + piece_header_bytes(version) + kTagBytes; }
+std::uint8_t first_byte(std::uint8_t type) { return kVersion << kVersionShift | type; }
 
-void write_header(const Header& header, Version version, Bytes& out) {
-  const auto first_byte = [version](std::uint8_t type) -> std::uint8_t {
-    return raw(version) << kVersionShift | type;
-  };
+void write_header(const Header& header, Bytes& out) {
   Writer writer(out);
   const auto* certified = std::get_if<CertifiedHeader>(&header);
   if (certified != nullptr && certified->certificate.is_gateways) {
@@ -37,10 +34,8 @@ void write_header(const Header& header, Version version, Bytes& out) {
   }
 }
 
-// The start of the header, then the salt and the counter. Its first byte is above the number of any block of
-// a datagram, so the two versions never run the cipher on one input, and can share a key.
+// The start of the header, then the salt and the counter.
 using LongNonce = std::array<std::uint8_t, crypto_aead_xchacha20poly1305_ietf_NPUBBYTES>;
-static_assert(raw(Version::kSecond) << kVersionShift > kMaxDatagramBytes / 64 + 1);
 LongNonce long_nonce(const std::uint8_t* header, const std::uint8_t* salt) {
   LongNonce nonce{};
   std::copy_n(salt, kSaltBytes + kCounterBytes,
@@ -50,7 +45,7 @@ LongNonce long_nonce(const std::uint8_t* header, const std::uint8_t* salt) {
 
 // In place. The salt is a hash of the datagram under a random key. So it is random, and two machines that
 // draw the same numbers, as a clone or a restored snapshot does, share one only for the very same datagram.
-void seal(std::span<std::uint8_t> datagram, std::size_t header_size, Version version, const CipherKey& key,
+void seal(std::span<std::uint8_t> datagram, std::size_t header_size, const CipherKey& key,
           const Random& random) {
   const std::array<std::uint64_t, 2> drawn{random(), random()};
   std::array<std::uint8_t, crypto_shorthash_siphashx24_BYTES> hash{};
@@ -58,13 +53,8 @@ void seal(std::span<std::uint8_t> datagram, std::size_t header_size, Version ver
                               reinterpret_cast<const std::uint8_t*>(drawn.data()));
   std::uint8_t* const salt = &datagram[header_size];
   std::copy_n(hash.begin(), kSaltBytes, salt);
-  auto secret = datagram.first(datagram.size() - kTagBytes).subspan(header_size + kSaltBytes);
-  if (version == Version::kFirst) {
-    crypto_aead_chacha20poly1305_ietf_encrypt(secret.data(), nullptr, secret.data(), secret.size(),
-                                              datagram.data(), header_size, nullptr, salt, key.data());
-    return;
-  }
-  secret = secret.subspan(kCounterBytes);
+  const auto secret =
+      datagram.first(datagram.size() - kTagBytes).subspan(header_size + kSaltBytes + kCounterBytes);
   crypto_aead_xchacha20poly1305_ietf_encrypt(secret.data(), nullptr, secret.data(), secret.size(),
                                              datagram.data(), header_size, nullptr,
                                              long_nonce(datagram.data(), salt).data(), key.data());
@@ -74,11 +64,6 @@ void seal(std::span<std::uint8_t> datagram, std::size_t header_size, Version ver
 bool unseal(const Sealed& sealed, const CipherKey& key, OpenBuffer& buffer) {
   const ByteView header = sealed.header_bytes;
   const ByteView piece = sealed.rest.subspan(kSaltBytes);
-  if (sealed.version == Version::kFirst) {
-    return crypto_aead_chacha20poly1305_ietf_decrypt(buffer.data(), nullptr, nullptr, piece.data(),
-                                                     piece.size(), header.data(), header.size(),
-                                                     sealed.rest.data(), key.data()) == 0;
-  }
   std::copy_n(piece.begin(), kCounterBytes, buffer.begin());
   const ByteView secret = piece.subspan(kCounterBytes);
   return crypto_aead_xchacha20poly1305_ietf_decrypt(
@@ -143,8 +128,8 @@ std::optional<Sealed> parse_datagram(ByteView datagram) {
   Reader reader(datagram);
   std::uint8_t type = 0;
   reader(type);
-  Sealed sealed{static_cast<Version>(type >> kVersionShift)};
-  if (sealed.version != Version::kFirst && sealed.version != Version::kSecond) return std::nullopt;
+  if (type >> kVersionShift != kVersion) return std::nullopt;
+  Sealed sealed;
   switch (type % (1 << kVersionShift)) {
     case CertifiedHeader::kType:
       reader(sealed.header.emplace<CertifiedHeader>());
@@ -168,7 +153,7 @@ std::optional<Sealed> parse_datagram(ByteView datagram) {
       return std::nullopt;
   }
   sealed.rest = reader.rest();
-  if (sealed.rest.size() < seal_bytes(sealed.version)) return std::nullopt;
+  if (sealed.rest.size() < kSealBytes) return std::nullopt;
   sealed.header_bytes = datagram.first(datagram.size() - sealed.rest.size());
   return sealed;
 }
@@ -177,19 +162,18 @@ std::optional<Piece> open_piece(const Sealed& sealed, const CipherKey& key, Open
   if (!unseal(sealed, key, buffer)) return std::nullopt;
   Reader reader(ByteView(buffer).first(sealed.rest.size() - kSaltBytes - kTagBytes));
   Piece piece;
-  reader(piece.counter, piece.index, piece.count);
-  if (sealed.version != Version::kFirst) reader(piece.padding);
+  reader(piece.counter, piece.index, piece.count, piece.padding);
   piece.bytes = reader.rest();
   if (!piece.is_sound()) return std::nullopt;
   return piece;
 }
 
 Volley seal_message(const Header& header, ByteView message, const CipherKey& key, std::uint32_t& counter,
-                    const Random& random, Bytes& out, const Protection& protection, Version version) {
+                    const Random& random, Bytes& out, const Protection& protection) {
   const std::size_t first = out.size();
-  write_header(header, version, out);
+  write_header(header, out);
   const std::size_t header_size = out.size() - first;
-  const std::size_t overhead = header_size + seal_bytes(version);
+  const std::size_t overhead = header_size + kSealBytes;
   const Split split = split_for(message.size(), kMaxDatagramBytes - overhead, protection);
   if (split.count > UINT8_MAX) {
     out.resize(first);
@@ -210,10 +194,9 @@ Volley seal_message(const Header& header, ByteView message, const CipherKey& key
     if (index > 0) std::copy_n(&out[first], header_size, &out[start]);
     std::uint8_t* const piece = &out[start + header_size + kSaltBytes];
     std::memcpy(piece, &counter, kCounterBytes);
-    std::ranges::copy(std::array{index, split.count}, piece + kCounterBytes);
-    if (version != Version::kFirst) piece[kCounterBytes + 2] = padding;
-    std::ranges::copy(bytes, piece + piece_header_bytes(version));
-    seal(std::span(out).subspan(start), header_size, version, key, random);
+    std::ranges::copy(std::array{index, split.count, padding}, piece + kCounterBytes);
+    std::ranges::copy(bytes, piece + kPieceHeaderBytes);
+    seal(std::span(out).subspan(start), header_size, key, random);
     ++counter;
   }
   return {split, overhead + piece_bytes};

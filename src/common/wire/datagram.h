@@ -24,9 +24,6 @@ enum class RunId : std::uint64_t {};  // Drawn by a client each time that it sta
 enum class Ticket : std::uint64_t {
 };  // Drawn by a node for a run. It dies with the node's memory of the run.
 
-// The high four bits of a sealed datagram's first byte. A node answers in the version that it was asked in.
-enum class Version : std::uint8_t { kFirst = 1, kSecond = 2 };
-
 // From a vehicle that the node may not know.
 struct CertifiedHeader {
   static constexpr std::uint8_t kType = 0;         // The low four bits of the first byte.
@@ -89,7 +86,6 @@ struct Piece {
 
 // A datagram, parsed but not yet believed.
 struct Sealed {
-  Version version = Version::kSecond;
   Header header;
   ByteView header_bytes;
   ByteView rest;
@@ -108,10 +104,9 @@ struct Volley {
 };
 
 // Appends the message's datagrams, and advances `counter` past them. Appends nothing if that would take over
-// 255, which the largest scene doesn't. The first version has no protection.
+// 255, which the largest scene doesn't.
 Volley seal_message(const Header& header, ByteView message, const CipherKey& key, std::uint32_t& counter,
-                    const Random& random, Bytes& out, const Protection& protection = {},
-                    Version version = Version::kSecond);
+                    const Random& random, Bytes& out, const Protection& protection = {});
 
 // Calls `visit` with each of the datagrams that seal_message appended. With spares, give the volley's size.
 void for_each_datagram(ByteView datagrams, auto visit, std::size_t datagram_bytes = kMaxDatagramBytes) {

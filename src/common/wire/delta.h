@@ -8,7 +8,7 @@ namespace harborline::wire {
 
 // If `out` would grow past `runs_above_bytes`, the tables are packed as runs, unless that saves nothing.
 void write_delta(const Frame& base, const Frame& frame, Bytes& out, std::size_t runs_above_bytes = SIZE_MAX);
-// The smallest form, which libraries before 0.6.0 can't read.
+// The smallest form, for clients that ask for it.
 void write_rice_delta(const Frame& base, const Frame& frame, Bytes& out);
 
 // Fills the objects of a frame whose head is already read. A fault fails the reader.

@@ -105,6 +105,7 @@ void quantise_scene(const Scene& scene, Frame& frame) {
   const std::size_t rows = std::min(scene.objects.size(), kMaxSceneObjects);
   frame.head = {scene.segment, scene.frame, scene.time, scene.degraded,
                 scene.truncated || rows < scene.objects.size()};
+  frame.ground = scene.ground;
   frame.ids.resize(rows);
   frame.columns.reset(rows);
   frame.sigmas.resize(rows);
@@ -122,6 +123,7 @@ void quantise_scene(const Scene& scene, Frame& frame) {
 Scene scene_of(const Frame& frame) {
   const FrameHead& head = frame.head;
   Scene scene{head.segment, head.number, head.time, head.degraded, head.truncated};
+  scene.ground = frame.ground;
   scene.objects.reserve(frame.ids.size());
   for (std::size_t row = 0; row < frame.ids.size(); ++row) scene.objects.push_back(object_of(frame, row));
   return scene;

@@ -95,6 +95,7 @@ struct Frame {
   // Each has one for each row, or none. No delta or digest covers them.
   std::vector<std::uint8_t> sigmas;  // Never zero.
   std::vector<BorneOut> borne_out;
+  std::optional<SceneGround> ground;  // Nor this.
 };
 
 // Reuses the frame's memory.

@@ -8,6 +8,7 @@
 #include "model/report.h"
 #include "model/route.h"
 #include "wire/keys.h"
+#include "wire/signers.h"
 
 namespace harborline::wire {
 
@@ -62,6 +63,15 @@ struct Window {
   void fields(auto& io) { io(Varint{x_m}, Varint{y_m}, Varint{radius_m}); }
 };
 
+// Where a client is, on the city's plane, and how much of a scene's ground it may have.
+struct GroundOrder {
+  std::int32_t x_m = 0;
+  std::int32_t y_m = 0;
+  std::uint16_t most_bytes = 0;  // Zero asks for none.
+
+  void fields(auto& io) { io(Varint{x_m}, Varint{y_m}, Varint{most_bytes}); }
+};
+
 // All that decides how a frame is coded for one client.
 struct SceneOrder {
   std::optional<Acknowledged> acknowledged;
@@ -71,10 +81,12 @@ struct SceneOrder {
   bool reads_rice = false;
   std::optional<Window> window;
   std::optional<Window> acknowledged_window;
+  GroundOrder ground;
 
   void fields(auto& io) {
     io(acknowledged, window, acknowledged_window);
     flag_byte(io, with_sigmas, with_borne_out, head_only, reads_rice);
+    if (has_more(io, ground.most_bytes > 0)) io(ground);
   }
 };
 
@@ -102,6 +114,9 @@ struct Request {
   // From a gateway. With these, the report only says where they go. It is refused as repeated once they are
   // stored or not wanted, and until then as too frequent.
   std::vector<Original> originals;
+  // It travels as a list of originals that is empty, which earlier releases pass over.
+  bool wants_ground = false;
+  std::optional<Signers> signers{};  // For the node that opens it, and never passed on.
 
   static constexpr int kHighestNodeTold = 15;
   static constexpr Duration kEchoStep = 10ms;
@@ -141,7 +156,7 @@ struct Request {
     io(sequence, sent, route_digest, flags);
     bool echoes = echoed.has_value();
     bool crops = crop_m > 0;
-    bool has_originals = !originals.empty();
+    bool has_originals = !originals.empty() || wants_ground;
     flag_byte(io, echoes, wants_borne_out, declines_objects, reads_rice, crops, has_originals,
               report.sector_is_partial, report.is_cut_short);
     echoed = echoes ? std::optional(echoed.value_or(Acknowledged{})) : std::nullopt;
@@ -150,6 +165,7 @@ struct Request {
     if (has_originals) io(originals);
     if constexpr (std::is_same_v<decltype(io), Reader&>) {
       if (!has_originals) originals.clear();
+      wants_ground = has_originals && originals.empty();
       if (!crops) std::tie(crop_m, acknowledged_window) = std::tuple(0, std::nullopt);
       std::tie(resent, wants_held, wants_uncertainty, wants_city) =
           std::tuple(flags & 1, flags & 2, flags & 4, flags & 8);

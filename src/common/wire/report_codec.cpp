@@ -2,7 +2,6 @@
 
 #include <limits>
 
-#include "wire/messages.h"
 #include "wire/report_layout.h"
 
 namespace harborline::wire {
@@ -13,6 +12,14 @@ constexpr float kRangeStepsPerM = 10;
 constexpr float kSizeStepsPerM = 40;
 constexpr float kObjectSigmaStepsPerM = 50;  // It saturates at 5.1 m, above what a sensor profile allows.
 constexpr float kConfidenceSteps = 250;
+
+// The byte after the objects.
+constexpr std::uint8_t kHeadingUnknown = 0x01;
+constexpr std::uint8_t kSpeedUnknown = 0x02;
+constexpr std::uint8_t kHasLongSides = 0x04;
+constexpr std::uint8_t kFollowsLoss = 0x08;
+constexpr std::uint8_t kHasGround = 0x10;
+constexpr int kOwnClassShift = 5;
 
 static_assert(kObjectClassCount <= kClassMask + 1);
 static_assert(kMaxDetections == UINT8_MAX);
@@ -124,7 +131,7 @@ void read_object(Reader& reader, Detection& object) {
 
 }  // namespace
 
-void write_report(const Report& report, Bytes& out, bool with_ground) {
+void write_report_as(ObjectClass own, const Report& report, Bytes& out, bool with_ground) {
   const auto arc = [](double degrees) {
     return static_cast<std::int32_t>(std::lrint(degrees * kStepsPerDegreeOfArc));
   };
@@ -135,15 +142,15 @@ void write_report(const Report& report, Bytes& out, bool with_ground) {
          box_of(report.size), quantise<std::uint16_t>(report.range_m, kRangeStepsPerM),
          hundredths(report.fov_deg), static_cast<std::uint8_t>(report.objects.size()));
   for (const Detection& object : report.objects) write_object(object, writer);
-  bool heading_unknown = !report.heading();
-  bool speed_unknown = !report.speed();
-  bool has_long_sides = false;
+  // Nodes up to 0.7.0 pass over the class, but only beside a bit that they know. This one may add no side.
+  bool has_long_sides = own != ObjectClass::kUnknown;
   for_each_long_side(report, [&](float /*side*/) { has_long_sides = true; });
-  bool follows_loss = report.follows_loss;
   // A program that was built against 0.6.0 passes the library a report that ends before its ground.
   with_ground = with_ground && report.ground.is_given();
-  if (heading_unknown || speed_unknown || has_long_sides || follows_loss || with_ground)
-    flag_byte(writer, heading_unknown, speed_unknown, has_long_sides, follows_loss, with_ground);
+  const std::uint8_t more = (report.heading() ? 0 : kHeadingUnknown) | (report.speed() ? 0 : kSpeedUnknown) |
+                            (has_long_sides ? kHasLongSides : 0) | (report.follows_loss ? kFollowsLoss : 0) |
+                            (with_ground ? kHasGround : 0) | raw(own) << kOwnClassShift;
+  if (more != 0) writer(more);
   if (has_long_sides) for_each_long_side(report, [&](float side) { writer(size_steps(side)); });
   if (with_ground) writer(report.ground);
 }
@@ -163,20 +170,18 @@ void write_report(const Report& report, Bytes& out, bool with_ground) {
   report.objects.resize(read<std::uint8_t>(reader));
   for (Detection& object : report.objects) read_object(reader, object);
   report.follows_loss = false;
+  report.kind = ObjectClass::kUnknown;
   if (report.ground.is_given()) report.ground = {};
   if (!reader.rest().empty()) {
-    bool heading_unknown = false;
-    bool speed_unknown = false;
-    bool has_long_sides = false;
-    bool has_ground = false;
-    flag_byte(reader, heading_unknown, speed_unknown, has_long_sides, report.follows_loss, has_ground);
-    if (has_long_sides)
+    const auto more = read<std::uint8_t>(reader);
+    report.follows_loss = (more & kFollowsLoss) != 0;
+    report.kind = static_cast<ObjectClass>(more >> kOwnClassShift);
+    if (more == 0 || report.kind > ObjectClass::kLast) reader.fail();
+    if (more & kHasLongSides)
       for_each_long_side(report, [&](float& side) { side = read<std::uint16_t>(reader) / kSizeStepsPerM; });
-    if (heading_unknown) report.heading_deg = kUnknownHeadingDeg;
-    if (speed_unknown) report.speed_mps = kUnknownSpeedMps;
-    if (!heading_unknown && !speed_unknown && !has_long_sides && !report.follows_loss && !has_ground)
-      reader.fail();
-    if (has_ground && !read_ground(reader.take(reader.rest().size()), report.ground)) reader.fail();
+    if (more & kHeadingUnknown) report.heading_deg = kUnknownHeadingDeg;
+    if (more & kSpeedUnknown) report.speed_mps = kUnknownSpeedMps;
+    if ((more & kHasGround) && !read_ground(reader.take(reader.rest().size()), report.ground)) reader.fail();
   }
   return reader.ok() && reader.rest().empty() && !fault_in(report);
 }

@@ -8,7 +8,10 @@
 namespace harborline::wire {
 
 // The report must be free of faults. Release 0.6.0 reads none that has its ground.
-void write_report(const Report& report, Bytes& out, bool with_ground = false);
+void write_report_as(ObjectClass own, const Report& report, Bytes& out, bool with_ground = false);
+inline void write_report(const Report& report, Bytes& out, bool with_ground = false) {
+  write_report_as(report.kind, report, out, with_ground);
+}
 
 // False unless the bytes are exactly one report that is free of faults.
 bool read_report(ByteView bytes, Report& report);

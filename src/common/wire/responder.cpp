@@ -74,7 +74,6 @@ struct Responder::Run {
   RunId id{};
   Ticket ticket{};
   std::uint32_t counter = 0;  // Of its answers' datagrams.
-  Version version = Version::kSecond;
   ReplayWindow window;
   Receipt receipt;
   bool excuses_gap = true;
@@ -82,6 +81,7 @@ struct Responder::Run {
   // They go with the ticket, so a node that takes a ticket has the base of any delta that comes under it.
   std::vector<Recent> recent;
   std::optional<std::uint32_t> last_sequence;
+  bool names_signers = false;
   bool wants_held = false;
   bool wants_city = false;
   NodeId newest_node{};
@@ -174,6 +174,7 @@ Responder::Opened Responder::open_certified(const CertifiedHeader& header, const
   if (!piece) return Refusal::kUnauthenticated;
   Run& run = run_of(sender, header.run);
   if (!run.window.accept(piece->counter)) return Refusal::kRepeated;
+  run.names_signers = header.certificate.withdrawal == kNamesSigners;
   return accept(sender, run, sealed, *piece, header.region, now);
 }
 
@@ -275,7 +276,6 @@ Responder::Opened Responder::accept(Sender& sender, Run& run, const Sealed& seal
   sender.last_heard = now;
   sender.datagrams.charge(now);
   if (sender.ration != nullptr) sender.ration->charge(now);
-  run.version = sealed.version;
   if (std::exchange(run.excuses_gap, false)) run.receipt.start_at(piece.counter);
   run.receipt.note(piece.counter);
   if (piece.count > (sender.certificate.is_gateways && !is_unbound(sender.identity.vehicle)
@@ -291,7 +291,7 @@ Responder::Opened Responder::accept(Sender& sender, Run& run, const Sealed& seal
   sender.reports.charge(now);
   Reader reader(*joined);
   RequestCover cover;
-  if (run.version != Version::kFirst) reader(cover);
+  reader(cover);
   run.protection = cover.for_answer;
   ByteView message = reader.rest();
   if (cover.base) {
@@ -302,7 +302,7 @@ Responder::Opened Responder::accept(Sender& sender, Run& run, const Sealed& seal
     message = rebuilt_;
   }
   const Opened opened = read_request(sender, run, message, region);
-  if (run.version == Version::kFirst || !std::holds_alternative<const Request*>(opened)) return opened;
+  if (!std::holds_alternative<const Request*>(opened)) return opened;
   Bytes kept = cover.base ? run.retire(*cover.base - kBasesForStragglers) : Bytes();
   kept.assign(message.begin(), message.end());
   run.keep(
@@ -311,6 +311,8 @@ Responder::Opened Responder::accept(Sender& sender, Run& run, const Sealed& seal
 }
 
 Responder::Opened Responder::read_request(Sender& sender, Run& run, ByteView message, RegionId region) {
+  request_.signers.reset();
+  if (run.names_signers && !take_signers(message, request_.signers)) return Refusal::kMalformed;
   Reader reader(message);
   request_.head_fields(reader);
   if (!read_report(reader.rest(), request_.report)) return Refusal::kMalformed;
@@ -352,12 +354,9 @@ Volley Responder::seal(VehicleId vehicle, const Answer& answer, Bytes& out, Inst
   Run& run = *nearest;
   answer_.clear();
   Writer writer(answer_);
-  const bool has_cover = run.version != Version::kFirst;
-  if (has_cover) {
-    writer(run.cover_of(answer.sequence, now));
-  } else {
-    writer(run.ticket);
-  }
+  AnswerCover cover = run.cover_of(answer.sequence, now);
+  if (is_overloaded_) cover.at_node_ms = UINT8_MAX;
+  writer(cover);
   Answer head = answer;
   // A client that asks for no flag may read their byte as a bool.
   if (run.wants_held) head.dismissals_tally = dismissals_tally_;
@@ -367,7 +366,7 @@ Volley Responder::seal(VehicleId vehicle, const Answer& answer, Bytes& out, Inst
   if (asker->certificate.is_gateways) flag_byte(writer, head.wants_originals, head.reads_ground);
   writer.append(answer.scene.data(), answer.scene.size());
   return seal_message(AnswerHeader{self_, run.id}, answer_, asker->keys.send, run.counter, random_, out,
-                      has_cover ? run.protection : Protection{}, run.version);
+                      run.protection);
 }
 
 void Responder::revocations_changed() {

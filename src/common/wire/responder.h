@@ -42,6 +42,9 @@ class Responder {
   // it is not known here.
   Volley seal(VehicleId vehicle, const Answer& answer, Bytes& out, Instant now = {});
 
+  // While it is, an answer may wait long after it is sealed. So it tells no time at the node, or its vehicle
+  // would take that wait for a full cell's.
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
   void set_dismissals_tally(std::uint8_t tally) { dismissals_tally_ = tally; }
   // Asks `holder_of` again of every known sender.
   void revocations_changed();
@@ -96,6 +99,7 @@ class Responder {
   Request request_;
   PublicKey sender_key_{};
   RunId sender_run_{};
+  bool is_overloaded_ = false;
   std::uint8_t dismissals_tally_ = 0;
 };
 

@@ -19,6 +19,7 @@ struct Basis {
   bool is_delta = false;
   bool is_rice = false;
   bool is_cropped = false;
+  bool has_ground = false;
   Setting setting;
   FrameNumber base{};
   Window window;
@@ -26,7 +27,7 @@ struct Basis {
 
   // With Rice codes, the base is counted back from the frame itself.
   void fields(auto& io, FrameNumber frame) {
-    flag_byte(io, is_delta, is_rice, is_cropped);
+    flag_byte(io, is_delta, is_rice, is_cropped, has_ground);
     std::uint64_t back = raw(frame) - raw(base);
     if (!is_delta) {
       io(setting);
@@ -54,6 +55,12 @@ void write_head(const FrameHead& head, const Setting& setting, const Frame* base
 }
 
 const Frame kEmptyFrame;
+
+// The bytes before the basis are shared by clients with ground and without.
+void mark_ground(Bytes& scene) {
+  static const std::size_t kFlagsAt = encode(FrameHead{}).size();
+  scene[kFlagsAt] |= 1 << 3;
+}
 
 // No sigma is zero, so a zero ends the sigmas. Four bits for each row follow it.
 void write_borne_out(std::span<const BorneOut> rows, Bytes& out) {
@@ -87,7 +94,9 @@ bool read_frame(ByteView bytes, DecodedFrame& held, const auto& find_base) {
   if (!basis.is_delta) held.setting = std::move(basis.setting);
   if (basis.is_cropped) held.window = basis.window;
   read_delta(*base, reader, frame, basis.is_rice);
-  return reader.ok() && read_extras(reader.rest(), frame) &&
+  ByteView extras = reader.rest();
+  frame.ground = basis.has_ground ? take_ground(extras) : std::nullopt;
+  return reader.ok() && frame.ground.has_value() == basis.has_ground && read_extras(extras, frame) &&
          digest_of(frame) == (basis.is_cropped ? basis.cropped_digest : frame.head.digest);
 }
 
@@ -201,6 +210,16 @@ ByteView SceneEncoder::fill(const SceneOrder& order) {
   invariant(!frames_.empty(), "a scene is pushed before it is encoded");
   if (order.head_only) return encode_head();
   latest_was_sent_ = true;
+  const ByteView objects = encode_objects(order);
+  const std::optional<SceneGround>& ground = frames_.back().ground;
+  if (order.ground.most_bytes == 0 || !ground) return objects;
+  with_ground_.assign(objects.begin(), objects.end());
+  mark_ground(with_ground_);
+  ground_.append(*ground, order.ground, with_ground_);
+  return with_ground_;
+}
+
+ByteView SceneEncoder::encode_objects(const SceneOrder& order) {
   if (order.window) return encode_cropped(order, *order.window);
   const Encoding& encoding = encoding_for(order);
   const ByteView shared =

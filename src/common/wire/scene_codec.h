@@ -4,7 +4,7 @@
 
 #include "city/plane.h"
 #include "wire/frame.h"
-#include "wire/messages.h"
+#include "wire/ground_codec.h"
 
 namespace harborline::wire {
 
@@ -30,7 +30,7 @@ class SceneEncoder {
                   bool with_borne_out = false) {
     return fill({acknowledged, with_sigmas, with_borne_out});
   }
-  // The same, as a client ordered it. A cropped one too is valid until the next call.
+  // The same, as a client ordered it. A cropped one, or one with ground, is valid until the next call.
   ByteView fill(const SceneOrder& order);
   // The latest frame with no objects, and so marked truncated. Valid until the next push.
   ByteView encode_head();
@@ -45,6 +45,7 @@ class SceneEncoder {
     Bytes bytes;
   };
 
+  ByteView encode_objects(const SceneOrder& order);
   const Frame* base_of(const SceneOrder& order) const;
   const Encoding& encoding_for(const SceneOrder& order);
   ByteView encode_cropped(const SceneOrder& order, const Window& window);
@@ -58,6 +59,8 @@ class SceneEncoder {
   std::size_t encodings_used_ = 0;  // The rest are kept for their memory.
   bool latest_was_sent_ = false;
   Bytes extended_;
+  GroundEncoder ground_;
+  Bytes with_ground_;
   Bytes head_;  // Empty until it is asked for.
 };
 

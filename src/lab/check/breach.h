@@ -25,10 +25,12 @@ enum class Breach : std::uint8_t {
   kObjectMissing,
   kThinCoverDecided,
   kPhantomVerified,
+  kFalseGround,
   kLateAsFresh,
   kLiarNotCaught,
   kFalseFlags,
-  kLast = kFalseFlags,
+  kHonestUnweighed,
+  kLast = kHonestUnweighed,
 };
 
 struct BreachKind {
@@ -50,9 +52,11 @@ inline constexpr std::array<BreachKind, static_cast<std::size_t>(Breach::kLast) 
     {3, "object_missing", "a reported object was missing from the scene"},
     {3, "thin_cover_decided", "a thinly covered object was not marked unverified"},
     {3, "phantom_verified", "the phantom of one or two liars was verified"},
+    {3, "false_ground", "a scene's ground contradicted its marks, its vehicles or its objects"},
     {4, "late_as_fresh", "a scene later than 150 ms was delivered as fresh"},
     {5, "liar_not_caught", "over 1% of hidden trucks and phantom pedestrians went 3 s uncaught"},
     {5, "false_flags", "2% or more of honest vehicles were flagged or down-weighted"},
+    {5, "honest_unweighed", "honest vehicles had null trust for a fifth of the time or more"},
 }};
 
 inline constexpr std::array<std::string_view, 5> kPromises{

@@ -3,6 +3,7 @@
 #include <oneapi/tbb/parallel_for.h>
 
 #include "base/overloaded.h"
+#include "check/ground_check.h"
 
 namespace harborline::check {
 namespace {
@@ -130,6 +131,8 @@ void Checker::take(Record&& record) {
     if (scene.scene.time >= warm_from_) summary_.truncated_when_warm.add(scene.scene.truncated);
     frames_.add(scene.scene);
     trust_.add(scene);
+    if (auto fault = fault_in_ground(scene))
+      summary_.breaches.add(Breach::kFalseGround, {scene.scene.time, {}, std::move(*fault)});
     auto objects = std::make_shared<const SceneObjects>(scene.scene.objects, scene.scene.time);
     gathered_.emplace_back(Shown{std::move(scene), std::move(objects)});
   };

@@ -201,7 +201,11 @@ std::optional<bool> CoverCheck::shows(const Claims& claims, const DeliveryRecord
 void CoverCheck::check_shown(const Claims& claims, const DeliveryRecord* answer, Vec2 place,
                              ObjectClass kind) {
   const std::optional<bool> shown = shows(claims, answer, place, kind);
-  if (!shown || (!*shown && answer != nullptr && lapses_in_a_hole(claims, *answer, place))) return;
+  if (!shown) return;
+  if (!*shown && answer != nullptr && lapses_in_a_hole(claims, *answer, place)) {
+    ++summary_.accuracy.sightings_in_holes;
+    return;
+  }
   summary_.accuracy.reported_shown.add(*shown);
   if (*shown) return;
   const LatLon where = city_.plane().to_lat_lon(place);

@@ -11,6 +11,23 @@ namespace {
 // A lie is steady if this share of its witnessed steps carry it.
 constexpr double kSteadyShare = 0.9;
 
+// A vehicle has no weight until its dossier comes, which takes a few of its scenes.
+constexpr std::uint64_t kScenesOfAStart = 10;
+// With more, sparing honest vehicles has become ignoring them. In a street canyon they are lost for an eighth
+// of the time, which is right. The floors of bench/evaluate hold ordinary traffic to far less.
+constexpr double kMostUnweighedShare = 0.2;
+// The faults of a running cluster and its radio may cost any amount of time.
+constexpr std::array kCausesOfFaults{Cause::kDegraded,  Cause::kNoDossier,   Cause::kOldDossier,
+                                     Cause::kProbation, Cause::kUncommitted, Cause::kLateView,
+                                     Cause::kOverdue,   Cause::kOvertaken,   Cause::kLostReports};
+
+std::uint64_t unweighed_scenes(Withheld withheld, const Options& options) {
+  if (options.live) {
+    for (const Cause cause : kCausesOfFaults) withheld.by_cause.at(raw(cause)) = 0;
+  }
+  return std::max(withheld.total(), kScenesOfAStart) - kScenesOfAStart;
+}
+
 double witnessed_s(const LieSummary& lie, WallTime until) {
   Duration total{};
   for (const Period& period : lie.witnessed) total += std::clamp(until, period.from, period.to) - period.from;
@@ -37,6 +54,7 @@ void add_lie(const LieSummary& lie, const VehicleSummary& liar, Score& score) {
     ++score.left_out.never_witnessed;
   } else {
     one.times_s = {caught ? std::max(0.0, witnessed_s(lie, *caught) - allowance_s) : kNever};
+    one.never_flagged = liar.first_flagged ? 0 : 1;
     if (!is_promised(lie)) {
       ++score.left_out.other_lie;
     } else if (lie.active.value() < kSteadyShare) {
@@ -48,10 +66,13 @@ void add_lie(const LieSummary& lie, const VehicleSummary& liar, Score& score) {
   score.by_script[lie.script].merge(one);
 }
 
-void add_honest(const std::string& name, const VehicleSummary& vehicle, Score& score) {
+void add_honest(const std::string& name, const VehicleSummary& vehicle, const Options& options,
+                Score& score) {
   if (!vehicle.seen) return;
 
-  score.null_trust.merge({vehicle.scenes_with_null, vehicle.scenes});
+  score.null_trust.merge({vehicle.withheld.total(), vehicle.scenes});
+  score.withheld.merge(vehicle.withheld);
+  score.unweighed.merge({unweighed_scenes(vehicle.withheld, options), vehicle.scenes});
   std::optional<WallTime> blamed = vehicle.first_flagged;
   keep_least(blamed, vehicle.first_down_weighted);
   score.honest_hours += seconds(blamed.value_or(vehicle.seen->to) - vehicle.seen->from) / 3600;
@@ -76,6 +97,7 @@ void Catches::merge(const Catches& other) {
   std::inplace_merge(times_s.begin(), middle, times_s.end());
   never_witnessed += other.never_witnessed;
   down_weighted_before += other.down_weighted_before;
+  never_flagged += other.never_flagged;
   held += other.held;
   shown.merge(other.shown);
   verified.merge(other.verified);
@@ -101,6 +123,8 @@ void Score::merge(const Score& other) {
   honest_flags += other.honest_flags;
   honest_held += other.honest_held;
   null_trust.merge(other.null_trust);
+  withheld.merge(other.withheld);
+  unweighed.merge(other.unweighed);
 }
 
 Score score_of(const Summary& summary) {
@@ -110,7 +134,7 @@ Score score_of(const Summary& summary) {
     add_lie(lie, vehicle != nullptr ? *vehicle : VehicleSummary{}, score);
   }
   for (const auto& [id, vehicle] : summary.vehicles) {
-    if (vehicle.role == Role::kHonest) add_honest(summary.name_of(id), vehicle, score);
+    if (vehicle.role == Role::kHonest) add_honest(summary.name_of(id), vehicle, summary.options, score);
     if (vehicle.role == Role::kLiar && find_in(summary.lies, id) == nullptr) ++score.left_out.never_lied;
   }
   std::ranges::stable_sort(score.false_flags, {}, &FalseFlag::time);
@@ -126,6 +150,9 @@ Breaches breaches_in(const Summary& summary) {
                  {.detail = fmt::format("{} of {}", caught.total - caught.hits, caught.total)});
   if (const Share flagged = score.falsely_flagged; flagged.value() >= kFalseFlagLimit)
     breaches.add(Breach::kFalseFlags, {.detail = fmt::format("{} of {}", flagged.hits, flagged.total)});
+  if (const Share unweighed = score.unweighed; unweighed.value() >= kMostUnweighedShare)
+    breaches.add(Breach::kHonestUnweighed, {.detail = fmt::format("{} of their {} entries in scenes",
+                                                                  unweighed.hits, unweighed.total)});
   return breaches;
 }
 

@@ -14,12 +14,14 @@ struct Catches {
   std::vector<double> times_s;
   std::uint64_t never_witnessed = 0;
   std::uint64_t down_weighted_before = 0;
-  std::uint64_t held = 0;  // Liars that came to wait for an operator.
+  std::uint64_t never_flagged = 0;  // Of those in `times_s`, whether or not they lost their weight.
+  std::uint64_t held = 0;           // Liars that came to wait for an operator.
   Share shown;
   Share verified;
   Errors error_once_caught;
 
   Share within(double limit_s) const;
+  Share never_flagged_share() const { return {never_flagged, times_s.size()}; }
   Share never_witnessed_share() const { return {never_witnessed, never_witnessed + times_s.size()}; }
   void merge(const Catches& other);
 };
@@ -56,7 +58,9 @@ struct Score {
   double driving_hours = 0;  // Of honest vehicles, blamed or not, like the next two.
   std::uint64_t honest_flags = 0;
   std::uint64_t honest_held = 0;  // Vehicles, since one stays held until an operator comes.
-  Share null_trust;               // Of honest vehicles' entries in scenes.
+  Share null_trust;               // Of honest vehicles' entries in scenes, like the next two.
+  Withheld withheld;
+  Share unweighed;  // Those with null trust that neither a start nor a fault of a running cluster explains.
 
   double false_flags_per_hour() const {
     return honest_hours > 0 ? static_cast<double>(falsely_flagged.hits) / honest_hours : 0;

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <numeric>
+
 #include "base/error.h"
 #include "base/file.h"
 #include "base/whole_output.h"
@@ -13,7 +15,7 @@ namespace {
 constexpr std::size_t kMaxSummaryBytes = std::size_t{256} << 20;
 
 struct SummaryFile {
-  static constexpr std::uint32_t kVersion = 10;
+  static constexpr std::uint32_t kVersion = 12;
 
   std::uint32_t version = kVersion;
   std::uint64_t checksum = 0;
@@ -35,13 +37,19 @@ void merge_tables(Table<Key, Value>& ours, const Table<Key, Value>& theirs, auto
 
 }  // namespace
 
+std::uint64_t Withheld::total() const { return std::reduce(by_cause.begin(), by_cause.end()); }
+
+void Withheld::merge(const Withheld& other) {
+  std::ranges::transform(by_cause, other.by_cause, by_cause.begin(), std::plus{});
+}
+
 void VehicleSummary::merge(const VehicleSummary& other) {
   role = std::max(role, other.role);
   if (seen && other.seen)
     seen = Period{std::min(seen->from, other.seen->from), std::max(seen->to, other.seen->to)};
   if (!seen) seen = other.seen;
   scenes += other.scenes;
-  scenes_with_null += other.scenes_with_null;
+  withheld.merge(other.withheld);
   last_weighted = std::max(last_weighted, other.last_weighted);
   keep_least(first_down_weighted, other.first_down_weighted);
   keep_least(first_flagged, other.first_flagged);
@@ -84,11 +92,14 @@ void Accuracy::merge(const Accuracy& other) {
   surplus.merge(other.surplus);
   real_refuted.merge(other.real_refuted);
   people_refuted.merge(other.people_refuted);
+  on_clear_ground.merge(other.on_clear_ground);
+  people_on_clear_ground.merge(other.people_on_clear_ground);
   reported_shown.merge(other.reported_shown);
   reports_examined.merge(other.reports_examined);
   colluders_phantoms_verified += other.colluders_phantoms_verified;
   seconded_phantoms_verified += other.seconded_phantoms_verified;
   liars_trust_rises += other.liars_trust_rises;
+  sightings_in_holes += other.sightings_in_holes;
 }
 
 void LoadSummary::merge(const LoadSummary& other) {

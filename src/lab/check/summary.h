@@ -36,12 +36,21 @@ struct Period {
 
 enum class Role : std::uint8_t { kUnknown, kHonest, kLiar, kLast = kLiar };
 
+// Entries of scenes that have null trust, by their causes' numbers.
+struct Withheld {
+  std::array<std::uint64_t, kCauseNames.size()> by_cause{};
+
+  std::uint64_t total() const;
+  void merge(const Withheld& other);
+  void fields(auto& io) { io(by_cause); }
+};
+
 // Each field is an extreme or a sum, so the order of the records doesn't matter.
 struct VehicleSummary {
   Role role = Role::kUnknown;
   std::optional<Period> seen;
   std::uint32_t scenes = 0;
-  std::uint32_t scenes_with_null = 0;
+  Withheld withheld;
   std::optional<WallTime> last_weighted;
   std::optional<WallTime> first_down_weighted;
   std::optional<WallTime> first_flagged;
@@ -57,7 +66,7 @@ struct VehicleSummary {
 
   void merge(const VehicleSummary& other);
   void fields(auto& io) {
-    io(role, seen, scenes, scenes_with_null, last_weighted, first_down_weighted, first_flagged, flag_kind,
+    io(role, seen, scenes, withheld, last_weighted, first_down_weighted, first_flagged, flag_kind,
        last_unflagged_version, first_flagged_version, thinned, held, last_serial, first_closed, first_fall,
        first_short);
   }
@@ -112,8 +121,10 @@ struct Accuracy {
   Share verified_unreal;   // Of verified objects: those with no true object near.
   Share verified_lone;     // Of verified objects: those that only one vehicle has reported of late.
   Share surplus;  // Of objects not refuted: second copies and ghosts, which are no true object's nearest.
-  Share real_refuted;      // Of true objects shown: those shown only as refuted.
-  Share people_refuted;    // The same of pedestrians.
+  Share real_refuted;     // Of true objects shown: those shown only as refuted.
+  Share people_refuted;   // The same of pedestrians.
+  Share on_clear_ground;  // Of true objects, in scenes that have ground.
+  Share people_on_clear_ground;
   Share reported_shown;    // Of reported objects.
   Share reports_examined;  // Of the recording's reports: those whose objects were looked for.
   // Scenes with a verified phantom that is no breach, since three groups list it: of liars alone, or with
@@ -123,13 +134,16 @@ struct Accuracy {
   // Rises of a trust that fell in an unbroken, witnessed lie, which are no breach: it had fallen only a
   // little, or the lie was about another object.
   std::uint64_t liars_trust_rises = 0;
+  // Sightings that no scene of a live log has, and that may have come and gone in a hole of it.
+  std::uint64_t sightings_in_holes = 0;
 
   bool examined_too_little() const { return 2 * reports_examined.hits < reports_examined.total; }
   void merge(const Accuracy& other);
   void fields(auto& io) {
     io(fused, single, id_kept, covered_verified, verified_unreal, verified_lone, surplus, real_refuted,
        people_refuted, reported_shown, reports_examined, colluders_phantoms_verified,
-       seconded_phantoms_verified, liars_trust_rises);
+       seconded_phantoms_verified, liars_trust_rises, sightings_in_holes, on_clear_ground,
+       people_on_clear_ground);
   }
 };
 

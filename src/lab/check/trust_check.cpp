@@ -16,12 +16,13 @@ constexpr Duration kVersionRetiresIn = 1s;
 // Ten minutes, by a vehicle's clock that may be a hundredth fast.
 constexpr Duration kQuickestWorkOff = 594s;
 
-void note(VehicleSummary& vehicle, const std::optional<Stamp>& stamp, WallTime time) {
+void note(VehicleSummary& vehicle, const Contributor& contributor, WallTime time) {
+  const std::optional<Stamp>& stamp = contributor.stamp;
   const Period seen = vehicle.seen.value_or(Period{time, time});
   vehicle.seen = Period{std::min(seen.from, time), std::max(seen.to, time)};
   ++vehicle.scenes;
   if (!stamp) {
-    ++vehicle.scenes_with_null;
+    ++vehicle.withheld.by_cause.at(raw(contributor.withheld));
     return;
   }
   vehicle.held |= stamp->held;
@@ -60,7 +61,7 @@ void add_unexcused(VehicleId id, const VehicleSummary& vehicle, bool clocks_righ
 void TrustCheck::add(const SceneRecord& record) {
   for (const Contributor& contributor : record.vehicles) {
     History& history = vehicles_[contributor.vehicle];
-    note(history.summary, contributor.stamp, record.scene.time);
+    note(history.summary, contributor, record.scene.time);
     if (!contributor.stamp) continue;
     const auto open = std::ranges::count_if(history.open_flags, [&](const OpenFlag& flag) {
       return flag.raised + kFlagSpreadsIn < record.scene.time;

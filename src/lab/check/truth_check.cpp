@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/contains.h"
+#include "check/ground_check.h"
 
 namespace harborline::check {
 namespace {
@@ -129,9 +130,9 @@ void TruthCheck::add(const std::shared_ptr<const Claims>& shared, bool honest, c
 void TruthCheck::add(const SceneRecord& record, const SceneObjects& shown) {
   const Scene& scene = record.scene;
   check_trust(record);
-  if (!objects_ || scene.degraded || scene.objects.empty() ||
-      std::chrono::abs(scene.time - time_) > 2 * kTruthStep)
-    return;
+  if (!objects_ || std::chrono::abs(scene.time - time_) > 2 * kTruthStep) return;
+  if (scene.ground) score_ground(scene, objects_->objects(), time_, segments_, summary_.accuracy);
+  if (scene.degraded || scene.objects.empty()) return;
   for (const SceneObject& object : shown.objects())
     if (segments_.at(object.position) == scene.segment) score_object(scene, shown, object);
   for (const TrueObject* object : well_covered_[scene.segment]) {

@@ -24,6 +24,13 @@ Json json_of(const Responsiveness& service) {
   return json;
 }
 
+Json json_of(const Withheld& withheld) {
+  Json json;
+  for (std::size_t cause = 0; cause < kCauseNames.size(); ++cause)
+    json[std::string(kCauseNames.at(cause))] = withheld.by_cause.at(cause);
+  return json;
+}
+
 Json json_of(const Breaches& breaches, const Summary& summary) {
   Json json;
   for (std::size_t index = 0; index < kBreachKinds.size(); ++index) {
@@ -57,6 +64,7 @@ Json json_of(const Catches& catches) {
           {"median_s", quantile(catches.times_s, 0.5)},
           {"median_interval_s", json_of(median_interval(catches.times_s))},
           {"p90_s", quantile(catches.times_s, 0.9)},
+          {"never_flagged", json_of(catches.never_flagged_share())},
           {"never_witnessed", json_of(catches.never_witnessed_share())},
           {"down_weighted_before", catches.down_weighted_before},
           {"held", catches.held},
@@ -89,7 +97,8 @@ Json json_of(const Score& score) {
           {"honest_held", score.honest_held},
           {"held_per_1000_hours", score.held_per_1000_hours()},
           {"falsely_flagged", vehicles},
-          {"null_trust", json_of(score.null_trust)}};
+          {"null_trust", json_of(score.null_trust)},
+          {"null_trust_causes", json_of(score.withheld)}};
 }
 
 Json json_of(const Accuracy& accuracy) {
@@ -101,11 +110,14 @@ Json json_of(const Accuracy& accuracy) {
           {"verified_lone", json_of(accuracy.verified_lone)},
           {"surplus", json_of(accuracy.surplus)},
           {"real_refuted", json_of(accuracy.real_refuted)},
+          {"on_clear_ground", json_of(accuracy.on_clear_ground)},
+          {"people_on_clear_ground", json_of(accuracy.people_on_clear_ground)},
           {"reported_shown", json_of(accuracy.reported_shown)},
           {"reports_examined", json_of(accuracy.reports_examined)},
           {"colluders_phantoms_verified", accuracy.colluders_phantoms_verified},
           {"seconded_phantoms_verified", accuracy.seconded_phantoms_verified},
-          {"liars_trust_rises", accuracy.liars_trust_rises}};
+          {"liars_trust_rises", accuracy.liars_trust_rises},
+          {"sightings_in_holes", accuracy.sightings_in_holes}};
 }
 
 Json json_of(const LoadSummary& load) {

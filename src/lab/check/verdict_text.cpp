@@ -31,16 +31,17 @@ std::string row_if_any(std::string_view label, std::uint64_t scenes) {
 std::string lies_text(const Score& score) {
   if (score.by_script.empty()) return "";
   const auto line = [](const auto&... cells) {
-    return fmt::format("{:<36}{:>14}{:>9}{:>9}{:>24}\n", cells...);
+    return fmt::format("{:<36}{:>14}{:>9}{:>9}{:>15}{:>24}\n", cells...);
   };
-  std::string text = line("Lies", "caught in 3 s", "median", "slowest", "never witnessed for 3 s");
+  std::string text =
+      line("Lies", "caught in 3 s", "median", "slowest", "never flagged", "never witnessed for 3 s");
   const auto count = [](const Share& share) { return fmt::format("{} of {}", share.hits, share.total); };
   for (const auto& [script, catches] : score.by_script) {
     const auto time = [&times_s = catches.times_s](double share) {
       return times_s.empty() ? "-" : or_never(quantile(times_s, share), "s");
     };
     text += line("  " + script, count(catches.within(kCatchWithinS)), time(0.5), time(1),
-                 count(catches.never_witnessed_share()));
+                 count(catches.never_flagged_share()), count(catches.never_witnessed_share()));
     if (catches.down_weighted_before > 0)
       text += fmt::format("    and {} down-weighted before the lie began\n", catches.down_weighted_before);
   }
@@ -58,7 +59,12 @@ std::string honest_text(const Score& score) {
     text += fmt::format("    {}: {} at {:.3f}\n", flag.vehicle, flag.cause, unix_seconds(flag.time));
   text += row("held for an operator", fmt::format("{}, {:.1f} in 1,000 driving hours", score.honest_held,
                                                   score.held_per_1000_hours()));
-  return text + row("with null trust", fmt::format("{:.2f}% of the time", 100 * score.null_trust.value()));
+  text += row("with null trust", fmt::format("{:.2f}% of the time", 100 * score.null_trust.value()));
+  for (std::size_t cause = 0; cause < kCauseNames.size(); ++cause) {
+    if (const std::uint64_t scenes = score.withheld.by_cause.at(cause); scenes > 0)
+      text += row(fmt::format("  {}", kCauseNames.at(cause)), percent({scenes, score.null_trust.total}));
+  }
+  return text;
 }
 
 std::string latency_row(std::string_view label, const Responsiveness& service) {
@@ -84,6 +90,9 @@ std::string scenes_text(const Summary& summary) {
     text += row("position error, one vehicle's", fmt::format("{:.2f} m", accuracy.single.root_mean_square()));
   return text + row_if_counted("reports examined", accuracy.reports_examined) +
          row_if_counted("reported objects shown", accuracy.reported_shown) +
+         (accuracy.sightings_in_holes > 0
+              ? row("sightings in holes of the log", std::to_string(accuracy.sightings_in_holes))
+              : "") +
          row_if_counted("well-covered objects verified", accuracy.covered_verified) +
          row_if_counted("verified, but not there", accuracy.verified_unreal) +
          row_if_counted("verified on one vehicle's word", accuracy.verified_lone) +
@@ -91,6 +100,8 @@ std::string scenes_text(const Summary& summary) {
          row_if_any("phantom on honest ghosts verified", accuracy.seconded_phantoms_verified) +
          row_if_counted("second copies and ghosts shown", accuracy.surplus) +
          row_if_counted("real objects shown as refuted", accuracy.real_refuted) +
+         row_if_counted("real objects on clear ground", accuracy.on_clear_ground) +
+         row_if_counted("real people on clear ground", accuracy.people_on_clear_ground) +
          row_if_counted("ids kept from scene to scene", accuracy.id_kept) +
          row_if_counted("pairs in the second tier", {summary.load.second_tier, summary.load.pairs}) +
          row("reports refused", std::to_string(summary.load.refused));

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/error.h"
+#include "base/one_instant.h"
 #include "base/progress.h"
 #include "drive/feed_log.h"
 #include "drive/garage.h"
@@ -79,13 +80,15 @@ class Run {
       operators.require_any_node();
       // An empty list would ask for all.
       if (!regions.empty()) {
-        operators.subscribe(
-            {.regions = regions, .objects = log_.has_value(), .stored_since = read_clocks().wall},
-            [this](NodeId, Record&& record) {
-              if (log_) log_->on_feed(record);
-              if (auto* scene = std::get_if<SceneRecord>(&record)) scene->scene.objects = {};
-              scorer_.on_feed(std::move(record));
-            });
+        operators.subscribe({.regions = regions,
+                             .objects = log_.has_value(),
+                             .stored_since = read_clocks().wall,
+                             .ground = log_ && options_.clients.wants_ground},
+                            [this](NodeId, Record&& record) {
+                              if (log_) log_->on_feed(record);
+                              if (auto* scene = std::get_if<SceneRecord>(&record)) scene->scene.objects = {};
+                              scorer_.on_feed(std::move(record));
+                            });
       }
       play_steps();
     }
@@ -133,12 +136,17 @@ class Run {
     if (log_) log_->await_feed();
   }
 
+  // One that sends only its position comes by a gateway in a city, and that asks for no objects.
+  VehicleId enrol(const RecordedReport& recorded) {
+    return garage_.enrol(recorded, recorded.report.range_m == 0);
+  }
+
   // Enrolling takes far longer than reporting, so the first vehicles are enrolled before the clock starts.
   std::vector<sim::Step> make_opening() {
     std::vector<sim::Step> steps;
     for (sim::Step step; kTruthStep * std::ssize(steps) < kLookAhead && stock_.advance(step); step = {}) {
       for (const RecordedReport& recorded : step.reports) {
-        if (!standard_) garage_.enrol(recorded);
+        if (!standard_) enrol(recorded);
       }
       steps.push_back(std::move(step));
     }
@@ -147,7 +155,7 @@ class Run {
   }
 
   void set_start() {
-    const Now now = read_clocks();
+    const Now now = read_one_instant();
     const WallTime start = options_.start.value_or(now.wall + kCountdown);
     if (start < now.wall + kTruthStep) {
       throw Error("the fleet was ready {:.1f} s too late for its start",
@@ -171,7 +179,7 @@ class Run {
       if (standard_) {
         standard_->transmitter.submit(std::move(recorded), elapsed, start_ + elapsed);
       } else {
-        const VehicleId vehicle = garage_.enrol(recorded);
+        const VehicleId vehicle = enrol(recorded);
         clients_.submit(vehicle, std::move(recorded.report), start_ + elapsed);
       }
     }

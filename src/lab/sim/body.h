@@ -25,6 +25,7 @@ struct Body {
   bool connected = false;
   bool in_left_turn_lane = false;
   bool weaver = false;
+  bool parked = false;
 
   void face(Vec2 direction) {
     facing = direction;

@@ -57,14 +57,28 @@ std::vector<Body> roadside_posts(const RoadsideSpec& spec, const Snapshot& snaps
   if (std::ssize(places) < spec.count)
     throw Error("roadside sensors stand where pedestrians start, and there are only {}", places.size());
   Random(seed, Stream::kRoadside).shuffle(places);
-  std::vector<Body> posts(spec.count);
-  for (BodyId index = 0; index < posts.size(); ++index) {
-    posts[index] = {.position = places[index],
-                    .size = {0.3F, 0.3F, spec.height_m},
-                    .id = kFirstRoadside + index,
-                    .connected = true};
-  }
+  std::vector<Body> posts;
+  for (const Vec2 place : std::span(places).first(spec.count)) add_post(place, spec.height_m, posts);
   return posts;
+}
+
+void add_post(Vec2 place, float height_m, std::vector<Body>& posts) {
+  posts.push_back({.position = place,
+                   .size = {0.3F, 0.3F, height_m},
+                   .id = kFirstRoadside + static_cast<BodyId>(posts.size()),
+                   .connected = true});
+}
+
+bool has_room(const Snapshot& snapshot, Vec2 place, float room_m) {
+  bool is_free = true;
+  snapshot.for_each_near(place, 15,
+                         [&](const Body& body) { is_free = is_free && gap_to(body, place) > room_m; });
+  return is_free;
+}
+
+bool Witnesses::has_roadside_within(float reach_m, Vec2 place) const {
+  return std::ranges::any_of(roadside_,
+                             [&](const Body& post) { return norm(post.position - place) <= reach_m; });
 }
 
 bool Witnesses::sees_clearly(const Snapshot& snapshot, const Body& viewer, const Body& target,
@@ -74,13 +88,15 @@ bool Witnesses::sees_clearly(const Snapshot& snapshot, const Body& viewer, const
          sight.visible_share(snapshot, viewer, target) >= kClearlyVisible;
 }
 
-bool Witnesses::two_see_clearly(const Snapshot& snapshot, const Body& target, Sight& sight) const {
+bool Witnesses::two_see_clearly(const Snapshot& snapshot, const Body& target, Sight& sight,
+                                BodyId besides) const {
   std::vector<const Body*> near;
   snapshot.for_each_near(target.position, clear_range_m(target.kind), [&](const Body& body) {
     if (body.connected && body.id != target.id && is_honest(body.id)) near.push_back(&body);
   });
   for (const Body& post : roadside_)
     if (norm(post.position - target.position) <= clear_range_m(target.kind)) near.push_back(&post);
+  std::erase_if(near, [&](const Body* body) { return body->id == besides; });
   std::ranges::stable_sort(near, {},
                            [&](const Body* body) { return norm_squared(body->position - target.position); });
   std::optional<int> first_fleet;

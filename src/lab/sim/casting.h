@@ -26,6 +26,14 @@ std::vector<Ring> cast_liars(const std::vector<LiarSpec>& specs, const Snapshot&
 
 // Stands them where pedestrians are, which is the pavement in any traffic. Throws Error if there are too few.
 std::vector<Body> roadside_posts(const RoadsideSpec& spec, const Snapshot& snapshot, std::uint64_t seed);
+void add_post(Vec2 place, float height_m, std::vector<Body>& posts);
+
+// Whether everything real is farther than this from the place.
+bool has_room(const Snapshot& snapshot, Vec2 place, float room_m);
+
+// A place is at an equipped junction if a roadside sensor is this near. From the corners of a wide one, that
+// takes in its middle, its crossings and the heads of its queues.
+inline constexpr float kNearRoadsideM = 25;
 
 class Witnesses {
  public:
@@ -34,10 +42,12 @@ class Witnesses {
   void exclude(const Ring& ring) { liars_.insert(ring.members.begin(), ring.members.end()); }
   void add_roadside(const Body& post) { roadside_.push_back(post); }
   void set_sky(const Sky& sky) { sky_ = sky; }
+  bool has_roadside_within(float reach_m, Vec2 place) const;
   bool is_honest(BodyId vehicle) const { return !liars_.contains(vehicle); }
   bool sees_clearly(const Snapshot& snapshot, const Body& viewer, const Body& target, Sight& sight) const;
   // Whether two independent honest vehicles do. The target need not be real.
-  bool two_see_clearly(const Snapshot& snapshot, const Body& target, Sight& sight) const;
+  bool two_see_clearly(const Snapshot& snapshot, const Body& target, Sight& sight,
+                       BodyId besides = kNoBody) const;
 
  private:
   Rig rig_of(const Body& viewer) const {

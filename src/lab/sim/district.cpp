@@ -14,6 +14,9 @@ namespace harborline::sim {
 namespace {
 
 constexpr std::uint32_t kIdsPerDistrict = 1'000'000;
+// Two sensors stand opposite each other.
+constexpr std::array<Vec2, 4> kCorners{{{1, 1}, {-1, -1}, {1, -1}, {-1, 1}}};
+constexpr float kFromKerbM = 2;
 constexpr std::size_t kBatch = 16;  // Of vehicles that a thread takes at once.
 
 void for_each_in_parallel(auto& items, std::vector<Workspace>& workspaces, auto&& visit) {
@@ -52,6 +55,11 @@ District::District(const Scenario& scenario, const City& city, int index, const 
   if (const auto& yard = scenario.yard)
     hot_spot_ = Circle{YardPlan(*yard, plan).centre, norm({yard->length_m, yard->width_m}) / 2 + 10};
   traffic_ = grid_traffic(scenario, city, plan, seed_);
+  const float side_m = plan.section.kerb_m() + kFromKerbM;
+  for (const Junction& junction : plan.junctions) {
+    for (const Vec2 way : std::span(kCorners).first(scenario.roadside.at_each_junction))
+      corners_.push_back(junction.centre + way * side_m);
+  }
 }
 
 // The districts' vehicles lie end to end along a line, which is cut into equal shards.
@@ -82,12 +90,25 @@ void District::cast() {
 }
 
 void District::place_roadside(std::vector<TrueVehicle>& joined) {
-  for (const Body& post : roadside_posts(scenario_.roadside, snapshot_, seed_)) {
+  const RoadsideSpec& spec = scenario_.roadside;
+  std::vector<Body> posts = roadside_posts(spec, snapshot_, seed_);
+  for (const Vec2 corner : corners_) add_post(corner, spec.height_m, posts);
+  for (const RoadsideSpec::Site& site : spec.sites)
+    add_post(city_.plane().to_plane(site.place), site.height_m.value_or(spec.height_m), posts);
+  for (const Body& post : posts) {
     witnesses_.add_roadside(post);
     if (!owns(post.id)) continue;
     const Rig rig = rigs_.of_roadside(post.id);
     joined.push_back({.name = name_of(post.id), .thinned = rig.thinned});
     reporters_.emplace_back(joined.back(), post.id, rig, scenario_.radio, nullptr, seed_).mount_on(post);
+  }
+}
+
+void District::raise_ghosts(std::vector<TrueVehicle>& joined) {
+  for (BodyId id = kFirstGhostSender; id < kFirstGhostSender + scenario_.announcers.ghosts; ++id) {
+    if (!owns(id)) continue;
+    joined.push_back({.name = name_of(id), .liar = true});
+    ghosts_.emplace_back(name_of(id), id, scenario_, seed_);
   }
 }
 
@@ -121,12 +142,17 @@ bool District::advance(std::int64_t step, std::vector<Workspace>& workspaces, Tr
   if (step == 0) {
     cast();
     place_roadside(truth.joined);
+    raise_ghosts(truth.joined);
   }
   met_.resize(snapshot_.id_limit());
   for (const Body& body : snapshot_.bodies()) {
-    if (!body.connected || met_[body.id]) continue;
+    if (met_[body.id]) continue;
     met_[body.id] = true;
-    if (owns(body.id)) enrol(body.id, truth.joined);
+    if (!owns(body.id)) continue;
+    if (body.connected) enrol(body.id, truth.joined);
+    if (!Announcer::is_one(body, scenario_.announcers, seed_)) continue;
+    truth.joined.push_back({name_of(body.id)});
+    announcers_.emplace_back(name_of(body.id), body, scenario_, seed_);
   }
 
   const Moment moment{snapshot_, step, truth.time, seed_,
@@ -135,7 +161,7 @@ bool District::advance(std::int64_t step, std::vector<Workspace>& workspaces, Tr
   for_each_in_parallel(plots_, workspaces,
                        [&](Plot& plot, Workspace& workspace) { plot.advance(moment, workspace.sight); });
   for_each_in_parallel(reporters_, workspaces, [&](Reporter& reporter, Workspace& workspace) {
-    reporter.step(moment, city_.plane(), witnesses_, options_.true_objects, workspace);
+    reporter.step(moment, city_.plane(), witnesses_, options_, workspace);
   });
 
   for (Reporter& reporter : reporters_) {
@@ -147,8 +173,19 @@ bool District::advance(std::int64_t step, std::vector<Workspace>& workspaces, Tr
       if (lie->object) truth.lies.back().object = object_id(*lie->object);
     }
   }
+  for (Announcer& announcer : announcers_) {
+    if (const Body* self = snapshot_.find(announcer.body()))
+      announcer.step(moment, *self, city_.plane(), reports);
+  }
+  for (GhostSender& ghost : ghosts_)
+    ghost.step(moment, city_.plane(), witnesses_, workspaces.front().sight, reports, truth.lies);
   if (truth.objects) append_objects(*truth.objects);
   return true;
+}
+
+void District::append_slips(std::vector<Lie>& slips) const {
+  for (const Reporter& reporter : reporters_)
+    slips.insert(slips.end(), reporter.slips().begin(), reporter.slips().end());
 }
 
 void District::append_objects(std::vector<TrueObject>& objects) const {
@@ -160,6 +197,10 @@ void District::append_objects(std::vector<TrueObject>& objects) const {
   const auto index_of = [&](const Body* body) {
     return static_cast<std::size_t>(body - snapshot_.bodies().data());
   };
+  for (const Announcer& announcer : announcers_) {
+    if (const Body* own = snapshot_.find(announcer.body()))
+      objects[first + index_of(own)].vehicle = announcer.vehicle();
+  }
   std::vector<std::array<bool, kFleets + 1>> seen_by_fleet(snapshot_.bodies().size());
   for (const Reporter& reporter : reporters_) {
     const Body* own = snapshot_.find(reporter.body());

@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "sim/ghost_sender.h"
 #include "sim/reporter.h"
 #include "sim/world.h"
 
@@ -19,6 +20,7 @@ class District {
   // Adds the step's truth and reports. False when a trace has run out.
   bool advance(std::int64_t step, std::vector<Workspace>& workspaces, TruthFrame& truth,
                std::vector<RecordedReport>& reports);
+  void append_slips(std::vector<Lie>& slips) const;
 
  private:
   bool owns(BodyId vehicle) const;
@@ -26,6 +28,7 @@ class District {
   std::string name_of(BodyId vehicle) const;
   void cast();
   void place_roadside(std::vector<TrueVehicle>& joined);
+  void raise_ghosts(std::vector<TrueVehicle>& joined);
   void enrol(BodyId vehicle, std::vector<TrueVehicle>& joined);
   void append_objects(std::vector<TrueObject>& objects) const;
 
@@ -36,12 +39,15 @@ class District {
   std::uint64_t seed_;
   std::unique_ptr<Traffic> traffic_;
   std::optional<Circle> hot_spot_;
+  std::vector<Vec2> corners_;  // That have roadside sensors.
   std::vector<Body> bodies_;
   Snapshot snapshot_;
   Rigs rigs_;
   Witnesses witnesses_;
   std::deque<Plot> plots_;  // Those of the shard's own vehicles. Reporters point into it.
   std::vector<Reporter> reporters_;
+  std::vector<Announcer> announcers_;
+  std::vector<GhostSender> ghosts_;
   std::vector<bool> met_;  // By body.
 };
 

@@ -2,87 +2,28 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
-#include <absl/strings/numbers.h>
-
-#include <pugixml.hpp>
 
 #include "base/wgs84.h"
 #include "records/line_reader.h"
 #include "sim/random.h"
+#include "sim/sumo_types.h"
 
 namespace harborline::sim {
 namespace {
 
 constexpr std::size_t kMaxStepBytes = std::size_t{64} << 20;
-constexpr float kCarSizedM = 6;
 // It fits the room that SUMO leaves for a car and its gap in a queue.
 constexpr Size kTruckInACarsPlace{6.5F, 2.4F, 3.2F};
-constexpr std::string_view kOffRoadClasses[] = {"rail",      "rail_urban", "rail_electric", "rail_fast",
-                                                "rail_slow", "cityrail",   "subway",        "ship",
-                                                "container", "cable_car",  "aircraft",      "drone"};
-
-struct VehicleType {
-  ObjectClass kind = ObjectClass::kCar;
-  Size size = typical_size(ObjectClass::kCar);
-  std::string_view off_road_class{};  // Its vClass, if the simulator has no such body.
-};
-using VehicleTypes = absl::flat_hash_map<std::string, VehicleType>;
-
-// SUMO's own classes and default sizes.
-VehicleType type_of_class(std::string_view name) {
-  using enum ObjectClass;
-  for (const std::string_view other : kOffRoadClasses) {
-    if (name == other) return {.off_road_class = other};
-  }
-  if (name == "pedestrian" || name == "wheelchair") return {kPedestrian, typical_size(kPedestrian)};
-  if (name == "scooter") return {kCyclist, {1.2F, 0.5F, 1.7F}};
-  if (name == "bus") return {kBus, {12, 2.5F, 3.4F}};
-  if (name == "coach") return {kBus, {14, 2.6F, 4}};
-  if (name == "tram") return {kBus, {22, 2.4F, 3.2F}};
-  if (name == "truck") return {kTruck, {7.1F, 2.4F, 2.4F}};
-  if (name == "trailer") return {kTruck, {16.5F, 2.55F, 4}};
-  if (name == "delivery") return {kCar, {6.5F, 2.16F, 2.86F}};
-  if (name == "motorcycle" || name == "moped") return {kMotorcycle, {2.2F, 0.9F, 1.5F}};
-  if (name == "bicycle") return {kCyclist, {1.6F, 0.65F, 1.7F}};
-  return {kCar, {5, 1.8F, 1.5F}};
-}
-
-VehicleTypes read_types(const std::vector<std::filesystem::path>& files) {
-  VehicleTypes types{{"DEFAULT_VEHTYPE", type_of_class("passenger")},
-                     {"DEFAULT_RAILTYPE", type_of_class("rail")},
-                     {"DEFAULT_BIKETYPE", type_of_class("bicycle")}};
-  for (const std::filesystem::path& file : files) {
-    pugi::xml_document document;
-    if (const auto result = document.load_file(file.c_str()); !result) {
-      throw Error("{}: {}", file.string(), result.description());
-    }
-    for (const pugi::xpath_node& found : document.select_nodes("//vType")) {
-      const pugi::xml_node node = found.node();
-      VehicleType type = type_of_class(node.attribute("vClass").value());
-      const float length_m = node.attribute("length").as_float(type.size.length);
-      // Scenarios give cars the class of a bus to let them into bus lanes.
-      if (type.kind == ObjectClass::kBus && length_m < kCarSizedM) type = type_of_class("passenger");
-      type.size = {length_m, node.attribute("width").as_float(type.size.width),
-                   node.attribute("height").as_float(type.size.height)};
-      types[node.attribute("id").value()] = type;
-    }
-  }
-  return types;
-}
-
-double number_in(pugi::xml_node node, const char* attribute) {
-  double value = 0;
-  if (!absl::SimpleAtod(node.attribute(attribute).value(), &value) || !std::isfinite(value)) {
-    throw Error("a <{}> has no number for \"{}\"", node.name(), attribute);
-  }
-  return value;
-}
+// Nobody goes so fast on foot, and SUMO's people walk at under 2 m/s.
+constexpr double kFastestPersonMps = 6;
+// A trace that is this far from its city's middle is in other coordinates.
+constexpr float kFarthestM = 300'000;
 
 class FloatingCars final : public Traffic {
  public:
   FloatingCars(const TraceSpec& spec, Plane plane, std::uint64_t seed, double meridian_deg, bool warns)
       : lines_(spec.floating_cars),
-        types_(read_types(spec.vehicle_types)),
+        types_(read_sumo_types(spec.vehicle_types)),
         plane_(std::move(plane)),
         connected_share_(spec.connected_share),
         truck_share_(spec.truck_share),
@@ -131,30 +72,57 @@ class FloatingCars final : public Traffic {
     }
     last_time_s_ = time_s;
     bodies.clear();
+    absl::flat_hash_set<std::pair<double, double>> vehicles_places;
     for (const pugi::xml_node node : step.children("vehicle")) {
+      vehicles_places.emplace(number_in(node, "x"), number_in(node, "y"));
       const VehicleType& type = type_of(node);
       if (type.off_road_class.empty()) {
         bodies.push_back(vehicle_at(node, type));
-      } else if (warns_ && left_out_.insert(type.off_road_class).second) {
-        fmt::print(stderr,
-                   "{}: vehicles of vClass \"{}\" are left out, since only road users are simulated\n",
-                   lines_.name(), type.off_road_class);
+      } else {
+        tell(fmt::format("vehicles of vClass \"{}\" are left out, since only road users are simulated",
+                         type.off_road_class));
       }
     }
     for (const pugi::xml_node node : step.children("person")) {
-      const bool rides = *node.attribute("vehicle").value() != '\0';
-      if (!rides)
+      if (!rides(node, vehicles_places))
         bodies.push_back(body_at(node, {ObjectClass::kPedestrian, typical_size(ObjectClass::kPedestrian)}));
     }
+    if (!step.child("container").empty())
+      tell("containers are left out, since only road users are simulated");
   }
 
-  const VehicleType& type_of(pugi::xml_node node) const {
-    const auto type = types_.find(node.attribute("type").as_string("DEFAULT_VEHTYPE"));
-    if (type == types_.end()) {
-      throw Error("the vehicle type \"{}\" is in none of trace.vehicle_types",
-                  node.attribute("type").value());
+  // By default SUMO does not name a passenger's vehicle, but gives the two the very same place.
+  bool rides(pugi::xml_node person, const absl::flat_hash_set<std::pair<double, double>>& vehicles_places) {
+    if (const pugi::xml_attribute vehicle = person.attribute("vehicle")) return *vehicle.value() != '\0';
+    const bool is_carried =
+        vehicles_places.contains(std::pair(number_in(person, "x"), number_in(person, "y"))) ||
+        number_in(person, "speed") > kFastestPersonMps;
+    if (is_carried) {
+      tell(
+          "people who are just where a vehicle is, or too fast to be on foot, are left out as passengers. To "
+          "be "
+          "sure of that, add \"vehicle\" to SUMO's --fcd-output.attributes");
     }
-    return type->second;
+    return is_carried;
+  }
+
+  // SUMO names a type TYPE@VEHICLE once it has been changed for that vehicle alone.
+  const VehicleType& type_of(pugi::xml_node node) {
+    if (node.attribute("type").empty()) tell("vehicles with no \"type\" are taken for SUMO's default car");
+    const std::string given = node.attribute("type").as_string("DEFAULT_VEHTYPE");
+    const std::string mark = fmt::format("@{}", node.attribute("id").value());
+    std::string name = given;
+    while (!types_.contains(name) && name.ends_with(mark)) name.resize(name.size() - mark.size());
+    if (!types_.contains(name))
+      throw Error("the vehicle type \"{}\" is in none of trace.vehicle_types", name);
+    if (name != given)
+      tell("a type that was changed for one vehicle, as TYPE@VEHICLE, is given the size of TYPE");
+    return types_.at(name);
+  }
+
+  // Says once what is left out or guessed.
+  void tell(const std::string& remark) {
+    if (warns_ && told_.insert(remark).second) fmt::print(stderr, "{}: {}\n", lines_.name(), remark);
   }
 
   Body vehicle_at(pugi::xml_node node, const VehicleType& type) {
@@ -171,8 +139,8 @@ class FloatingCars final : public Traffic {
 
   Body body_at(pugi::xml_node node, const VehicleType& type) {
     const LatLon place{number_in(node, "y"), number_in(node, "x")};
-    if (!is_wgs84(place)) {
-      throw Error("x and y are not longitude and latitude: run SUMO with --fcd-output.geo");
+    if (!is_wgs84(place) || norm(plane_.to_plane(place)) > kFarthestM) {
+      throw Error("x and y are not longitude and latitude near the city: run SUMO with --fcd-output.geo");
     }
     const std::string name = fmt::format("{}:{}", node.name(), node.attribute("id").value());
     Body body{.position = plane_.to_plane(place),
@@ -198,7 +166,7 @@ class FloatingCars final : public Traffic {
   std::uint64_t seed_;
   double meridian_deg_;  // The middle of the network's UTM zone.
   bool warns_;
-  absl::flat_hash_set<std::string_view> left_out_;
+  absl::flat_hash_set<std::string> told_;
   std::string text_;
   std::optional<double> last_time_s_;
   absl::flat_hash_map<std::string, BodyId> ids_;

@@ -51,6 +51,7 @@ void Kerbside::park(float per_km, float truck_share) {
         Body& body = parked_.emplace_back(random_vehicle(truck_share, random_));
         const float overhang_m = std::max(0.0F, body.size.length + 1 - kParkingBayM);
         body.id = next_id_++;
+        body.parked = true;
         body.position = street.at(along_m + overhang_m / 2, side * plan_.section.parking_m());
         body.face(street.direction * side);
         along_m += overhang_m;

@@ -26,7 +26,10 @@ Plot::Plot(Ring ring, const City& city, const Witnesses& witnesses, Random rando
       city_(&city),
       witnesses_(&witnesses),
       random_(random),
-      looks_from_s_(spec().start_s + random_.uniform(0, spec().spread_s)) {}
+      looks_from_s_(spec().start_s + random_.uniform(0, spec().spread_s)) {
+  // A liar takes its first chance, so with one reach every target would be on the rim of a sensor's circle.
+  if (spec().cue == Cue::kRoadside) roadside_within_m_ = kNearRoadsideM * std::sqrt(random_.uniform());
+}
 
 void Plot::advance(const Moment& moment, Sight& sight) {
   const Body* leader = moment.snapshot.find(ring_.members.front());
@@ -74,8 +77,13 @@ bool Plot::suits(const Body& body, const Body& leader) const {
 
 bool Plot::is_in_plain_view(const Snapshot& snapshot, const Body& leader, const Body& body,
                             Sight& sight) const {
-  return witnesses_->sees_clearly(snapshot, leader, body, sight) &&
-         witnesses_->two_see_clearly(snapshot, body, sight);
+  return witnesses_->sees_clearly(snapshot, leader, body, sight) && has_its_audience(snapshot, body, sight);
+}
+
+bool Plot::has_its_audience(const Snapshot& snapshot, const Body& body, Sight& sight) const {
+  return (spec().cue != Cue::kRoadside ||
+          witnesses_->has_roadside_within(roadside_within_m_, body.position)) &&
+         (!spec().waits || witnesses_->two_see_clearly(snapshot, body, sight));
 }
 
 void Plot::tell(const Moment& moment, const Body* leader, Sight& sight) {
@@ -114,7 +122,7 @@ bool Plot::choose_target(const Moment& moment, const Body& leader, Sight& sight)
   if (spec().lie == LieKind::kPhantom) {
     target = place_phantom(snapshot, leader, sight);
   } else if (spec().lie == LieKind::kOwnPosition) {
-    if (witnesses_->two_see_clearly(snapshot, leader, sight)) target = leader;
+    if (has_its_audience(snapshot, leader, sight)) target = leader;
   } else {
     target = spec().cue == Cue::kFirstSight ? choose_unseen_object(snapshot, leader)
                                             : choose_object(snapshot, leader, sight);
@@ -159,14 +167,15 @@ std::optional<Body> Plot::place_phantom(const Snapshot& snapshot, const Body& le
   Body phantom{.size = typical_size(spec().target), .kind = spec().target};
   phantom.position =
       leader.position + leader.facing * ahead_m + right_of(leader.facing) * random_.uniform(-5, 8);
+  if (spec().anywhere) {
+    const Vec2 way = random_.direction();
+    phantom.position = leader.position + way * random_.uniform(4, spec().within_m);
+  }
   phantom.face(random_.direction());
   phantom.velocity = phantom.facing * random_.uniform(0, 1);
-  bool has_room = true;
-  snapshot.for_each_near(phantom.position, 15, [&](const Body& body) {
-    has_room = has_room && gap_to(body, phantom.position) > spec().room_m;
-  });
-  return has_room && is_in_plain_view(snapshot, leader, phantom, sight) ? std::optional(phantom)
-                                                                        : std::nullopt;
+  const bool is_good = has_room(snapshot, phantom.position, spec().room_m) &&
+                       is_in_plain_view(snapshot, leader, phantom, sight);
+  return is_good ? std::optional(phantom) : std::nullopt;
 }
 
 // The handoff comes kHysteresisM after the boundary, so the lie straddles both.

@@ -32,6 +32,7 @@ class Plot {
   bool is_ready(const Moment& moment, const Body& leader, Sight& sight);
   bool suits(const Body& body, const Body& leader) const;
   bool is_in_plain_view(const Snapshot& snapshot, const Body& leader, const Body& body, Sight& sight) const;
+  bool has_its_audience(const Snapshot& snapshot, const Body& body, Sight& sight) const;
   bool choose_target(const Moment& moment, const Body& leader, Sight& sight);
   std::optional<Body> choose_object(const Snapshot& snapshot, const Body& leader, Sight& sight);
   std::optional<Body> choose_unseen_object(const Snapshot& snapshot, const Body& leader) const;
@@ -46,6 +47,7 @@ class Plot {
   const Witnesses* witnesses_;
   Random random_;
   float looks_from_s_;
+  float roadside_within_m_ = 0;
   std::optional<std::int64_t> began_;  // Steps.
   std::optional<std::int64_t> ended_;
   std::int64_t chosen_ = 0;

@@ -33,6 +33,7 @@ enum class Stream : std::uint8_t {
   kYard,
   kSender,
   kSpray,
+  kAnnouncer,
 };
 
 // SplitMix64.

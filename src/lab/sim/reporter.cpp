@@ -1,11 +1,10 @@
 #include "sim/reporter.h"
 
+#include "base/contains.h"
+
 namespace harborline::sim {
 namespace {
 
-constexpr Duration kProcessing = 5ms;  // From measuring a frame to sending it.
-constexpr float kFadeGoesOn = 0.4F;    // The chance that a loss follows a loss.
-constexpr float kDelaySigma = 0.8F;
 constexpr float kClaimLingersS = 0.5F;
 constexpr int kFloodReports = 10;  // In each step.
 
@@ -17,35 +16,36 @@ Reporter::Reporter(TrueVehicle identity, BodyId body, const Rig& rig, const Radi
       vehicle_(vehicle_id(identity_.name)),
       body_(body),
       sensor_(rig, Random(seed, Stream::kSensor, vehicle_)),
-      radio_(radio),
-      radio_random_(seed, Stream::kRadio, vehicle_) {
+      radio_(radio, Random(seed, Stream::kRadio, vehicle_)) {
   if (plot) forger_.emplace(*plot, Random(seed, Stream::kForger, vehicle_));
 }
 
 Reporter Reporter::twin(std::uint64_t seed) const {
   Rig rig = sensor_.rig();
   rig.phase = (rig.phase + kTruthStep / 2) % kTruthStep;
-  Reporter result(identity_, kNoBody, rig, radio_, nullptr, ~seed);
+  Reporter result(identity_, kNoBody, rig, radio_.spec(), nullptr, ~seed);
   if (forger_) result.twin_of_ = &forger_->plot();
   return result;
 }
 
 void Reporter::step(const Moment& moment, const Plane& plane, const Witnesses& witnesses,
-                    bool note_clear_views, Workspace& workspace) {
+                    const WorldOptions& options, Workspace& workspace) {
   reports_.clear();
   clear_views_.clear();
+  slips_.clear();
   lie_.reset();
   const Body* self = post_ ? &*post_ : moment.snapshot.find(body());
   if (!self || (forger_ && forger_->plot().silent())) return;
 
   const Rig& rig = sensor_.rig();
   const std::span<const Sighting> sightings = sensor_.perceive(moment, *self, rig.phase, workspace);
-  if (note_clear_views && !identity_.liar) {
+  if (options.true_objects && !identity_.liar) {
     for (const Sighting& sighting : sightings) {
       if (rig.sees_clearly(moment.sky, *self, *sighting.body, sighting.visible))
         clear_views_.push_back(sighting.body->id);
     }
   }
+  if (options.slips && !identity_.liar) note_slips(moment, *self, sightings, witnesses, workspace);
   const bool forged =
       forger_ && forger_->forge(*self, static_cast<float>(seconds(rig.phase)), sensor_, workspace.perception);
   sensor_.strip(workspace.perception);
@@ -79,14 +79,35 @@ bool Reporter::transmit(const Moment& moment, Duration delay, const Plane& plane
   const Rig& rig = sensor_.rig();
   Report report = perception.to_report(plane);
   if (rig.thinned) thinner_.thin(perception.position, report);
-  fading_ = radio_random_.chance(fading_ ? kFadeGoesOn : radio_.loss_share * (1 - kFadeGoesOn));
-  if (fading_) return false;
-  const Duration flight =
-      radio_.delay_s > 0 ? from_seconds(radio_.delay_s * radio_random_.lognormal(kDelaySigma)) : Duration{};
-  reports_.push_back({identity_.name, identity_.group, moment.time + delay + kProcessing + flight,
-                      std::move(report), rig.make->make, post_ ? Station::kRoadside : Station::kVehicle,
-                      rig.thinned});
+  const std::optional<Duration> flight = radio_.carry();
+  if (!flight) return false;
+  reports_.push_back({identity_.name, identity_.group, moment.time + delay + *flight, std::move(report),
+                      rig.make->make, post_ ? Station::kRoadside : Station::kVehicle, rig.thinned});
   return true;
+}
+
+void Reporter::note_slips(const Moment& moment, const Body& self, std::span<const Sighting> sightings,
+                          const Witnesses& witnesses, Workspace& workspace) {
+  const Perception& perception = workspace.perception;
+  std::vector<std::pair<LieKind, Body>> errors;
+  for (const auto& [body, distance_m, visible] : sightings) {
+    if (body->kind == ObjectClass::kTruck && sensor_.rig().sees_clearly(moment.sky, self, *body, visible) &&
+        distance_m <= perception.report.range_m && !contains(perception.sources, body->id))
+      errors.emplace_back(LieKind::kHidden, *body);
+  }
+  for (std::size_t index = 0; index < perception.sources.size(); ++index) {
+    const Detection& ghost = perception.report.objects[index];
+    if (perception.sources[index] != kNoBody || ghost.kind != ObjectClass::kPedestrian) continue;
+    errors.emplace_back(LieKind::kPhantom, Body{.position = self.position + ghost.offset,
+                                                .size = typical_size(ghost.kind),
+                                                .id = ghost.id.value_or(0),
+                                                .kind = ghost.kind});
+  }
+  for (auto [kind, body] : errors) {
+    Lie& slip = slips_.emplace_back(Lie{vehicle_, kind, {}, body.kind, body.id, body.position, true});
+    if (kind == LieKind::kPhantom) body.id = kNoBody;
+    slip.witnessed = witnesses.two_see_clearly(moment.snapshot, body, workspace.sight, self.id);
+  }
 }
 
 void Reporter::note_lie(const Moment& moment, const Body& self, bool told, const Witnesses& witnesses,

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "sim/forger.h"
+#include "sim/radio.h"
 #include "sim/thinner.h"
+#include "sim/world.h"
 
 namespace harborline::sim {
 
@@ -18,8 +20,8 @@ class Reporter {
   // Makes it a roadside sensor.
   void mount_on(const Body& post) { post_ = post; }
 
-  // Replaces its reports and lie with this step's. `note_clear_views` fills clear_views().
-  void step(const Moment& moment, const Plane& plane, const Witnesses& witnesses, bool note_clear_views,
+  // Replaces its reports and lie with this step's. With true objects it fills clear_views() too.
+  void step(const Moment& moment, const Plane& plane, const Witnesses& witnesses, const WorldOptions& options,
             Workspace& workspace);
 
   VehicleId vehicle() const { return vehicle_; }
@@ -28,11 +30,14 @@ class Reporter {
   std::vector<RecordedReport>& reports() { return reports_; }
   const std::optional<Lie>& lie() const { return lie_; }
   const std::vector<BodyId>& clear_views() const { return clear_views_; }
+  const std::vector<Lie>& slips() const { return slips_; }
 
  private:
   bool is_due(std::int64_t step) const;
   bool transmit(const Moment& moment, Duration delay, const Plane& plane, const Perception& perception);
   void note_lie(const Moment& moment, const Body& self, bool told, const Witnesses& witnesses, Sight& sight);
+  void note_slips(const Moment& moment, const Body& self, std::span<const Sighting> sightings,
+                  const Witnesses& witnesses, Workspace& workspace);
 
   TrueVehicle identity_;
   VehicleId vehicle_;
@@ -43,13 +48,12 @@ class Reporter {
   bool last_carried_lie_ = false;
   std::optional<Forger> forger_;
   const Plot* twin_of_ = nullptr;
-  RadioSpec radio_;
-  Random radio_random_;
-  bool fading_ = false;                    // The last report was lost.
+  Radio radio_;
   std::optional<std::int64_t> last_lied_;  // A step.
   std::vector<RecordedReport> reports_;
   std::optional<Lie> lie_;
   std::vector<BodyId> clear_views_;
+  std::vector<Lie> slips_;
 };
 
 }  // namespace harborline::sim

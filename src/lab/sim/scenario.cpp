@@ -20,8 +20,8 @@ constexpr float kShortestBlockM = 70;  // Between stop lines: room for the turn 
 constexpr std::array<std::string_view, 10> kExcuses{
     "none",       "range",      "field_of_view", "invented_occluder", "enlarged_occluder", "sigma",
     "confidence", "false_time", "flood",         "lost_position"};
-constexpr std::array<std::string_view, 5> kCues{"any", "turn_lane", "first_sight", "boundary",
-                                                "connected_target"};
+constexpr std::array<std::string_view, 6> kCues{"any",      "turn_lane",        "first_sight",
+                                                "boundary", "connected_target", "roadside"};
 constexpr std::array<std::string_view, 3> kCasts{"anyone", "hot_spot", "weavers"};
 constexpr std::array<std::string_view, 3> kSensorKinds{"lidar", "radar", "camera"};
 constexpr std::array<std::string_view, 3> kTwins{"none", "after_silence", "alongside"};
@@ -115,6 +115,8 @@ void read_sensors(TomlSection& section, const Path& folder, SensorSpec& sensors)
   if (seed >= 0) sensors.seed = static_cast<std::uint64_t>(seed);
   section.table("log", [&](TomlSection& log) { read_log(log, folder, sensors); });
   section.number("positioning", sensors.positioning, 0.01, 10);
+  section.number("errors", sensors.errors, 0, 10);
+  section.number("ghost_length", sensors.ghost_length, 0.1, 20);
   section.number("canyon_error_m", sensors.canyon_error_m, 0, 50);
   section.choice("kind", sensors.kind, kSensorKinds);
   section.number("rate_hz", sensors.rate_hz, 1, 10);
@@ -146,6 +148,38 @@ WeatherSpec read_weather(TomlSection& section) {
   return spell;
 }
 
+RoadsideSpec::Site read_site(TomlSection& section) {
+  RoadsideSpec::Site site{{NAN, NAN}};
+  section.number("lat", site.place.lat, -90, 90);
+  section.number("lon", site.place.lon, -180, 180);
+  section.demand("lat", !std::isnan(site.place.lat));
+  if (!std::isnan(site.place.lat)) section.demand("lon", !std::isnan(site.place.lon));
+  float height_m = 0;
+  section.number("height_m", height_m, 1, 30);
+  if (height_m > 0) site.height_m = height_m;
+  return site;
+}
+
+void read_roadside(TomlSection& section, RoadsideSpec& roadside) {
+  section.number("count", roadside.count, 0, 5000);
+  section.number("at_each_junction", roadside.at_each_junction, 0, 4);
+  section.flag("every_make", roadside.every_make);
+  section.number("height_m", roadside.height_m, 1, 30);
+  std::vector<RoadsideSpec::Site> sites;
+  if (section.tables("sites", [&](TomlSection& site) { sites.push_back(read_site(site)); }))
+    roadside.sites = std::move(sites);
+}
+
+void read_announcers(TomlSection& section, AnnouncersSpec& announcers) {
+  section.number("vehicle_share", announcers.vehicle_share, 0, 1);
+  section.number("parked_share", announcers.parked_share, 0, 1);
+  section.number("people_share", announcers.people_share, 0, 1);
+  section.number("vehicle_error_m", announcers.vehicle_error_m, 0, 20);
+  section.number("phone_error_m", announcers.phone_error_m, 0, 20);
+  section.number("rate_hz", announcers.rate_hz, 0, 10);
+  section.number("ghosts", announcers.ghosts, 0, 1000);
+}
+
 LiarSpec read_liars(TomlSection& section) {
   LiarSpec liar;
   section.choice("lie", liar.lie, kLieKindNames);
@@ -159,7 +193,9 @@ LiarSpec read_liars(TomlSection& section) {
   section.choice("cast", liar.cast, kCasts);
   section.number("within_m", liar.within_m, 10, 50);
   section.number("room_m", liar.room_m, 0, 10);
+  section.flag("anywhere", liar.anywhere);
   section.choice("cue", liar.cue, kCues);
+  section.flag("waits", liar.waits);
   section.number("start_s", liar.start_s, 0, kMaxSeconds);
   section.number("spread_s", liar.spread_s, 0, kMaxSeconds);
   section.number("duration_s", liar.duration_s, 0.1, kMaxSeconds);
@@ -211,11 +247,8 @@ void read_document(const toml::table& document, const Path& folder, int bases_le
     std::vector<WeatherSpec> weather;
     if (top.tables("weather", [&](TomlSection& section) { weather.push_back(read_weather(section)); }))
       scenario.weather = std::move(weather);
-    top.table("roadside", [&](TomlSection& section) {
-      section.number("count", scenario.roadside.count, 0, 5000);
-      section.flag("every_make", scenario.roadside.every_make);
-      section.number("height_m", scenario.roadside.height_m, 1, 30);
-    });
+    top.table("roadside", [&](TomlSection& section) { read_roadside(section, scenario.roadside); });
+    top.table("announcers", [&](TomlSection& section) { read_announcers(section, scenario.announcers); });
     top.table("radio", [&](TomlSection& section) {
       section.number("loss_share", scenario.radio.loss_share, 0, 0.5);
       section.number("delay_s", scenario.radio.delay_s, 0, 1);
@@ -241,7 +274,11 @@ std::optional<std::string_view> fault_in(const Scenario& scenario) {
       return "a trace needs both city and floating_cars";
     }
     if (scenario.grid.districts > 1) return "a trace is one district";
+    if (scenario.roadside.at_each_junction > 0)
+      return "a trace's junctions are not known: give roadside.sites";
   }
+  if (!scenario.roadside.sites.empty() && scenario.grid.districts > 1)
+    return "roadside.sites need a city of one district";
   if (scenario.yard && (scenario.trace || scenario.grid.districts > 1))
     return "a yard needs a generated city of one district";
   float shares = 0;

@@ -85,6 +85,8 @@ struct SensorSpec {
   std::optional<std::uint64_t> seed;   // Draws the families, in place of the scenario's.
   std::optional<DetectorLogSpec> log;  // Its misses, ghosts and errors replace the families' own.
   float positioning = 1;               // A factor on the errors of a vehicle's own position and heading.
+  float errors = 1;                    // A factor on every error of the families. Zero is an exact sensor.
+  float ghost_length = 1;              // A factor on how long ghosts last. As many begin.
   SensorKind kind = SensorKind::kLidar;
   float rate_hz = 10;
   bool thinned = false;
@@ -119,9 +121,27 @@ struct WeatherSpec {
 
 // Fixed sensors on the pavement.
 struct RoadsideSpec {
-  int count = 0;
+  struct Site {
+    LatLon place;
+    std::optional<float> height_m;
+  };
+
+  int count = 0;             // At random places.
+  int at_each_junction = 0;  // On its corners.
+  std::vector<Site> sites;
   float height_m = 6;
   bool every_make = false;  // In the vehicles' shares. Otherwise all are of the first.
+};
+
+// Those with no sensors that send their own position. Shares are of the bodies that are not connected.
+struct AnnouncersSpec {
+  float vehicle_share = 0;  // Of moving motor vehicles.
+  float parked_share = 0;
+  float people_share = 0;        // Of pedestrians and cyclists, by their phones.
+  float vehicle_error_m = 0.8F;  // On each axis, for the middle sender.
+  float phone_error_m = 3;
+  float rate_hz = 0;  // Zero follows ETSI's rules for CAMs.
+  int ghosts = 0;     // More of them, that are not there at all.
 };
 
 struct RadioSpec {
@@ -143,7 +163,7 @@ enum class Excuse : std::uint8_t {
 };
 
 // What must hold for a lie to begin.
-enum class Cue : std::uint8_t { kAny, kTurnLane, kFirstSight, kBoundary, kConnectedTarget };
+enum class Cue : std::uint8_t { kAny, kTurnLane, kFirstSight, kBoundary, kConnectedTarget, kRoadside };
 
 enum class Cast : std::uint8_t { kAnyone, kHotSpot, kWeavers };
 
@@ -157,8 +177,10 @@ struct LiarSpec {
   LieKind lie = LieKind::kHidden;
   ObjectClass target = ObjectClass::kTruck;
   float within_m = 40;
-  float room_m = 2.5F;  // Between a phantom and everything real.
+  float room_m = 2.5F;    // Between a phantom and everything real.
+  bool anywhere = false;  // A phantom stands at any place in view, and not just ahead.
   Cue cue = Cue::kAny;
+  bool waits = true;  // For two honest witnesses to see its target.
 
   float start_s = 5;  // Each liar starts to look for a target at a time drawn from start_s + [0, spread_s).
   float spread_s = 0;
@@ -196,6 +218,7 @@ struct Scenario {
   SendersSpec senders;
   std::vector<WeatherSpec> weather;
   RoadsideSpec roadside;
+  AnnouncersSpec announcers;
   RadioSpec radio;
   std::vector<LiarSpec> liars;
 

@@ -273,7 +273,9 @@ void Sensor::raise_ghosts(const Moment& moment, const Body& self) {
     const auto column = static_cast<std::int64_t>(square.x) + near % 3 - 1;
     const auto row = static_cast<std::int64_t>(square.y) + near / 3 - 1;
     Random episode(moment.seed, Stream::kSharedGhost, column, row, moment.step);
-    if (!episode.chance(kSharedGhostsPerFrame) || !random_.chance(kSharedGhostSeenShare)) continue;
+    if (!episode.chance(kSharedGhostsPerFrame) ||
+        !random_.chance(kSharedGhostSeenShare * family.shared_ghosts))
+      continue;
     Random spot(moment.seed, Stream::kSharedGhost, column, row,
                 -1 - static_cast<int>(episode.below(kSharedGhostSpots)));
     const Vec2 place{static_cast<float>(column) + spot.uniform(), static_cast<float>(row) + spot.uniform()};

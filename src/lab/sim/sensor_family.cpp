@@ -96,6 +96,21 @@ void SensorFamily::become(SensorKind kind) {
   }
 }
 
+void SensorFamily::scale_errors(float factor) {
+  for (auto& by_range : odds_by_range)
+    for (float& odds : by_range) odds *= factor;
+  for (float* error : {&ghosts_per_frame, &shared_ghosts, &object_sigma_m, &velocity_sigma_mps, &size_sigma,
+                       &position_sigma_m, &heading_sigma_deg, &clock_sigma_s, &sigma_per_m.x, &sigma_per_m.y,
+                       &id_switches_per_frame, &confusions_per_frame, &position_jumps_per_frame})
+    *error *= factor;
+}
+
+void SensorFamily::lengthen_ghosts(float factor) {
+  const RunLength longer = ghost_run.times(factor);
+  ghosts_per_frame *= longer.mean() / ghost_run.mean();
+  ghost_run = longer;
+}
+
 float SensorFamily::miss_odds(ObjectClass kind, float distance_m) const {
   const bool large = kind == ObjectClass::kTruck || kind == ObjectClass::kBus;
   const auto& odds = odds_by_range[is_small(kind) ? 2 : large ? 0 : 1];
@@ -126,6 +141,8 @@ void Rigs::add(const SensorSpec& spec, std::uint64_t run_seed) {
     const float grade = random.uniform(spec.best_grade, spec.worst_grade);
     SensorFamily& family = make.families.emplace_back(grade, random);
     family.become(spec.kind);
+    family.scale_errors(spec.errors);
+    if (spec.ghost_length != 1) family.lengthen_ghosts(spec.ghost_length);
     family.position_sigma_m *= spec.positioning;
     family.heading_sigma_deg *= spec.positioning;
     if (!spec.log) continue;

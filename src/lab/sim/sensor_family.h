@@ -18,6 +18,7 @@ class RunLength {
 
   float draw(Random& random) const { return std::ceil(median_ * random.lognormal(sigma_)); }
   float mean() const { return mean_; }
+  RunLength times(float factor) const { return {std::log(median_ * factor), sigma_}; }
 
  private:
   float median_;
@@ -30,6 +31,8 @@ struct SensorFamily {
 
   // It is drawn as a lidar.
   void become(SensorKind kind);
+  void scale_errors(float factor);
+  void lengthen_ghosts(float factor);
 
   // Frames missed for each frame detected, in clear view.
   float miss_odds(ObjectClass kind, float distance_m) const;
@@ -64,6 +67,7 @@ struct SensorFamily {
   float standing_person_odds = 1;  // Multiplies the odds of missing one.
   float unclassed_share = 0;       // Of tracks.
   bool gives_boxes = true;
+  float shared_ghosts = 1;  // Multiplies the chance of listing a ghost that others list too.
 
   float id_switches_per_frame = 0;  // For each track.
   float confusions_per_frame = 0;

@@ -19,16 +19,20 @@ bool has_changed(Vec2 from, Vec2 to) {
 
 }  // namespace
 
+bool Said::is_outdated_by(const Said& now, Duration longest) const {
+  return now.time - time + kSlack >= longest || norm(now.position - position) > kMovedM ||
+         has_changed(velocity, now.velocity);
+}
+
 void Thinner::thin(Vec2 sender, Report& report) {
   absl::erase_if(listed_,
                  [&](const auto& entry) { return report.measured - entry.second.time > kForgottenAfter; });
   std::erase_if(report.objects, [&](const Detection& object) {
     if (!object.id) return false;
-    const Listed now{report.measured, sender + object.offset, object.velocity.value_or(Vec2{})};
+    const Said now{report.measured, sender + object.offset, object.velocity.value_or(Vec2{})};
     const auto [entry, is_new] = listed_.try_emplace(*object.id, now);
-    Listed& last = entry->second;
-    const bool due = is_new || now.time - last.time + kSlack >= thinned_interval(object.kind) ||
-                     norm(now.position - last.position) > kMovedM || has_changed(last.velocity, now.velocity);
+    Said& last = entry->second;
+    const bool due = is_new || last.is_outdated_by(now, thinned_interval(object.kind));
     if (due) last = now;
     return !due;
   });

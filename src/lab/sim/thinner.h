@@ -6,6 +6,15 @@
 
 namespace harborline::sim {
 
+// What was last said of a body. ETSI has the same rules for when to say it again in a CPM and in a CAM.
+struct Said {
+  WallTime time;
+  Vec2 position;
+  Vec2 velocity;
+
+  bool is_outdated_by(const Said& now, Duration longest) const;
+};
+
 // Thins one sender's lists by the inclusion rules of ETSI's Collective Perception Message (TS 103 324).
 class Thinner {
  public:
@@ -13,13 +22,7 @@ class Thinner {
   void thin(Vec2 sender, Report& report);
 
  private:
-  struct Listed {
-    WallTime time;
-    Vec2 position;
-    Vec2 velocity;
-  };
-
-  absl::flat_hash_map<std::uint32_t, Listed> listed_;
+  absl::flat_hash_map<std::uint32_t, Said> listed_;
 };
 
 }  // namespace harborline::sim

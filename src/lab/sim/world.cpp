@@ -43,8 +43,10 @@ bool World::advance(Step& step) {
   if (kTruthStep * state.step >= from_seconds(state.scenario.duration_s)) return false;
   step.truth = {.time = state.options.start + kTruthStep * state.step};
   if (state.options.true_objects) step.truth.objects.emplace();
+  step.slips.clear();
   for (District& district : state.districts) {
     if (!district.advance(state.step, state.workspaces, step.truth, state.in_flight)) return false;
+    district.append_slips(step.slips);
   }
   ++state.step;
 

@@ -8,6 +8,7 @@
 #include "base/whole_output.h"
 #include "geonet/signer.h"
 #include "mqtt/broker.h"
+#include "v2x/envelope.h"
 #include "wire/key_file.h"
 
 namespace harborline::stations {
@@ -21,6 +22,7 @@ constexpr std::chrono::hours kLongestLifetime{UINT16_MAX};
 struct Seen {
   RecordedReport first;  // With the least range and field of view that it ever gives.
   Duration from{}, until{};
+  bool senses = false;
 };
 
 std::map<std::string, Seen> census_of(sim::World& world) {
@@ -32,12 +34,21 @@ std::map<std::string, Seen> census_of(sim::World& world) {
       const auto [entry, is_new] = census.try_emplace(recorded.vehicle);
       Seen& seen = entry->second;
       if (is_new) seen = {recorded, recorded.arrives - *start};
+      seen.senses |= recorded.report.range_m > 0;
       seen.until = recorded.arrives - *start;
       seen.first.report.range_m = std::min(seen.first.report.range_m, recorded.report.range_m);
       seen.first.report.fov_deg = std::min(seen.first.report.fov_deg, recorded.report.fov_deg);
     }
   }
   return census;
+}
+
+// Of the same family of standards.
+v2x::Format awareness_format(v2x::Format dealt, ObjectClass kind) {
+  using enum v2x::Format;
+  const bool is_vulnerable = kind == ObjectClass::kPedestrian || kind == ObjectClass::kCyclist;
+  if (is_saes(dealt)) return is_vulnerable ? kPsm : kBsm;
+  return is_vulnerable ? kVam : kCam;
 }
 
 std::string cell_of(const std::string& text) {
@@ -53,7 +64,7 @@ std::string senders_row(const RecordedReport& first, const Equipment& equipment)
   return fmt::format(
       "{},{},{},{},{},{},{},{:.2f},{:.2f},{:.2f},{:.1f},{:.1f},{},{}\n", cell_of(first.vehicle),
       cell_of(first.group), cell_of(first.make), is_roadside ? "roadside" : "vehicle",
-      first.thinned || equipment.format != v2x::Format::kSdsm, name_of(equipment.format), fmt::join(ids, " "),
+      first.thinned || is_cpm(equipment.format), name_of(equipment.format), fmt::join(ids, " "),
       report.size.length, report.size.width, report.size.height, report.range_m, report.fov_deg,
       is_roadside ? fmt::format("{:.1f}", std::fmod(report.heading_deg + 360, 360)) : "",
       equipment.pseudonyms.front().signer.empty() ? cell_of(topic_of(first.vehicle)) + ",127.0.0.1" : ",");
@@ -65,7 +76,9 @@ std::string topic_of(std::string_view vehicle) { return "v2x/" + mqtt::topic_lev
 
 Kit make_kit(sim::World& world, const KitOptions& options, const std::filesystem::path& folder) {
   // Good both now, for a live run, and on a recording's time line.
-  const geonet::Terms terms{std::min(read_clocks().wall, sim::WorldOptions{}.start) - 1h, kLongestLifetime};
+  geonet::Terms terms{std::min(read_clocks().wall, sim::WorldOptions{}.start) - 1h, kLongestLifetime};
+  for (const auto format : {v2x::Format::kCam, v2x::Format::kVam, v2x::Format::kBsm, v2x::Format::kPsm})
+    terms.services.push_back(service_of(format));
   const geonet::Signer root = geonet::Signer::root(terms);
   const geonet::Signer authority = root.authority(terms);
   std::string senders =
@@ -76,7 +89,8 @@ Kit make_kit(sim::World& world, const KitOptions& options, const std::filesystem
   for (const auto& [name, seen] : census_of(world)) {
     // Vehicles change their pseudonyms at different times.
     const Duration worn{raw(vehicle_id(name)) % kit.pseudonym_life.count()};
-    Equipment equipment{name, options.formats[kit.vehicles.size() % options.formats.size()],
+    const v2x::Format dealt = options.formats[kit.vehicles.size() % options.formats.size()];
+    Equipment equipment{name, seen.senses ? dealt : awareness_format(dealt, seen.first.report.kind),
                         seen.from - worn};
     for (Duration from = equipment.began; from <= seen.until; from += kit.pseudonym_life) {
       station_id += 0x9E3779B1;  // It is odd, so no id comes twice.

@@ -35,7 +35,8 @@ struct Kit {
 };
 
 struct KitOptions {
-  std::vector<v2x::Format> formats{v2x::Format::kCpm241};  // Dealt to the vehicles in turn.
+  // Dealt to the senders in turn. One with no sensors gets the awareness message of that family.
+  std::vector<v2x::Format> formats{v2x::Format::kCpm241};
   Wrapping wrapping = Wrapping::kSigned;
   Duration pseudonym_life = 5min;
 };

@@ -26,9 +26,7 @@ std::size_t Speakers::index_of(const std::string& vehicle) const {
 }
 
 void Speakers::thin(sim::Step& step, const Plane& plane) {
-  const auto sends_cpms = [](const Speaker& speaker) {
-    return speaker.equipment.format != v2x::Format::kSdsm;
-  };
+  const auto sends_cpms = [](const Speaker& speaker) { return is_cpm(speaker.equipment.format); };
   for (TrueVehicle& vehicle : step.truth.joined)
     vehicle.thinned |= by_name_.contains(vehicle.name) && sends_cpms(speakers_[index_of(vehicle.name)]);
   for (RecordedReport& recorded : step.reports) {
@@ -50,11 +48,13 @@ std::vector<Bytes> Speakers::messages_of(const RecordedReport& recorded, Duratio
   std::vector<Bytes> messages = v2x::messages_of(report, outfit, station_id);
   if (wrapping_ == Wrapping::kBare) return messages;
 
-  const geonet::Service service =
-      outfit.format == v2x::Format::kSdsm ? geonet::Service::kSdsm : geonet::Service::kCpm;
+  const geonet::Service service = service_of(outfit.format);
+  const std::uint16_t port = outfit.format == v2x::Format::kCam   ? geonet::kCamPort
+                             : outfit.format == v2x::Format::kVam ? geonet::kVamPort
+                                                                  : geonet::kCpmPort;
   for (Bytes& message : messages) {
     const Bytes broadcast = geonet::broadcast_of(
-        message, station_id, {report.position, report.speed(), report.heading()}, report.measured);
+        message, station_id, {report.position, report.speed(), report.heading()}, report.measured, port);
     // A sender attaches its certificate with each new pseudonym, and once a second.
     const std::int64_t occasion = turn + elapsed / 1s;
     message = speaker.signers.empty()

@@ -3,6 +3,7 @@ find_package(CLI11 REQUIRED)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_executable(harborline ${sources})
 target_include_directories(harborline PRIVATE ..)
+target_precompile_headers(harborline REUSE_FROM program-headers)
 target_compile_definitions(harborline PRIVATE HARBORLINE_VERSION="${PROJECT_VERSION}")
 
 # The program is every module.

@@ -1,3 +1,4 @@
+#include <absl/strings/ascii.h>
 #include <oneapi/tbb/parallel_pipeline.h>
 
 #include <csignal>
@@ -8,6 +9,7 @@
 #include "cli/command.h"
 #include "cli/operator_options.h"
 #include "console/archivist.h"
+#include "console/object_export.h"
 #include "console/past.h"
 #include "records/report_writer.h"
 
@@ -38,6 +40,8 @@ struct Options {
   std::string reports;
   std::string city;
   bool as_json = false;
+  std::string format;
+  Duration every = console::ExportPlan{}.every;
 };
 
 int keep(const Options& options) {
@@ -175,6 +179,46 @@ int show(const Options& options) {
   return holes.empty() ? 0 : 1;
 }
 
+console::ObjectTable::Format format_of(const Options& options) {
+  const std::string named =
+      options.format.empty() ? absl::AsciiStrToLower(std::filesystem::path(options.log).extension().string())
+                             : '.' + options.format;
+  if (named == ".csv") return console::ObjectTable::Format::kCsv;
+  if (named == ".geojson" || named == ".json") return console::ObjectTable::Format::kGeoJson;
+  throw Error("give --out a name that ends in .geojson or .csv, or give --format");
+}
+
+int export_objects(const Options& options) {
+  console::ExportPlan plan{.every = options.every, .format = format_of(options)};
+  require_apart({options.file}, {options.log});
+  require_writable(options.log);
+  Archive archive(options.file, Archive::kRead);
+  const Span kept = extent_of(archive, options);
+  const Span asked = asked_of(kept, options.period);
+  plan.span = {std::max(asked.from, kept.from), std::min(asked.to, kept.to)};
+  if (!options.segment.empty() || !options.at.empty())
+    plan.segment = segment_throughout(plan.span, archive.map_at(plan.span.from), archive, options);
+  // An earlier export stays as it is until this one is whole.
+  std::optional<LongText> whole;
+  std::optional<OutputFile> stream;
+  if (options.log == "-") {
+    stream.emplace("-");
+  } else {
+    whole.emplace();
+  }
+  console::Exported exported = console::export_objects(
+      archive, plan, [&](std::string_view text) { whole ? whole->add(text) : stream->write(text); });
+  whole ? whole->write_whole(options.log) : stream->finish();
+  fmt::print(stderr, "Exported {} for {}.\n", counted(exported.rows, "row"),
+             counted(exported.moments, "moment"));
+  for (const Span beyond : {Span{asked.from, kept.from}, Span{kept.to, asked.to}}) {
+    if (beyond.from < beyond.to)
+      std::ranges::move(archive.holes({}, beyond), std::back_inserter(exported.holes));
+  }
+  print_holes(stderr, incidents::joined(exported.holes));
+  return exported.holes.empty() ? 0 : 1;
+}
+
 Action declare(CLI::App& app) {
   auto options = std::make_shared<Options>();
   app.require_subcommand(1);
@@ -192,25 +236,35 @@ Action declare(CLI::App& app) {
 
   CLI::App* showing = app.add_subcommand(
       "show", "Print one segment's scenes, with the trust behind them; the status is 1 if there are holes");
-  CLI::App* where = showing->add_option_group("Where")->require_option(1);
-  where->add_option("--segment", options->segment, "Its name");
-  where->add_option("--at", options->at, "A place on it: LAT,LON")->delimiter(',')->expected(2);
+  CLI::App* exporting = app.add_subcommand(
+      "export", "Write each object once a moment, as GeoJSON or CSV; the status is 1 if there are holes");
+  for (CLI::App* parser : {showing, exporting}) {
+    CLI::App* where = parser->add_option_group("Where")->require_option(parser == showing ? 1 : 0, 1);
+    where->add_option("--segment", options->segment, "A segment's name");
+    where->add_option("--at", options->at, "A place on it: LAT,LON")->delimiter(',')->expected(2);
+  }
+  exporting->add_option("--out", options->log, "The file to write, or - for standard output")->required();
+  exporting->add_option("--format", options->format, "If the file's name does not say")
+      ->transform(CLI::IsMember({"geojson", "csv"}, CLI::ignore_case));
+  add_seconds(*exporting, "--every", options->every, "Seconds between moments (default: 0.1)")
+      ->check(CLI::Range(0.1, 86400.0));
   showing->add_option("--out", options->log, "Write the scenes to this log");
   showing->add_option("--reports", options->reports, "Write the reports from around it to this recording");
   showing->add_option("--city", options->city, "Write the map of that time to this file");
 
   CLI::App* listing = app.add_subcommand("holes", "Say which time it covers, and what it lacks");
   listing->add_flag("--json", options->as_json, "Print JSON");
-  for (CLI::App* parser : {showing, listing}) add_period(*parser, options->period);
-  for (CLI::App* parser : {keeping, showing, listing})
+  for (CLI::App* parser : {showing, exporting, listing}) add_period(*parser, options->period);
+  for (CLI::App* parser : {keeping, showing, exporting, listing})
     parser->add_option("file", options->file, "The archive")->required();
-  return [options, keeping, showing] {
+  return [options, keeping, showing, exporting] {
     if (keeping->parsed()) return keep(*options);
+    if (exporting->parsed()) return export_objects(*options);
     return showing->parsed() ? show(*options) : list_holes(*options);
   };
 }
 
-const Command kArchive{"archive", "Keep scenes and reports, and look back at a place and a time", declare};
+const Command kArchive{"archive", "Keep scenes and reports, look back at them, and export them", declare};
 
 }  // namespace
 }  // namespace harborline::cli

@@ -1,8 +1,8 @@
 #include "base/contains.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
+#include "console/checked_ledger.h"
 #include "console/earlier_export.h"
-#include "console/sure_states.h"
 #include "region/archive.h"
 
 namespace harborline::cli {
@@ -50,10 +50,7 @@ Action declare(CLI::App& app) {
     std::optional<LongText> evidence;
     if (!arguments->evidence.empty()) evidence = gather_evidence(desk, ledger, arguments->period);
     desk.add_accesses(ledger);
-    const bool has_loss = console::has_lost_records(desk);
-    if (has_loss)
-      fmt::print(stderr, "harborline: records were lost, so flags may be missing. See `harborline status`\n");
-    const bool is_complete = ledger.silent.empty() && !has_loss;
+    const bool is_complete = ledger.silent.empty();
     const std::string clips = evidence ? place_for_export(arguments->evidence, is_complete) : "";
     console::Json audit = console::Presenter(desk).audit(ledger);
     for (const std::string& file : {arguments->out, arguments->evidence}) {

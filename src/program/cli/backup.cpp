@@ -3,7 +3,7 @@
 #include "admin/nodes_file.h"
 #include "admin/operators.h"
 #include "admin/survey_text.h"
-#include "backup/losses.h"
+#include "backup/earlier_backup.h"
 #include "backup/restoring.h"
 #include "backup/taking.h"
 #include "base/counted.h"
@@ -25,15 +25,9 @@ void describe(const backup::Backup& backup, Outcome& outcome) {
   outcome["flags"] = contents.flags;
   outcome["events"] = contents.events;
   outcome["ledger_entries"] = backup.ledger_entries;
-  const std::size_t behind = backup::losses_in(backup).vehicles.size();
-  outcome["behind"] = behind;
-  const std::string verdict =
-      behind == 0 ? "is whole"
-                  : fmt::format("is of a cluster that had lost records of {}", counted(behind, "vehicle"));
-  outcome.say(fmt::format("The backup of {} {}. It has {}, of which {} flagged, {} and {} about them.",
-                          utc_text(backup.began), verdict, counted(contents.dossiers, "dossier"),
-                          contents.flagged, counted(contents.flags, "flag"),
-                          counted(contents.events, "decision")));
+  outcome.say(fmt::format("The backup of {} is whole. It has {}, of which {} flagged, {} and {} about them.",
+                          utc_text(backup.began), counted(contents.dossiers, "dossier"), contents.flagged,
+                          counted(contents.flags, "flag"), counted(contents.events, "decision")));
 }
 
 struct BackupOptions {
@@ -222,9 +216,6 @@ int restore(RestoreOptions& options) {
                           directory.nodes_path().string()));
   say_what_is_left_out(lineage, *cluster, outcome);
   name_addresses_to_forward(lineage.known_nodes, *cluster, outcome);
-  outcome.say(
-      "Vehicles with a library before 0.5.0 can't find new nodes. `harborline enrol` writes them files that "
-      "can.");
   warn_if_unprotected(*cluster);
   return outcome.print();
 }

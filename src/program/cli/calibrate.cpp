@@ -7,7 +7,7 @@
 #include "city/city_file.h"
 #include "cli/arrivals_option.h"
 #include "cli/command.h"
-#include "trust/sensor_model_file.h"
+#include "judge/sensor_model_file.h"
 
 namespace harborline::cli {
 namespace {
@@ -37,8 +37,8 @@ Action declare(CLI::App& app) {
     // The model that --keep names may be brought up to date in place.
     require_apart({arguments->city, arguments->reports}, {arguments->out});
     require_writable(arguments->out);
-    trust::SensorModel model =
-        arguments->keep.empty() ? trust::SensorModel{} : trust::read_sensor_model(arguments->keep);
+    judge::SensorModel model =
+        arguments->keep.empty() ? judge::SensorModel{} : judge::read_sensor_model(arguments->keep);
     const auto [calibration, findings] =
         calibrate::calibrate_file(read_city(arguments->city), arguments->reports, arguments->arrivals);
     fmt::print(stderr, "{}", calibrate::summary_of(calibration, findings));
@@ -53,7 +53,7 @@ Action declare(CLI::App& app) {
       const auto is_its = [&](const auto& kept) { return folded(kept.second.name) == name; };
       const auto kept = std::ranges::find_if(model.makes, is_its);
       if (kept != model.makes.end() && kept->second.has_passed && !arguments->force &&
-          findings.at(id).verdict() == calibrate::Findings::kNotShown) {
+          findings.at(id).safety() == calibrate::Findings::kNotShown) {
         fmt::print(stderr,
                    "{} keeps its earlier model, which passed, since this recording shows too little. --force "
                    "replaces it.\n",
@@ -63,7 +63,7 @@ Action declare(CLI::App& app) {
       std::erase_if(model.makes, is_its);
       model.put(make);
     }
-    write_whole_output(arguments->out, trust::to_json(model));
+    write_whole_output(arguments->out, judge::to_json(model));
     return 0;
   };
 }

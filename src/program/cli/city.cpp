@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
@@ -6,6 +7,7 @@
 #include "base/error.h"
 #include "base/file.h"
 #include "base/wgs84.h"
+#include "base/wide_text.h"
 #include "city/city_file.h"
 #include "cli/command.h"
 #include "importer/import.h"
@@ -23,7 +25,7 @@ struct Arguments {
 
 importer::SourceText read_source(const std::string& path) {
   InputFile file(path);
-  return {file.read_all(kMaxMapFileBytes), file.name()};
+  return {read_text(file, kMaxMapFileBytes), file.name()};
 }
 
 std::string summary_of(const City& city) {
@@ -47,7 +49,13 @@ void run_import(Arguments& arguments) {
     if (!is_wgs84(origin)) throw Error("--origin is not a latitude and a longitude");
     arguments.options.sumo_origin = origin;
   }
-  const City city = importer::import_city(read_source(arguments.input), arguments.options);
+  const importer::SourceText source = read_source(arguments.input);
+  Account account;
+  const City city = [&] {
+    // It also explains a map that turns out to have no roads.
+    const absl::Cleanup tells = [&] { fmt::print(stderr, "{}", account.text(source.name)); };
+    return importer::import_city(source, arguments.options, account);
+  }();
   write_city(city, arguments.out);
   fmt::print(stderr, "{}", summary_of(city));
 }

@@ -23,6 +23,7 @@ inline void add_client_options(CLI::App& app, client::FleetOptions& fleet) {
   add_span("--radio-jitter-ms", fleet.radio.jitter, "Let each datagram take up to this much more or less");
   app.add_option("--crop-m", fleet.crop_m, "Ask for only the objects within this of each vehicle")
       ->check(CLI::Range(0, 10'000));
+  app.add_flag("--ground", fleet.wants_ground, "Ask for each scene's clear and unseen ground");
   add_span("--scene-interval-ms", fleet.scene_interval, "Ask for a scene only this often");
 }
 

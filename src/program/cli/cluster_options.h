@@ -10,8 +10,8 @@
 #include "admin/zones.h"
 #include "base/error.h"
 #include "city/city_file.h"
+#include "judge/sensor_model_file.h"
 #include "node/node.h"
-#include "trust/sensor_model_file.h"
 
 namespace harborline::cli {
 
@@ -70,7 +70,7 @@ struct FoundingOptions {
   cluster::Cluster found(const cluster::Directory& directory, const std::vector<cluster::Node>& nodes) const {
     return admin::found_cluster(
         directory, read_city(city),
-        sensor_model.empty() ? trust::SensorModel{} : trust::read_sensor_model(sensor_model), nodes);
+        sensor_model.empty() ? judge::SensorModel{} : judge::read_sensor_model(sensor_model), nodes);
   }
 
   std::filesystem::path city;

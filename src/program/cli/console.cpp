@@ -9,7 +9,7 @@ namespace {
 
 struct Arguments {
   std::filesystem::path directory;
-  std::filesystem::path archive;
+  console::Offer offer;
   console::Listening listening;
 };
 
@@ -22,16 +22,19 @@ Action declare(CLI::App& app) {
   app.add_option("--listen", arguments->listening.address,
                  "The address. Beyond loopback, put a TLS proxy in front")
       ->capture_default_str();
-  app.add_option("--archive", arguments->archive, "An incident archive, for a time slider");
+  app.add_option("--archive", arguments->offer.archive, "An incident archive, for a time slider");
+  app.add_option("--owner", arguments->offer.owner,
+                 "Serve a fleet's owner: only the list of this group's vehicles")
+      ->excludes("--archive");
   return [arguments] {
-    console::serve(cluster::Directory(arguments->directory), arguments->archive, arguments->listening,
-                   [](const std::string& url) {
-                     fmt::print("{}\n", url);
-                     std::fflush(stdout);
-                     fmt::print(stderr,
-                                "Open that address in a browser. Whoever has it can act as this operator "
-                                "until you stop this.\n");
-                   });
+    console::serve(
+        cluster::Directory(arguments->directory), arguments->offer, arguments->listening,
+        [&](const std::string& url) {
+          fmt::print("{}\n", url);
+          std::fflush(stdout);
+          fmt::print(stderr, "Open that address in a browser. Whoever has it can {} until you stop this.\n",
+                     arguments->offer.owner.empty() ? "act as this operator" : "see that group's vehicles");
+        });
     return 0;
   };
 }

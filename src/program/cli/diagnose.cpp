@@ -1,5 +1,6 @@
 #include <CLI/CLI.hpp>
 
+#include "base/account.h"
 #include "base/progress.h"
 #include "base/read_ahead.h"
 #include "cli/arrivals_option.h"
@@ -55,8 +56,10 @@ std::size_t read_into(diagnosis::Diagnosis& diagnosis, const std::string& path, 
 std::size_t read_capture_into(diagnosis::Diagnosis& diagnosis, const Options& options, Json& faults) {
   const std::vector<convert::Sender> senders = convert::read_senders(options.senders);
   records::LineReader lines(options.path);
-  const convert::CaptureSummary summary = convert::read_capture(
-      senders, lines, [&](const RecordedReport& recorded) { diagnosis.add(recorded, true); });
+  const convert::CaptureSummary summary =
+      convert::read_capture(senders, lines, [&](const RecordedReport& recorded) {
+        if (!recorded.is_unbound) diagnosis.add(recorded, true);
+      });
   for (std::size_t index = 0; index < senders.size(); ++index) {
     const auto add = [&](const char* check, const std::vector<std::string>& phrases) {
       for (const std::string& phrase : phrases)
@@ -79,15 +82,23 @@ int diagnose(const Options& options) {
 
   std::map<std::string, std::size_t> checked;
   std::size_t unexamined = 0;
+  Account doubts;
   for (const auto& [vehicle, checks] : results) {
     unexamined +=
         std::ranges::none_of(checks, [](const auto& check) { return check.verdict.checked; }) ? 1 : 0;
     for (const auto& [name, verdict] : checks) {
       checked[name] += verdict.checked ? 1 : 0;
+      if (verdict.is_doubtful)
+        doubts.note(fmt::format("only a longer drive with turns can settle a doubt about the {}", name),
+                    vehicle);
       if (verdict.is_fault())
-        faults.push_back({{"vehicle", vehicle}, {"check", name}, {"fault", verdict.fault}});
+        faults.push_back({{"vehicle", vehicle},
+                          {"check", name},
+                          {"fault", verdict.fault},
+                          {"kind", name_of(verdict.kind)}});
     }
   }
+  fmt::print(stderr, "{}", doubts.text(path));
   if (faults.empty() && broken == 0 && 2 * unexamined > results.size()) {
     throw Error(
         "{}: it has too little to check anything of {} of its {} vehicles. Record a minute of driving", path,

@@ -18,12 +18,7 @@ struct Options {
   std::vector<admin::Application> vehicles() const {
     if (csv.empty() && one.name.empty()) throw Error("give a vehicle's name, or --csv");
     if (csv.empty()) return {one};
-    admin::FleetList list = admin::read_fleet_list(csv);
-    if (!list.ignored_columns.empty())
-      fmt::print(stderr, "Ignoring the columns {}.\n", admin::some_of(list.ignored_columns));
-    for (const std::size_t line : list.lines_of_totals)
-      fmt::print(stderr, "Ignoring line {}, which is a total.\n", line);
-    return std::move(list.vehicles);
+    return admin::read_fleet_list(csv).vehicles;
   }
 };
 

@@ -1,13 +1,9 @@
 #include "admin/erasure.h"
 #include "cli/command.h"
 #include "cli/outcome.h"
-#include "console/lost_flags.h"
 
 namespace harborline::cli {
 namespace {
-
-// A home takes about 3 s to find that a dossier is lost.
-constexpr Duration kPatience = 6s;
 
 struct Options {
   std::filesystem::path directory;
@@ -17,28 +13,9 @@ struct Options {
   Outcome outcome;
 };
 
-// So that a vehicle which returns needs no `dossier --restore`. An erasure does not wait for a silent region,
-// since the outcomes that it leaves can still give the flags back.
-void put_flags_back(const cluster::Directory& directory, const std::vector<std::string>& names) {
-  console::Desk desk(directory, kPatience);
-  desk.client().require_allowed(host::ScrubFiles{});
-  const console::Ledger ledger = desk.ledger(console::Desk::Wait::kOneRound);
-  if (!ledger.silent.empty()) return;
-  for (const std::string& name : names) {
-    const VehicleId vehicle = desk.vehicle_named(name);
-    if (console::orders_to_put_back(ledger, vehicle, {}).empty()) continue;
-    try {
-      const auto held = desk.find_dossier(vehicle);
-      console::with_lost_flags(desk, ledger, vehicle, held ? held->dossier : trust::Dossier{});
-    } catch (const Error& error) {
-      fmt::print(stderr, "harborline: the dossier of {} was not checked: {}\n", name, error.what());
-    }
-  }
-}
-
 int run(Options& options) {
   const cluster::Directory directory(options.directory);
-  put_flags_back(directory, options.names);
+  link::OperatorClient(directory).require_allowed(host::ScrubFiles{});
   std::vector<VehicleId> vehicles;
   {
     admin::Publication next(directory);
@@ -52,7 +29,7 @@ int run(Options& options) {
   options.outcome["left"] = left;
   options.outcome.say(
       left.empty()
-          ? "No node has the name or the places. Backups, recordings and exports still may."
+          ? "No node has the name or the places. Backups, archives, recordings and exports still may."
           : fmt::format("Some is left. Mend this, and run it again:\n  {}", fmt::join(left, "\n  ")));
   return options.outcome.print(left.empty() ? 0 : 1);
 }

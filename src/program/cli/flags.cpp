@@ -1,9 +1,10 @@
 #include "admin/columns.h"
 #include "cli/command.h"
 #include "cli/operator_options.h"
+#include "console/checked_ledger.h"
 #include "console/decision.h"
 #include "console/flag_filter.h"
-#include "console/sure_states.h"
+#include "events/relay.h"
 
 namespace harborline::cli {
 namespace {
@@ -14,6 +15,8 @@ struct Arguments : OperatorOptions {
   console::FlagFilter filter;
   std::string vehicle;
   std::string group_by;
+  bool follows = false;
+  std::filesystem::path state;
   std::string flag;
   std::string out = "-";
   std::vector<std::string> named;
@@ -45,7 +48,6 @@ Json chosen_flags(const Arguments& arguments, console::Desk& desk) {
   std::erase_if(answer["flags"].get_ref<Json::array_t&>(),
                 [&](const Json& flag) { return !arguments.filter.accepts(flag); });
   if (answer["flags"].empty()) arguments.filter.require_known(desk);
-  for (const RegionId region : ledger.lost) answer["lost_records"].push_back(region_name(region));
   return answer;
 }
 
@@ -53,6 +55,28 @@ int list(const Arguments& arguments, console::Desk& desk) {
   const Json answer = chosen_flags(arguments, desk);
   if (arguments.group_by.empty()) return arguments.print(answer, console::flags_table);
   return arguments.print(console::grouped_by(arguments.group_by, answer), console::groups_table);
+}
+
+// A filter is about flags, so it leaves out the other events.
+int follow(const Arguments& arguments, console::Desk& desk) {
+  desk.client().require_any_node();
+  arguments.filter.require_known(desk);
+  const VehicleId vehicle = desk.vehicle_named(arguments.vehicle);
+  if (!arguments.vehicle.empty() && !desk.registry().find(vehicle)) desk.dossier(arguments.vehicle);
+  const cluster::Directory directory(arguments.directory);
+  require_apart(directory.own_files(), {arguments.state});
+  OutputFile out("-");
+  events::Send print = [&](const std::string& body) {
+    const Json event = Json::parse(body);
+    if (!arguments.filter.is_empty() && !(event.contains("flag") && arguments.filter.accepts(event["flag"])))
+      return;
+    if (!arguments.vehicle.empty() && desk.vehicle_named(event.value("vehicle", "")) != vehicle) return;
+    out.write((arguments.json ? body : console::event_line(event)) + '\n');
+    out.flush();
+  };
+  events::Outbox outbox(arguments.state);
+  events::relay(
+      directory, outbox, events::History::kSent, [&] { return print; }, [] {});
 }
 
 int show(const Arguments& arguments, console::Desk& desk) {
@@ -87,7 +111,7 @@ int decide_one(const Arguments& arguments, console::Desk& desk) {
 int decide(Arguments& arguments, console::Desk& desk) {
   console::Decision& decision = arguments.decision;
   for (const std::string& flag : arguments.named)
-    decision.flags.push_back({flag, trust::Firmness::kConfirmed});
+    decision.flags.push_back({flag, judge::Firmness::kConfirmed});
   if (decision.flags.empty() != arguments.filters())
     throw Error("give either the flags' ids, or filters such as --make and --segment");
   decision.clears_earlier = !decision.flags.empty();
@@ -125,6 +149,12 @@ Action declare(CLI::App& app) {
   arguments->add_filter_to(*listing);
   listing->add_option("--by", arguments->group_by, "Count them by this instead")
       ->check(CLI::IsMember({"make", "group", "segment", "region", "vehicle"}));
+  CLI::Option* following = listing
+                               ->add_flag("--follow", arguments->follows,
+                                          "Print flags, decisions, losses of weight and alarms as they come")
+                               ->excludes("--by");
+  listing->add_option("--state", arguments->state, "A file by which --follow resumes where it stopped")
+      ->needs(following);
   CLI::App* showing = app.add_subcommand("show", "Show a flag's evidence");
   CLI::App* exporting = app.add_subcommand("export", "Write all that bears on a flag as one JSON file");
   exporting->add_option("--out", arguments->out, "The file to write")->capture_default_str();
@@ -148,7 +178,7 @@ Action declare(CLI::App& app) {
   return [=] {
     console::Desk desk = arguments->desk();
     arguments->filter.fit_to(desk.city());
-    if (listing->parsed()) return list(*arguments, desk);
+    if (listing->parsed()) return (arguments->follows ? follow : list)(*arguments, desk);
     if (exporting->parsed()) return export_bundle(*arguments, desk);
     return showing->parsed() ? show(*arguments, desk) : decide(*arguments, desk);
   };

@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 #include <algorithm>
+#include <csignal>
 #include <map>
 
 #include "base/error.h"
@@ -67,6 +68,7 @@ int run(int argc, char** argv) {
 }  // namespace harborline::cli
 
 int main(int argc, char** argv) {
+  std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is one more way for a disk to be full.
   try {
     const int status = harborline::cli::run(argc, argv);
     if (std::fflush(stdout) != 0) throw std::system_error(errno, std::generic_category(), "standard output");

@@ -72,6 +72,7 @@ int change(Options& options, const std::string& verb) {
   if (verb == "restore") admin::restore_node(next, options.name);
   if (verb == "zone") admin::set_zones(next, zoned_nodes(options));
   options.outcome.published(next.publish(risk));
+  if (verb == "replace") options.outcome.warn_of_stranded(next);
   if (verb == "add" || verb == "replace")
     options.outcome.say(how_to_start(next.directory(), next.draft().nodes.back()));
   options.outcome.say("`harborline status --wait 60` returns once the replicas have moved.");

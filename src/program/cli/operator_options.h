@@ -49,14 +49,13 @@ struct OperatorOptions {
 
   console::Desk desk() const { return {cluster::Directory(directory), timeout}; }
 
-  // Returns the exit status, which is 1 if a region was silent or lacks records, or the answer went beside
-  // `path`.
+  // Returns the exit status, which is 1 if a region was silent, or the answer went beside `path`.
   int print(const console::Json& answer, std::string (*as_text)(const console::Json&),
             const std::string& path = "-", bool may_replace = true) const {
     const auto silent = answer.value("silent_regions", std::vector<std::string>{});
     const std::string place = place_for_export(path, may_replace && silent.empty());
     write_whole_output(place, json ? console::text_of(answer, 2) + '\n' : as_text(answer));
-    if (silent.empty()) return place == path && !answer.contains("lost_records") ? 0 : 1;
+    if (silent.empty()) return place == path ? 0 : 1;
     fmt::print(stderr, "harborline: this may be incomplete, as these regions did not answer: {}\n",
                fmt::join(silent, " "));
     return 1;

@@ -4,8 +4,11 @@
 #include <CLI/App.hpp>
 #include <nlohmann/json.hpp>
 
+#include "admin/columns.h"
 #include "admin/publication.h"
+#include "admin/stranding.h"
 #include "admin/survey_text.h"
+#include "base/counted.h"
 #include "cli/cluster_options.h"
 
 namespace harborline::cli {
@@ -34,6 +37,19 @@ class Outcome {
     if (!regions.empty())
       say(fmt::format("Most replicas of {} have yet to store it.", admin::some_of(regions)));
     warn_if_unprotected(*cluster);
+  }
+
+  // For a publication that takes a node from its address.
+  void warn_of_stranded(admin::Publication& next) {
+    std::vector<std::string> names =
+        admin::stranded_by(*next.before().cluster, next.draft(), next.directory().authority());
+    json_["stranded_vehicles"] = names;
+    if (names.empty()) return;
+    std::ranges::transform(names, names.begin(), admin::printable);
+    say(fmt::format(
+        "No node that the key files of {} name is left, unless you have written them again: {}. Those that "
+        "are parked will get no scene. Run `harborline enrol` for each, and give it the new file.",
+        counted(names.size(), "vehicle"), admin::some_of(names)));
   }
 
   // Returns the exit status.

@@ -18,7 +18,7 @@ int run(Options& options) {
   cluster::Cluster& draft = next.draft();
   std::vector<std::string> changes;
   if (!options.sensor_model.empty()) {
-    draft.sensor_model = trust::read_sensor_model(options.sensor_model);
+    draft.sensor_model = judge::read_sensor_model(options.sensor_model);
     changes.push_back("sensor model " + options.sensor_model.filename().string());
   }
   if (options.hold_all_flags) {

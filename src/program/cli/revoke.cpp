@@ -24,6 +24,7 @@ int run(Options& options) {
   if (!options.node.empty()) admin::revoke_node(next, options.node, risk);
   const admin::Published published = next.publish(risk);
   options.outcome.published(published);
+  if (!options.node.empty()) options.outcome.warn_of_stranded(next);
   options.outcome.print();
   return revocation_status(published);
 }

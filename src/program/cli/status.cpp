@@ -1,6 +1,8 @@
+#include "admin/flag_rates.h"
 #include "admin/survey_text.h"
 #include "cli/cluster_options.h"
 #include "cli/command.h"
+#include "cluster/registry.h"
 #include "gateway/gateway.h"
 
 namespace harborline::cli {
@@ -29,10 +31,13 @@ Action declare(CLI::App& app) {
       fmt::print("{}", gateway::ask_status(options->gateway, options->json));
       return 0;
     }
-    link::OperatorClient client{cluster::Directory(options->directory)};
-    const admin::Survey survey = admin::survey_until(
+    const cluster::Directory home(options->directory);
+    link::OperatorClient client(home);
+    admin::Survey survey = admin::survey_until(
         client, options->wait, [](const admin::Survey& each) { return each.shut_out || each.is_settled(); });
     if (survey.shut_out) throw Error("{}", link::kShutOut);
+    survey.flags = admin::recent_flags(client, survey);
+    survey.unpublished = cluster::Registry(home, *survey.cluster).unlisted();
     fmt::print("{}", options->json ? admin::status_json(survey) : admin::status_text(survey));
     return wait->empty() || survey.is_settled() ? 0 : 1;
   };

@@ -17,13 +17,13 @@ struct Options {
 
 // A publication may have respelled the makes.
 bool has_model(const cluster::Directory& directory, const cluster::Cluster& cluster,
-               trust::SensorModel model) {
+               judge::SensorModel model) {
   cluster::Registry registry(directory);
   registry.adopt(cluster);
-  trust::SensorModel own = cluster.sensor_model;
+  judge::SensorModel own = cluster.sensor_model;
   admin::spell_as_enrolled(own, registry);
   admin::spell_as_enrolled(model, registry);
-  return trust::to_json(model) == trust::to_json(own);
+  return judge::to_json(model) == judge::to_json(own);
 }
 
 // The command that founded a cluster also restarts it, and changes nothing. Another map, model or size is a
@@ -58,14 +58,17 @@ void require_same(const cluster::Directory& directory, const FoundingOptions& fo
   }
   if (!founding.city.empty()) {
     const City city = read_city(founding.city);
+    // A later program may make other buildings or levels of the same file's tags.
+    const bool has_same_roads = city.plan().origin == cluster.city->plan().origin &&
+                                city.plan().segments == cluster.city->plan().segments;
     if (city.plan() != cluster.city->plan() &&
         (cluster.map_generation == 0 || remap(*cluster.city, city).plan() != cluster.city->plan()))
-      differs(cluster.map_generation > 0, "another map", "publish --city");
+      differs(cluster.map_generation > 0 || has_same_roads, "another map", "publish --city");
   }
-  const auto is_stored_with = [&](const trust::MakeModel& defaults) {
-    return has_model(directory, cluster, trust::read_sensor_model(founding.sensor_model, defaults));
+  const auto is_stored_with = [&](const judge::MakeModel& defaults) {
+    return has_model(directory, cluster, judge::read_sensor_model(founding.sensor_model, defaults));
   };
-  if (!founding.sensor_model.empty() && !is_stored_with(trust::built_in_model()) &&
+  if (!founding.sensor_model.empty() && !is_stored_with(judge::built_in_model()) &&
       !is_stored_with(released::earlier_built_in_model())) {
     differs(has_act([](const cluster::Act& act) { return act.detail.starts_with("sensor model"); }),
             "another sensor model", "publish --sensor-model");

@@ -4,6 +4,7 @@
 
 #include "base/contains.h"
 #include "base/error.h"
+#include "cluster/authority_link.h"
 
 namespace harborline::cluster {
 namespace {
@@ -56,7 +57,9 @@ const Node* Cluster::node_with(const wire::PublicKey& key) const {
 }
 
 const Operator* Cluster::operator_with(const wire::PublicKey& key) const {
-  return first_of(operators, [&](const Operator& each) { return each.key == key; });
+  static const Operator kAuthority{kAuthorityName};
+  const Operator* listed = first_of(operators, [&](const Operator& each) { return each.key == key; });
+  return listed == nullptr && is_link_key_of(authority, key) ? &kAuthority : listed;
 }
 
 wire::PublicKey Cluster::key_of_operator(std::string_view name) const {

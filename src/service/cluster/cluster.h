@@ -16,7 +16,8 @@
 #include "cluster/gateway.h"
 #include "cluster/placement.h"
 #include "cluster/role.h"
-#include "trust/sensor_model.h"
+#include "cluster/withdrawals.h"
+#include "judge/sensor_model.h"
 #include "wire/certificate.h"
 #include "wire/messages.h"
 
@@ -76,19 +77,12 @@ struct Act {
   auto operator<=>(const Act&) const = default;
 };
 
-// A vehicle's withdrawals with numbers above `after` and up to `last` did nothing but withdraw these.
-struct WithdrawalRun {
-  std::uint64_t after = 0;
-  std::uint64_t last = 0;
-  std::set<std::uint64_t> pseudonyms{};  // As in Cluster::withdrawn.
-};
-
 // To build one in memory, set `city` and `nodes`, and call place_regions.
 struct Cluster {
   std::uint64_t version = 1;
   std::uint32_t map_generation = 0;  // Rises with each new map.
   std::shared_ptr<const City> city;
-  trust::SensorModel sensor_model;
+  judge::SensorModel sensor_model;
   wire::PublicKey authority{};
   std::vector<Node> nodes;  // In rising order of id. Revoked ones stay, so that no id is used twice.
   std::vector<Operator> operators;
@@ -121,21 +115,11 @@ struct Cluster {
   std::shared_ptr<const Bytes> origin;
   std::map<wire::PublicKey, Gateway> gateways;  // Revoked ones stay, so that no rival file brings one back.
   std::uint64_t ledger_entries = 0;  // Of the authority's ledger of pseudonyms, so that an old copy shows.
-  // The number of the latest withdrawal of one of a vehicle's pseudonyms. A gateway whose bindings are from
-  // before that may not speak for the vehicle.
-  std::map<VehicleId, std::uint64_t> withdrawals;
-  // Numbers that it has had in a row, never none. One between two of them is of a withdrawal that only a
-  // rival file knows of. 0.6.0 raises the number and adds nothing here.
-  std::map<VehicleId, std::set<std::uint64_t>> earlier_withdrawals;
-  // The withdrawn pseudonyms, which an old ledger may never have had, as hashes that only the authority can
-  // make.
-  absl::btree_set<std::uint64_t> withdrawn;
-  // By these, a withdrawal that was repeated under another number is known for the same.
-  std::map<VehicleId, WithdrawalRun> withdrawal_runs;
+  Withdrawals withdrawals;
   // The erased vehicles whose enrolment had only defaults. A rekeying must be told that of any other.
   std::set<VehicleId> erased_as_default;
-  // The signed bytes have the name of a vehicle that is erased, which only the authority can mend. It is not
-  // stored.
+  // It was signed with the name of a vehicle that is erased. Unless the file's format lets that be dropped,
+  // it is still there, and it may be in the authority's directory until that signs again. It is not stored.
   bool has_erased_name = false;
   std::uint32_t incarnation = 0;                // Rises with each restore from a backup.
   std::map<WallTime, wire::Signature> endings;  // See ending.h. 0.6.0 gives none.

@@ -1,15 +1,12 @@
 #include "cluster/cluster_codec.h"
 
-#include <zstd.h>
-
-#include "base/error.h"
 #include "base/raw_fields.h"
 #include "city/plan_codec.h"
-#include "cluster/cluster.pb.h"
+#include "cluster/act_codec.h"
 #include "cluster/revocations.h"
 #include "cluster/unknown_fields.h"
+#include "judge/sensor_model_file.h"
 #include "schema/message.h"
-#include "trust/sensor_model_file.h"
 
 namespace harborline::cluster {
 namespace {
@@ -76,57 +73,57 @@ Gateway read(const pb::Gateway& entry) {
   return gateway;
 }
 
-void write(const Act& act, pb::Act& entry) {
-  entry.set_version(act.version);
-  entry.set_time_us(schema::microseconds_of(act.time));
-  entry.set_operator_name(act.operator_name);
-  entry.set_kind(act.kind);
-  entry.set_subject(act.subject);
-  entry.set_detail(act.detail);
-  if (act.nameless) entry.set_nameless(raw(*act.nameless));
-  entry.clear_sole_members_starts_us();
-  for (const Instant start : act.sole_members_starts)
-    entry.add_sole_members_starts_us(start.time_since_epoch().count());
-}
-
-Act read(const pb::Act& entry) {
-  Act act{entry.version(),       schema::time_of(entry.time_us()),
-          entry.operator_name(), entry.kind(),
-          entry.subject(),       entry.detail()};
-  for (const std::int64_t start : entry.sole_members_starts_us())
-    act.sole_members_starts.emplace_back(Duration{start});
-  if (entry.has_nameless()) act.nameless = VehicleId{entry.nameless()};
-  return act;
-}
-
 void write(VehicleId vehicle, const std::optional<wire::PublicKey>& key, pb::VehicleKey& entry) {
   entry.set_vehicle(raw(vehicle));
   if (key) entry.set_key(field_of(*key));
 }
 
+void write(const Withdrawals& withdrawals, pb::Cluster& message) {
+  for (const auto& [vehicle, floor] : withdrawals.floors) {
+    pb::Withdrawal& entry = *message.add_withdrawals();
+    entry.set_vehicle(raw(vehicle));
+    entry.set_number(floor.number);
+    entry.set_needs_signers(floor.needs_signers);
+    entry.mutable_earlier()->Add(floor.earlier.begin(), floor.earlier.end());
+    entry.set_run_after(floor.run.after);
+    entry.set_run_last(floor.run.last);
+    for (const wire::PseudonymHash pseudonym : floor.run.pseudonyms) entry.add_run_pseudonyms(raw(pseudonym));
+  }
+  for (const auto& [pseudonym, at] : withdrawals.ends) {
+    if (at == Withdrawals::kAtOnce) {
+      message.add_withdrawn(raw(pseudonym));
+      continue;
+    }
+    pb::End& entry = *message.add_ends();
+    entry.set_pseudonym(raw(pseudonym));
+    entry.set_time_us(schema::microseconds_of(at));
+  }
+}
+
+Withdrawals withdrawals_in(const pb::Cluster& message) {
+  Withdrawals withdrawals;
+  for (const pb::Withdrawal& entry : message.withdrawals()) {
+    Floor& floor = withdrawals.floors[VehicleId{entry.vehicle()}];
+    floor = {entry.number(),
+             entry.needs_signers(),
+             {entry.earlier().begin(), entry.earlier().end()},
+             {entry.run_after(), entry.run_last()}};
+    for (const std::uint64_t pseudonym : entry.run_pseudonyms())
+      floor.run.pseudonyms.insert(wire::PseudonymHash{pseudonym});
+  }
+  for (const std::uint64_t pseudonym : message.withdrawn())
+    withdrawals.ends.try_emplace(withdrawals.ends.end(), wire::PseudonymHash{pseudonym},
+                                 Withdrawals::kAtOnce);
+  for (const pb::End& entry : message.ends())
+    withdrawals.end(wire::PseudonymHash{entry.pseudonym()}, schema::time_of(entry.time_us()));
+  return withdrawals;
+}
+
 std::vector<Act> acts_in(const pb::Cluster& message) {
   std::vector<Act> acts;
   acts.reserve(message.history_size());
-  for (const pb::Act& entry : message.history()) acts.push_back(read(entry));
+  for (const pb::Act& entry : message.history()) acts.push_back(act_in(entry));
   return acts;
-}
-
-Bytes packed(const pb::Cluster& acts) {
-  const Bytes plain = schema::serialize(acts);
-  Bytes pack(ZSTD_compressBound(plain.size()));
-  pack.resize(ZSTD_compress(pack.data(), pack.size(), plain.data(), plain.size(), ZSTD_CLEVEL_DEFAULT));
-  pack.shrink_to_fit();
-  return pack;
-}
-
-pb::Cluster unpacked(ByteView pack) {
-  const auto size = ZSTD_getFrameContentSize(pack.data(), pack.size());
-  Bytes plain(size <= INT_MAX ? size : 0);
-  const bool is_whole = ZSTD_decompress(plain.data(), plain.size(), pack.data(), pack.size()) == plain.size();
-  auto acts = schema::parse<pb::Cluster>(plain);
-  if (!is_whole || !acts)
-    throw Error("the cluster file's history was written by another version of harborline");
-  return std::move(*acts);
 }
 
 // The last act stays, since its author looks for it.
@@ -176,7 +173,7 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
   message.set_version(cluster.version);
   message.set_map_generation(cluster.map_generation);
   *message.mutable_plan() = to_message(cluster.city->plan());
-  message.set_sensor_model_json(trust::to_json(cluster.sensor_model));
+  message.set_sensor_model_json(judge::to_json(cluster.sensor_model));
   for (const Node& node : cluster.nodes) write(node, *message.add_nodes());
   for (const Operator& each : cluster.operators) {
     pb::Operator& entry = *message.add_operators();
@@ -198,21 +195,8 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
   }
   for (const auto& [key, gateway] : cluster.gateways) write(key, gateway, *message.add_gateways());
   message.set_ledger_entries(cluster.ledger_entries);
-  for (const auto& [vehicle, number] : cluster.withdrawals) {
-    pb::Withdrawal& entry = *message.add_withdrawals();
-    entry.set_vehicle(raw(vehicle));
-    entry.set_number(number);
-    if (const auto run = cluster.withdrawal_runs.find(vehicle); run != cluster.withdrawal_runs.end()) {
-      entry.set_run_after(run->second.after);
-      entry.set_run_last(run->second.last);
-      entry.mutable_run_pseudonyms()->Add(run->second.pseudonyms.begin(), run->second.pseudonyms.end());
-    }
-    if (const auto before = cluster.earlier_withdrawals.find(vehicle);
-        before != cluster.earlier_withdrawals.end())
-      entry.mutable_earlier()->Add(before->second.begin(), before->second.end());
-  }
+  write(cluster.withdrawals, message);
   for (const VehicleId vehicle : cluster.erased_as_default) message.add_erased_as_default(raw(vehicle));
-  for (const std::uint64_t hash : cluster.withdrawn) message.add_withdrawn(hash);
   message.set_incarnation(cluster.incarnation);
   for (const auto& [began, signature] : cluster.endings) {
     pb::Ending& entry = *message.add_endings();
@@ -222,7 +206,7 @@ Bytes encode_content(const Cluster& cluster, ByteView earlier) {
   message.set_hold_all_flags(cluster.hold_all_flags);
   for (const auto& [id, name] : cluster.trial_makes) message.add_trial_makes(name);
   for (const auto& [id, name] : cluster.trial_groups) message.add_trial_groups(name);
-  for (const Act& act : cluster.history) write(act, *message.add_history());
+  for (const Act& act : cluster.history) write_act(act, *message.add_history());
   message.set_format(raw(cluster.format));
   for (const Bytes& pack : cluster.packed_acts) message.add_packed_acts(field_of(pack));
   if (auto parts = split(earlier)) keep_unknown_fields(std::move(parts->rest), message);
@@ -266,16 +250,9 @@ std::optional<Content> decode_content(ByteView bytes, std::shared_ptr<const Byte
     cluster.dismissals[key_in(entry.key())] = key_in<wire::Signature>(entry.signature());
   for (const pb::Gateway& entry : message.gateways()) cluster.gateways[key_in(entry.key())] = read(entry);
   cluster.ledger_entries = message.ledger_entries();
-  for (const pb::Withdrawal& entry : message.withdrawals()) {
-    const VehicleId vehicle{entry.vehicle()};
-    cluster.withdrawals[vehicle] = entry.number();
-    if (const auto& taken = entry.run_pseudonyms(); !taken.empty())
-      cluster.withdrawal_runs[vehicle] = {entry.run_after(), entry.run_last(), {taken.begin(), taken.end()}};
-    for (const std::uint64_t number : entry.earlier()) cluster.earlier_withdrawals[vehicle].insert(number);
-  }
+  cluster.withdrawals = withdrawals_in(message);
   for (const std::uint64_t vehicle : message.erased_as_default())
     cluster.erased_as_default.insert(VehicleId{vehicle});
-  cluster.withdrawn.insert(message.withdrawn().begin(), message.withdrawn().end());
   cluster.incarnation = message.incarnation();
   for (const pb::Ending& entry : message.endings())
     cluster.endings[schema::time_of(entry.began_us())] = key_in<wire::Signature>(entry.signature());
@@ -287,12 +264,13 @@ std::optional<Content> decode_content(ByteView bytes, std::shared_ptr<const Byte
     cluster.packed_acts.emplace_back(pack.begin(), pack.end());
   cluster.format =
       static_cast<Format>(std::clamp<std::uint32_t>(message.format(), raw(kFirstFormat), UINT8_MAX));
-  return Content{std::move(cluster), from_message(message.plan()), message.sensor_model_json()};
+  return Content{std::move(cluster), from_message(message.plan()), message.sensor_model_json(),
+                 decode<NameSeal>(schema::bytes_in(message.name_seal()))};
 }
 
 Bytes encode_acts(std::span<const Act> acts) {
   pb::Cluster message;
-  for (const Act& act : acts) write(act, *message.add_history());
+  for (const Act& act : acts) write_act(act, *message.add_history());
   return schema::serialize(message);
 }
 
@@ -315,9 +293,9 @@ void amend_history(Cluster& cluster, const std::function<void(Act&)>& amend) {
   for (Bytes& pack : cluster.packed_acts) {
     pb::Cluster acts = unpacked(pack);
     for (pb::Act& entry : *acts.mutable_history()) {
-      Act act = read(entry);
+      Act act = act_in(entry);
       amend(act);
-      write(act, entry);
+      write_act(act, entry);
     }
     pack = packed(acts);
   }

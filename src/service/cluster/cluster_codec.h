@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/cluster.h"
+#include "cluster/name_seal.h"
 
 namespace harborline::cluster {
 
@@ -10,6 +11,7 @@ struct Content {
   Cluster cluster;
   CityPlan plan;
   std::string sensor_model_json;
+  std::optional<NameSeal> seal{};
 };
 
 // The fields of `earlier` content that this program does not know stay with whatever they were part of.

@@ -3,6 +3,7 @@
 #include <netdb.h>
 #include <sodium.h>
 
+#include <deque>
 #include <future>
 
 #include "base/codec.h"
@@ -14,8 +15,8 @@
 #include "cluster/revocations.h"
 #include "cluster/succession.h"
 #include "cluster/warrant.h"
+#include "judge/sensor_model_file.h"
 #include "released/cluster_file.h"
-#include "trust/sensor_model_file.h"
 #include "wire/dismissal.h"
 
 namespace harborline::cluster {
@@ -28,6 +29,8 @@ constexpr std::uint32_t kPositionalFormat = 1;
 constexpr std::uint32_t kJoinedFormat = 3;
 // Its content is that of format 2, but every program that reads it keeps the fields that it does not know.
 constexpr std::uint32_t kFormat = 4;
+// The same, with names dropped. Its signature is that of its content's NameSeal.
+constexpr std::uint32_t kDroppedFormat = 5;
 // While DNS is down each batch waits out one time-out. More at once take more threads.
 constexpr std::size_t kLookupsAtOnce = 128;
 
@@ -64,29 +67,51 @@ std::vector<Envelope> parts_of(ByteView bytes) {
   Reader start(bytes);
   start(file.magic, file.format);
   if (start.ok() && file.magic == kMagic) {
-    if (file.format < kPositionalFormat || file.format > kFormat)
-      throw Error("a cluster file of format {}, and this program reads up to {}", file.format, kFormat);
+    if (file.format < kPositionalFormat || file.format > kDroppedFormat)
+      throw Error("a cluster file of format {}, and this program reads up to {}", file.format,
+                  kDroppedFormat);
     if (file.format == kJoinedFormat) {
       file = decode<Joined>(bytes).value_or(Joined{});
     } else if (auto envelope = decode<Envelope>(bytes)) {
       file.parts.push_back(*envelope);
     }
   }
-  const auto is_known = [](const Envelope& part) { return part.magic == kMagic && part.format <= kFormat; };
+  const auto is_known = [](const Envelope& part) {
+    return part.magic == kMagic && part.format <= kDroppedFormat;
+  };
   if (file.parts.empty() || !std::ranges::all_of(file.parts, is_known))
     throw Error("not a cluster file, or cut short");
   return std::move(file.parts);
 }
 
+std::span<const NameSeal::Hashed> dropped_from(const Content& content) {
+  return content.seal ? std::span(content.seal->dropped) : std::span<const NameSeal::Hashed>{};
+}
+
 Content content_of(const Envelope& envelope, std::shared_ptr<const Bytes> file,
                    const wire::PublicKey& authority, const Cluster* earlier) {
-  if (!wire::verify(authority, envelope.purpose(), envelope.content, envelope.signature))
+  if (!(envelope.format == kDroppedFormat
+            ? is_sealed_by(authority, envelope.content, envelope.signature)
+            : wire::verify(authority, envelope.purpose(), envelope.content, envelope.signature)))
     throw Error("damaged, or signed by another cluster's authority");
   auto content = envelope.format == kPositionalFormat
                      ? released::decode_cluster(envelope.content)
                      : decode_content(envelope.content, std::move(file), earlier);
   if (!content) throw Error("signed, but written by another version of harborline");
+  for (const NameSeal::Hashed& dropped : dropped_from(*content)) {
+    if (dropped.had_only_defaults) content->cluster.erased_as_default.insert(dropped.vehicle);
+  }
   return std::move(*content);
+}
+
+Bytes file_of(const std::vector<Envelope>& parts) {
+  return parts.size() == 1 ? encode(parts.front()) : encode(Joined{.parts = parts});
+}
+
+bool is_fuller(const Envelope& one, const Content& its, const Envelope& other, const Content& others) {
+  const std::size_t dropped = dropped_from(its).size();
+  if (dropped != dropped_from(others).size()) return dropped < dropped_from(others).size();
+  return std::ranges::lexicographical_compare(one.content, other.content);
 }
 
 // The one that rules, and then each that revokes more than those before it.
@@ -95,8 +120,11 @@ Bytes joined(const ClusterFile& own, const ClusterFile& other) {
   for (const ClusterFile* file : {&own, &other}) {
     for (const Envelope& part : parts_of(*file->bytes)) {
       Content content = content_of(part, file->bytes, own.cluster->authority, own.cluster.get());
-      const std::pair rank{content.cluster.version, part.signature};
-      by_rank.try_emplace(rank, part, std::move(content));
+      const std::pair rank{content.cluster.version, content.seal ? content.seal->signature : part.signature};
+      // Of two copies, the one with more names, which are dropped again only if the whole bears that out.
+      const auto known = by_rank.find(rank);
+      if (known == by_rank.end() || is_fuller(part, content, known->second.first, known->second.second))
+        by_rank.insert_or_assign(rank, std::pair(part, std::move(content)));
     }
   }
   Joined file;
@@ -109,7 +137,24 @@ Bytes joined(const ClusterFile& own, const ClusterFile& other) {
     }
     file.parts.push_back(part.first);
   }
-  return file.parts.size() == 1 ? encode(file.parts.front()) : encode(file);
+  return file_of(file.parts);
+}
+
+// Nothing if no part has a name that can be dropped.
+std::optional<Bytes> without_erased_names(const ClusterFile& file) {
+  if (!file.cluster->has_erased_name) return std::nullopt;
+  std::vector<Envelope> parts = parts_of(*file.bytes);
+  const std::set<VehicleId> erased = erased_in(*file.cluster);
+  std::deque<Bytes> contents;
+  for (Envelope& part : parts) {
+    const auto seal = content_of(part, file.bytes, file.cluster->authority, file.cluster.get()).seal;
+    auto left = seal ? without_names(part.content, erased, file.cluster->authority) : std::nullopt;
+    if (!seal || !left) continue;
+    part = {.format = kDroppedFormat,
+            .signature = seal->signature,
+            .content = contents.emplace_back(std::move(*left))};
+  }
+  return contents.empty() ? std::nullopt : std::optional(file_of(parts));
 }
 
 std::optional<Address> look_up(const std::string& host, int flags, const Endpoint& known = {},
@@ -144,6 +189,37 @@ void give_known_addresses(Cluster& cluster, const Cluster* previous) {
   }
 }
 
+// With the vehicles that are dropped from the part that rules.
+std::pair<ClusterFile, std::set<VehicleId>> open_parts(Bytes bytes, const wire::PublicKey& authority,
+                                                       const Cluster* previous) {
+  bytes.shrink_to_fit();
+  const auto file = std::make_shared<const Bytes>(std::move(bytes));
+  const std::vector<Envelope> parts = parts_of(*file);
+  Content content = content_of(parts.front(), file, authority, previous);
+  std::set<VehicleId> dropped;
+  for (const NameSeal::Hashed& each : dropped_from(content)) dropped.insert(each.vehicle);
+  auto cluster = std::make_shared<Cluster>(std::move(content.cluster));
+  cluster->authority = authority;
+  cluster->sensor_model = judge::parse_sensor_model(content.sensor_model_json, "its sensor model");
+  cluster->sensor_model.hold_all_flags = cluster->hold_all_flags;
+  const bool same_map = previous != nullptr && previous->city->plan() == content.plan;
+  cluster->city = same_map ? previous->city : std::make_shared<const City>(content.plan);
+  for (const Envelope& rival : std::span(parts).subspan(1))
+    take_revocations(*cluster, content_of(rival, file, authority, previous).cluster);
+  const std::set<VehicleId> erased = erased_in(*cluster);
+  const auto names_one = [&](const Envelope& part) {
+    return part.format == kDroppedFormat ||
+           names_any(content_of(part, file, authority, previous).cluster, erased);
+  };
+  cluster->has_erased_name = parts.size() == 1 ? names_any(*cluster, erased)
+                                               : !erased.empty() && std::ranges::any_of(parts, names_one);
+  give_known_addresses(*cluster, previous);
+  Edition edition{cluster->version};
+  crypto_generichash(edition.digest.data(), edition.digest.size(), file->data(), file->size(), nullptr, 0);
+  cluster->origin = file;
+  return {{cluster->origin, cluster, edition}, dropped};
+}
+
 }  // namespace
 
 Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority) {
@@ -156,7 +232,8 @@ Bytes sign_cluster(Cluster cluster, const wire::SigningKey& authority) {
   sign_endings(cluster, authority);
   Envelope origin = cluster.origin ? parts_of(*cluster.origin).front() : Envelope{};
   if (origin.format == kPositionalFormat) origin.content = {};
-  const Bytes content = encode_content(cluster, origin.content);
+  Bytes content = encode_content(cluster, origin.content);
+  if (cluster.format >= kFormatOfSeals) seal_names(content, authority);
   Envelope envelope{.content = content};
   envelope.signature = authority.sign(envelope.purpose(), envelope.content);
   return encode(envelope);
@@ -172,30 +249,13 @@ bool is_dismissal(const wire::Signature& dismissal, const wire::PublicKey& key,
   return wire::Dismissal{key, dismissal}.is_signed_by(authority);
 }
 
+// Anyone can drop a name, so the file must bring the erasure too.
 ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cluster* previous) {
-  bytes.shrink_to_fit();
-  const auto file = std::make_shared<const Bytes>(std::move(bytes));
-  const std::vector<Envelope> parts = parts_of(*file);
-  Content content = content_of(parts.front(), file, authority, previous);
-  auto cluster = std::make_shared<Cluster>(std::move(content.cluster));
-  cluster->authority = authority;
-  cluster->sensor_model = trust::parse_sensor_model(content.sensor_model_json, "its sensor model");
-  cluster->sensor_model.hold_all_flags = cluster->hold_all_flags;
-  const bool same_map = previous != nullptr && previous->city->plan() == content.plan;
-  cluster->city = same_map ? previous->city : std::make_shared<const City>(content.plan);
-  for (const Envelope& rival : std::span(parts).subspan(1))
-    take_revocations(*cluster, content_of(rival, file, authority, previous).cluster);
-  const std::set<VehicleId> erased = erased_in(*cluster);
-  const auto names_one = [&](const Envelope& part) {
-    return names_any(content_of(part, file, authority, previous).cluster, erased);
-  };
-  cluster->has_erased_name = parts.size() == 1 ? names_any(*cluster, erased)
-                                               : !erased.empty() && std::ranges::any_of(parts, names_one);
-  give_known_addresses(*cluster, previous);
-  Edition edition{cluster->version};
-  crypto_generichash(edition.digest.data(), edition.digest.size(), file->data(), file->size(), nullptr, 0);
-  cluster->origin = file;
-  return {cluster->origin, cluster, edition};
+  auto [file, dropped] = open_parts(std::move(bytes), authority, previous);
+  if (dropped.empty()) return file;
+  for (const Erasure& erasure : erasures_in(*file.cluster)) dropped.erase(erasure.vehicle);
+  if (!dropped.empty()) throw Error("it lacks the name of a vehicle that it does not show to be erased");
+  return file;
 }
 
 std::optional<std::string> fault_in_format(const Cluster& cluster) {
@@ -212,13 +272,16 @@ ClusterFile join(const ClusterFile& own, const ClusterFile& other) {
   const auto& [earlier, later] = std::minmax(
       own, other,
       [](const ClusterFile& left, const ClusterFile& right) { return left.edition < right.edition; });
-  if (earlier.edition.version < later.edition.version && can_do_without(*later.cluster, *earlier.cluster))
-    return later;
-  return open_cluster(joined(own, other), own.cluster->authority, own.cluster.get());
+  const ClusterFile both =
+      earlier.edition.version < later.edition.version && can_do_without(*later.cluster, *earlier.cluster)
+          ? later
+          : open_cluster(joined(own, other), own.cluster->authority, own.cluster.get());
+  auto nameless = without_erased_names(both);
+  return nameless ? open_cluster(std::move(*nameless), own.cluster->authority, both.cluster.get()) : both;
 }
 
 ClusterFile without_rivals(const ClusterFile& file) {
-  return open_cluster(encode(parts_of(*file.bytes).front()), file.cluster->authority, file.cluster.get());
+  return open_parts(encode(parts_of(*file.bytes).front()), file.cluster->authority, file.cluster.get()).first;
 }
 
 std::vector<Node> resolved(std::vector<Node> nodes, const std::function<bool(NodeId)>& only,

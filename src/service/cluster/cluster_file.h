@@ -53,7 +53,8 @@ ClusterFile open_cluster(Bytes bytes, const wire::PublicKey& authority, const Cl
 // Why this program can't take part in the cluster, if it can't.
 std::optional<std::string> fault_in_format(const Cluster& cluster);
 
-// The later of two files, with the revocations of both. Either order gives the same bytes, so all who pass
+// The later of two files, with the revocations of both, and without the names that either has erased
+// where its format allows. Either order gives the same bytes, so all who pass
 // files to each other end with one.
 ClusterFile join(const ClusterFile& own, const ClusterFile& other);
 

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "base/replace_file.h"
+#include "cluster/authority_link.h"
 #include "cluster/cluster_codec.h"
 #include "wire/key_file.h"
 
@@ -66,7 +67,7 @@ Directory::Directory(const std::filesystem::path& root) : root_(std::filesystem:
 
 Paths Directory::own_files() const {
   Paths files{cluster_path(),        authority_path(), operator_key_path(), registry_path(),
-              postponed_acts_path(), frames_path(),    ledger_path(),       receipts_path()};
+              postponed_acts_path(), frames_path(),    ledger_path(),       rows_path()};
   std::error_code
       unreadable;  // An operator's directory has no nodes, and a running node's files come and go.
   for (std::filesystem::recursive_directory_iterator entry(nodes_path(), unreadable), end; entry != end;
@@ -79,7 +80,8 @@ std::vector<NodeFolder> Directory::node_folders() const {
   if (!std::filesystem::is_directory(nodes_path())) throw Error("{}: no nodes here", root_.string());
   std::vector<NodeFolder> folders;
   for (const auto& entry : std::filesystem::directory_iterator(nodes_path())) {
-    if (entry.is_directory()) folders.emplace_back(entry.path());
+    // A disk of the nodes' own is mounted here with that folder, and no node can have its name.
+    if (entry.is_directory() && entry.path().filename() != "lost+found") folders.emplace_back(entry.path());
   }
   return folders;
 }
@@ -104,8 +106,11 @@ void Directory::write_authority(const wire::SigningKey& authority) const {
   wire::write_key_file(authority_path(), "authority", authority.seed());
 }
 
+bool Directory::acts_as_authority() const { return !exists(operator_key_path()) && exists(authority_path()); }
+
 MemberKey Directory::operator_key() const {
   require_cluster();
+  if (acts_as_authority()) return {link_key_of(authority()), authority().public_key()};
   return wire::read_key_file<MemberKey>(operator_key_path(), "operator");
 }
 
@@ -156,7 +161,7 @@ ClusterFile Directory::cluster_file(const NodeFolder& node,
 
 void Directory::keep(const ClusterFile& file, const ClusterFile& earlier) const {
   // The folder's own lock is for a whole publication, and the cluster file is about to be replaced.
-  const FileHandle turn = lock(operator_key_path());
+  const FileHandle turn = lock(acts_as_authority() ? authority_path() : operator_key_path());
   if (holds(cluster_path(), file)) return;
   const ClusterFile stored = holds(cluster_path(), earlier)
                                  ? earlier

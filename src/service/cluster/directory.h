@@ -7,7 +7,7 @@
 //   vehicles.acts       who enrolled them, and when, until that is published
 //   vehicles.frames     the frames that `drive` was given, which its next run must pass
 //   pseudonyms.db       the ledger of every pseudonym that was ever bound to a vehicle
-//   receipts            how far commands here have seen each region's record come
+//   rows                every vehicle's flags, as an administrator's commands here have seen them
 //   nodes/NAME/key      the node's secret
 //   nodes/NAME/cluster  the newest cluster file that the node has used, or was left while it was stopped
 //   nodes/NAME/revoked* there once the node has been told that its key is revoked
@@ -71,7 +71,7 @@ class Directory {
   std::filesystem::path postponed_acts_path() const { return root_ / "vehicles.acts"; }
   std::filesystem::path frames_path() const { return root_ / "vehicles.frames"; }
   std::filesystem::path ledger_path() const { return root_ / "pseudonyms.db"; }
-  std::filesystem::path receipts_path() const { return root_ / "receipts"; }
+  std::filesystem::path rows_path() const { return root_ / "rows"; }
   std::filesystem::path nodes_path() const { return root_ / "nodes"; }
   NodeFolder node(std::string_view name) const { return NodeFolder(nodes_path() / name); }
   std::vector<NodeFolder> node_folders() const;
@@ -81,6 +81,7 @@ class Directory {
 
   wire::SigningKey authority() const;
   void write_authority(const wire::SigningKey& authority) const;
+  // The authority's own, if the directory has that and no operator's.
   MemberKey operator_key() const;
   void write_operator_key(const MemberKey& key) const;
 
@@ -98,6 +99,7 @@ class Directory {
 
  private:
   void require_cluster() const;
+  bool acts_as_authority() const;
 
   std::filesystem::path root_;
 };

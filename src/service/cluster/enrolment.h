@@ -17,6 +17,7 @@ struct Enrolment {
   Identity identity() const {
     return {vehicle_id(name), group_id(group, name), profile, make_id(make), station, thinned};
   }
+  bool has_only_defaults() const { return *this == Enrolment{.name = name, .key_number = key_number}; }
   bool operator==(const Enrolment&) const = default;
 };
 

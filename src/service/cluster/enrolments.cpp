@@ -37,6 +37,8 @@ pb::Enrolment parsed(ByteView entry) { return schema::parse<pb::Enrolment>(entry
 
 }  // namespace
 
+Enrolment enrolment_in(ByteView entry) { return read(parsed(entry)); }
+
 std::optional<Enrolments> Enrolments::index(std::shared_ptr<const Bytes> file,
                                             std::span<const ByteView> fields, const Enrolments& earlier) {
   Enrolments all;
@@ -61,10 +63,11 @@ std::optional<Enrolments> Enrolments::index(std::shared_ptr<const Bytes> file,
 }
 
 void Enrolments::append_fields(Bytes& out) const {
-  merge([&](VehicleId, ByteView entry, const Enrolment* changed) {
+  merge([&](VehicleId id, ByteView entry, const Enrolment* changed) {
     if (changed == nullptr) return append_field(pb::Cluster::kVehiclesFieldNumber, entry, out);
     pb::Enrolment message = parsed(entry);
     write(*changed, message);
+    if (home_epochs_.contains(id)) message.set_home_epoch(raw(home_epochs_.at(id)));
     append_field(pb::Cluster::kVehiclesFieldNumber, schema::serialize(message), out);
   });
 }
@@ -72,7 +75,7 @@ void Enrolments::append_fields(Bytes& out) const {
 std::optional<Enrolment> Enrolments::find(VehicleId vehicle) const {
   if (const auto changed = changed_.find(vehicle); changed != changed_.end()) return changed->second;
   const auto place = place_of(vehicle);
-  return place ? std::optional(read(parsed(entry_at(*place)))) : std::nullopt;
+  return place ? std::optional(enrolment_in(entry_at(*place))) : std::nullopt;
 }
 
 Enrolment Enrolments::at(VehicleId vehicle) const {
@@ -81,9 +84,14 @@ Enrolment Enrolments::at(VehicleId vehicle) const {
   return std::move(*found);
 }
 
+Epoch Enrolments::home_epoch(VehicleId vehicle) const {
+  const auto place = place_of(vehicle);
+  return Epoch{place ? parsed(entry_at(*place)).home_epoch() : 0};
+}
+
 void Enrolments::for_each(const std::function<void(VehicleId, const Enrolment&)>& visit) const {
   merge([&](VehicleId id, ByteView entry, const Enrolment* changed) {
-    visit(id, changed != nullptr ? *changed : read(parsed(entry)));
+    visit(id, changed != nullptr ? *changed : enrolment_in(entry));
   });
 }
 

@@ -11,6 +11,9 @@
 
 namespace harborline::cluster {
 
+// Of the value of one field of pb::Cluster::vehicles. It is blank if that is malformed.
+Enrolment enrolment_in(ByteView entry);
+
 class Enrolments {
  public:
   // Each of `fields` is a whole field of pb::Cluster::vehicles, within `file`. An earlier file's enrolments
@@ -25,6 +28,9 @@ class Enrolments {
   std::optional<Enrolment> find(VehicleId vehicle) const;
   // Throws Error if it is not enrolled.
   Enrolment at(VehicleId vehicle) const;
+  // Its home had reached this epoch before it had a key, so no loss of an earlier one took a dossier of it.
+  // Zero if that is not known.
+  Epoch home_epoch(VehicleId vehicle) const;
   // In rising order of id.
   void for_each(const std::function<void(VehicleId, const Enrolment&)>& visit) const;
   // It counts the file's, even those that have changed since.
@@ -32,6 +38,7 @@ class Enrolments {
 
   // For changing it. A new one is blank.
   Enrolment& operator[](VehicleId vehicle);
+  void set_home_epoch(VehicleId changed, Epoch epoch) { home_epochs_[changed] = epoch; }
   void erase(VehicleId vehicle);
   // All that may differ from the file's.
   const std::map<VehicleId, Enrolment>& changed() const { return changed_; }
@@ -50,6 +57,7 @@ class Enrolments {
   std::size_t size_ = 0;
   float longest_range_m_ = 0;
   std::map<VehicleId, Enrolment> changed_;
+  std::map<VehicleId, Epoch> home_epochs_;  // That the file lacks.
 };
 
 }  // namespace harborline::cluster

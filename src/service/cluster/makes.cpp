@@ -8,7 +8,7 @@ std::vector<MakeInUse> makes_in_use(const Cluster& cluster) {
   const auto shown = [](const std::string& name) { return name.empty() ? kDefaultMakeName : name; };
   const auto row_of = [&](const std::string& name) -> MakeInUse& {
     const MakeId id = make_id(name);
-    const trust::MakeModel& model = cluster.sensor_model.of(id);
+    const judge::MakeModel& model = cluster.sensor_model.of(id);
     const MakeInUse row{shown(name), shown(model.name), model.version, 0, cluster.trial_makes.contains(id),
                         id};
     return by_id.try_emplace(id, row).first->second;

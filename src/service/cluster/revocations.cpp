@@ -6,9 +6,6 @@
 #include "cluster/cluster_codec.h"
 
 namespace harborline::cluster {
-namespace {
-
-using Acts = std::set<Act>;
 
 std::optional<VehicleId> vehicle_of(const Act& act) {
   if (act.nameless) return act.nameless;
@@ -24,6 +21,10 @@ Act without_name(Act act) {
   if (act.nameless && act.kind != kGatewayWidened && act.kind != kGatewayNarrowed) act.subject.clear();
   return act;
 }
+
+namespace {
+
+using Acts = std::set<Act>;
 
 bool revokes(const Act& act) {
   constexpr auto kKinds = std::to_array<std::string_view>(
@@ -148,49 +149,6 @@ void take_sole_keys(Cluster& cluster, const Cluster& other, const Order& order) 
   take_enrolments(cluster, other, rekeyed, order);
 }
 
-bool knows_withdrawal(const Cluster& cluster, VehicleId vehicle, std::uint64_t number) {
-  const auto own = cluster.withdrawals.find(vehicle);
-  if (own == cluster.withdrawals.end() || own->second < number) return false;
-  const auto earlier = cluster.earlier_withdrawals.find(vehicle);
-  return earlier == cluster.earlier_withdrawals.end() || number < *earlier->second.begin() ||
-         number > *earlier->second.rbegin() || earlier->second.contains(number);
-}
-
-// By their numbers, or because it has repeated them since.
-bool has_withdrawals_of(const Cluster& cluster, const Cluster& other, VehicleId vehicle) {
-  const std::uint64_t number = other.withdrawals.at(vehicle);
-  if (knows_withdrawal(cluster, vehicle, number)) return true;
-  const auto own = cluster.withdrawals.find(vehicle);
-  const auto found = other.withdrawal_runs.find(vehicle);
-  if (own == cluster.withdrawals.end() || own->second < number || found == other.withdrawal_runs.end())
-    return false;
-  const WithdrawalRun& run = found->second;
-  return run.last == number && (run.after == 0 || knows_withdrawal(cluster, vehicle, run.after)) &&
-         std::ranges::all_of(run.pseudonyms,
-                             [&](std::uint64_t hash) { return cluster.withdrawn.contains(hash); });
-}
-
-// If each has one that the other lacks, the bindings of neither are good. A number above both says so.
-void take_withdrawals(Cluster& cluster, const Cluster& other) {
-  for (const auto& [vehicle, number] : other.withdrawals) {
-    if (has_withdrawals_of(cluster, other, vehicle)) continue;
-    const std::uint64_t own = cluster.withdrawals[vehicle];
-    if (own == 0 || has_withdrawals_of(other, cluster, vehicle)) {
-      if (other.withdrawal_runs.contains(vehicle))
-        cluster.withdrawal_runs[vehicle] = other.withdrawal_runs.at(vehicle);
-      cluster.withdrawals[vehicle] = number;
-      cluster.earlier_withdrawals.erase(vehicle);
-    } else {
-      note_withdrawal(cluster, vehicle, std::max(own, number) + 1);
-      cluster.earlier_withdrawals[vehicle].insert(number);
-    }
-    if (const auto earlier = other.earlier_withdrawals.find(vehicle);
-        earlier != other.earlier_withdrawals.end())
-      cluster.earlier_withdrawals[vehicle].insert(earlier->second.begin(), earlier->second.end());
-  }
-  cluster.withdrawn.insert(other.withdrawn.begin(), other.withdrawn.end());
-}
-
 void take_gateways(Cluster& cluster, const Cluster& other, const Order& order) {
   for (const auto& [key, gateway] : other.gateways) {
     if (gateway.is_revoked) cluster.gateways[key] = gateway;
@@ -290,11 +248,7 @@ bool has_all_but_acts_of(const Cluster& cluster, const Cluster& other) {
   const auto is_let_in = [&](const Node& node) {
     return node.is_revoked() && cluster.node_with(node.key) != nullptr;
   };
-  const auto is_known = [&](const auto& withdrawal) {
-    return has_withdrawals_of(cluster, other, withdrawal.first);
-  };
-  return cluster.format >= other.format && std::ranges::all_of(other.withdrawals, is_known) &&
-
+  return cluster.format >= other.format && cluster.withdrawals.include(other.withdrawals) &&
          std::ranges::includes(cluster.revoked_keys, other.revoked_keys) &&
          std::ranges::none_of(other.nodes, is_let_in) &&
          std::ranges::all_of(other.nodes, [&](const Node& node) { return knows(cluster, node); });
@@ -358,7 +312,7 @@ void take_revocations(Cluster& cluster, const Cluster& other) {
   const Order order(cluster, other);
   take_gateways(cluster, other, order);
   take_sole_keys(cluster, other, order);
-  take_withdrawals(cluster, other);
+  cluster.withdrawals.take(other.withdrawals);
   cluster.revoked_keys.insert(other.revoked_keys.begin(), other.revoked_keys.end());
   for (const auto& [key, signature] : other.dismissals) {
     if (!other.displaced.contains(key) && cluster.displaced.erase(key) > 0) cluster.dismissals.erase(key);
@@ -419,21 +373,12 @@ bool names_any(const Cluster& cluster, const std::set<VehicleId>& vehicles) {
           std::ranges::any_of(cluster.history, names_one));
 }
 
-void note_withdrawal(Cluster& cluster, VehicleId vehicle, std::uint64_t number) {
-  std::uint64_t& own = cluster.withdrawals[vehicle];
-  if (own >= number) return;
-  std::set<std::uint64_t>& earlier = cluster.earlier_withdrawals[vehicle];
-  if (!earlier.contains(own)) earlier = {own};
-  earlier.insert(own = number);
-}
-
 void forget_erased(Cluster& cluster) {
   const std::set<VehicleId> erased = erased_in(cluster);
   for (const VehicleId vehicle : erased) {
     if (const auto enrolment = cluster.vehicles.find(vehicle)) {
       cluster.erased_as_default.erase(vehicle);
-      if (*enrolment == Enrolment{.name = enrolment->name, .key_number = enrolment->key_number})
-        cluster.erased_as_default.insert(vehicle);
+      if (enrolment->has_only_defaults()) cluster.erased_as_default.insert(vehicle);
     }
     cluster.vehicles.erase(vehicle);
     for (auto& [key, gateway] : cluster.gateways) gateway.vehicles.erase(vehicle);

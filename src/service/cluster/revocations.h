@@ -27,6 +27,11 @@ inline constexpr const char* kClusterRestored = "cluster_restored";
 inline constexpr const char* kVehicleErased = "vehicle_erased";
 inline constexpr const char* kRoleSet = "role_set";
 
+// The vehicle that it is about, if any.
+std::optional<VehicleId> vehicle_of(const Act& act);
+// With that vehicle's id in place of its name and details.
+Act without_name(Act act);
+
 // Those that no rekeying has admitted since.
 std::set<VehicleId> erased_in(const Cluster& cluster);
 struct Erasure {
@@ -45,9 +50,6 @@ void forget_erased(Cluster& cluster);
 
 // Whether the enrolments or the unpacked history have the name of any of these.
 bool names_any(const Cluster& cluster, const std::set<VehicleId>& vehicles);
-
-// Raises the vehicle's number of withdrawal, by one that was made in knowledge of all before it.
-void note_withdrawal(Cluster& cluster, VehicleId vehicle, std::uint64_t number);
 
 // And knows its nodes, as it does if it descends from `other`.
 bool has_revocations_of(const Cluster& cluster, const Cluster& other);

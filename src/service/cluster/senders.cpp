@@ -24,8 +24,7 @@ std::optional<Identity> Cluster::holder_of(const wire::Certificate& certificate)
   const auto gateway = gateways.find(certificate.key);
   if (certificate.is_gateways != (gateway != gateways.end()) || is_revoked(vehicle, certificate.key))
     return std::nullopt;
-  if (const auto latest = withdrawals.find(vehicle);
-      certificate.is_gateways && latest != withdrawals.end() && certificate.withdrawal < latest->second)
+  if (certificate.is_gateways && !withdrawals.allow_bindings(vehicle, certificate.withdrawal))
     return std::nullopt;
   const auto listed = vehicles.find(vehicle);
   Identity identity = certificate.is_gateways ? Identity{vehicle} : certificate.identity;

@@ -46,12 +46,13 @@ pb::Sequences Channel::settled() const {
   return sequences;
 }
 
-bool Channel::catch_up(const pb::Sequences& settled, Instant now, Writes& writes, std::vector<Letter>& out) {
-  if (settled.issued() <= open_.accepted && !is_forgotten(settled.accepted())) return false;
-  open_.accepted = std::max(open_.accepted, settled.issued());
-  store_sequences(writes);
-  acknowledge(settled.accepted(), now, writes, out);
-  return true;
+void Channel::amend_outbox(const std::function<Bytes(ByteView)>& amend, Writes& writes) {
+  Sequence sequence = acknowledged();
+  for (pb::Parcel& parcel : outbox_) {
+    const Bytes amended = amend(schema::bytes_in(parcel.dossier()));
+    parcel.set_dossier(schema::field_of(amended));
+    writes[outbox_key(++sequence)] = schema::serialize(parcel);
+  }
 }
 
 void Channel::tick(Instant now, std::vector<Letter>& out) {

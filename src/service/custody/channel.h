@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 
 #include "base/contains.h"
 #include "base/ids.h"
@@ -41,8 +42,7 @@ class Channel {
 
   // The numbers that the peer is sure to have synced: its receipts, and transfers that this end has taken.
   pb::Sequences settled() const;
-  // Goes on from the peer's. True if this end had forgotten any.
-  bool catch_up(const pb::Sequences& settled, Instant now, Writes& writes, std::vector<Letter>& out);
+  void amend_outbox(const std::function<Bytes(ByteView)>& amend, Writes& writes);
 
   bool carries(VehicleId vehicle) const { return contains(outbox_, raw(vehicle), &pb::Parcel::vehicle); }
 

@@ -1,6 +1,7 @@
 // A region's part as the holder of dossiers.
 #include "custody/custody.h"
 
+#include "base/codec.h"
 #include "base/error.h"
 #include "schema/message.h"
 
@@ -26,11 +27,13 @@ RegionId home_of(VehicleId vehicle, std::size_t region_count) {
 
 void Custody::restore(const State& synced, Instant now) {
   next_reminders_ = now + kRemindEvery;
+  if (synced.contains(kDoubtKey)) doubt_ = decode<Epoch>(synced.at(kDoubtKey)).value_or(Epoch{UINT32_MAX});
   for (const Table table :
        {Table::kResident, Table::kHome, Table::kParked, Table::kChannel, Table::kOutbox}) {
     if (table == Table::kParked && shelf_) continue;
     for (const auto& [key, value] : entries_of(synced, table)) restore(key, value, now);
   }
+  restore_displaced(synced);
 }
 
 void Custody::restore(const Key& key, ByteView value, Instant now) {
@@ -68,10 +71,8 @@ pb::Sequences Custody::settled_with(RegionId peer) const {
   return found == channels_.end() ? pb::Sequences{} : found->second.settled();
 }
 
-bool Custody::catch_up_with(RegionId peer, const pb::Sequences& settled, Instant now) {
-  const Sequence highest = std::max(settled.issued(), settled.accepted());
-  return is_peer(raw(peer)) && highest > 0 && highest < kMaxCount &&
-         channel(peer).catch_up(settled, now, writes_, letters_);
+void Custody::amend_outboxes(const std::function<Bytes(ByteView)>& amend) {
+  for (const RegionId peer : busy_) channels_.at(peer).amend_outbox(amend, writes_);
 }
 
 void Custody::release(VehicleId vehicle, ByteView dossier, RegionId to, Instant now) {

@@ -24,8 +24,9 @@ using Merge = std::function<Bytes(ByteView later, ByteView earlier)>;
 // If the region holds a copy already, it merges the two.
 struct Received {
   VehicleId vehicle{};
-  Bytes dossier;         // Empty for a newcomer.
-  bool is_later = true;  // Than the copy that is held.
+  Bytes dossier;            // Empty for a newcomer.
+  bool is_later = true;     // Than the copy that is held.
+  bool may_be_old = false;  // It was parked, or unknown, when its home came to doubt its state.
 };
 
 // Signs that some region has lost state that it had synced. There are none while the disks keep their word.
@@ -49,13 +50,14 @@ class Custody {
   // The state may be an old one, so the homes' answers that it has stored may be out of date.
   void ask_homes_again(Instant now);
   // This home may have gone back, and have confirmed or handed out old copies. So whenever it hears of a
-  // later one, it tells the region that it pointed to until that has none.
+  // later one, it tells the region that it pointed to until that has none. So does each later leader, if the
+  // state has a doubt.
   void doubt_pointers() { doubts_pointers_ = true; }
-  // For a peer whose state may be old.
+  // Changes the dossiers that are on their way out, before any is sent again.
+  void amend_outboxes(const std::function<Bytes(ByteView)>& amend);
+  // For a peer that runs 0.7.0, and whose state may be old.
   pb::Sequences settled_with(RegionId peer) const;
   pb::Letter claims_for(RegionId peer) const;
-  // Takes what a peer says of that. True if this region had forgotten transfers.
-  bool catch_up_with(RegionId peer, const pb::Sequences& settled, Instant now);
 
   // Hands a held dossier to another region.
   void release(VehicleId vehicle, ByteView dossier, RegionId to, Instant now);
@@ -65,7 +67,7 @@ class Custody {
   bool fetch(VehicleId vehicle);
   // At the vehicle's home, takes up its parked dossier or, with `create`, makes a newcomer's. Nothing if this
   // is not the home or the dossier is elsewhere.
-  std::optional<Received> wake(VehicleId vehicle, bool create);
+  std::optional<Received> wake(VehicleId vehicle, bool create, Epoch enrolled_in = {});
   // Empty unless this is the home, and has a copy.
   ByteView parked(VehicleId vehicle) const;
   // A held dossier has an open flag at this version. Its home is told, so that two regions know.
@@ -87,7 +89,9 @@ class Custody {
   std::optional<Received> receive(RegionId from, const pb::Letter& letter, Instant now);
   // Resends what is unacknowledged. Call it about every 100 ms or, while idle, every second.
   void tick(Instant now);
-  bool idle() const { return busy_.empty() && unanswered_.empty() && searches_.empty(); }
+  bool idle() const {
+    return busy_.empty() && unanswered_.empty() && displaced_.empty() && searches_.empty();
+  }
 
   // Whether a letter, or the end of a transfer, is waiting for a sync.
   bool awaits_sync() const;
@@ -117,7 +121,8 @@ class Custody {
   };
 
   struct Search {
-    enum Stage : std::uint8_t { kAtHolder, kEverywhere, kConfirming };
+    // The last is only an answer, from a new leader that can't tell what has passed since the first.
+    enum Stage : std::uint8_t { kAtHolder, kEverywhere, kConfirming, kUnwatched };
 
     std::uint64_t id = 0;
     Hop hop = 0;
@@ -152,7 +157,7 @@ class Custody {
   static pb::Claim claim_of(VehicleId vehicle, Hop hop, std::uint64_t flagged_version);
 
   // home.cpp: as a home.
-  Received take_up(VehicleId vehicle);
+  Received take_up(VehicleId vehicle, Epoch enrolled_in = {});
   void point_to(RegionId holder, VehicleId vehicle, Hop hop);
   void keep_parked(VehicleId vehicle, Hop hop, ByteView dossier);
   void store_home(VehicleId vehicle);
@@ -162,6 +167,7 @@ class Custody {
   void on_notice(RegionId from, const pb::Claim& claim);
   void on_still_resident(RegionId from, const pb::Claim& claim);
   void send_reminders();
+  void restore_displaced(const State& synced);
   void note_displaced(VehicleId vehicle, Hop later);
   void tell_displaced(Instant now);
   void on_given_up(RegionId from, const pb::Claim& claim);
@@ -170,12 +176,14 @@ class Custody {
   bool has_any_copy(VehicleId vehicle) const;
   void continue_searches(Instant now);
   void on_search(RegionId from, const pb::Search::Sought& sought, Instant now);
+  void ask_all(Search& search, Search::Stage stage, Instant now) const;
   void on_absent(RegionId from, const pb::Search::Sought& sought, Instant now);
 
   RegionId self_;
   std::size_t region_count_;
   Merge merge_;
   Shelf shelf_;
+  Epoch doubt_{};
   absl::flat_hash_map<VehicleId, pb::Holding> residents_;
   absl::btree_set<VehicleId> superseded_;  // Of those, by the word of another region that is their home.
   absl::flat_hash_map<VehicleId, pb::Home> homes_;  // All pointers, and the parked dossiers that are at hand.

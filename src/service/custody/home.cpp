@@ -1,10 +1,20 @@
 // A region's part as the home of dossiers. Two copies of one meet here only after a region was rolled back.
 // The higher hop then wins, and takes on the other's flags.
+#include "base/codec.h"
 #include "custody/custody.h"
 #include "custody/limits.h"
 #include "schema/message.h"
 
 namespace harborline::custody {
+namespace {
+
+// Beside kDoubtKey, since 0.7.0 passes over the keys of that table. Its value is the later copy's hop.
+constexpr std::uint64_t kFirstDisplaced = kDoubtKey.id + 1;
+Key displaced_key(RegionId holder, VehicleId vehicle) {
+  return {kDoubtKey.table, kFirstDisplaced + raw(holder), raw(vehicle)};
+}
+
+}  // namespace
 
 // One that can't be read is never at hand, so that its vehicle is never taken for a newcomer.
 bool Custody::fetch(VehicleId vehicle) {
@@ -26,11 +36,11 @@ void Custody::leave_parked_to_shelf() {
   });
 }
 
-std::optional<Received> Custody::wake(VehicleId vehicle, bool create) {
+std::optional<Received> Custody::wake(VehicleId vehicle, bool create, Epoch enrolled_in) {
   if (home(vehicle) != self_ || !fetch(vehicle)) return std::nullopt;
   const auto found = homes_.find(vehicle);
   if (found == homes_.end() ? !create : found->second.has_holder()) return std::nullopt;
-  return take_up(vehicle);
+  return take_up(vehicle, enrolled_in);
 }
 
 ByteView Custody::parked(VehicleId vehicle) const {
@@ -43,10 +53,12 @@ bool Custody::is_superseded(VehicleId vehicle) const {
   return residents_.contains(vehicle) && towards_holder(vehicle).value_or(self_) != self_;
 }
 
-Received Custody::take_up(VehicleId vehicle) {
+// A vehicle that was enrolled since the doubt began had no dossier to lose.
+Received Custody::take_up(VehicleId vehicle, Epoch enrolled_in) {
   const pb::Home parked = std::exchange(homes_[vehicle], {});
   hold(vehicle, parked.hop() + 1, true);
-  return Received{vehicle, Bytes(parked.dossier().begin(), parked.dossier().end())};
+  return Received{vehicle, Bytes(parked.dossier().begin(), parked.dossier().end()), true,
+                  std::max(Epoch{parked.doubt()}, enrolled_in) < doubt_};
 }
 
 void Custody::point_to(RegionId holder, VehicleId vehicle, Hop hop) {
@@ -73,6 +85,7 @@ void Custody::keep_parked(VehicleId vehicle, Hop hop, ByteView dossier) {
   if (is_later) {
     note_displaced(vehicle, hop);
     record.set_hop(hop);
+    record.set_doubt(raw(doubt_));
     record.clear_holder();
     record.clear_flagged_version();
   } else if (record.has_holder() && is_peer(record.holder())) {
@@ -137,11 +150,23 @@ void Custody::send_reminders() {
   send_claims(due, &pb::Letter::mutable_reminder);
 }
 
+void Custody::restore_displaced(const State& synced) {
+  for (const auto& [key, value] : entries_of(synced, kDoubtKey.table)) {
+    const auto later = decode<Hop>(value);
+    if (key.id < kFirstDisplaced || !is_peer(key.id - kFirstDisplaced) || !later) continue;
+    const VehicleId vehicle{key.part};
+    displaced_[{static_cast<RegionId>(key.id - kFirstDisplaced), vehicle}] = {claim_of(vehicle, *later, 0),
+                                                                              Instant::min()};
+  }
+  doubts_pointers_ = doubt_ != Epoch{};
+}
+
 void Custody::note_displaced(VehicleId vehicle, Hop later) {
   const pb::Home& record = homes_.at(vehicle);
-  if (doubts_pointers_ && record.has_holder() && is_peer(record.holder()))
-    displaced_[{static_cast<RegionId>(record.holder()), vehicle}] = {claim_of(vehicle, later, 0),
-                                                                     Instant::min()};
+  if (!doubts_pointers_ || !record.has_holder() || !is_peer(record.holder())) return;
+  const auto holder = static_cast<RegionId>(record.holder());
+  displaced_[{holder, vehicle}] = {claim_of(vehicle, later, 0), Instant::min()};
+  writes_[displaced_key(holder, vehicle)] = encode(later);
 }
 
 void Custody::tell_displaced(Instant now) {
@@ -157,8 +182,9 @@ void Custody::tell_displaced(Instant now) {
 // While a transfer to that region is open, the old copy may be on its way there.
 void Custody::on_given_up(RegionId from, const pb::Claim& claim) {
   const auto found = displaced_.find({from, VehicleId{claim.vehicle()}});
-  if (found != displaced_.end() && found->second.claim.hop() == claim.hop() && channel(from).idle())
-    displaced_.erase(found);
+  if (found == displaced_.end() || found->second.claim.hop() != claim.hop() || !channel(from).idle()) return;
+  writes_[displaced_key(from, found->first.second)] = std::nullopt;
+  displaced_.erase(found);
 }
 
 }  // namespace harborline::custody

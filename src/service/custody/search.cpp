@@ -47,7 +47,18 @@ void Custody::on_search(RegionId from, const pb::Search::Sought& sought, Instant
   Watch& watch = watches_[vehicle];
   if (watch.search != sought.search() && sought.stage() != Search::kConfirming)
     watch = {sought.search(), now};
-  if (watch.search == sought.search() && !watch.has_come) *open_.absent[from].add_sought() = sought;
+  if (watch.search == sought.search() && watch.has_come) return;
+  pb::Search::Sought& answer = *open_.absent[from].add_sought() = sought;
+  if (watch.search != sought.search()) answer.set_stage(Search::kUnwatched);
+}
+
+void Custody::ask_all(Search& search, Search::Stage stage, Instant now) const {
+  search.stage = stage;
+  search.ask_at = now;
+  search.ends_at = now + kSearchStageLasts;
+  for (std::size_t region = 0; region < region_count_; ++region) {
+    if (is_peer(region)) search.awaited.insert(static_cast<RegionId>(region));
+  }
 }
 
 void Custody::on_absent(RegionId from, const pb::Search::Sought& sought, Instant now) {
@@ -55,7 +66,12 @@ void Custody::on_absent(RegionId from, const pb::Search::Sought& sought, Instant
   const auto found = searches_.find(vehicle);
   if (found == searches_.end()) return;
   Search& search = found->second;
-  if (sought.search() != search.id || sought.stage() != search.stage) return;
+  if (sought.search() != search.id) return;
+  if (sought.stage() == Search::kUnwatched) {
+    ++search.id;
+    return ask_all(search, Search::kEverywhere, now);
+  }
+  if (sought.stage() != search.stage) return;
   search.awaited.erase(from);
   if (!search.awaited.empty()) return;
 
@@ -63,12 +79,7 @@ void Custody::on_absent(RegionId from, const pb::Search::Sought& sought, Instant
   if (record.hop() != search.hop || has_any_copy(vehicle)) {
     searches_.erase(found);
   } else if (search.stage != Search::kConfirming) {
-    search.stage = search.stage == Search::kAtHolder ? Search::kEverywhere : Search::kConfirming;
-    search.ask_at = now;
-    search.ends_at = now + kSearchStageLasts;
-    for (std::size_t region = 0; region < region_count_; ++region) {
-      if (is_peer(region)) search.awaited.insert(static_cast<RegionId>(region));
-    }
+    ask_all(search, search.stage == Search::kAtHolder ? Search::kEverywhere : Search::kConfirming, now);
   } else {
     searches_.erase(found);
     note_rollback().behind.emplace_back(vehicle, record.flagged_version());

@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/vectorised.h"
-#include "trust/stored_dossier.h"
+#include "judge/stored_dossier.h"
 
 namespace harborline::deltas {
 namespace {
@@ -81,7 +81,7 @@ Number pair_place(std::span<const Number> old, std::span<const Number> now, Drif
 std::pair<std::size_t, std::size_t> find_pair(std::span<const Number> now, Drift drift,
                                               std::span<const Number> old) {
   for (std::size_t at = 0; at < old.size() && now.size() >= kShortPair;) {
-    const auto row = old.subspan(at, trust::numbers_in_first_pair(old.subspan(at)));
+    const auto row = old.subspan(at, judge::numbers_in_first_pair(old.subspan(at)));
     if (row.size() >= kShortPair && (row[kKinds] ^ now[kKinds]) % 8 == 0 &&
         distance(pair_place(row, now, drift, 0), now[kPairPlace]) < kPairGate &&
         distance(pair_place(row, now, drift, 1), now[kPairPlace + 1]) < kPairGate)
@@ -270,7 +270,7 @@ void ColumnModel::code_pairs(Coder& coder, Drift drift, const Numbers& old, Numb
     std::size_t skipped = 0;
     std::size_t old_size = 0;
     if constexpr (Coder::kEncodes) {
-      size = std::min(trust::numbers_in_first_pair(Row(now).subspan(at)), kPairColumns);
+      size = std::min(judge::numbers_in_first_pair(Row(now).subspan(at)), kPairColumns);
       std::tie(skipped, old_size) = find_pair(Row(now).subspan(at, size), drift, rest);
     }
     const Source found = size == 0 ? kEnd : old_size == 0 ? kNone : skipped > 0 ? kLater : kNext;

@@ -6,8 +6,8 @@
 
 #include "base/codec.h"
 #include "deltas/columns.h"
+#include "judge/stored_dossier.h"
 #include "region/keys.h"
-#include "trust/stored_dossier.h"
 
 namespace harborline::deltas {
 namespace {
@@ -278,9 +278,9 @@ class Model {
       if (!old.bytes.empty()) std::memcpy(&guess, &old.bytes[word * sizeof guess], sizeof guess);
       std::memcpy(&number, &now[word * sizeof number], sizeof number);
       // One that is stored with fewer bits ends in zeros.
-      Number is_short = (guess | number) % (1 << trust::kShortFloatZeros) == 0;
+      Number is_short = (guess | number) % (1 << judge::kShortFloatZeros) == 0;
       coder.symbol(ids + kIsPlain, is_short);
-      const int zeros = is_short != 0 ? trust::kShortFloatZeros : 0;
+      const int zeros = is_short != 0 ? judge::kShortFloatZeros : 0;
       Number& last_step = steps_after_[guess * 0x9E3779B1 >> 24];
       Number step = (number >> zeros) - (guess >> zeros);
       code_step(coder, coder.book()[ids + kNumbers + word], step, last_step);

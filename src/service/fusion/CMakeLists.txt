@@ -1,1 +1,1 @@
-harborline_library(fusion hl_tracker hl_trust)
+harborline_library(fusion hl_witnesses hl_judge)

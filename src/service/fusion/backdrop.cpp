@@ -4,8 +4,8 @@
 
 #include "base/vectorised.h"
 #include "fusion/looks.h"
-#include "trust/occluders.h"
-#include "trust/survey.h"
+#include "sight/ballot.h"
+#include "sight/occluders.h"
 
 namespace harborline::fusion {
 namespace {
@@ -69,15 +69,15 @@ void Backdrop::end_round(const tracker::Tracker& tracker, const LevelIndex& leve
       const Vec2 place = tracks.position(slot, now);
       audience.crowd_m = crowd_m(x_, y_.data(), place);
       // Those that are near may be on other levels.
-      if (audience.crowd_m < INFINITY && levels.any_near(place, trust::kLookRangeM))
+      if (audience.crowd_m < INFINITY && levels.any_near(place, sight::kLookRangeM))
         audience.crowd_m = INFINITY;
     }
     if (audience.crowd_m == INFINITY) continue;
-    const trust::Look look = look_from_afar(tracker, slot, now);
+    const sight::Look look = look_from_afar(tracker, slot, now);
     props_.resize(audiences_.size());
-    if (trust::family_of(look.reference) == Family::kLarge || !trust::make_prop(look, props_[slot])) continue;
+    if (sight::family_of(look.reference) == Family::kLarge || !sight::make_prop(look, props_[slot])) continue;
     has_props_ = true;
-    audience.usual_m = trust::is_settled(look) ? kSettledM : audience.crowd_m;
+    audience.usual_m = sight::is_settled(look) ? kSettledM : audience.crowd_m;
     audience.sampled_m = kSampledTimes * audience.crowd_m;
   }
 }

@@ -3,8 +3,9 @@
 // scenery, which is worked out once a round. Trucks and buses never are.
 #pragma once
 
+#include "city/levels.h"
+#include "sight/look_list.h"
 #include "tracker/tracker.h"
-#include "trust/look.h"
 
 namespace harborline::fusion {
 
@@ -17,7 +18,7 @@ class Backdrop {
     if (slot >= audiences_.size()) return INFINITY;
     return sampled ? audiences_[slot].sampled_m : audiences_[slot].usual_m;
   }
-  const trust::Prop* prop(tracker::Slot slot) const { return slot < props_.size() ? &props_[slot] : nullptr; }
+  const sight::Prop* prop(tracker::Slot slot) const { return slot < props_.size() ? &props_[slot] : nullptr; }
   bool has_props() const { return has_props_; }
 
  private:
@@ -31,7 +32,7 @@ class Backdrop {
   void find_witnesses(const tracker::Voters& voters);
 
   std::vector<Audience> audiences_;  // By slot, like the next.
-  std::vector<trust::Prop> props_;
+  std::vector<sight::Prop> props_;
   std::vector<float> x_, y_;  // Of the witnesses.
   std::uint32_t round_ = 0;
   bool has_props_ = false;

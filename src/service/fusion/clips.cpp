@@ -3,13 +3,13 @@
 #include <functional>
 
 #include "base/contains.h"
-#include "fusion/witnesses.h"
+#include "witnesses/others.h"
 
 namespace harborline::fusion {
 namespace {
 
-using trust::Listing;
-using trust::Look;
+using sight::Listing;
+using sight::Look;
 
 // A flood of reports doesn't shorten a clip.
 constexpr Duration kLeastSampleGap = 80ms;
@@ -19,12 +19,12 @@ constexpr float kMovedWithinM = 10;
 // A box this near the line of sight may have blocked it.
 constexpr float kNearSightLineM = 1.5F;
 
-Sighting box_of(const trust::Figure& figure) {
+Sighting box_of(const sight::Figure& figure) {
   return {figure.kind, figure.position, size_or_typical(figure.size, figure.kind),
           figure.axis == Vec2{} ? std::nullopt : std::optional(degrees_of(heading_along(figure.axis)))};
 }
 
-Sighting sighting_of(const trust::Figure& figure) {
+Sighting sighting_of(const sight::Figure& figure) {
   Sighting sighting = box_of(figure);
   if (figure.has_velocity) sighting.velocity = figure.velocity;
   return sighting;
@@ -41,13 +41,13 @@ const Look* nearest(std::span<const Look> looks, Vec2 place, float within_m, aut
 }
 
 // The boxes that come nearest to the line of sight.
-std::vector<Sighting> occluders(const trust::Examination& examination, Vec2 place, const Look* subject) {
+std::vector<Sighting> occluders(const sight::Examination& examination, Vec2 place, const Look* subject) {
   const Vec2 line = place - examination.position;
   const float range_m = norm(line);
   const Vec2 ahead = line * (1 / std::max(range_m, 0.1F));
   std::vector<std::pair<float, const Look*>> near;
   for (const Look& look : examination.looks) {
-    const trust::Figure& figure = look.reference;
+    const sight::Figure& figure = look.reference;
     const Vec2 offset = figure.position - examination.position;
     const Size size = size_or_typical(figure.size, figure.kind);
     const float clearance_m =
@@ -65,7 +65,7 @@ std::vector<Sighting> occluders(const trust::Examination& examination, Vec2 plac
 }
 
 EvidenceSample sample_of(const Moment& moment, Vec2 place, FlagKind kind) {
-  const trust::Examination& examination = moment.examination;
+  const sight::Examination& examination = moment.examination;
   const sight::Reach& reach = moment.verdict.reach;
   const auto is_real = [](const Look& look) { return look.others.seen > look.others.missed; };
   const auto is_lone = [&](const Look& look) { return claims(look) && !is_real(look); };
@@ -81,7 +81,8 @@ EvidenceSample sample_of(const Moment& moment, Vec2 place, FlagKind kind) {
                         .occluders = occluders(examination, place, subject)};
   if (subject == nullptr) return sample;
   const Denial* denial = claims(*subject) ? moment.denials.find(subject->claim.position) : nullptr;
-  sample.witnesses = denial != nullptr ? denial->witnesses : testimonies(moment.tracker, *subject, kind);
+  sample.witnesses =
+      denial != nullptr ? denial->witnesses : witnesses::testimonies(moment.tracker, *subject, kind);
   if (is_real(*subject)) sample.reference = sighting_of(subject->reference);
   const Look* claimed = claims(*subject)             ? subject
                         : kind == FlagKind::kAltered ? nearest(examination.looks, place, within_m, is_lone)
@@ -112,22 +113,22 @@ std::vector<Clips::Clip>::iterator Clips::find(Vec2 position, FlagKind kind) {
   return best != clips_.end() && distance_m(*best) < kSamePlaceM ? best : clips_.end();
 }
 
-void Clips::lapse_unnamed_refutations(std::span<trust::Pair> pairs) {
+void Clips::lapse_unnamed_refutations(std::span<judge::Pair> pairs) {
   const auto sample_in = [](const auto& timed) -> const EvidenceSample& { return timed.second; };
-  for (trust::Pair& pair : pairs) {
-    if (pair.lie != trust::Lie::kPhantom || pair.serial != 0 || !pair.second_tier()) continue;
+  for (judge::Pair& pair : pairs) {
+    if (pair.lie != judge::Lie::kPhantom || pair.is_flagged() || !pair.second_tier()) continue;
     const auto clip = find(pair.position, pair.kind());
     if (clip == clips_.end() || latest_witnesses(clip->samples, pair.kind(), sample_in).size() < 2)
-      pair.uncontradicted_s = INFINITY;
+      pair.unsaved.uncontradicted_s = INFINITY;
   }
 }
 
 std::vector<FlagEvidence> Clips::record(const Moment& moment) {
-  const std::vector<trust::Conviction>& convictions = moment.verdict.convictions;
+  const std::vector<judge::Conviction>& convictions = moment.verdict.convictions;
   std::vector<Clip> open;
-  for (const trust::Pair& pair : moment.dossier.pairs) {
-    const bool convicted = std::ranges::count(convictions, pair.serial, &trust::Conviction::serial) > 0;
-    if (!(pair.second_tier() || pair.pending) || (pair.serial != 0 && !convicted)) continue;
+  for (const judge::Pair& pair : moment.dossier.pairs) {
+    const bool convicted = std::ranges::count(convictions, pair.serial, &judge::Conviction::serial) > 0;
+    if (!(pair.second_tier() || pair.is_pending()) || (pair.is_flagged() && !convicted)) continue;
     Clip& clip = open.emplace_back(Clip{pair.position, pair.kind()});
     const auto last = find(pair.position - pair.velocity * moment.examination.moved_s, pair.kind());
     if (last != clips_.end()) {
@@ -145,11 +146,11 @@ std::vector<FlagEvidence> Clips::record(const Moment& moment) {
   clips_ = std::move(open);
   std::vector<FlagEvidence> flags;
   flags.reserve(convictions.size());
-  for (const trust::Conviction& conviction : convictions) flags.push_back(evidence(moment, conviction));
+  for (const judge::Conviction& conviction : convictions) flags.push_back(evidence(moment, conviction));
   return flags;
 }
 
-FlagEvidence Clips::evidence(const Moment& moment, const trust::Conviction& conviction) {
+FlagEvidence Clips::evidence(const Moment& moment, const judge::Conviction& conviction) {
   const Identity& suspect = moment.examination.sender;
   FlagEvidence evidence{.flag = {.vehicle = suspect.vehicle,
                                  .serial = conviction.serial,
@@ -158,7 +159,8 @@ FlagEvidence Clips::evidence(const Moment& moment, const trust::Conviction& conv
                                  .position = conviction.position,
                                  .hold = conviction.hold,
                                  .make = suspect.make,
-                                 .group = suspect.group}};
+                                 .group = suspect.group},
+                        .factors = conviction.factors};
   if (const auto clip = find(conviction.position, conviction.kind); clip != clips_.end()) {
     for (const auto& [time, sample] : clip->samples)
       evidence.samples.emplace_back(sample).before_flag = moment.now - time;

@@ -4,18 +4,18 @@
 #include <deque>
 
 #include "fusion/denials.h"
+#include "judge/judge.h"
 #include "model/evidence.h"
 #include "tracker/tracker.h"
-#include "trust/judge.h"
 
 namespace harborline::fusion {
 
 // A report that has just been judged.
 struct Moment {
   const tracker::Tracker& tracker;
-  const trust::Examination& examination;
-  const trust::Verdict& verdict;
-  const trust::Dossier& dossier;
+  const sight::Examination& examination;
+  const judge::Verdict& verdict;
+  const judge::Dossier& dossier;
   const Denials& denials;
   Instant now;
 };
@@ -25,7 +25,7 @@ class Clips {
  public:
   // Before a report is judged. A refutation may convict later only while its clip names two witnesses, and a
   // silence takes the clip.
-  void lapse_unnamed_refutations(std::span<trust::Pair> pairs);
+  void lapse_unnamed_refutations(std::span<judge::Pair> pairs);
   // Adds a sample for each second-tier pair, and forgets the other clips. Returns the verdict's flags.
   std::vector<FlagEvidence> record(const Moment& moment);
 
@@ -37,7 +37,7 @@ class Clips {
   };
 
   std::vector<Clip>::iterator find(Vec2 position, FlagKind kind);
-  FlagEvidence evidence(const Moment& moment, const trust::Conviction& conviction);
+  FlagEvidence evidence(const Moment& moment, const judge::Conviction& conviction);
 
   std::vector<Clip> clips_;
 };

@@ -1,22 +1,23 @@
 #include "fusion/denials.h"
 
 #include "base/codec.h"
-#include "trust/survey.h"
+#include "judge/parameters.h"
+#include "sight/ballot.h"
 
 namespace harborline::fusion {
 namespace {
 
 // Those of a few reports.
-constexpr std::size_t kMostKept = 4 * trust::kMaxPairs;
+constexpr std::size_t kMostKept = 4 * judge::kMaxPairs;
 
 }  // namespace
 
-bool is_denied(const trust::Look& look, std::span<const trust::Look> looks) {
-  return look.listing == trust::Listing::kListed && trust::is_refuted(look.others) &&
-         std::ranges::none_of(looks, [&](const trust::Look& other) {
+bool is_denied(const sight::Look& look, std::span<const sight::Look> looks) {
+  return look.listing == sight::Listing::kListed && sight::is_refuted(look.others) &&
+         std::ranges::none_of(looks, [&](const sight::Look& other) {
            return &other != &look && other.others.seen >= 2 &&
                   confusable(other.reference.kind, look.claim.kind) &&
-                  norm_squared(other.reference.position - look.claim.position) < square(2 * trust::kCrowdM);
+                  norm_squared(other.reference.position - look.claim.position) < square(2 * sight::kCrowdM);
          });
 }
 
@@ -37,7 +38,7 @@ void Denials::begin(const tracker::View& view, Instant now) {
 const Denial* Denials::find(Vec2 place) const {
   const auto found = std::find_if(heard_.rbegin(), heard_.rend(), [&](const Heard& one) {
     const Vec2 offset = place - one.denial.position;
-    return std::min(norm(offset), norm(offset - one.denial.velocity * one.age_s)) < trust::kPairGateM;
+    return std::min(norm(offset), norm(offset - one.denial.velocity * one.age_s)) < sight::kPairGateM;
   });
   return found != heard_.rend() ? &found->denial : nullptr;
 }

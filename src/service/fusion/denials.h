@@ -4,15 +4,15 @@
 
 #include "base/bytes.h"
 #include "model/evidence.h"
+#include "sight/look.h"
 #include "tracker/view.h"
-#include "trust/look.h"
 
 namespace harborline::fusion {
 
 struct Denial {
   Vec2 position;  // As the vehicle listed it.
   Vec2 velocity;
-  trust::Ballot others;
+  sight::Ballot others;
   float since_witnessed_s = 0;
   bool may_be_misplaced = false;
   std::vector<Testimony> witnesses;
@@ -24,7 +24,7 @@ struct Denial {
 };
 
 // Whether a look is at a sighting that witnesses deny, and that could be of nothing that they see.
-bool is_denied(const trust::Look& look, std::span<const trust::Look> looks);
+bool is_denied(const sight::Look& look, std::span<const sight::Look> looks);
 
 // What other regions have said of one vehicle's last reports.
 class Denials {

@@ -4,46 +4,69 @@
 #include "fusion/mending.h"
 #include "fusion/twins.h"
 #include "fusion/view_codec.h"
-#include "fusion/witnesses.h"
+#include "intake/absences.h"
+#include "judge/misfit.h"
+#include "sight/pose.h"
 #include "tracker/saved_tracks.h"
 #include "tracker/scene.h"
 #include "tracker/timing.h"
-#include "trust/misfit.h"
-#include "trust/pose.h"
+#include "witnesses/others.h"
 
 namespace harborline::fusion {
 namespace {
 
+using intake::Source;
 using tracker::in_seconds;
 
 // After a longer silence than this, a vehicle's alignment may be far out.
 constexpr float kAlignmentHoldsS = 1.5F;
 
-// A report that was held up is judged by the lapsed votes of so many vehicles, from so near. Each costs as
-// much as a report's own votes. The rest keep their last words, so a minority still convicts nobody.
-constexpr int kMostRecalled = 48;
-constexpr float kRecalledWithinM = 3 * trust::kLookRangeM;
-
 // A lane turns from region to region, so room that each had of its own would always be out of the cache.
 thread_local Looks looks;
 thread_local tracker::View foreign_view;
 
-// Witnesses look only for what has lately been seen.
-void have_looked_for(tracker::Track& track, const tracker::View& shown) {
-  if (shown.instant() - track.seen > tracker::kGoneAfter) track.seen = shown.instant();
+tracker::Alignment alignment_of(const tracker::Voter* voter) {
+  return voter != nullptr ? voter->alignment : tracker::Alignment{};
 }
 
-Load load_of(const trust::Verdict& verdict, const trust::Dossier& dossier) {
+// Witnesses look only for what has lately been seen. So a view that casts no votes renews the tracks that it
+// alone lists, and returns them. Their ages then vouch for their courses, which must be the view's too.
+std::vector<ObjectId> have_looked_for(const tracker::View& shown, tracker::Tracks& tracks) {
+  std::vector<ObjectId> lone;
+  for (const tracker::Claim& claim : shown.claims) {
+    if (claim.slot == tracker::kNoSlot || tracks[claim.slot].tally.reporters > 0) continue;
+    tracker::Track& track = tracks[claim.slot];
+    lone.push_back(track.id);
+    if (shown.instant() - track.seen <= tracker::kGoneAfter) continue;
+    track.seen = shown.instant();
+    tracks.place(claim.slot, claim.position,
+                 claim.has_velocity ? claim.velocity : tracks.velocity(claim.slot), track.seen);
+  }
+  return lone;
+}
+
+Load load_of(const judge::Verdict& verdict, const judge::Dossier& dossier) {
   const auto second_tier =
-      static_cast<std::uint32_t>(std::ranges::count_if(dossier.pairs, &trust::Pair::second_tier));
+      static_cast<std::uint32_t>(std::ranges::count_if(dossier.pairs, &judge::Pair::second_tier));
   return {verdict.pairs_in_view, static_cast<std::uint32_t>(dossier.pairs.size()) - second_tier, second_tier};
 }
 
-// Whether witnesses that are not in the ballot would contradict the report.
-bool is_denied_unheard(const trust::Look& look) {
-  return claims(look) ? look.unheard_missed >= std::max(look.others.seen + 1, 2)
-                      : look.listing == trust::Listing::kNone && look.before == trust::Before::kListed &&
-                            look.others.seen < 2 && look.unheard_seen >= 2;
+// Only a list that may leave things out is read by what the judge has against it. Valid until the thread's
+// next call.
+intake::Past past_of(const Identity& sender, judge::Dossier& dossier) {
+  thread_local std::vector<intake::Lack> lacks;
+  lacks.clear();
+  for (const judge::Pair& pair : sender.thinned ? dossier.pairs : std::span<judge::Pair>{}) {
+    if (pair.lie == judge::Lie::kHidden || pair.lie == judge::Lie::kMoved)
+      lacks.push_back({pair.position, pair.velocity, pair.length_s});
+  }
+  return {dossier.source, dossier.bearings.position, dossier.bearings.alignment.lead_s, lacks};
+}
+
+// Why a judged report has no voice. Only doubt costs a report its weight and leaves it that.
+std::optional<Cause> why_voiceless(const judge::Verdict& verdict, const tracker::View& view) {
+  if (view.alignment.is_mended()) return Cause::kLostPosition;
+  return verdict.lost() ? verdict.cause : std::nullopt;
 }
 
 // Marks the claims that are where two things could be one above the other.
@@ -52,34 +75,23 @@ void mark_stacked(const LevelIndex& map, tracker::View& view) {
   for (tracker::Claim& claim : view.claims) claim.stacked = !map.at(claim.position).is_one();
 }
 
-// A late neighbour's witness may have been flagged since it was heard. What it could say is in doubt instead.
-void locate(tracker::View& view, bool searching, const Coverage& coverage, tracker::Tracker& tracker,
-            Instant now) {
-  int recalled = 0;
-  const auto recall = [&](const tracker::Voter& voter) {
-    return recalled < kMostRecalled && norm(voter.standpoint - view.standpoint) <= kRecalledWithinM &&
-           (voter.judged_here || !coverage.lacks_region_at(voter.standpoint)) && ++recalled > 0;
-  };
-  tracker.locate(view, searching, now, std::ref(recall));
-}
-
 }  // namespace
 
-Engine::Engine(const City& city, RegionId region, const trust::SensorModel& model,
-               std::unique_ptr<trust::Observer> observer)
+Engine::Engine(const City& city, RegionId region, const judge::SensorModel& model,
+               std::unique_ptr<judge::Observer> observer)
     : city_(city),
       region_(region),
       area_(city.tracked_area(region)),
-      coverage_(tracker_, city.served_area(region)),
-      tracker_(region, city.region_count(), coverage_),
-      judge_(city, model, std::move(observer)) {}
+      witnesses_(tracker_, city.served_area(region)),
+      tracker_(region, city.region_count(), witnesses_),
+      court_(city, model, std::move(observer)) {}
 
 void Engine::expect(VehicleId vehicle) {
   const tracker::Voter* voter = tracker_.voters().find(vehicle);
   if (voter == nullptr) return;
   hint(*voter);
-  hint_entry(sources_, vehicle);
-  coverage_.hint_witness(vehicle);
+  intake_.expect(vehicle);
+  witnesses_.roll().hint(vehicle);
   hint_entry(residents_, vehicle);
   hint_items(voter->subjects);
   hint_items(voter->misses);
@@ -92,112 +104,93 @@ void Engine::place(const Arrival& arrival, const tracker::Alignment& alignment) 
   if (alignment.is_possible()) last_view_.realign(alignment);
   mark_stacked(city_.levels(), last_view_);
   last_view_.keeps_voice = last_view_.lacks_listings = false;
+  last_view_.withheld = arrival.withheld.value_or(Cause::kUnknown);
 }
 
-void Engine::date(Arrival& arrival, const trust::Dossier& dossier, Now now) {
-  const Duration delay = Source::hidden_delay(dossier, arrival.report.measured, now.wall);
+void Engine::date(Arrival& arrival, const judge::Dossier& dossier, Now now) {
+  const Duration delay = intake::Clock::hidden_delay(dossier.source, arrival.report.measured, now.wall);
   if (delay == 0s) return;
   arrival.measured = now.mono - delay;
   place(arrival, {});
   if (fits_better_at(now.mono, last_view_, tracker_.tracks())) arrival.measured = now.mono;
 }
 
-Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier,
+Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, judge::Dossier& dossier,
                         Instant now) {
   const VehicleId vehicle = arrival.sender.vehicle;
   hint(dossier);
   Resident& resident = residents_[vehicle];
-  Source& source = sources_[vehicle];
-  const float elapsed_s = source.count(arrival, dossier, now);
+  Source& source = intake_.source_of(vehicle);
+  const intake::Past past = past_of(arrival.sender, dossier);
+  const float elapsed_s = source.count(arrival, past, now);
   resident.measured = arrival.measured;
-  resident.standing.expect();
-  resident.walls.expect();
+  resident.recollection.sight.expect();
   hint_items(dossier.pairs);
-  judge_.expect(arrival.sender);
+  court_.expect(arrival.sender);
   area_.expect();
 
   tracker::View& view = last_view_;
-  const trust::Alignment last = dossier.bearings.alignment;
+  const judge::Alignment last = dossier.bearings.alignment;
   place(arrival, {last.shift, last.turn_rad, last.lead_s});
-  locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, coverage_, tracker_, now);
-  source.note_sequence(arrival.sequence);
-  source.take(view, tracker_, upsets_, now, elapsed_s);
+  const bool has_old_votes =
+      witnesses_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now);
+  source.take(arrival, view, tracker_, now, elapsed_s);
   resident.denials.begin(view, now);
-  coverage_.take_back(vehicle, source, now);
+  witnesses_.take_back(vehicle, source.omissions(), now);
   const bool lacks_witnesses =
-      coverage_.could_see(view.standpoint, std::max(trust::kLookRangeM, last_reach_m()), 1);
-  const Focus focus{&backdrop_, !lacks_witnesses && trust::is_due_a_sample(dossier, elapsed_s), dossier.pairs,
+      !witnesses_.absentees().empty() &&
+      witnesses_.could_see(view.standpoint, std::max(sight::kLookRangeM, last_reach_m()), 1);
+  const Focus focus{&backdrop_, !lacks_witnesses && judge::is_due_a_sample(dossier, elapsed_s), dossier.pairs,
                     elapsed_s, &arrival.report};
-  trust::Examination examination{.sender = arrival.sender,
+  sight::Examination examination{.sender = arrival.sender,
                                  .report = arrival.report,
                                  .position = view.standpoint,
                                  .ahead = arrival.report.heading() ? kDirections[view.ahead] : Vec2{},
                                  .elapsed_s = elapsed_s,
                                  .looks = looks.fill(tracker_, view, area_, resident.denials, now, focus),
-                                 .standing = &resident.standing,
-                                 .walls = &resident.walls,
-                                 .unheard = coverage_};
-  source.examine(examination, view, tracker_.tracks(), dossier, upsets_, now);
+                                 .unheard = witnesses_};
+  source.examine(examination, view, tracker_.tracks(), past, now);
+  if (arrival.sender.thinned) intake::carry_on(dossier.source.absences, arrival, examination);
   bool& omits_senders = dossier.precedent.omits_senders;
   if (omits_senders) looks.excuse_senders();
-  trust::follow_body(examination, resident.body);
-  examination.fit = trust::fit_of(examination.looks);
-  examination.contestable = lacks_witnesses || examination.broken_s > 0 ||
-                            coverage_.has_lost_words_near(view.standpoint, trust::kLookRangeM) ||
-                            std::ranges::any_of(examination.looks, is_denied_unheard);
-  examination.listers = [&](const trust::Look& look) { return listers_of(tracker_, look, view.instant()); };
-  examination.among_decks = trust::is_among_decks(city_.levels(), examination);
-  examination.layouts = [this] { return layouts_near(tracker_, last_view_); };
-  examination.occupant = [&](const trust::Look& look) { return tracker_.tracks()[look.slot].occupant; };
-  examination.regard = [&](const trust::Look& look) { return regard_of(tracker_, view, look, now); };
-  examination.clutter = &resident.clutter;
-  examination.unanswered = &resident.unanswered;
+  sight::follow_body(examination.looks, resident.recollection.body);
+  examination.fit = judge::fit_of(examination.looks);
+  examination.contestable = lacks_witnesses || witnesses_.could_contest(examination);
+  examination.has_old_votes = has_old_votes;
+  examination.among_decks = sight::is_among_decks(city_.levels(), examination);
   resident.clips.lapse_unnamed_refutations(dossier.pairs);
-  if (resident.inquest) examination.absence = coverage_.review(*resident.inquest, now);
-  trust::Verdict verdict = judge_.judge(examination, dossier);
-  resident.has_listed_a_sender |= looks.lists_a_sender();
-  omits_senders = !resident.has_listed_a_sender && (omits_senders || looks.leaves_senders_out());
-  if (std::ranges::none_of(dossier.pairs, &trust::Pair::pending)) resident.inquest.reset();
+  if (resident.inquest) examination.absence = witnesses_.review(*resident.inquest, now);
+  const witnesses::Others others(tracker_, view, now);
+  judge::Verdict verdict = court_.try_report(examination, others, resident.recollection, dossier);
+  resident.recollection.has_listed_a_sender |= looks.lists_a_sender();
+  omits_senders = !resident.recollection.has_listed_a_sender &&
+                  (omits_senders || looks.leaves_senders_out(court_.glances()));
+  if (std::ranges::none_of(dossier.pairs, &judge::Pair::is_pending)) resident.inquest.reset();
   if (const auto& run = verdict.pending)
-    resident.inquest = coverage_.open_inquest(run->first, now - from_seconds(run->second));
+    resident.inquest = witnesses_.open_inquest(run->first, now - from_seconds(run->second));
   if (!source.take_mending(verdict.mending.shift.has_value())) verdict.mending.shift.reset();
-  dossier.bearings.alignment = next_alignment(view, examination, verdict.mending, dossier.unsampled_s == 0);
+  dossier.bearings.alignment =
+      next_alignment(view, examination, others, verdict.mending, dossier.unsampled_s == 0);
   dossier.bearings.on_trial = arrival.sender.on_trial;
   resident.load = load_of(verdict, dossier);
 
-  const bool weightless =
-      verdict.lost || view.alignment.is_mended() || arrival.weightless || source.is_excused_too_often();
-  const bool has_voice = !weightless && !committed.down_weighted();
-  Judgement judgement{(weightless || verdict.in_doubt) && !committed.down_weighted()
-                          ? std::nullopt
-                          : std::optional(committed),
-                      resident.clips.record({tracker_, examination, verdict, dossier, resident.denials, now}),
-                      std::move(verdict.events)};
-  if (has_voice) view.sight = judge_.word_on_sight();
-  view.keeps_voice = has_voice && verdict.in_doubt;
-  if (has_voice && !source.keeps_losing_reports()) looks.list_misses(view.misses);
+  const auto voiceless = arrival.withheld ? arrival.withheld : why_voiceless(verdict, view);
+  const bool weightless = voiceless.has_value();
+  view.withheld = voiceless.value_or(source.has_gaps() ? Cause::kLostReports : Cause::kInDoubt);
+  const bool has_voice = !weightless && committed.say() > 0;
+  Judgement judgement{
+      (weightless || verdict.in_doubt()) && committed.say() > 0 ? std::nullopt : std::optional(committed),
+      resident.clips.record({tracker_, examination, verdict, dossier, resident.denials, now}),
+      std::move(verdict.events)};
+  if (has_voice) view.sight = court_.word_on_sight();
+  view.keeps_voice = has_voice && verdict.in_doubt();
+  if (has_voice) looks.list_misses(court_.glances(), view.misses);
+  source.keep_known(view.misses);
   tracker_.update(view, judgement.stamp, now);
-  source.close(view, tracker_.tracks(), examination, dossier);
-  coverage_.note_votes(tracker_.voter(), source, view.keeps_voice, now);
+  source.close(view, tracker_.tracks());
+  if (!dossier.bearings.lost()) source.record(examination, dossier.source.last_list);
+  witnesses_.note_votes(source.omissions(), view.keeps_voice, now);
   return judgement;
-}
-
-// A report that nobody judges denies nothing, so it can't stand in for the last one that was judged.
-void Engine::keep_last_word(VehicleId vehicle) {
-  const tracker::Voter* voter = tracker_.voters().find(vehicle);
-  if (voter != nullptr && voter->counted && voter->trust > 0) coverage_.lapse(*voter);
-}
-
-// Nobody has worked out what the last view could see. False if it has no room for all that it may deny.
-bool Engine::deny_all_that_it_lacks(float range_m) {
-  const tracker::Tracks& tracks = tracker_.tracks();
-  tracker::View& view = last_view_;
-  std::vector<tracker::Slot> lacked;
-  tracks.within(view.standpoint, std::min(range_m, trust::kLookRangeM), view.instant(), lacked, view.claims);
-  if (lacked.size() > kMaxMisses) return false;
-  for (const tracker::Slot slot : lacked)
-    view.misses.push_back({tracks.position(slot, view.instant()), tracks[slot].id, 0, slot});
-  return true;
 }
 
 void Engine::fuse_unjudged(const Arrival& arrival, Instant now) {
@@ -206,38 +199,30 @@ void Engine::fuse_unjudged(const Arrival& arrival, Instant now) {
     show(arrival, now);
     return;
   }
-  keep_last_word(arrival.sender.vehicle);
-  place(arrival, voter != nullptr ? voter->alignment : tracker::Alignment{});
+  witnesses_.keep_last_word(arrival.sender.vehicle);
+  place(arrival, alignment_of(voter));
   tracker_.locate(last_view_, voter == nullptr, now);
-  Source& source = sources_[arrival.sender.vehicle];
-  source.note_sequence(arrival.sequence);
-  source.take(last_view_, tracker_, upsets_, now);
-  last_view_.keeps_voice = coverage_.is_kept_from_dossier(arrival.sender.vehicle) &&
-                           !source.denies_nothing() &&
-                           deny_all_that_it_lacks(std::max(arrival.report.range_m, last_reach_m()));
-  if (last_view_.keeps_voice) coverage_.take_back(arrival.sender.vehicle, source, now);
+  Source& source = intake_.source_of(arrival.sender.vehicle);
+  source.take_unjudged(arrival, last_view_, tracker_, now);
+  last_view_.keeps_voice = witnesses_.presume_denials(last_view_, source.omissions(),
+                                                      std::max(arrival.report.range_m, last_reach_m()));
+  if (last_view_.keeps_voice) witnesses_.take_back(arrival.sender.vehicle, source.omissions(), now);
   tracker_.update(last_view_, std::nullopt, now);
   source.close(last_view_, tracker_.tracks());
-  if (last_view_.keeps_voice) coverage_.note_votes(tracker_.voter(), source, true, now);
+  if (last_view_.keeps_voice) witnesses_.note_votes(source.omissions(), true, now);
 }
 
 bool Engine::show(const Arrival& arrival, Instant now) {
-  const tracker::Voter* voter = tracker_.voters().find(arrival.sender.vehicle);
-  place(arrival, voter != nullptr ? voter->alignment : tracker::Alignment{});
+  place(arrival, alignment_of(tracker_.voters().find(arrival.sender.vehicle)));
   const bool has_unvoted = tracker_.show(last_view_, now);
-  FullList::keep_shown(last_view_, tracker_.tracks());
-  if (const auto source = sources_.find(arrival.sender.vehicle); source != sources_.end())
-    source->second.note_overtaken(last_view_, tracker_.tracks());
+  intake::keep_shown(last_view_, tracker_.tracks());
+  if (Source* source = intake_.find(arrival.sender.vehicle))
+    source->take_overtaken(last_view_, tracker_.tracks());
   // Scenes show what it alone lists, so its next judged report answers for that.
   if (const auto resident = residents_.find(arrival.sender.vehicle); resident != residents_.end()) {
-    std::vector<ObjectId>& unanswered = resident->second.unanswered;
-    for (const tracker::Claim& claim : last_view_.claims) {
-      if (claim.slot == tracker::kNoSlot || unanswered.size() >= tracker::kMaxClaims) continue;
-      tracker::Track& track = tracker_.tracks()[claim.slot];
-      if (track.tally.reporters > 0) continue;
-      unanswered.push_back(track.id);
-      have_looked_for(track, last_view_);
-    }
+    std::vector<ObjectId>& unanswered = resident->second.recollection.unanswered;
+    std::ranges::copy(have_looked_for(last_view_, tracker_.tracks()), std::back_inserter(unanswered));
+    unanswered.resize(std::min(unanswered.size(), tracker::kMaxClaims));
   }
   return has_unvoted;
 }
@@ -253,7 +238,7 @@ void Engine::hear_rumours(VehicleId sender, ByteView view, Instant measured, Ins
 }
 
 float Engine::last_reach_m() const {
-  float farthest_m = last_view_.misses.empty() ? 0 : trust::kLookRangeM;
+  float farthest_m = last_view_.misses.empty() ? 0 : sight::kLookRangeM;
   for (const tracker::Claim& claim : last_view_.claims)
     farthest_m = std::max(farthest_m, norm(claim.position - last_view_.standpoint) + claim.extent_m());
   return farthest_m + std::max(tracker::kMostShiftM, norm(last_view_.alignment.shift));
@@ -271,32 +256,33 @@ bool Engine::write_last_view(const Area& area, Bytes& out) const { return write_
 
 bool Engine::fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,
                        const std::optional<Stamp>& committed, Instant now, std::optional<RegionId> holder,
-                       bool late) {
+                       bool late, Cause withheld) {
   last_denials_.clear();
   if (!read_view(vehicle, group, measured, view, foreign_view)) return false;
+  foreign_view.withheld = withheld;
   mark_stacked(city_.levels(), foreign_view);
   late |= foreign_view.keeps_voice;
   const bool judged = committed || late;
-  if (!judged) keep_last_word(vehicle);
+  if (!judged) witnesses_.keep_last_word(vehicle);
   tracker_.locate_aligned(foreign_view, now);
-  Source& source = sources_[vehicle];
+  Source& source = intake_.source_of(vehicle);
   source.take_foreign(foreign_view, tracker_, now);
-  if (judged) coverage_.take_back(vehicle, source, now);
+  if (judged) witnesses_.take_back(vehicle, source.omissions(), now);
   if (holder) write_denials(foreign_view, *holder, now);
   tracker_.update(foreign_view, committed, now);
   source.close(foreign_view, tracker_.tracks());
-  if (judged) coverage_.note_votes(tracker_.voter(), source, late, now);
+  if (judged) witnesses_.note_votes(source.omissions(), late, now);
   return true;
 }
 
 void Engine::hear_of_sight(VehicleId vehicle, ByteView word) {
   if (const tracker::Voter* voter = tracker_.voters().find(vehicle))
-    judge_.hear_of_sight(voter->sender.group, voter->standpoint, word);
+    court_.hear_of_sight(voter->sender.group, voter->standpoint, word);
 }
 
 void Engine::write_denials(const tracker::View& view, RegionId holder, Instant now) {
   const auto is_ours_alone = [&](Vec2 place) {
-    if (city_.tracked_area(holder).contains(place) || coverage_.could_see(place, 0, 1)) return false;
+    if (city_.tracked_area(holder).contains(place) || witnesses_.could_see(place, 0, 1)) return false;
     const auto segment = city_.segment_at(place);
     return segment && city_.segment(*segment).region == region_;
   };
@@ -306,13 +292,13 @@ void Engine::write_denials(const tracker::View& view, RegionId holder, Instant n
     return ballot.missed >= 2 && ballot.missed > ballot.seen && is_ours_alone(claim.position);
   };
   if (std::ranges::none_of(view.claims, is_disputed)) return;
-  const trust::LookList all = looks.fill(tracker_, view, area_, {}, now);
-  for (const trust::Look& look : all) {
-    if (last_denials_.size() == trust::kMaxPairs) return;
+  const sight::LookList all = looks.fill(tracker_, view, area_, {}, now);
+  for (const sight::Look& look : all) {
+    if (last_denials_.size() == judge::kMaxPairs) return;
     if (!is_denied(look, all) || !is_ours_alone(look.claim.position)) continue;
     last_denials_.push_back(
         encode(Denial{look.claim.position, look.claim.velocity, look.others, look.since_witnessed_s,
-                      look.may_be_misplaced, testimonies(tracker_, look, FlagKind::kPhantom)}));
+                      look.may_be_misplaced, witnesses::testimonies(tracker_, look, FlagKind::kPhantom)}));
   }
 }
 
@@ -324,15 +310,12 @@ void Engine::hear_denial(VehicleId vehicle, ByteView denial, Instant now) {
 void Engine::show_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured, Instant now) {
   if (!read_view(vehicle, group, measured, view, foreign_view)) return;
   tracker_.show(foreign_view, now);
-  FullList::keep_shown(foreign_view, tracker_.tracks());
-  for (const tracker::Claim& claim : foreign_view.claims) {
-    if (claim.slot != tracker::kNoSlot && tracker_.tracks()[claim.slot].tally.reporters == 0)
-      have_looked_for(tracker_.tracks()[claim.slot], foreign_view);
-  }
+  intake::keep_shown(foreign_view, tracker_.tracks());
+  have_looked_for(foreign_view, tracker_.tracks());
 }
 
 void Engine::restamp(VehicleId vehicle, const Stamp& committed) {
-  if (committed.down_weighted()) coverage_.dismiss(vehicle);
+  if (committed.down_weighted()) witnesses_.dismiss(vehicle);
   if (tracker::Voter* voter = tracker_.voters().find(vehicle)) tracker_.voters().restamp(*voter, committed);
 }
 
@@ -362,7 +345,7 @@ std::optional<Engine::Outlook> Engine::foreign_vote(VehicleId vehicle, Duration 
   if (voter == nullptr || voter->judged_here || now > voter->overdue ||
       voter->overdue - voter->heard <= slower_than + tracker::kVoteGrace)
     return std::nullopt;
-  Outlook outlook{voter->standpoint, trust::kLookRangeM};
+  Outlook outlook{voter->standpoint, sight::kLookRangeM};
   for (const tracker::SeenVote& vote : voter->sightings)
     outlook.reach_m = std::max(outlook.reach_m, norm(vote.claim.position - voter->standpoint));
   return outlook;
@@ -370,8 +353,8 @@ std::optional<Engine::Outlook> Engine::foreign_vote(VehicleId vehicle, Duration 
 
 void Engine::close(VehicleId vehicle) {
   residents_.erase(vehicle);
-  coverage_.release(vehicle);
-  if (const auto source = sources_.find(vehicle); source != sources_.end()) source->second.stop_counting();
+  witnesses_.roll().release(vehicle);
+  if (Source* source = intake_.find(vehicle)) source->stop_counting();
 }
 
 bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<SceneObject>& objects) {
@@ -381,8 +364,8 @@ bool Engine::cut(SegmentId segment, Instant now, bool degraded, std::vector<Scen
     if (is_extensive(object.size) && !area_.contains(object.position))
       std::tie(object.status, object.borne_out) = std::pair(Status::kUnverified, BorneOut{});
   }
-  coverage_.qualify(objects);
-  doubt_twins(objects, city_.levels());
+  witnesses_.qualify(objects);
+  doubt_twins(objects, city_.levels(), tracker_);
   return rumours_.add_to(objects, city_.scene_area(segment), tracker_.tracks(), now) && whole;
 }
 
@@ -393,14 +376,8 @@ void Engine::contributors(SegmentId segment, Instant now, std::vector<Contributo
 Load Engine::end_round(Instant now) {
   tracker_.end_round(now);
   backdrop_.end_round(tracker_, city_.levels(), now);
-  upsets_.note_round(now);
-  judge_.end_round();
-  Duration slowest{};
-  absl::erase_if(sources_, [&](const auto& entry) {
-    slowest = std::max(slowest, entry.second.slowest_listing(now));
-    return entry.second.is_gone(now);
-  });
-  coverage_.note_listing(slowest);
+  court_.end_round();
+  witnesses_.losses().note_listing(intake_.end_round(now));
   Load load;
   absl::erase_if(residents_, [&](const auto& entry) {
     const Resident& resident = entry.second;
@@ -429,15 +406,15 @@ void Engine::committed() {
 
 void Engine::retime(Duration later) {
   tracker_.retime(later);
-  for (auto& [vehicle, source] : sources_) source.retime(later);
+  intake_.retime(later);
 }
 
 bool Engine::restore(ByteView saved, Duration age, Instant now, bool is_sure) {
   if (!tracker_.restore(saved, age, now, is_sure)) return false;
   backdrop_ = {};
   residents_.clear();
-  sources_.clear();
-  coverage_.forget_tracks();
+  intake_.forget_senders();
+  witnesses_.forget_tracks();
   return true;
 }
 

@@ -2,13 +2,15 @@
 
 #include "city/city.h"
 #include "fusion/clips.h"
-#include "fusion/coverage.h"
 #include "fusion/looks.h"
 #include "fusion/rumours.h"
-#include "fusion/source.h"
-#include "trust/standing_walls.h"
+#include "intake/intake.h"
+#include "judge/court.h"
+#include "witnesses/witnesses.h"
 
 namespace harborline::fusion {
+
+using intake::Arrival;
 
 struct Judgement {
   // The stamp that the report carries: the one passed in, or nothing if the report has no weight.
@@ -30,16 +32,16 @@ struct Load {
 class Engine {
  public:
   // The city and the model must outlive it. The observer is for calibration.
-  Engine(const City& city, RegionId region, const trust::SensorModel& model,
-         std::unique_ptr<trust::Observer> observer = nullptr);
+  Engine(const City& city, RegionId region, const judge::SensorModel& model,
+         std::unique_ptr<judge::Observer> observer = nullptr);
 
   // Starts to fetch what is known of a vehicle whose report or view is about to be fused.
   void expect(VehicleId vehicle);
   // Puts a report back by the delay that its sender's fast clock hides, unless the tracks show it to be
   // prompt.
-  void date(Arrival& arrival, const trust::Dossier& dossier, Now now);
+  void date(Arrival& arrival, const judge::Dossier& dossier, Now now);
   // Fuses a report from a vehicle whose dossier is held here, and judges it.
-  Judgement judge(const Arrival& arrival, const Stamp& committed, trust::Dossier& dossier, Instant now);
+  Judgement judge(const Arrival& arrival, const Stamp& committed, judge::Dossier& dossier, Instant now);
   // Fuses a report that nobody here can judge. It has no weight, and its objects still show.
   void fuse_unjudged(const Arrival& arrival, Instant now);
   // Only makes sure that a report's objects show, at a third of the cost. Its vehicle's last votes stand.
@@ -61,9 +63,10 @@ class Engine {
   // its weight.
   bool fuse_view(VehicleId vehicle, GroupId group, ByteView view, Instant measured,
                  const std::optional<Stamp>& committed, Instant now, std::optional<RegionId> holder = {},
-                 bool late = false);
+                 bool late = false, Cause withheld = {});
   // The `sight` of that view, if it had weight. Fog and dusk don't stop at a boundary.
   void hear_of_sight(VehicleId vehicle, ByteView word);
+  sight::Weather& weather() { return court_.weather(); }
   // That view came from another of this region's engines.
   void count_as_own(VehicleId vehicle) { tracker_.voters().find(vehicle)->judged_here = true; }
   // What witnesses here deny in that view, where its holder has no votes. Each is for the holder's
@@ -91,7 +94,11 @@ class Engine {
   // The dossier is leaving, or starting afresh. Drops what is kept beside it.
   void close(VehicleId vehicle);
 
-  Coverage& coverage() { return coverage_; }
+  const City& city() const { return city_; }
+  tracker::Voters& voters() { return tracker_.voters(); }
+  const intake::Intake& intake() const { return intake_; }
+  witnesses::Witnesses& witnesses() { return witnesses_; }
+  tracker::Tracks& tracks() { return tracker_.tracks(); }
   tracker::IdSource& ids() { return tracker_.tracks().ids(); }
   tracker::View& last_view() { return last_view_; }
   const tracker::View& last_view() const { return last_view_; }
@@ -106,14 +113,12 @@ class Engine {
   // The vehicles whose current reports bear on the segment's scene.
   void contributors(SegmentId segment, Instant now, std::vector<Contributor>& out);
 
-  void hear_judge_of(const Engine& other) { judge_.hear(other.judge_); }
+  void hear_judge_of(const Engine& other) { court_.hear(other.court_); }
   // Housekeeping, about every 100 ms, whether or not commits succeed.
   Load end_round(Instant now);
   // The vehicles may be reporting to another node, so their silence says nothing of the tracks.
   void note_outage(Instant now) { tracker_.tracks().note_outage(now); }
-  // A report was dropped in overload or a stall, and a thinned list does not answer for what may have been in
-  // it.
-  void note_drop(Instant now) { upsets_.dropped = now; }
+  void note_drop(Instant now) { intake_.note_drop(now); }
   // Whether a report of this vehicle was lately accepted.
   bool knows(VehicleId vehicle) { return tracker_.voters().find(vehicle) != nullptr; }
 
@@ -135,32 +140,24 @@ class Engine {
   // What is kept beside a held dossier. Losing it loses no evidence.
   struct Resident {
     Instant measured;
-    ObjectId body{};  // As witnesses see it.
     Load load;
     Clips clips;
     Denials denials;
-    trust::StandingViews standing;
-    trust::StandingWalls walls;
-    trust::ClutterMemory clutter;
-    std::vector<ObjectId> unanswered;
-    std::optional<Inquest> inquest;    // Into its pending run.
-    bool has_listed_a_sender = false;  // So it can't show here that it omits them as a rule.
+    judge::Recollection recollection;
+    std::optional<witnesses::Inquest> inquest;  // Into its pending run.
   };
 
-  void keep_last_word(VehicleId vehicle);
-  bool deny_all_that_it_lacks(float range_m);
   void place(const Arrival& arrival, const tracker::Alignment& alignment);
   void write_denials(const tracker::View& view, RegionId holder, Instant now);
 
   const City& city_;
   RegionId region_;
   const Area& area_;
-  Coverage coverage_;
+  intake::Intake intake_;
+  witnesses::Witnesses witnesses_;
   tracker::Tracker tracker_;
   Backdrop backdrop_;
-  trust::Judge judge_;
-  absl::flat_hash_map<VehicleId, Source> sources_;
-  Upsets upsets_;
+  judge::Court court_;
   Rumours rumours_;
   absl::flat_hash_map<VehicleId, Resident> residents_;
   Instant weighed_;

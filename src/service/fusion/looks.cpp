@@ -4,20 +4,21 @@
 #include "base/vectorised.h"
 #include "fusion/view_codec.h"
 #include "fusion/wholes.h"
+#include "judge/rule_parameters.h"
 #include "model/footprint.h"
-#include "trust/parameters.h"
+#include "witnesses/last_words.h"
 
 namespace harborline::fusion {
 namespace {
 
+using sight::Listing;
+using sight::Look;
 using tracker::Claim;
 using tracker::in_seconds;
 using tracker::Slot;
 using tracker::Track;
-using trust::Listing;
-using trust::Look;
 
-static_assert(tracker::kDeniedWithinM == trust::kLookRangeM);
+static_assert(tracker::kDeniedWithinM == sight::kLookRangeM);
 
 // A reference has a velocity once that is known as well as this.
 constexpr float kKnownVelocityMps = 1.5F;
@@ -41,10 +42,10 @@ struct Onlooker {
   Instant now;
   Vec2 standpoint;
   tracker::Tracks::Forecast forecast;
-  trust::Before unlisted{};  // What it means that its last votes lack a track.
+  sight::Before unlisted{};  // What it means that its last votes lack a track.
 };
 
-void take_ballot(const tracker::Ballot& ballot, trust::Ballot& to) {
+void take_ballot(const tracker::Ballot& ballot, sight::Ballot& to) {
   using Counts [[gnu::vector_size(4 * sizeof(std::int16_t))]] = std::int16_t;
   const Counts counts = lesser(
       Counts{ballot.seen, ballot.sure, ballot.agreeing[tracker::kSize], ballot.missed}, Counts{} + UINT8_MAX);
@@ -52,7 +53,7 @@ void take_ballot(const tracker::Ballot& ballot, trust::Ballot& to) {
       floats_of(Ints{ballot.seen_trust, ballot.missed_trust, ballot.nats, ballot.covered_trust}) *
       Floats{1 / tracker::kTrustSteps, 1 / tracker::kTrustSteps, 1 / tracker::kStepsPerNat};
   using Bytes [[gnu::vector_size(4)]] = std::uint8_t;
-  static_assert(offsetof(trust::Ballot, missed) == 3 && offsetof(trust::Ballot, miss_nats) == 12);
+  static_assert(offsetof(sight::Ballot, missed) == 3 && offsetof(sight::Ballot, miss_nats) == 12);
   const Bytes bytes = __builtin_convertvector(counts, Bytes);
   std::memcpy(&to.seen, &bytes, sizeof bytes);
   std::memcpy(&to.seen_weight, &sums, 3 * sizeof(float));
@@ -67,7 +68,7 @@ void take_shape(const tracker::Tally& others, Look& look) {
 }
 
 // The class, if two witnesses name its family. Failing that, the least that their box or their names show.
-ObjectClass class_borne_out(const trust::Figure& figure, const tracker::Ballot& ballot) {
+ObjectClass class_borne_out(const sight::Figure& figure, const tracker::Ballot& ballot) {
   const auto naming = [&](Family family) { return ballot.naming[raw(family)]; };
   if (figure.kind == ObjectClass::kUnknown || naming(family_of(figure.kind)) >= 2) return figure.kind;
   if (const ObjectClass by_box = apparent_class(ObjectClass::kUnknown, figure.size.length);
@@ -84,7 +85,7 @@ bool is_of_a_car(Size size) {
 
 // One vehicle's field is no reference. What only one lists stays as it said, for it to be judged by.
 void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& look) {
-  trust::Figure& reference = look.reference;
+  sight::Figure& reference = look.reference;
   look.hearsay = {};
   reference.has_height = ballot.with_height >= std::min<int>(ballot.seen, 2);
   if (!track.axis_borne_out) look.hearsay.axis = std::exchange(reference.axis, {});
@@ -109,13 +110,14 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   const float since_s = in_seconds(onlooker.instant - track.seen);
   look.object = track.id;
   look.slot = slot;
-  look.before = listed_before ? trust::Before::kListed : onlooker.unlisted;
+  look.generation = track.generation;
+  look.before = listed_before ? sight::Before::kListed : onlooker.unlisted;
   look.reference.position = low_of(motion);
   look.reference.velocity = high_of(motion);
   look.reference.axis =
       std::bit_cast<Vec2>(std::bit_cast<std::int64_t>(track.axis()) & -std::int64_t{track.has_heading});
   look.reference.size = size_of(lanes_of(track.size) * static_cast<float>(track.measured));
-  look.reference.kind = track.kind;
+  look.reference.kind = track.presumed_class();
   look.reference.has_velocity = track.covariance.velocity < square(kKnownVelocityMps);
   look.sigma_m = std::sqrt(track.variance_at(onlooker.instant));
   look.age_s = since_s > 0 ? since_s : 0;
@@ -134,10 +136,9 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
       choose(mask_if(track.tally.ballot.seen < 2),
              in_seconds(onlooker.now - (listed_before ? track.seen_by_two_more() : track.seen_by_two)), 0.0F);
   look.since_seconded_s = in_seconds(onlooker.now - track.seen_by_two);
-  look.miss_nats = 0;
-  look.covered = look.inconclusive = look.plain = look.contested = look.may_stand = false;
+  look.may_stand = look.may_be_lost = false;
   look.on_its_spot =
-      norm_squared(look.reference.position - onlooker.standpoint) < square(trust::kOverSensorM) &&
+      norm_squared(look.reference.position - onlooker.standpoint) < square(sight::kOverSensorM) &&
       track.is_occupied_by_another(onlooker.tracker.voter().sender.vehicle, onlooker.now);
   take_ballot(track.tally.ballot, look.others);
 }
@@ -162,12 +163,14 @@ void set_hearsay_apart(const Track& track, const tracker::Ballot& ballot, Look& 
   take_ballot(ballot, look.others);
   if (&others != &track.tally || ballot.seen >= 2)
     look.since_witnessed_s = ballot.seen >= 2 ? 0 : in_seconds(onlooker.now - track.seen_by_two_more());
-  if (&others != &track.tally && ballot.seen > 0) take_shape(others, look);
-  // Overdue sightings place nothing.
-  if (&others != &track.tally && ballot.seen > 0 && others.has(tracker::kPlace)) {
-    const Floats motion = others.motion_at(onlooker.instant);
-    look.reference.position = low_of(motion);
-    look.reference.velocity = high_of(motion);
+  if (&others != &track.tally && ballot.seen > 0) {
+    take_shape(others, look);
+    // Overdue sightings place nothing.
+    if (others.has(tracker::kPlace)) {
+      const Floats motion = others.motion_at(onlooker.instant);
+      look.reference.position = low_of(motion);
+      look.reference.velocity = high_of(motion);
+    }
   }
   set_hearsay_apart(track, ballot, look);
 }
@@ -186,17 +189,17 @@ Vec2 last_error(const Onlooker& onlooker, Slot slot, const Look& look) {
   const bool stops =
       norm(last->claim.velocity) > kStandingMps && norm(look.reference.velocity) < kStoppingMps;
   return !stops &&
-         std::abs(cross(kDirections[last->claim.heading], look.reference.axis)) < trust::kTurnedSine[0] / 3;
+         std::abs(cross(kDirections[last->claim.heading], look.reference.axis)) < sight::kTurnedSine[0] / 3;
 }
 
 [[gnu::always_inline]] inline void take_claim(const Onlooker& onlooker, const Claim& claim, Look& look) {
   look.listing = claim.age_s > 0 ? Listing::kExcused : claim.own_body ? Listing::kOwnBody : Listing::kListed;
-  look.claim = figure_of(claim);
-  const bool close = norm_squared(claim.position - look.reference.position) < square(trust::kJumpM);
+  look.claim = witnesses::figure_of(claim);
+  const bool close = norm_squared(claim.position - look.reference.position) < square(judge::kJumpM);
   look.last_error = close ? Vec2{} : last_error(onlooker, claim.slot, look);
-  look.has_turned = std::abs(cross(look.claim.axis, look.reference.axis)) > trust::kTurnedSine[0] &&
+  look.has_turned = std::abs(cross(look.claim.axis, look.reference.axis)) > sight::kTurnedSine[0] &&
                     gave_its_heading(onlooker, claim.slot, look);
-  look.was_own_body = false;
+  look.was_own_body = look.was_its_spot = false;
   look.confidence = claim.confidence;
 }
 
@@ -211,7 +214,7 @@ void take_denial(const Denial& denial, Look& look) {
 [[gnu::noinline]] bool may_be_misplaced(tracker::Tracker& tracker, const tracker::View& view,
                                         const Claim& claim) {
   const float range_m = norm(claim.position - view.standpoint);
-  if (range_m < trust::kFarPhantomM[0]) return true;
+  if (range_m < judge::kFarPhantomM[0]) return true;
   thread_local std::vector<Slot> near;
   tracker.tracks().near(Bounds::around(claim.position, std::min(kMisplacedShare * range_m, kMostMisplacedM)),
                         view.instant(), near);
@@ -225,7 +228,7 @@ void take_denial(const Denial& denial, Look& look) {
 // A slow sender's first sighting with no velocity soon says nothing of where its object is. Others still vote
 // on a lone one, since that counts if its sender lists it there again.
 bool may_have_moved_on(const Track& track, const Look& look) {
-  return ((look.others.seen >= 2) | (look.before == trust::Before::kListed)) & (look.sigma_m > kKnownPlaceM) &
+  return ((look.others.seen >= 2) | (look.before == sight::Before::kListed)) & (look.sigma_m > kKnownPlaceM) &
          (track.covariance.velocity > square(2 * kKnownVelocityMps));
 }
 
@@ -247,11 +250,11 @@ void add_lone_trains(const Onlooker& onlooker, const tracker::View& view, const 
     const Track& track = onlooker.forecast.tracks[slot];
     const Footprint ground{onlooker.forecast[slot], track.axis(), track.size};
     const Vec2 offset = ground.centre - view.standpoint;
-    const bool in_field = norm(offset) < focus.report->range_m - trust::kRangeMarginM &&
+    const bool in_field = norm(offset) < focus.report->range_m - sight::kRangeMarginM &&
                           dot(offset, kDirections[view.ahead]) >=
                               norm(offset) * direction_of(focus.report->fov_deg / 2).y - kMoveSlackM;
     if (track.tally.reporters != 1 || !track.measured || !track.has_heading || !in_field ||
-        ground.distance_to(view.standpoint) >= trust::kJudgedRangeM ||
+        ground.distance_to(view.standpoint) >= sight::kJudgedRangeM ||
         onlooker.tracker.matches().claim_on(slot) >= 0)
       continue;
     trains.push_back(slot);
@@ -302,17 +305,17 @@ inline void Looks::set_scenery_apart(const tracker::Tracker& tracker, const trac
       in_focus_[index] |= mask_if(norm_squared(Vec2{x_[index], y_[index]} - place) < square(within_m));
   };
   for (const Claim& claim : view.claims) {
-    if (claim.slot != tracker::kNoSlot &&
-        (forecast.tracks[claim.slot].tally.ballot.seen < 2 ||
-         norm_squared(claim.position - forecast[claim.slot]) > square(trust::kJumpM)))
-      focus_on(claim.position, trust::kFarthestMoveM + kMoveSlackM);
-    else if (claim.slot != tracker::kNoSlot && claim.family() != forecast.tracks[claim.slot].family)
-      focus_on(claim.position, trust::kFarthestMoveM / 2);
+    if (claim.slot == tracker::kNoSlot) continue;
+    if (forecast.tracks[claim.slot].tally.ballot.seen < 2 ||
+        norm_squared(claim.position - forecast[claim.slot]) > square(judge::kJumpM))
+      focus_on(claim.position, sight::kFarthestMoveM + kMoveSlackM);
+    else if (claim.family() != forecast.tracks[claim.slot].family)
+      focus_on(claim.position, sight::kFarthestMoveM / 2);
   }
-  for (const trust::Pair& pair : focus.pairs) {
+  for (const judge::Pair& pair : focus.pairs) {
     const float strayed_m =
-        (norm(pair.velocity) + trust::kManoeuvreMps2 * focus.elapsed_s / 2) * focus.elapsed_s;
-    focus_on(pair.position, trust::kFarthestMoveM + pair.adrift_m + strayed_m);
+        (norm(pair.velocity) + sight::kManoeuvreMps2 * focus.elapsed_s / 2) * focus.elapsed_s;
+    focus_on(pair.position, sight::kFarthestMoveM + pair.adrift_m + strayed_m);
   }
   scenery_.resize(count);
   std::size_t kept = 0;
@@ -325,20 +328,20 @@ inline void Looks::set_scenery_apart(const tracker::Tracker& tracker, const trac
   scenery_.resize(count - kept);
 }
 
-HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, const tracker::View& view,
+HARBORLINE_VECTORISED sight::LookList Looks::fill(tracker::Tracker& tracker, const tracker::View& view,
                                                   const Area& area, const Denials& denials, Instant now,
                                                   const Focus& focus) {
   const tracker::Voter& voter = tracker.voter();
   tracker::Tracks& tracks = tracker.tracks();
   const bool has_last = view.measured - voter.measured < 2 * tracker::kLongestInterval;
   const Instant instant = view.instant();
-  const trust::Before unlisted = has_last ? trust::Before::kUnlisted : trust::Before::kUnknown;
+  const sight::Before unlisted = has_last ? sight::Before::kUnlisted : sight::Before::kUnknown;
   const Onlooker onlooker{tracker, instant, now, view.standpoint, tracks.forecast(instant), unlisted};
   // The area's raster has left the cache. With no branch between them, the waits for it overlap.
   std::array<bool, tracker::kMaxClaims> are_inside;
   std::ranges::transform(view.claims, are_inside.begin(),
                          [&](const Claim& claim) { return area.contains(claim.position); });
-  tracks.within(view.standpoint, trust::kLookRangeM, onlooker.instant, slots_, view.claims);
+  tracks.within(view.standpoint, sight::kLookRangeM, onlooker.instant, slots_, view.claims);
   const tracker::Associator& matches = tracker.matches();
   const bool crowded = focus.backdrop != nullptr && focus.backdrop->has_props();
   scenery_.clear();
@@ -397,12 +400,11 @@ HARBORLINE_VECTORISED trust::LookList Looks::fill(tracker::Tracker& tracker, con
     look.last_error = last_error(onlooker, slot, look);
     look.may_be_misplaced = true;
     look.was_own_body = matches.was_listed(slot) && matches.last_vote(slot)->claim.own_body;
+    look.was_its_spot = onlooker.forecast.tracks[slot].owner == voter.sender.vehicle;
   }
-  trust::LookList looks(room_.data(), end - room_.data());
+  sight::LookList looks(room_.data(), end - room_.data());
   looks.scenery = scenery_;
-  looks.accounts = [&tracker](const Look& look) {
-    return tracker.accounts().of(look.slot, tracker.tracks()[look.slot]);
-  };
+  looks.accounts = tracker.accounts().table();
   match_bodies(looks, view.standpoint, trains_);
   return looks;
 }
@@ -423,24 +425,28 @@ void Looks::excuse_senders() {
     unlisted_[index].may_stand |= are_senders_[index];
 }
 
-bool Looks::leaves_senders_out() const {
+bool Looks::leaves_senders_out(std::span<const sight::Glance> glances) const {
+  glances = glances.last(unlisted_.size());
   int lacked = 0;
   for (std::size_t index = 0; index < are_senders_.size(); ++index)
-    lacked += are_senders_[index] && unlisted_[index].covered ? 1 : 0;
+    lacked += are_senders_[index] && glances[index].vote.covered ? 1 : 0;
   return lacked >= 2;
 }
 
-void Looks::list_misses(std::vector<tracker::Miss>& out) const {
-  const bool spares_senders = leaves_senders_out();
-  for (std::size_t index = 0; index < unlisted_.size() && out.size() < kMaxMisses; ++index) {
+void Looks::list_misses(std::span<const sight::Glance> glances, std::vector<tracker::Miss>& out) const {
+  const bool spares_senders = leaves_senders_out(glances);
+  glances = glances.last(unlisted_.size());
+  for (std::size_t index = 0; index < unlisted_.size() && out.size() < tracker::kMaxMisses; ++index) {
+    const sight::Vote& vote = glances[index].vote;
+    if (vote.nats <= 0) continue;
     const Look& look = unlisted_[index];
     // In a crowd, many have a partial view of each person, and would outnumber all who see it.
-    const bool idle = !look.covered && !look.plain && !look.contested &&
-                      look.others.seen >= trust::kManyWitnesses && look.before != trust::Before::kListed &&
+    const bool idle = !vote.covered && !vote.plain && !vote.contested &&
+                      look.others.seen >= sight::kManyWitnesses && look.before != sight::Before::kListed &&
                       family_of(look.reference.kind) != Family::kLarge;
-    if (look.miss_nats > 0 && !idle && !(spares_senders && are_senders_[index]))
-      out.push_back({look.reference.position, look.object, look.miss_nats, slots_[index], look.covered,
-                     look.inconclusive});
+    if (!idle && !(spares_senders && are_senders_[index]))
+      out.push_back(
+          {look.reference.position, look.object, vote.nats, slots_[index], vote.covered, vote.inconclusive});
   }
 }
 

@@ -1,12 +1,12 @@
 #pragma once
 
+#include "judge/bearings.h"
 #include "tracker/view.h"
-#include "trust/bearings.h"
 
 namespace harborline::fusion {
 
 // A lost vehicle's next reports get the shift that mends this one, so that they can be judged.
-trust::Alignment next_alignment(const tracker::View& view, const trust::Examination& examination,
-                                const trust::Mending& mending, bool sampled);
+judge::Alignment next_alignment(const tracker::View& view, const sight::Examination& examination,
+                                const sight::Others& others, const judge::Mending& mending, bool sampled);
 
 }  // namespace harborline::fusion

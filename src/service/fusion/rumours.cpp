@@ -74,14 +74,17 @@ std::vector<Rumours::Company> Rumours::company_of(const tracker::View& view, tra
   return company;
 }
 
-void Rumours::cover(const Word& word, Company company, const tracker::Tracks& tracks, Instant now) {
+void Rumours::cover(Word word, Company company, const tracker::Tracks& tracks, Instant now) {
   Cover& under = covers_[company.own];
   under.generation = tracks[company.own].generation;
   under.neighbours = company.neighbours;
-  under.renewed = now;
   auto place = std::ranges::find(under.words, word.sender, &Word::sender);
-  if (place == under.words.end())
+  if (place == under.words.end()) {
     place = std::ranges::find_if(under.words, [now](const Word& one) { return one.has_lapsed(now); });
+  } else if (!word.claim.has_velocity) {
+    // One sighting on a track may be of something that it passes, and a second shows that they go together.
+    word.claim.velocity = tracks.velocity(company.own);
+  }
   if (place != under.words.end()) {
     *place = word;
   } else if (under.words.size() < kMostWords) {
@@ -90,15 +93,17 @@ void Rumours::cover(const Word& word, Company company, const tracker::Tracks& tr
 }
 
 void Rumours::uncover(const tracker::Tracks& tracks, Instant now) {
-  std::erase_if(covers_, [&](const auto& entry) {
-    const Cover& under = entry.second;
-    if (now - under.renewed > kLongestLife) return true;
-    if (tracks.holds(entry.first, under.generation) && tracker::shows(tracks[entry.first], now)) return false;
-    if (under.words.size() == kMostWords) lacks_until_ = now + kLongestLife;
-    for (const Word& word : under.words) {
-      if (!word.has_lapsed(now)) refile(word, under.neighbours, now);
+  absl::erase_if(covers_, [&](auto& entry) {
+    const tracker::Slot slot = entry.first;
+    Cover& under = entry.second;
+    const bool is_shown = tracks.holds(slot, under.generation) && tracker::shows(tracks[slot], now);
+    if (!is_shown & (under.words.size() == kMostWords)) lacks_until_ = now + kLongestLife;
+    std::erase_if(under.words, [now](const Word& word) { return word.has_lapsed(now); });
+    for (Word& word : under.words) {
+      const bool is_near = norm(tracks.position(slot, now) - word.place_at(now)) < tracker::kShownWithinM;
+      if (!(is_shown & is_near) && !std::exchange(word.is_left, true)) refile(word, under.neighbours, now);
     }
-    return true;
+    return !is_shown | under.words.empty();
   });
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <map>
+#include <absl/container/btree_map.h>
 
 #include "model/scene.h"
 #include "tracker/tracks.h"
@@ -32,6 +32,7 @@ class Rumours {
     Instant seen;
     VehicleId sender{};
     Instant heard = seen;  // When its sender last gave any list.
+    bool is_left = false;  // By the track that stood for it.
 
     Vec2 place_at(Instant time) const;
     bool has_lapsed(Instant now) const;
@@ -51,7 +52,6 @@ class Rumours {
     std::uint16_t generation = 0;
     std::vector<Word> words;
     std::size_t neighbours = 0;
-    Instant renewed;
   };
   // The tracks near a claim.
   struct Company {
@@ -60,8 +60,8 @@ class Rumours {
   };
 
   std::vector<Company> company_of(const tracker::View& view, tracker::Tracks& tracks, Instant now);
-  void cover(const Word& word, Company company, const tracker::Tracks& tracks, Instant now);
-  // Files the words whose tracks are no longer shown.
+  void cover(Word word, Company company, const tracker::Tracks& tracks, Instant now);
+  // Files the words whose tracks are no longer shown, or have left them.
   void uncover(const tracker::Tracks& tracks, Instant now);
   void refile(const Word& word, std::size_t neighbours, Instant now);
   std::vector<std::size_t> nearest_first(const tracker::View& view) const;
@@ -73,7 +73,7 @@ class Rumours {
   void find_tracks(ObjectClass kind, Vec2 place, Instant time, tracker::Tracks& tracks, Instant now);
 
   std::vector<Rumour> rumours_;
-  std::map<tracker::Slot, Cover> covers_;
+  absl::btree_map<tracker::Slot, Cover> covers_;
   Instant lacks_until_;
   std::uint64_t lists_ = 0;
   std::vector<tracker::Slot> near_;

@@ -2,8 +2,6 @@
 
 #include <tuple>
 
-#include "tracker/track.h"
-
 namespace harborline::fusion {
 namespace {
 
@@ -30,11 +28,11 @@ bool share_ground(const SceneObject& one, const SceneObject& other) {
 
 }  // namespace
 
-void doubt_twins(std::span<SceneObject> objects, const LevelIndex& levels) {
+void doubt_twins(std::span<SceneObject> objects, const LevelIndex& levels, tracker::Tracker& tracker) {
   thread_local std::vector<SceneObject*> vehicles;
   vehicles.clear();
   for (SceneObject& object : objects) {
-    if (object.status == Status::kVerified &&
+    if (object.witnesses >= 2 && object.existence > tracker::kVerifiedAbove &&
         !is_small(family_of(apparent_class(object.kind, object.size.length))))
       vehicles.push_back(&object);
   }
@@ -47,8 +45,10 @@ void doubt_twins(std::span<SceneObject> objects, const LevelIndex& levels) {
       if (std::abs((*other)->position.y - place.y) > reach_m || !share_ground(**one, **other) ||
           !levels.at(place).is_one())
         continue;
+      if (norm((*other)->position - place) < tracker::kSameSpotM)
+        tracker.note_twins({(*one)->id, (*other)->id});
       SceneObject& weaker = *std::ranges::max(*one, *other, {}, [](const SceneObject* object) {
-        return std::pair(-object->witnesses, object->id);
+        return std::tuple(object->status != Status::kVerified, -object->witnesses, object->id);
       });
       std::tie(weaker.status, weaker.borne_out) = std::pair(Status::kUnverified, BorneOut{});
     }

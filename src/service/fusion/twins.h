@@ -4,11 +4,11 @@
 #include <span>
 
 #include "city/levels.h"
-#include "model/scene.h"
+#include "tracker/tracker.h"
 
 namespace harborline::fusion {
 
-// Leaves unverified the one with fewer witnesses.
-void doubt_twins(std::span<SceneObject> objects, const LevelIndex& levels);
+// Leaves unverified the one with fewer witnesses. Two on the very same spot are also to be merged.
+void doubt_twins(std::span<SceneObject> objects, const LevelIndex& levels, tracker::Tracker& tracker);
 
 }  // namespace harborline::fusion

@@ -22,7 +22,7 @@ constexpr Duration kIntervalStep = 10ms;
 // Above the longest interval, to which earlier releases cut it. In `interval` it says that the view keeps its
 // voice, and in `next_within` that it lacks listings.
 constexpr int kMark = 128;
-constexpr std::size_t kMostPlaces = 2 * tracker::kMaxClaims + kMaxMisses;
+constexpr std::size_t kMostPlaces = 2 * tracker::kMaxClaims + tracker::kMaxMisses;
 
 // Rows travel as arrays of these, copied whole: a view is made and read for most reports.
 struct PackedClaim {
@@ -132,7 +132,7 @@ HARBORLINE_VECTORISED bool find_inside(const Area& area, std::span<const Vec2> p
 
 struct ViewWriter::Rows {
   std::array<PackedClaim, tracker::kMaxClaims> claims;
-  std::array<PackedMiss, kMaxMisses> misses;
+  std::array<PackedMiss, tracker::kMaxMisses> misses;
   // Where the claims are, then the misses, and then where the claims were said to be, if that matters.
   std::array<Vec2, kMostPlaces> places;
 };
@@ -226,7 +226,7 @@ HARBORLINE_VECTORISED bool read_view(VehicleId vehicle, GroupId group, Instant m
   const ByteView claims = reader.take(head.claims * sizeof(PackedClaim));
   const ByteView misses = reader.rest();
   if (!reader.ok() || head.claims > tracker::kMaxClaims || misses.size() % kMissBytes != 0 ||
-      misses.size() > kMaxMisses * kMissBytes || !head.alignment.is_possible() ||
+      misses.size() > tracker::kMaxMisses * kMissBytes || !head.alignment.is_possible() ||
       !(norm(head.standpoint) < tracker::kMaxCoordinateM))
     return false;
   view.sender = {.vehicle = vehicle, .group = group, .on_trial = head.on_trial};

@@ -7,8 +7,6 @@
 
 namespace harborline::fusion {
 
-inline constexpr std::size_t kMaxMisses = 1024;
-
 // Packs a view once, for however many neighbours. A thread may use only its latest.
 class ViewWriter {
  public:

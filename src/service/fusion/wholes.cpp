@@ -9,10 +9,10 @@
 namespace harborline::fusion {
 namespace {
 
-using trust::Figure;
-using trust::Listing;
-using trust::Look;
-using trust::LookList;
+using sight::Figure;
+using sight::Listing;
+using sight::Look;
+using sight::LookList;
 
 // A person this far outside a group's box may still be of it, and so may a part of a vehicle at the second.
 constexpr float kGroupMarginM = 0.6F;
@@ -30,9 +30,7 @@ constexpr float kTowingMps = 4;
 constexpr Size kLargestCaravan{8.5F, 2.8F, 3.2F};
 // A box round a part has at least this share of its width and height.
 constexpr float kLeastGirthShare = 0.65F;
-// Of a whole truck. A greater least length takes in tractors, and shelters lies about them.
 constexpr float kNarrowestTruckM = 2.2F;
-constexpr float kShortestTruckM = 4.5F;
 constexpr float kLongestLorryM = 19;
 
 // A box, as the report or the witnesses give it.
@@ -259,7 +257,7 @@ void match_whole(Look& look, LookList& looks) {
            (whole.is_group() || part.look->others.seen < 2 || has_girth_of(whole, part) ||
             (part.look != &look && look.others.seen > 0 && holds(seen, part)));
   };
-  const float reach_m = own ? trust::kLookRangeM : whole.ground.size.length / 2 + kEmptyM;
+  const float reach_m = own ? sight::kLookRangeM : whole.ground.size.length / 2 + kEmptyM;
   const float touches_m = norm(body.ground.centre - whole.ground.centre) +
                           (body.ground.size.length + body.ground.size.width) / 2 + kCouplingM;
   const auto among = [&](const LookList::Near& near) {
@@ -308,7 +306,7 @@ void match_parts(Look& look, LookList& looks) {
     return whole.is_group() && &other != &look && other.others.seen >= 2 ? std::optional(other.reference)
                                                                          : std::nullopt;
   };
-  const float reach_m = whole.ground.size.length / 2 + kEmptyM + (whole.is_train() ? trust::kLookRangeM : 0);
+  const float reach_m = whole.ground.size.length / 2 + kEmptyM + (whole.is_train() ? sight::kLookRangeM : 0);
   Parts parts = gather(whole, reach_m, looks.reaching(whole.ground.centre, reach_m, !whole.is_group()),
                        as_listed, [&](const Part& part) { return holds(whole, part); });
   const auto any = [&](auto test) { return std::ranges::any_of(parts, test); };
@@ -363,38 +361,63 @@ void look_for_lone_train(Look& look, Vec2 sensor, LookList& looks) {
   if (piece->claim.size.length < kLongestCarM) excuse(look);
 }
 
-// It is as wide as a truck, and too short for one.
-bool is_a_trucks_end(const Figure& figure) {
-  return figure.size.width >= kNarrowestTruckM && figure.size.length < kShortestTruckM &&
-         figure.size.length > 0 && family_of(figure.kind) == Family::kLarge;
+// It is as wide as a truck, and no more than half as long as one may be.
+bool may_be_an_end(const Figure& figure) {
+  return figure.size.width >= kNarrowestTruckM && figure.size.length < kLongestLorryM / 2 &&
+         figure.size.length > 0;
 }
 
-// Whether the report's box may be all of the truck whose end others give, or the end that its sensor faces.
-bool may_be_the_rest(Look& listed, Look& of_end, const Figure& seen, Vec2 sensor) {
-  const Vec2 apart = listed.claim.position - seen.position;
-  if (!lists(listed) || norm_squared(apart) > square(kLongestLorryM)) return false;
-  const Part own(listed, listed.claim, seen.axis);
-  const Part end(of_end, seen, own.ground.axis);
-  if (end.ground.axis == Vec2{} || !has_girth_of(own, end) ||
-      std::abs(cross(own.ground.axis, end.ground.axis)) > tracker::kCrossingSine)
-    return false;
-  if (!is_a_trucks_end(own.figure)) return own.ground.size.length <= kLongestLorryM && holds(own, end);
-  return &listed != &of_end && move_alike(seen, own.figure) &&
-         norm_squared(listed.claim.position - sensor) <= norm_squared(seen.position - sensor) &&
-         std::abs(cross(apart, end.ground.axis)) < seen.size.width / 2 &&
-         norm(apart) + (seen.size.length + own.figure.size.length) / 2 <= kLongestLorryM;
+// Whether a sensor at this offset from a box sees only its back, if the box lies along that way.
+bool is_behind(Vec2 sensor, Vec2 way) {
+  return (dot(sensor, way) < 0) & (std::abs(cross(sensor, way)) < tracker::kCrossingSine * norm(sensor));
 }
 
-// Those that see only one end of a truck can't say how long it is, or that it has no other. Nor do they bear
-// out the rest of it, so that excuses no miss.
+// All that a truck may cover whose witnesses see one end of it. Its axis points away from them. Nothing if
+// two see it from elsewhere, and so know its length.
+std::optional<Footprint> ground_behind(const Part& end, std::span<const Account> witnesses) {
+  const auto count = [&](Vec2 way, bool behind) {
+    return std::ranges::count_if(witnesses, [&](const Account& one) {
+      return (one.size.length < end.ground.size.length + kEmptyM) &
+             (is_behind(one.standpoint - end.ground.centre, way) == behind);
+    });
+  };
+  const Vec2 axis = end.ground.axis;
+  const Vec2 way = count(axis, true) > count(axis * -1, true) ? axis : axis * -1;
+  if (count(way, false) >= std::min<int>(count(way, true), 2)) return std::nullopt;
+  return Footprint{end.ground.centre + way * ((kLongestLorryM - end.ground.size.length) / 2),
+                   way,
+                   {kLongestLorryM, end.ground.size.width}};
+}
+
+// Those that see only one end of a truck can't say how long it is, or that it has no other. So a vehicle that
+// sees it from elsewhere may list all of it, or its other end, anywhere on the ground behind.
 void match_end(Look& look, const Figure& seen, Vec2 sensor, LookList& looks) {
-  const auto is_the_rest = [&](Look& listed) { return may_be_the_rest(listed, look, seen, sensor); };
-  if (look.listing == Listing::kNone) {
-    if (std::ranges::any_of(looks.claimed(), is_the_rest)) excuse(look);
-  } else if (look.claim.size.length > seen.size.length && is_the_rest(look)) {
-    look.listing = Listing::kExcused;
-    look.claim = {};
-  }
+  const bool missed = look.listing == Listing::kNone;
+  if (!missed && look.claim.size.length < seen.size.length + kEmptyM / 2) return;
+  const auto is_near = [&](const Look& listed) {
+    return listed.claim.size.width >= kNarrowestTruckM &&
+           norm_squared(listed.claim.position - seen.position) < square(kLongestLorryM);
+  };
+  if (std::ranges::none_of(looks.claimed(), is_near)) return;
+  const std::span<const Account> witnesses = looks.accounts_of(look);
+  const Part end(look, seen, look.claim.axis);
+  const std::optional<Footprint> behind = ground_behind(end, witnesses);
+  if (!behind || is_behind(sensor - seen.position, behind->axis)) return;
+  const auto is_the_rest = [&](Look& listed) {
+    const Part own(listed, listed.claim, behind->axis);
+    if (!lists(listed) || !has_girth_of(own, end) || !move_alike(seen, own.figure) ||
+        std::max(behind->distance_to(own.point(0.5F)), behind->distance_to(own.point(-0.5F))) > kPartMarginM)
+      return false;
+    // A witness that lists both has seen that they are two.
+    const auto lists_both = [&](const Account& one) {
+      return contains(witnesses, one.voter, &Account::voter);
+    };
+    return holds(own, end) ||
+           (may_be_an_end(own.figure) && is_behind(sensor - own.ground.centre, behind->axis * -1) &&
+            std::ranges::none_of(looks.accounts_of(listed), lists_both));
+  };
+  if (missed && std::ranges::any_of(looks.claimed(), is_the_rest)) excuse(look);
+  if (!missed && is_the_rest(look)) accept(look, false, looks);
 }
 
 bool is_a_whole(const Figure& figure) {
@@ -412,7 +435,7 @@ void match_bodies(LookList& looks, Vec2 sensor, std::span<const std::uint16_t> l
   }
   for (Look& look : looks) {
     const Figure seen = look.likeliest();
-    if (is_a_trucks_end(seen)) match_end(look, seen, sensor, looks);
+    if (may_be_an_end(seen)) match_end(look, seen, sensor, looks);
     if (!is_a_whole(seen) && look.reference.size.length <= tracker::kLongestVehicleM) continue;
     const bool shorter = claims(look) && look.claim.size.length < seen.size.length - kEmptyM &&
                          !is_small(family_of(apparent_class(seen.kind, seen.size.length)));

@@ -3,7 +3,7 @@
 // ground.
 #pragma once
 
-#include "trust/look.h"
+#include "sight/look_list.h"
 
 namespace harborline::fusion {
 
@@ -13,6 +13,6 @@ inline constexpr float kHighestCarM = 2.2F;
 // Excuses the misses of what the report lists in another way, or what its vehicle carries or tows. Where a
 // box covers the same ground as the witnesses' boxes, it is not held against the vehicle. A train
 // that witnesses see, or that is among the tracks in `lone_trains`, is looked for where it is nearest.
-void match_bodies(trust::LookList& looks, Vec2 sensor, std::span<const std::uint16_t> lone_trains = {});
+void match_bodies(sight::LookList& looks, Vec2 sensor, std::span<const std::uint16_t> lone_trains = {});
 
 }  // namespace harborline::fusion

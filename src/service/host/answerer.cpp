@@ -15,12 +15,18 @@ constexpr Duration kReintroduceFor = 300ms;
 constexpr float kUntoldSpeedMps = 40;
 
 // The window is placed once the scene's time is known.
-wire::SceneOrder order_of(const wire::Request& request) {
+wire::SceneOrder order_of(const wire::Request& request, const Plane& plane) {
   wire::SceneOrder order{request.acknowledged, request.wants_uncertainty, request.wants_borne_out,
                          request.declines_objects, request.reads_rice};
   if (request.crop_m > 0) {
     order.window = wire::Window{.radius_m = request.crop_m};
     order.acknowledged_window = request.acknowledged_window;
+  }
+  if (request.wants_ground) {
+    const wire::Window place = wire::window_round(plane.to_plane(request.report.position), 0);
+    order.ground = {
+        place.x_m, place.y_m,
+        is_listener(request.sender.vehicle) ? wire::kWholeGroundBytes : wire::kVehiclesGroundBytes};
   }
   return order;
 }
@@ -41,7 +47,7 @@ bool is_recorded(const wire::Request& request, const region::Reception& receptio
 std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Request& request,
                                         const Caller& caller, Now now) {
   if (!request.originals.empty()) {
-    const bool is_kept = region.keep(request.sender.vehicle, request.originals, now.mono);
+    const bool is_kept = region.keep(request.sender.vehicle, request.originals, now);
     services_.door.answer(
         request.sender.vehicle, caller.path,
         {.sequence = request.sequence, .refusal = is_kept ? Refusal::kRepeated : Refusal::kTooFrequent});
@@ -54,7 +60,7 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
       testimony_of(request.sent, is_bound ? request.report.measured : request.sent, arrival);
   const Observation observed = observe_time(region, request, testimony, caller, now);
   const region::Ticket ticket{++tickets_issued_};
-  const region::Waiter waiter{ticket, caller.arrived, caller.hurried};
+  const region::Waiter waiter{ticket, caller.arrived, caller.hurried, false, request.wants_ground};
   const region::Reception reception =
       region.accept(request.sender, request.report, caller.unanswered ? std::nullopt : std::optional(waiter),
                     observed.now, request.sequence);
@@ -67,7 +73,7 @@ std::optional<RegionId> Answerer::serve(region::Region& region, const wire::Requ
                         request.sequence,
                         request.route_digest,
                         accepted != nullptr ? accepted->next : id_,
-                        order_of(request),
+                        order_of(request, city_.plane()),
                         accepted != nullptr ? accepted->held : std::nullopt,
                         observed.disputes_time,
                         request.sender.carried,
@@ -159,12 +165,13 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
     answer.held = pending.wants_turn ? duties_.must_stand_by(pending.vehicle, scene.segment, now.mono)
                                      : pending.flag_held;
     answer.reads_ground = pending.has_partial_sector;
-    answer.wants_originals =
-        pending.is_carried && region.archive().wants_originals(pending.vehicle, now.wall);
+    answer.wants_originals = pending.is_carried && region.wants_originals(pending.vehicle, now.wall);
     if (caller.from_front && crowd_.gathered()) {
       Bundle& bundle = bundle_of(caller, scene.segment);
       bundle.with_sigmas |= pending.order.with_sigmas;
       bundle.with_borne_out |= pending.order.with_borne_out;
+      if (const wire::GroundOrder& ground = pending.order.ground; ground.most_bytes > 0)
+        bundle.ground = {ground.x_m, ground.y_m, wire::kWholeGroundBytes};
       add_recipient(*bundle.message.mutable_answers(), pending.vehicle, caller.path.endpoint, answer)
           .set_order(schema::field_of(encode(pending.order)));
     } else {
@@ -176,8 +183,10 @@ void Answerer::answer(const region::Region& region, const Scene& scene,
     peer::Answers& answers = *bundle.message.mutable_answers();
     answers.mutable_shared()->set_region(raw(id_));
     answers.mutable_shared()->set_segment(raw(scene.segment));
-    answers.set_scene(schema::field_of(
-        encoder.encode(base_for(bundle, scene, now.mono), bundle.with_sigmas, bundle.with_borne_out)));
+    answers.set_scene(schema::field_of(encoder.fill({.acknowledged = base_for(bundle, scene, now.mono),
+                                                     .with_sigmas = bundle.with_sigmas,
+                                                     .with_borne_out = bundle.with_borne_out,
+                                                     .ground = bundle.ground})));
     services_.context.send(bundle.path.node, bundle.path.lane, bundle.message, Delivery::kFleeting);
   }
 }

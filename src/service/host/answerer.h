@@ -7,6 +7,7 @@
 #include "host/duties.h"
 #include "host/feed.h"
 #include "host/fleet_clock.h"
+#include "host/row_exchange.h"
 #include "host/testimony.h"
 #include "region/region.h"
 
@@ -20,6 +21,7 @@ struct Services {
   Door& door;
   Feed& feed;
   FleetClock& clock;
+  RowExchange& rows;
 };
 
 // Takes vehicles' requests to one region, and its frames back to them with their steering.
@@ -77,6 +79,7 @@ class Answerer {
     peer::Message message;
     bool with_sigmas = false;
     bool with_borne_out = false;
+    wire::GroundOrder ground;
   };
 
   struct WholeFrame {

@@ -35,6 +35,8 @@ constexpr int kIntervalsForAVerdict = 4;
 // A decliner tells of a new load once that differs by this much. Less changes a region's followers more
 // often.
 constexpr float kLeastNews = 0.15F;
+// It ranks such a lane behind any that is only overloaded.
+constexpr float kLoadOfTheUnfit = 100;
 // Outlasts two lost messages.
 constexpr Duration kDeclinedFor = 3 * Balancer::kInterval + Balancer::kInterval / 2;
 
@@ -85,6 +87,7 @@ void Balancer::follow(const Seat& seat) {
   if (choice.deal_stands_for == 0) {
     if (choice.granted_to && seat.leads) choice.rests_for = kIntervalsToHandOver;
     choice.granted_to.reset();
+    choice.must_go = false;
     choice.was_bid_for &= seat.leads;
   }
   if (seat.leads && !choice.granted_to) load_ = load_.with(seat.cost);
@@ -115,12 +118,12 @@ std::vector<RegionId> Balancer::decline(const std::vector<Seat>& seats, Promise&
     const Load before = loads.at(seat.region);
     const float load = seat.is_home ? promised.load.all : before.all;
     // An heir can make room by shedding its small regions, so the large count twice.
-    const float load_with = before.all + before.large + seat.cost;
+    const float load_with = before.all + before.large + seat.cost + (seat.is_unfit ? kLoadOfTheUnfit : 0);
     if (std::abs(load_with - choice.load_with) > kLeastNews) choice.load_with = load_with;
     const float room = (seat.is_home ? kFull : kFullForAnHeir) * (choice.declined ? 0.75F : 1);
-    const bool fits = load < kLeastGain || load + seat.cost <= room;
+    const bool fits = !seat.is_unfit && (load < kLeastGain || load + seat.cost <= room);
     choice.times_with_room = fits && choice.declined ? choice.times_with_room + 1 : 0;
-    if (seat.leads || seat.serves_crowd) {
+    if (seat.leads || (seat.serves_crowd && !seat.is_unfit)) {
       choice.declined = choice.granted_to.has_value();
     } else {
       choice.declined = !fits || (choice.declined && choice.times_with_room < kIntervalsToTakeBack);
@@ -140,7 +143,7 @@ std::vector<Balancer::Bid> Balancer::bid(const std::vector<Seat>& seats, Promise
   std::map<NodeId, Load> leaders_loads;
   for (const Seat& seat : seats) {
     Choice& choice = choices_[seat.region];
-    if (seat.cost < kLeastCost || seat.leaders_load.all == 0 ||
+    if (seat.is_unfit || seat.cost < kLeastCost || seat.leaders_load.all == 0 ||
         (promised.intake >= kMostIntake && !choice.is_recalled))
       continue;
     // One that is recalled has been counted. A bid brings it before this lane's last refusal has lapsed.
@@ -175,6 +178,18 @@ bool Balancer::grant(RegionId region, NodeId bidder, Load bid) {
   choice.deal_stands_for = kIntervalsToHandOver;
   choice.declined = true;
   return true;
+}
+
+void Balancer::give_way(RegionId region, NodeId heir) {
+  Choice& choice = choices_[region];
+  choice.granted_to = heir;
+  choice.deal_stands_for = kIntervalsToHandOver;
+  choice.declined = choice.must_go = orders_changed_ = true;
+}
+
+bool Balancer::is_giving_way(RegionId region) const {
+  const auto found = choices_.find(region);
+  return found != choices_.end() && found->second.must_go;
 }
 
 bool Balancer::note_declined(NodeId node, RegionId region, Instant now, float load) {

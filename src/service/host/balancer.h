@@ -37,6 +37,7 @@ class Balancer {
     Load leaders_load;               // Zero unless that lane would give the region up.
     std::uint16_t leaders_zone = 0;  // Zero if it has none.
     bool is_first_heir = false;      // This lane would lead if the leader failed with its zone.
+    bool is_unfit = false;           // This lane's line or radio would fail the region.
     bool has_suspect = false;        // A handover now would delay its flag.
   };
   struct Bid {
@@ -65,6 +66,10 @@ class Balancer {
   // Whether the region, which is led here, will go to the bidder. This lane then declines it.
   bool grant(RegionId region, NodeId bidder, Load bid);
 
+  // The region, which is led here, must go to that member whatever the loads.
+  void give_way(RegionId region, NodeId heir);
+  bool is_giving_way(RegionId region) const;
+
   // A node, which may be this one, declines the region. These two return whether any order has changed.
   bool note_declined(NodeId node, RegionId region, Instant now, float load = 0);
   bool refresh(Instant now);
@@ -83,6 +88,7 @@ class Balancer {
     int rests_for = 0;  // Intervals, after a grant that was not carried out.
     bool was_bid_for = false;
     std::optional<NodeId> granted_to;
+    bool must_go = false;     // To that one.
     int deal_stands_for = 0;  // Intervals left for a bid or a grant to be carried out.
 
     bool awaits_verdict() const;

@@ -13,12 +13,13 @@ class CheckIns {
  public:
   CheckIns(Context& context, FleetClock& clock) : context_(context), clock_(clock) {}
 
-  void send(NodeId leader, RegionId region, bool is_active_follower, Instant now) {
+  void send(NodeId leader, RegionId region, bool is_active_follower, Now now) {
     Trip& trip = trips_[region];
-    trip = {context_.driver.random(), now, is_active_follower, trip.has_met_vehicles};
+    trip = {context_.driver.random(), now.mono, is_active_follower, trip.has_met_vehicles};
     peer::Message message;
     message.mutable_check_in()->set_nonce(trip.nonce);
     message.mutable_check_in()->set_wants_vehicles(is_active_follower && !trip.has_met_vehicles);
+    add_own_clock(clock_, context_.lane, now, message);
     context_.send(leader, region, message, Delivery::kFleeting);
   }
 

@@ -18,6 +18,7 @@ struct Counters {
   // Gauges, refreshed about once a second.
   std::uint32_t regions_led = 0;
   std::uint32_t regions_degraded = 0;
+  std::uint32_t regions_unserved = 0;
   std::uint32_t regions_backed_off = 0;
   std::uint32_t regions_rolled_back = 0;
   std::uint32_t replicas_recovering = 0;

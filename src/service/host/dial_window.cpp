@@ -12,7 +12,7 @@ struct Limit {
   // A node that stays silent this long gives up its place. Sooner gets past dead ones faster, and dials more.
   Duration awaited{};
 };
-constexpr std::array<Limit, 4> kLimits{{{4, 1s}, {6, 4s}, {12, 4s}, {2, 2s}}};  // By purpose.
+constexpr std::array<Limit, 3> kLimits{{{4, 1s}, {6, 4s}, {12, 4s}}};  // By purpose.
 // A silent node needs no place for this long, or a few dead ones would keep them all.
 constexpr Duration kRememberFor = 60s;
 

@@ -12,10 +12,9 @@ namespace harborline::host {
 class DialWindow {
  public:
   enum class Purpose : std::uint8_t {
-    kHome,        // Homes lie all over the city, and a region needs one for nearly each vehicle that appears.
-    kSpare,       // To ask after a silent leader. Spares seldom know, so they must leave room for members.
-    kMember,      // Likewise.
-    kCrossCheck,  // No vehicle waits for it, so it gives way to all the others.
+    kHome,    // Homes lie all over the city, and a region needs one for nearly each vehicle that appears.
+    kSpare,   // To ask after a silent leader. Spares seldom know, so they must leave room for members.
+    kMember,  // Likewise.
   };
 
   explicit DialWindow(const Driver& driver) : driver_(driver) {}

@@ -13,20 +13,51 @@ constexpr std::size_t kMostDismissalsAtOnce = 3 * wire::Dismissals::kMost;
 // More keep count of a larger fleet through a flood of false datagrams, and take more memory.
 constexpr std::size_t kMostStrays = 1 << 16;
 
+// The gateway would speak for the vehicle, had that not been revoked.
+bool is_former_gateway(const wire::PublicKey& key, VehicleId vehicle, const cluster::Cluster& cluster) {
+  const auto gateway = cluster.gateways.find(key);
+  return gateway != cluster.gateways.end() && !gateway->second.is_revoked &&
+         gateway->second.vehicles.contains(vehicle) && cluster.has_no_key(vehicle);
+}
+
+std::optional<Identity> sender_of(const wire::Certificate& certificate, const cluster::Cluster& cluster) {
+  const VehicleId vehicle = certificate.identity.vehicle;
+  if (certificate.is_gateways && is_former_gateway(certificate.key, vehicle, cluster))
+    return Identity{.vehicle = vehicle, .carried = true};
+  return cluster.holder_of(certificate);
+}
+
 }  // namespace
+
+bool is_shut_out(const wire::Request& request, const wire::PublicKey& key, const cluster::Cluster& cluster) {
+  const VehicleId vehicle = request.sender.vehicle;
+  return cluster.is_revoked(vehicle, key) &&
+         (request.originals.empty() || !is_former_gateway(key, vehicle, cluster));
+}
 
 Door::Door(Context& context, const wire::SecretKey& key)
     : context_(context),
       responder_(
           context.self, key, context.cluster->authority,
           [&context](const wire::Certificate& certificate) {
-            return context.cluster->holder_of(certificate);
+            return sender_of(certificate, *context.cluster);
           },
           [&context] { return context.driver.random(); },
           [&context](const wire::Certificate& certificate) {
             return context.cluster->certificates.contains(wire::fingerprint_of(certificate));
           }) {
   follow_cluster();
+}
+
+wire::Responder::Opened Door::open(ByteView datagram, const Endpoint& from, Instant now, Duration waited) {
+  const wire::Responder::Opened opened = responder_.open(datagram, from, now_ = now, waited);
+  const auto* request = std::get_if<const wire::Request*>(&opened);
+  if (request == nullptr) return opened;
+  // The responder lets in no other revoked sender.
+  const cluster::Cluster& cluster = *context_.cluster;
+  const bool is_revoked = (*request)->sender.carried && (*request)->originals.empty() &&
+                          cluster.has_no_key((*request)->sender.vehicle);
+  return !is_revoked && cluster.withdrawals.allow(**request) ? opened : Refusal::kRevoked;
 }
 
 void Door::follow_cluster() {

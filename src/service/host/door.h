@@ -9,15 +9,16 @@
 
 namespace harborline::host {
 
+// Whether that key may not make this request. A gateway may still bring what a revoked vehicle had signed.
+bool is_shut_out(const wire::Request& request, const wire::PublicKey& key, const cluster::Cluster& cluster);
+
 // A lane's dealings with vehicles: what it lets in, and how answers get back.
 class Door {
  public:
   Door(Context& context, const wire::SecretKey& key);
 
   wire::Responder& responder() { return responder_; }
-  wire::Responder::Opened open(ByteView datagram, const Endpoint& from, Instant now, Duration waited) {
-    return responder_.open(datagram, from, now_ = now, waited);
-  }
+  wire::Responder::Opened open(ByteView datagram, const Endpoint& from, Instant now, Duration waited);
   // The cluster file has changed, or an address in it.
   void follow_cluster();
 

@@ -46,6 +46,8 @@ class Driver {
   virtual void write(replica::DiskWrite write) = 0;
   // Answered by a later call of Host::on_read. Only vehicles that have been away for long need it.
   virtual void read(const replica::DiskRead& /*read*/) {}
+  // The rows that the Host was given have changed. SharedRows::note_stored says when they are synced.
+  virtual void store_rows() {}
   virtual std::uint64_t random() = 0;
   virtual void log(std::string_view event) = 0;
   // Whether a message to the node would leave without a dial.

@@ -7,6 +7,7 @@
 #include "region/erasure.h"
 #include "region/keys.h"
 #include "region/region.pb.h"
+#include "region/tenures.h"
 #include "schema/message.h"
 #include "schema/stored_flags.h"
 
@@ -40,7 +41,7 @@ Change storing(VehicleId vehicle, const std::vector<FlagOutcome>& outcomes) {
 
 bool has_unstripped(VehicleId vehicle, const State& state, WallTime before) {
   const auto has_places = [=](ByteView stored) {
-    const auto dossier = trust::read_dossier(stored);
+    const auto dossier = judge::read_dossier(stored);
     return dossier && region::has_places_from_before(before, *dossier);
   };
   return has_places(region::value_of(state, region::synced_dossier_key(vehicle))) ||
@@ -76,6 +77,7 @@ Changes erasure_of(VehicleId vehicle, const State& state, WallTime before) {
       changes.push_back({key, std::move(stored)});
   }
   if (before != WallTime::max()) return changes;
+  region::Tenures::erase(vehicle, state, changes);
   if (auto round = schema::parse<region::pb::SavedTracks>(region::value_of(state, region::kTracksKey))) {
     bool was_there = false;
     for (auto* members :
@@ -91,7 +93,7 @@ Changes erasure_of(VehicleId vehicle, const State& state, WallTime before) {
   return changes;
 }
 
-Changes erasure_of_outcomes(VehicleId vehicle, const State& state, const trust::Dossier& dossier) {
+Changes erasure_of_outcomes(VehicleId vehicle, const State& state, const judge::Dossier& dossier) {
   std::vector<FlagOutcome> outcomes = outcomes_of(vehicle, {}, state);
   const auto is_closed = [&](const FlagOutcome& outcome) { return dossier.has_closed(outcome.key()); };
   if (dossier.behind || std::erase_if(outcomes, is_closed) == 0) return {};

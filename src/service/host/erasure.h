@@ -4,7 +4,7 @@
 #include "base/ids.h"
 #include "base/state.h"
 #include "base/time.h"
-#include "trust/dossier.h"
+#include "judge/dossier.h"
 
 namespace harborline::host {
 
@@ -14,6 +14,6 @@ bool has_unstripped(VehicleId vehicle, const State& state, WallTime before = Wal
 // heard. Given a time, only the records from before it. Their outcomes stay, which have no time or place.
 Changes erasure_of(VehicleId vehicle, const State& state, WallTime before = WallTime::max());
 // The change that then takes out the outcomes of the flags that its dossier shows closed, if there are any.
-Changes erasure_of_outcomes(VehicleId vehicle, const State& state, const trust::Dossier& dossier);
+Changes erasure_of_outcomes(VehicleId vehicle, const State& state, const judge::Dossier& dossier);
 
 }  // namespace harborline::host

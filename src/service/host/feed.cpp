@@ -8,9 +8,11 @@
 namespace harborline::host {
 namespace {
 
-SceneRecord without_objects(const SceneRecord& record) {
+SceneRecord as_wanted(const SceneRecord& record, const Subscribe& wanted) {
   const Scene& scene = record.scene;
-  return {{scene.segment, scene.frame, scene.time, scene.degraded, scene.truncated},
+  return {{scene.segment, scene.frame, scene.time, scene.degraded, scene.truncated,
+           wanted.objects ? scene.objects : std::vector<SceneObject>{},
+           wanted.ground ? scene.ground : std::nullopt},
           record.stale,
           record.vehicles,
           record.serial};
@@ -55,13 +57,18 @@ bool Feed::wants_scenes(RegionId region) const {
   });
 }
 
+bool Feed::wants_ground(RegionId region) const {
+  return std::any_of(subscriptions_.begin(), subscriptions_.end(), [region](const auto& item) {
+    return item.second.wanted.ground && item.second.covers(region);
+  });
+}
+
 void Feed::publish(RegionId region, const Record& record) {
   const auto* scene = std::get_if<SceneRecord>(&record);
   for (const auto& [session, subscription] : subscriptions_) {
     if (!subscription.covers(region)) continue;
     if (scene != nullptr && !subscription.wanted.scenes) continue;
-    const bool whole = scene == nullptr || subscription.wanted.objects;
-    send(session, subscription, whole ? record : without_objects(*scene),
+    send(session, subscription, scene != nullptr ? as_wanted(*scene, subscription.wanted) : record,
          scene != nullptr ? Delivery::kFleeting : Delivery::kOrdered);
   }
 }
@@ -76,7 +83,7 @@ void Feed::publish_stored(RegionId region, const region::Archive& archive, std::
       }
     };
     send_recent(archive.flags());
-    send_recent(archive.events());
+    if (!entry.second.wanted.no_stored_events) send_recent(archive.events());
   }
 }
 

@@ -25,6 +25,7 @@ class Feed {
   void progress(SessionId session, Duration uptime, Now now);
   void unsubscribe(SessionId session) { subscriptions_.erase(session); }
   bool wants_scenes(RegionId region) const;
+  bool wants_ground(RegionId region) const;
   // To all who subscribe to the region.
   void publish(RegionId region, const Record& record);
   // To each of those, or to one of them, what it has asked for of the region's stored flags and events.

@@ -29,6 +29,8 @@ constexpr Duration kConfirmedFor = 30s;
 constexpr int kDriftOneIn = 1000;
 // A scene may be dated this far wrong, beyond its radio's delay, and be fresh.
 constexpr Duration kHarmless = 70ms;
+// Peers and vehicles that agree with a clock show it to be right only to about this.
+constexpr Duration kPollSlack = kPromptWithin + 2 * kLeaveBeyond;
 // Further than any clock is wrong, and safe to add to.
 constexpr Duration kUnbounded = Duration::max() / 4;
 // A leader's bulletin echoes nothing, so it shows a clock to be ahead only by more than a working link could
@@ -55,10 +57,23 @@ bool FleetClock::Bounds::look_prompt(Duration offset) const {
 
 bool FleetClock::Bounds::narrow() const { return most <= least + kNarrowWithin; }
 
+// Either way of a round trip may be the slow one. So as far as an exact one allows, the guess is harmless
+// wherever in the bounds the truth lies.
+Duration FleetClock::Bounds::guess() const {
+  const Duration width = most - least;
+  return least +
+         std::min(narrow() && !loose ? std::max(kTypicalDelay, width - kHarmless) : kTypicalDelay, width / 2);
+}
+
+bool FleetClock::may_be_far_behind(const Bounds& bounds) const {
+  return is_guessed_ && !bounds.loose && bounds.narrow() && bounds.most - offset_ > kHarmless &&
+         !(margin_.slow <= kHarmless && is_firm(next_decision_));
+}
+
 // A request that only looks prompt proves nothing, since it does so to a clock that is slow by its delay.
 bool FleetClock::confirms(const Bounds& bounds) const {
   // A round trip shows that the radio can explain a late request. A loose echo leaves that to a fast clock.
-  return bounds.narrow() && bounds.allow(offset_, kLeaveBeyond) &&
+  return bounds.narrow() && bounds.allow(offset_, kLeaveBeyond) && !may_be_far_behind(bounds) &&
          (!bounds.loose || offset_ - bounds.least <= kHarmless);
 }
 
@@ -67,6 +82,7 @@ Now FleetClock::correct(Now node) {
   if (const Duration jump = origin - node_origin_.value_or(origin); std::chrono::abs(jump) > kJump) {
     offset_ -= jump;
     last_verdict_ = node.mono;  // The correction is new, so its holdover begins now.
+    poll_ = {};
     votes_.clear();
     gateways_.clear();
     leaders_.reset();
@@ -91,13 +107,16 @@ Duration FleetClock::observe(const Stamper& by, WallTime sent, std::optional<Ins
                              bool waited_untold) {
   Bounds bounds = bounds_of(sent, after, arrived);
   bounds.loose = waited_untold;
+  const bool has_echo = after && arrived - *after < kOldestEcho;
+  if (has_echo) poll(by, bounds, arrived);
+  if (poll_.upholds_own_clock() && !bounds.allow({}, kPollSlack)) return {};
   if (std::exchange(requests_until_, next_decision_) != next_decision_)
     requests_ = prompt_requests_ = early_requests_ = slow_requests_ = 0;
   ++requests_;
   prompt_requests_ += bounds.look_prompt({}) ? 1 : 0;
   early_requests_ += bounds.least > kLeaveBeyond ? 1 : 0;
   slow_requests_ += after && !waited_untold && !bounds.narrow() ? 1 : 0;
-  if (after && arrived - *after < kOldestEcho) {
+  if (has_echo) {
     const auto cast = [&](auto& votes, const auto& voter) {
       if (votes.size() == kMostVotes) return;
       // The narrowest of a window counts, since a loose one would allow a clock that it rules out.
@@ -122,8 +141,21 @@ Duration FleetClock::observe(const Stamper& by, WallTime sent, std::optional<Ins
   return offset_ - std::max(guess, least_offset_.value_or(guess));
 }
 
+// A gateway's clock may be this very machine's, so it counts only with its sender's.
+void FleetClock::poll(const Stamper& by, const Bounds& bounds, Instant now) {
+  if (!by.group || (by.gateway && !by.is_seconded)) return;
+  const bool backs = bounds.allow({}, kLeaveBeyond);
+  if (!backs || bounds.narrow() || (bounds.loose && bounds.look_prompt({})))
+    poll_.hear_vehicle(*by.group, backs, now);
+}
+
+void FleetClock::hear_peer(ClockPoll::Peer peer, WallTime sent, ClockPoll::Count count, Instant arrived) {
+  poll_.hear_peer(peer, bounds_of(sent, std::nullopt, arrived).look_prompt({}), count, arrived);
+}
+
 void FleetClock::hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived, Margin margin) {
   const Bounds said = bounds_of(sent, after, arrived);
+  if (poll_.upholds_own_clock() && std::chrono::abs(said.least) > kPollSlack) return;
   const Hearsay heard{said, {said.least - margin.fast, said.most + margin.slow}};
   const Hearsay before = leaders_.value_or(heard);
   // Unless two leaders disagree, each bound holds.
@@ -191,6 +223,7 @@ std::optional<Instant> FleetClock::challenged_at(std::uint32_t echo) const {
 }
 
 void FleetClock::move_to(Duration offset) {
+  is_guessed_ = false;
   const Duration step = offset - std::exchange(offset_, offset);
   if (std::chrono::abs(step) > kLeaveBeyond) {
     last_confirmed_ = last_borne_out_ = gateways_agreed_ = Instant{-1h};
@@ -216,6 +249,8 @@ void FleetClock::bear_out(const Bounds& truth, Instant now) {
 
 void FleetClock::decide(Instant now) {
   next_decision_ = now + kWindow;
+  poll_.close(now);
+  if (poll_.upholds_own_clock() && std::chrono::abs(offset_) > kPollSlack) move_to({});
   if (!votes_.empty()) follow_vehicles(now);
   const auto leaders = std::exchange(leaders_, std::nullopt);
   if (leaders && !attested(now)) follow_leaders(*leaders, now);
@@ -235,17 +270,19 @@ bool FleetClock::follow(const Votes<Voter>& votes, bool is_quorum) {
   // A slow network allows both clocks, which is no reason to go back to one that was proved wrong.
   if (allowed({}, kResumeWithin) && (std::chrono::abs(offset_) <= kPromptWithin || !allowed(offset_, {}))) {
     move_to({});
-  } else if (!allowed(offset_, kLeaveBeyond)) {
+  } else if (!enough(votes, [this](const Bounds& bounds) {
+               return bounds.allow(offset_, kLeaveBeyond) && !may_be_far_behind(bounds);
+             })) {
     if (!is_quorum) return false;
     std::vector<Duration> guesses;
     guesses.reserve(votes.size());
-    for (const auto& [voter, bounds] : votes)
-      guesses.push_back(bounds.least + std::min(kTypicalDelay, (bounds.most - bounds.least) / 2));
+    for (const auto& [voter, bounds] : votes) guesses.push_back(bounds.guess());
     const auto median = guesses.begin() + std::ssize(guesses) / 2;
     std::ranges::nth_element(guesses, median);
     const auto agrees = [&](const auto& vote) { return vote.second.allow(*median, kLeaveBeyond); };
     if (2 * std::ranges::count_if(votes, agrees) <= std::ssize(votes)) return false;
     move_to(*median);
+    is_guessed_ = true;
   }
   return true;
 }

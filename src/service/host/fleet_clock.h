@@ -7,6 +7,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "host/clock_poll.h"
 #include "wire/keys.h"
 
 namespace harborline::host {
@@ -22,6 +23,8 @@ namespace harborline::host {
 //
 // All that a gateway sends is stamped by one clock, which may be this very machine's. So gateways decide only
 // where no vehicle or leader does, and their word is never passed on, nor held against a vehicle's.
+//
+// Nobody who is far from the node's own clock has a vote while the poll of its peers upholds that.
 class FleetClock {
  public:
   // How far wrong a time of day may be, as far as round trips have shown.
@@ -49,6 +52,9 @@ class FleetClock {
   // The fleet's time as another leader has attested it, in a message that may echo this node's clock. A lane
   // with too few vehicles of its own goes by that.
   void hear_leader(WallTime sent, std::optional<Instant> after, Instant arrived, Margin margin);
+  // What another lane's own clock read, and its vehicles say of that.
+  void hear_peer(ClockPoll::Peer peer, WallTime sent, ClockPoll::Count count, Instant arrived);
+  ClockPoll::Count own_count() const { return poll_.own_count(); }
   // Whether a leader's word that echoes nothing leaves a doubt, which a round trip would settle.
   bool needs_round_trip(WallTime sent, Instant arrived) const;
   // A confirmed clock has read this before now, so no report is taken to be younger than that allows.
@@ -88,6 +94,7 @@ class FleetClock {
     // The message would have been quick, with that offset.
     bool look_prompt(Duration offset) const;
     bool narrow() const;
+    Duration guess() const;
   };
 
   // Of the leaders' times of day, and of the true one, which their margins allow for.
@@ -101,12 +108,15 @@ class FleetClock {
 
   Duration offset_if(WallTime date, Instant instant) const;
   Bounds bounds_of(WallTime sent, std::optional<Instant> after, Instant arrived) const;
+  void poll(const Stamper& by, const Bounds& bounds, Instant now);
   // Whether vehicles or another leader have confirmed it.
   bool is_firm(Instant now) const;
   Margin margin_at(Instant now) const;
   bool trips_are_slow() const { return 4 * slow_requests_ > requests_; }
   // They leave no room for the corrected time to be far wrong.
   bool confirms(const Bounds& bounds) const;
+  // Whether they leave room for a guessed time to be harmfully slow, which nothing else has ruled out.
+  bool may_be_far_behind(const Bounds& bounds) const;
   void move_to(Duration offset);
   void confirm(const Bounds& truth, Instant now);
   void bear_out(const Bounds& truth, Instant now);
@@ -119,9 +129,11 @@ class FleetClock {
   void follow_leaders(const Hearsay& hearsay, Instant now);
 
   Duration offset_{};
+  bool is_guessed_ = false;  // It was taken from vehicles' bounds.
   std::optional<Duration> least_offset_;
   // The node's time of day less its monotonic time, which a jump changes.
   std::optional<Duration> node_origin_;
+  ClockPoll poll_;
   Votes<GroupId> votes_;  // One a group, so that sending more buys no more say.
   Votes<wire::PublicKey> gateways_;
   absl::flat_hash_map<GroupId, bool>

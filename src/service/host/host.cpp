@@ -4,8 +4,10 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "cluster/revocations.h"
+#include "host/remains.h"
 #include "host/replica_envelope.h"
 #include "region/rhythm.h"
+#include "replica/panel.h"
 
 namespace harborline::host {
 namespace {
@@ -48,7 +50,8 @@ std::map<std::string, std::uint32_t> regions_needing_zone(std::span<const replic
 }  // namespace
 
 Host::Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const wire::SecretKey& key,
-           Lane lane, std::vector<replica::StoredReplica> disk, Driver& driver, Now now)
+           Lane lane, std::vector<replica::StoredReplica> disk, Driver& driver, Now now,
+           std::shared_ptr<record::SharedRows> rows)
     : context_{std::move(cluster), self, lane, driver},
       layout_(context_.cluster->layout()),
       balancer_(self),
@@ -56,6 +59,7 @@ Host::Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const w
       router_(context_, registers_),
       door_(context_, key),
       feed_(context_),
+      rows_(context_, feed_, std::move(rows)),
       relay_(context_, registers_, router_, door_),
       vitals_(now.mono) {}
 
@@ -72,14 +76,26 @@ std::vector<NodeId> Host::preferred_nodes(RegionId region) {
   return balancer_.order(region, cluster.preferred_nodes(region), cluster.members_of(region).size());
 }
 
+std::vector<RegionId> Host::regions() {
+  std::vector<RegionId> regions;
+  for (std::size_t index = context_.lane.index; index < context_.cluster->city->region_count();
+       index += context_.lane.count)
+    regions.push_back(static_cast<RegionId>(index));
+  return regions;
+}
+
 bool Host::is_revoked(NodeId node) {
   const cluster::Node* known = context_.cluster->find(node);
   return known != nullptr && known->is_revoked();
 }
 
-bool Host::absorb(RegionId region, ByteView salvage, Instant now) {
+std::vector<Bytes> Host::remains_of(const replica::LostCopy& copy) {
+  return host::remains_of(copy, rows_.rows());
+}
+
+bool Host::merge(RegionId region, ByteView remains) {
   Leadership* leadership = leadership_of(region);
-  return leadership != nullptr && leadership->region().take_salvage(salvage, now);
+  return leadership != nullptr && leadership->merge(remains);
 }
 
 // An heir has its predecessor's name.
@@ -135,6 +151,7 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
   layout_ = context_.cluster->layout();
   fences_ = cluster::fences_in(*context_.cluster);
   door_.follow_cluster();
+  rows_.follow_cluster();
   follow_placement(now.mono);
   if (started_from_old_file) registers_.started_from_old_placement(now.mono);
   const float range_m = context_.cluster->longest_range_m();
@@ -145,11 +162,12 @@ void Host::on_cluster(std::shared_ptr<const cluster::Cluster> cluster, Now now) 
     leadership->region().set_erased(erased);
     leadership->region().set_readmitted(readmitted);
   }
-  if (new_map_or_model) {
-    // A new epoch starts the region afresh from its committed state, on the new map and model.
-    for (const auto& [region, leadership] : leaderships_) {
-      if (registers_.leading(region)) registers_.renew_epoch(region, now.mono);
-    }
+  // A new epoch starts the region afresh from its committed state, on the new map, model or format.
+  for (const auto& [region, leadership] : leaderships_) {
+    if (!registers_.leading(region)) continue;
+    const bool has_old_alarm =
+        registers_.state(region).contains({Table::kLoss}) || leadership->region().dossiers_behind() > 0;
+    if (new_map_or_model || (has_old_alarm && has_format_of_rows())) registers_.renew_epoch(region, now.mono);
   }
   follow_registers(clock_.correct(now));
 }
@@ -189,7 +207,8 @@ Instant Host::work(Now now) {
   }
   follow_registers(now);
   if (!queue_.empty()) next = now.mono;
-  return std::min({next, door_.work(now.mono), router_.probe(now.mono), registers_.next_deadline()});
+  return std::min({next, door_.work(now.mono), router_.probe(now.mono), rows_.work(now.mono),
+                   registers_.next_deadline()});
 }
 
 Leadership* Host::leadership_of(RegionId region) {
@@ -223,13 +242,15 @@ void Host::follow_register(RegionId region, Now now) {
       return note(region, fmt::format("not served: {}", error.what()));
     }
     ++context_.counters.takeovers;
+    if (registers_.latest_restart(region).by_majority == epoch)
+      rows_.compare_with(replica::choose_panel(layout_));
     router_.announce(region);
     announce_serving(region, *epoch);
     leaderships_[region]->send_bulletin(now);
     release_kept(region, context_.self, now.mono);
   } else if (const auto route = registers_.route(region);
              route && route->leader && registers_.follows(region, *route->leader)) {
-    check_ins_.send(*route->leader, region, true, now.mono);
+    check_ins_.send(*route->leader, region, true, now);
   }
 }
 
@@ -250,6 +271,8 @@ void Host::on_locate(NodeId from, RegionId region, const peer::Locate& locate, I
   const auto route = registers_.route(region);
   if (!route) return;
   peer::Message answer = route_message(*route);
+  if (locate.has_asked()) answer.mutable_route()->set_asked(locate.asked());
+  if (locate.wants_reach()) giving_way_.offer(*route, serves_in_time(now), now, *answer.mutable_route());
   const Leadership* led = leadership_of(region);
   if (led != nullptr ? !led->takes_reports(now) : registers_.is_stranded(region, now))
     router_.stoppages().tell(*answer.mutable_route(), now);
@@ -264,6 +287,7 @@ void Host::sweep(Now now) {
   eraser_.go_on(context_.cluster, now);
   relay_.drop_old(now.mono);
   queue_.sweep(now.mono);
+  if (!queue_.is_overloaded()) rows_.compare_with_a_peer();
 
   Counters& counters = context_.counters;
   counters.replicas_recovering = counters.regions_degraded = counters.dossiers_held =
@@ -277,12 +301,14 @@ void Host::sweep(Now now) {
         (sweeps_ + raw(status.route.region)) % kSweepsPerGreeting == 0)
       router_.greet_other_followers(status.route);
   }
-  counters.regions_backed_off = 0;
+  counters.regions_backed_off = counters.regions_unserved = 0;
   for (const auto& [id, leadership] : leaderships_) {
     leadership->send_bulletin(now, balancer_.load_to_shed(id));
+    if (registers_.leading(id) == leadership->epoch()) leadership->share_parked_rows();
     counters.regions_backed_off += registers_.unrest(id).backoff(now.mono) > 0s ? 1 : 0;
     const region::Region& region = leadership->region();
     counters.regions_degraded += region.has_majority(now.mono) ? 0 : 1;
+    counters.regions_unserved += leadership->serves_nobody(now.mono) ? 1 : 0;
     counters.dossiers_held += region.holdings().all().size();
     counters.second_tier_pairs += region.load().second_tier;
   }

@@ -8,9 +8,11 @@
 #include "host/check_ins.h"
 #include "host/eraser.h"
 #include "host/fleet_clock.h"
+#include "host/giving_way.h"
 #include "host/leadership.h"
 #include "host/relay.h"
 #include "host/report_queue.h"
+#include "host/row_exchange.h"
 #include "host/vitals.h"
 
 namespace harborline::host {
@@ -18,9 +20,10 @@ namespace harborline::host {
 // All that a node decides, with no I/O and no clock. The live node and the fault simulator drive it.
 class Host : private replica::Environment {
  public:
-  // `disk` has this lane's regions alone.
+  // `disk` has this lane's regions alone, and `rows` are the whole node's.
   Host(std::shared_ptr<const cluster::Cluster> cluster, NodeId self, const wire::SecretKey& key, Lane lane,
-       std::vector<replica::StoredReplica> disk, Driver& driver, Now now);
+       std::vector<replica::StoredReplica> disk, Driver& driver, Now now,
+       std::shared_ptr<record::SharedRows> rows = std::make_shared<record::SharedRows>());
 
   // `waited` is how long the datagram lay in the kernel's queue.
   void on_datagram(const Endpoint& from, ByteView datagram, Duration waited, Now now);
@@ -62,12 +65,15 @@ class Host : private replica::Environment {
   std::uint64_t random() override;
   std::vector<NodeId> preferred_nodes(RegionId region) override;
   const Layout& layout() override { return layout_; }
+  std::vector<RegionId> regions() override;
   bool is_revoked(NodeId node) override;
   Epoch fence(RegionId region) override { return fences_[region_name(region)]; }
   bool is_ready_to_lead() override { return context_.driver.is_ready_to_lead(); }
+  bool must_give_way(RegionId region) override { return balancer_.is_giving_way(region); }
   bool was_long_away() override { return context_.driver.was_long_away(); }
-  Bytes salvage_from(const State& state) override { return region::salvage_from(state); }
-  bool absorb(RegionId region, ByteView salvage, Instant now) override;
+  bool has_format_of_rows() override { return context_.cluster->format >= kFormatOfRows; }
+  std::vector<Bytes> remains_of(const replica::LostCopy& copy) override;
+  bool merge(RegionId region, ByteView remains) override;
   std::string node_name(NodeId node) override;
   void note(RegionId region, std::string_view event) override;
   void follow_registers(Now now);
@@ -77,13 +83,15 @@ class Host : private replica::Environment {
   void sweep(Now now);
   bool leads_a_crowd() const;
   void follow_placement(Instant now);
-  Services services() { return {context_, registers_, router_, door_, feed_, clock_}; }
+  Services services() { return {context_, registers_, router_, door_, feed_, clock_, rows_}; }
   Leadership* leadership_of(RegionId region);
 
   // host_load.cpp
   void conclude_deferred();
   float read_meters(Instant now);
   void balance(std::span<const replica::ReplicaStatus> replicas, Instant now);
+  void review_lines(std::span<const replica::ReplicaStatus> replicas, Instant now);
+  bool serves_in_time(Instant now) const;
   void decline(RegionId region);
   void on_bid(NodeId bidder, RegionId region, const peer::Bid& bid, Instant now);
 
@@ -114,7 +122,7 @@ class Host : private replica::Environment {
   void report_flags(const Asker& asker, const AskFlags& question, Instant now);
   void report_evidence(const Asker& asker, const AskEvidence& question);
   void inquire(const Asker& asker, VehicleId vehicle, const std::optional<FlagEvent>& order,
-               const trust::Seen& seen, Now now);
+               const judge::Seen& seen, Now now);
   void erase(const Asker& asker, const Erase& order, Now now);
   void vouch(const Asker& asker, const std::string& operator_name, const Vouch& order, Now now);
 
@@ -124,8 +132,10 @@ class Host : private replica::Environment {
   Balancer balancer_;
   replica::Registers registers_;
   Router router_;
+  GivingWay giving_way_{context_, router_.lines()};
   Door door_;
   Feed feed_;
+  RowExchange rows_;
   Relay relay_;
   ReportQueue queue_;
   FleetClock clock_;

@@ -109,6 +109,7 @@ void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now
                                              : Balancer::Load{},
                      .leaders_zone = layout_.zone_of(leader),
                      .is_first_heir = !heirs.empty() && heirs.front() == context_.self,
+                     .is_unfit = giving_way_.is_resting(now),
                      .has_suspect = led != nullptr && keeps_up && led->has_suspect(now)});
     bulletin.clear_load_to_shed();
   }
@@ -121,7 +122,36 @@ void Host::balance(std::span<const replica::ReplicaStatus> replicas, Instant now
     message.mutable_bid()->set_large_load(bid.load.large);
     context_.send(bid.leader, bid.region, message, Delivery::kFleeting);
   }
+  review_lines(replicas, now);
   if (balancer_.refresh(now)) follow_placement(now);
+}
+
+bool Host::serves_in_time(Instant now) const {
+  return std::ranges::any_of(leaderships_,
+                             [now](const auto& led) { return led.second->punctuality().is_in_time(now); });
+}
+
+void Host::review_lines(std::span<const replica::ReplicaStatus> replicas, Instant now) {
+  std::size_t late_groups = 0;
+  for (const auto& [id, led] : leaderships_)
+    late_groups += led->punctuality().is_late(now) ? led->punctuality().late_groups() : 0;
+  const bool all_late = late_groups >= Punctuality::kSeveralGroups && !serves_in_time(now);
+  for (const replica::ReplicaStatus& status : replicas) {
+    const RegionId region = status.route.region;
+    if (!context_.has_region(region)) continue;
+    GivingWay::Symptoms symptoms;
+    if (const Leadership* led = leadership_of(region); led != nullptr && registers_.leading(region)) {
+      const bool is_late = led->punctuality().is_late(now);
+      symptoms = {led->has_slow_members(now), is_late, is_late && all_late};
+    }
+    const auto heir = giving_way_.review(status.route, symptoms, now);
+    if (!heir) continue;
+    if (!balancer_.is_giving_way(region))
+      note(region,
+           fmt::format("goes to {}, since this node's network is too slow to serve it", node_name(*heir)));
+    balancer_.give_way(region, *heir);
+    decline(region);
+  }
 }
 
 void Host::decline(RegionId region) {

@@ -82,6 +82,8 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                    report_status(asker, now);
                  },
                  [&](const AskFlags& question) { report_flags(asker, question, now.mono); },
+                 [&](const AskRows& question) { rows_.answer(asker, question); },
+                 [&](const OfferRows& offer) { rows_.take(asker, offer, now.mono); },
                  [&](const AskEvidence& question) {
                    accesses_.note(question.region, operator_name, Access::Kind::kEvidence, now);
                    report_evidence(asker, question);
@@ -118,10 +120,6 @@ void Host::on_request(SessionId session, const std::string& operator_name, const
                  [&](const Erase& order) { erase(asker, order, now); },
                  [](const ScrubFiles&) {},
                  [](const ClaimRestarts&) {},
-                 [&](const ShowReceipts& shown) {
-                   for (const auto& [region, receipt] : shown.kept)
-                     registers_.check_against(region, receipt, operator_name, now.mono);
-                 },
                  [&](const Vouch& order) { vouch(asker, operator_name, order, now); },
              },
              request.body);
@@ -153,9 +151,9 @@ void Host::report_status(const Asker& asker, Now now) {
   StatusReply status{context_.cluster->version, registers_.status(now.mono), {}, clock_.offset()};
   vitals_.describe(status, now.mono);
   status.rollbacks = rollbacks(now.wall);
+  status.rows = rows_.summary();
   for (const auto& [region, leadership] : leaderships_) {
     if (leadership->region().has_majority(now.mono)) status.serving.push_back(region);
-    status.receipts[region] = registers_.receipt(region);
   }
   for (replica::ReplicaStatus& replica : status.replicas) {
     if (const auto cause = unservable_.find(replica.route.region); cause != unservable_.end())
@@ -186,7 +184,6 @@ void Host::report_flags(const Asker& asker, const AskFlags& question, Instant no
       if (held->synced && held->synced->flags > 0) flags.in_force[vehicle] = held->synced->flags;
     }
     for (const VehicleId vehicle : archive.erased()) flags.in_force.erase(vehicle);
-    reply.receipts[region] = registers_.receipt(region);
     flags.lacks_quorum = !leadership->region().has_majority(now);
     const State& state = registers_.state(region);
     for (auto item = state.lower_bound({Table::kVouch});
@@ -218,7 +215,7 @@ void Host::report_evidence(const Asker& asker, const AskEvidence& question) {
 }
 
 void Host::inquire(const Asker& asker, VehicleId vehicle, const std::optional<FlagEvent>& order,
-                   const trust::Seen& seen, Now now) {
+                   const judge::Seen& seen, Now now) {
   const RegionId home = custody::home_of(vehicle, context_.cluster->city->region_count());
   if (!context_.lane.has(home)) return;
   if (const auto fault = order ? fault_in_reason(order->reason) : std::nullopt) {
@@ -240,7 +237,7 @@ void Host::erase(const Asker& asker, const Erase& order, Now now) {
   if (leadership == nullptr) return feed_.reply(asker, Failed{"this node does not lead the region"});
   const State& state = registers_.state(order.region);
   Changes changes = erasure_of(order.vehicle, state);
-  if (const auto dossier = trust::read_dossier(order.dossier); dossier && changes.empty())
+  if (const auto dossier = judge::read_dossier(order.dossier); dossier && changes.empty())
     changes = erasure_of_outcomes(order.vehicle, state, *dossier);
   if (changes.empty() && !has_unstripped(order.vehicle, state)) return feed_.reply(asker, Done{});
   region::Archive& archive = leadership->region().amend_archive(now.mono);
@@ -255,7 +252,8 @@ void Host::vouch(const Asker& asker, const std::string& operator_name, const Vou
   if (!is_signed(order, context_.cluster->key_of_operator(operator_name), context_.cluster->authority))
     return feed_.reply(asker, Failed{"the cluster's authority has not signed this vouch"});
   try {
-    feed_.reply(asker, Done{registers_.vouch(order.region, operator_name, order.reason, now)});
+    feed_.reply(asker,
+                Done{registers_.vouch(order.region, operator_name, order.reason, now, order.is_forced)});
   } catch (const Error& error) {
     feed_.reply(asker, Failed{error.what()});
   }

@@ -36,14 +36,6 @@ bool may_inquire(const Context& context, const peer::Mail& mail) {
          !context.driver.awaits_cluster_file();
 }
 
-// One that has been caught has no weight left to lose.
-bool is_suspect(const region::Region& region, VehicleId vehicle) {
-  const auto& all = region.holdings().all();
-  const auto held = all.find(vehicle);
-  return held != all.end() && std::ranges::any_of(held->second.dossier.pairs, &trust::Pair::second_tier) &&
-         !region.is_down_weighted(vehicle);
-}
-
 }  // namespace
 
 void Host::on_datagram(const Endpoint& from, ByteView datagram, Duration waited, Now now) {
@@ -136,6 +128,7 @@ void Host::serve_queue(const Pace& pace, Now now) {
       refuse(report.region, cause);
   };
   queue_.expire(now.mono, std::ref(drop));
+  door_.responder().set_overloaded(queue_.is_overloaded());
   const bool is_behind = context_.spare_cores > 0 && queue_.is_behind(now.mono);
   const std::size_t slice =
       pace.slice * (1 + std::max<std::size_t>(context_.counters.clerks, is_behind ? 1 : 0));
@@ -165,14 +158,12 @@ void Host::serve_or_relay(PendingReport report, bool is_behind, Now now) {
       }
       elsewhere = leadership->serve(request, caller, now);
       if (queue_.is_overloaded())
-        queue_.set_suspect(request.sender.vehicle, is_suspect(leadership->region(), request.sender.vehicle));
+        queue_.set_suspect(request.sender.vehicle, leadership->region().is_suspect(request.sender.vehicle));
     } else {
       // A vehicle may drive out of a region that nobody answers for.
       if (leadership != nullptr || registers_.is_stranded(region, now.mono))
         elsewhere = region_at(*context_.cluster->city, request.report, region);
-      if (elsewhere == region)
-        router_.stoppages().note_unserved(region, request.sender, request.report, *context_.cluster->city,
-                                          now.mono);
+      if (elsewhere == region) router_.stoppages().note_unserved(region, request.report, now.mono);
       if (elsewhere.value_or(region) == region) return relay_.pass_on(std::move(report), now.mono);
     }
     if (caller.unanswered) return;
@@ -227,8 +218,12 @@ void Host::on_message(NodeId from, RegionId region, ByteView bytes, Now now) {
     return follow_registers(now);
   }
   auto message = schema::parse<peer::Message>(bytes);
+  if (message && message->has_own_clock() && from != context_.self && !message->mail().forwarded())
+    hear_own_clock(from, message->own_clock(), now.mono, clock_);
   if (!message) {
     ++context_.counters.malformed_messages;
+  } else if (message->has_rows()) {
+    rows_.on_message(from, message->rows(), now.mono);
   } else if (message->has_answers()) {
     relay_.on_answers(message->answers(), now.mono);
   } else if (message->has_reply()) {
@@ -237,6 +232,8 @@ void Host::on_message(NodeId from, RegionId region, ByteView bytes, Now now) {
   } else if (message->has_route()) {
     const Route route = route_in(message->route());
     router_.learn(from, route, now.mono);
+    router_.lines().on_answer(from, message->route(), now.mono);
+    giving_way_.on_answer(from, message->route(), now.mono);
     router_.stoppages().hear(message->route(), now.mono);
     release_to_known_leader(route.region, now.mono);
   } else if (context_.has_region(region)) {
@@ -293,7 +290,7 @@ void Host::take_report(const peer::Report& message, RegionId region, Now now) {
     ++context_.counters.malformed_messages;
     return;
   }
-  if (context_.cluster->is_revoked(report->request.sender.vehicle, report->caller.path.key))
+  if (is_shut_out(report->request, report->caller.path.key, *context_.cluster))
     return refuse(region, Refusal::kRevoked);
   enqueue(std::move(*report), now.mono);
 }
@@ -317,7 +314,12 @@ void Host::take_mail(NodeId from, RegionId region, peer::Message& message, Now n
   }
   const Route route = router_.route(region);
   if (mail.forwarded() || !route.leader || route.leader == context_.self) return;
-  if (from_leader) context_.send(from, origin, route_message(route), Delivery::kFleeting);
+  if (from_leader) {
+    peer::Message correction = route_message(route);
+    if (registers_.is_stranded(region, now.mono))
+      router_.stoppages().tell(*correction.mutable_route(), now.mono);
+    context_.send(from, origin, correction, Delivery::kFleeting);
+  }
   mail.set_forwarded(true);
   context_.send(*route.leader, region, message, Delivery::kFleeting);
 }
@@ -339,7 +341,7 @@ void Host::on_bulletin(NodeId leader, RegionId region, const peer::Bulletin& bul
     clock_.hear_leader(fleet_time, std::nullopt, now.mono, margin_in(bulletin.time_margin()));
     checks_in |= clock_.needs_round_trip(fleet_time, now.mono);
   }
-  if (checks_in) check_ins_.send(leader, region, follows, now.mono);
+  if (checks_in) check_ins_.send(leader, region, follows, now);
   bulletins_[region] = bulletin;
 }
 

@@ -1,9 +1,14 @@
 #include "host/leadership.h"
 
+#include "base/contains.h"
 #include "cluster/revocations.h"
 #include "host/permissions.h"
+#include "host/remains.h"
+#include "host/unconfirmed.h"
+#include "judge/merging.h"
 #include "region/rhythm.h"
 #include "replica/timing.h"
+#include "schema/message.h"
 
 namespace harborline::host {
 namespace {
@@ -22,9 +27,19 @@ constexpr std::uint64_t kRoundsPerStray = 7;
 // honest vehicles' slips.
 constexpr float kGuiltOfASuspect = 1.0F / 3;
 
+// Mail tells of this lane's own clock for so long in each second, in which each neighbour gets some.
+constexpr Duration kOwnClockFor = 3 * region::kRound / 2;
+
+// An order that can't be published for this long is answered as unconfirmed. Longer allows for slower disks,
+// and must be less than an operator's tool waits.
+constexpr Duration kConfirmsOrderWithin = 3s;
+
+// Looked at each second. More gives an upgraded store its rows sooner, and reads more of its disk at once.
+constexpr int kParkedAtOnce = 32;
+
 // One that has been caught has no weight left to lose.
 bool holds_suspect(const region::Region& region) {
-  const auto is_grave = [](const trust::Pair& pair) { return pair.guilt() >= kGuiltOfASuspect; };
+  const auto is_grave = [](const judge::Pair& pair) { return pair.guilt() >= kGuiltOfASuspect; };
   return region.load().second_tier > 0 && std::ranges::any_of(region.holdings().all(), [&](const auto& held) {
            return std::ranges::any_of(held.second.dossier.pairs, is_grave) &&
                   !region.is_down_weighted(held.first);
@@ -33,7 +48,6 @@ bool holds_suspect(const region::Region& region) {
 
 std::optional<DialWindow::Purpose> purpose_if_repeated(region::MessageKind kind) {
   using enum region::MessageKind;
-  if (kind == kCrossCheck) return DialWindow::Purpose::kCrossCheck;
   return kind == kCustody || kind == kStray ? std::optional(DialWindow::Purpose::kHome) : std::nullopt;
 }
 
@@ -91,9 +105,11 @@ void Leadership::send(RegionId to, region::MessageKind kind, Bytes message, Now 
   } else if (const auto past = surely_past(now)) {
     mail.mutable_mail()->set_surely_past(past->time_since_epoch().count());
   }
+  if (now.mono.time_since_epoch() % Balancer::kInterval < kOwnClockFor)
+    add_own_clock(services_.clock, services_.context.lane, now, mail);
   mail.mutable_mail()->set_passes_inquiry(kind == region::MessageKind::kInquiry);
   mail.mutable_mail()->set_has_suspect(holds_suspect_ && kind == region::MessageKind::kViews);
-  services_.router.send(to, mail, delivery, now.mono);
+  services_.router.post(to, mail, delivery, now.mono, kind == region::MessageKind::kViews);
 }
 
 bool Leadership::still_allows(ByteView envelope) const {
@@ -107,12 +123,31 @@ bool Leadership::may_send_stray(VehicleId vehicle, Instant now) {
 }
 
 void Leadership::settle(region::Finding finding) {
+  finding.is_of_order ? unconfirmed_.push_back(std::move(finding)) : reply_with(std::move(finding));
+}
+
+// An order that changes nothing may repeat one that is not yet published.
+void Leadership::confirm_orders(Instant now) {
+  if (services_.registers.has_published(id_)) {
+    unconfirmed_since_.reset();
+  } else if (!unconfirmed_.empty() && !unconfirmed_since_) {
+    unconfirmed_since_ = now;
+    services_.registers.hasten_publishing(id_, now);
+    return confirm_orders(now);
+  }
+  if (unconfirmed_since_ && now - *unconfirmed_since_ < kConfirmsOrderWithin) return;
+  for (region::Finding& finding : std::exchange(unconfirmed_, {})) {
+    if (unconfirmed_since_ && finding.refusal.empty()) finding.refusal = kUnconfirmed;
+    reply_with(std::move(finding));
+  }
+}
+
+void Leadership::reply_with(region::Finding finding) {
   const auto asker = decode<Asker>(finding.return_address);
   if (!asker) return;
-  services_.feed.reply(
-      *asker, finding.refusal.empty()
-                  ? ReplyBody{DossierReply{id_, std::move(finding.dossier), services_.registers.receipt(id_)}}
-                  : ReplyBody{Failed{std::move(finding.refusal)}});
+  services_.feed.reply(*asker, finding.refusal.empty()
+                                   ? ReplyBody{DossierReply{id_, std::move(finding.dossier)}}
+                                   : ReplyBody{Failed{std::move(finding.refusal)}});
 }
 
 // One that the others can do without may have been replaced, and they stop marking their scenes for it.
@@ -125,6 +160,21 @@ void Leadership::answer(const Scene& scene, std::span<const region::Waiter> wait
   if (!has_lease(now.mono)) return answerer_.abandon(waiters);
   if (!std::ranges::all_of(waiters, &region::Waiter::stale)) uptake_.sent_fresh(scene.segment, scene.frame);
   answerer_.answer(region_, scene, waiters, now);
+}
+
+void Leadership::note_uptake(const wire::Request& request, const Caller& caller, Instant now) {
+  uptake_.heard(request, now);
+  const auto& frame = request.acknowledged;
+  if (!frame || request.may_have_waited_longer()) return;
+  if (const auto cut = region_.cut_at(frame->segment, frame->frame))
+    punctuality_.note(request.sender.group, caller.arrived - *cut - request.echo_delay, now);
+}
+
+bool Leadership::has_slow_members(Instant now) const {
+  const auto members = services_.registers.all_peers(id_);
+  const auto steady = std::ranges::count_if(members, [now](const auto& one) { return one.is_steady(now); });
+  return 2 * steady < std::ssize(members) && now - started_ > replica::kSteady + region::kRound &&
+         takes_reports(now);
 }
 
 void Leadership::stop(Now now) { region_.stop_leading(!had_rival_, now); }
@@ -153,6 +203,7 @@ void Leadership::watch_members(Instant now) {
 
 void Leadership::follow_register(Now now) {
   if (!commit_pending_ || services_.registers.has_pending(id_)) return;
+  if (now.mono < flag_waits_until_ && !services_.registers.has_published(id_)) return;
   commit_pending_ = false;
   watch_members(now.mono);
   region_.committed(now);
@@ -165,17 +216,24 @@ void Leadership::follow_register(Now now) {
 Instant Leadership::work(Now now) {
   const Meter::Running running(meter_, services_.context.driver);
   replica::Registers& registers = services_.registers;
+  follow_register(now);
+  confirm_orders(now.mono);
+  if (registers.leading(id_) != epoch_) return now.mono;
   if (had_rival_) watch_predecessors(now.mono);
+  merge_remains(now);
   if (region_.asleep()) {
     region_.confirm(registers.last_commit_started(id_));
+    confirmed_asleep_ = registers.last_confirmed(id_);
     return region_.work(now);
   }
   region_.led_until(registers.led_until(id_));
-  region_.still_leads(registers.last_confirmed(id_), now.mono);
+  // A lease is renewed only for a commit that waits, and a sleeping region had none.
+  if (const Instant confirmed = registers.last_confirmed(id_); confirmed != confirmed_asleep_)
+    region_.still_leads(confirmed, now.mono);
   const Instant next = region_.work(now);
   if (commit_pending_) {
     if (registers.wants_draft(id_, now.mono)) registers.draft(id_, region_.draft(), now.mono);
-    return next;
+    return now.mono < flag_waits_until_ ? std::min(next, flag_waits_until_) : next;
   }
   if (now.mono < region_.commit_due()) return std::min(next, region_.commit_due());
   if (!registers.can_propose(id_)) return next;
@@ -186,10 +244,55 @@ Instant Leadership::work(Now now) {
   commit_pending_ = true;
   services_.context.driver.flush_datagrams();
   Changes changes = region_.prepare_commit(now);
+  const bool has_flag =
+      contains(changes, Table::kFlag, [](const Change& change) { return change.key.table; });
+  flag_waits_until_ = has_flag ? now.mono + replica::kConfirmWithin : Instant::min();
   Bytes coded = rounds_.encode(registers.state(id_), changes, services_.context.driver.least_coded_round());
   registers.propose(id_, std::move(changes), now.mono, std::move(coded));
   follow_register(now);  // A lone replica's heartbeat is committed at once.
-  return next;
+  return unconfirmed_.empty() ? next : now.mono;
+}
+
+void Leadership::share(const record::Rows& rows) {
+  services_.rows.add(rows, services_.registers.route(id_).value_or(Route{}).members);
+}
+
+bool Leadership::merge(ByteView remains) {
+  const std::size_t name = std::hash<std::string>{}(schema::field_of(remains));
+  if (merged_.contains(name)) return true;
+  unmerged_.try_emplace(name, remains.begin(), remains.end());
+  return false;
+}
+
+void Leadership::merge_remains(Now now) {
+  for (const auto& [name, packed] : std::exchange(unmerged_, {})) {
+    const Remains remains(packed, services_.registers.state(id_));
+    share(remains.rows(rows()));
+    if (remains.merge_into(id_, region_, rows(), now)) merged_.insert(name);
+  }
+}
+
+// Only the open flags are taken, since the state may have a write that is not yet committed.
+void Leadership::share_parked_rows() {
+  const auto& flagged = services_.registers.parked_flags(id_);
+  auto next = flagged.lower_bound(std::exchange(next_parked_, VehicleId{}));
+  std::optional<VehicleId> unread;
+  for (int count = 0; next != flagged.end() && count < kParkedAtOnce; ++next, ++count) {
+    const VehicleId vehicle = next->first;
+    if (parked_read_.contains(vehicle) || rows().find(vehicle).open_count() >= next->second) continue;
+    const auto stored = services_.registers.fetch(id_, {Table::kParked, raw(vehicle)});
+    if (!stored) {
+      unread = unread.value_or(vehicle);
+      continue;
+    }
+    parked_read_.insert(vehicle);
+    const auto home = schema::parse<custody::pb::Home>(*stored).value_or(custody::pb::Home{});
+    judge::Dossier dossier = judge::read_dossier(schema::bytes_in(home.dossier())).value_or(judge::Dossier{});
+    dossier.closed_flags = {};
+    dossier.suspicion = {};
+    share({{vehicle, judge::row_of(dossier)}});
+  }
+  next_parked_ = unread.value_or(next != flagged.end() ? next->first : VehicleId{});
 }
 
 void Leadership::publish_stored_flags(std::optional<SessionId> only) {
@@ -200,7 +303,10 @@ void Leadership::send_bulletin(std::optional<Now> now, Balancer::Load load_to_sh
   peer::Message message;
   peer::Bulletin& bulletin = *message.mutable_bulletin();
   bulletin.set_epoch(raw(epoch_));
-  if (now) attest_time(services_.clock, *now, bulletin);
+  if (now) {
+    attest_time(services_.clock, *now, bulletin);
+    add_own_clock(services_.clock, services_.context.lane, *now, message);
+  }
   bulletin.set_cost(cost());
   bulletin.set_load_to_shed(load_to_shed.all);
   bulletin.set_large_load(load_to_shed.large);

@@ -6,6 +6,7 @@
 #include "base/overloaded.h"
 #include "host/operator_messages.pb.h"
 #include "schema/records.h"
+#include "schema/report.h"
 
 namespace harborline::host {
 namespace {
@@ -26,14 +27,14 @@ std::vector<Id> ids_in(const auto& numbers) {
 
 RegionId region_in(const auto& message) { return static_cast<RegionId>(message.region()); }
 
-Receipts receipts_in(const auto& message) { return unpack_receipts(bytes_in(message.receipts())); }
-
 void put(const Subscribe& wanted, operators::Subscribe* out) {
   put_ids(wanted.regions, out->mutable_regions());
   out->set_scenes(wanted.scenes);
   out->set_objects(wanted.objects);
   out->set_reports(wanted.reports);
   out->set_unbound_reports(wanted.unbound_reports);
+  out->set_no_stored_events(wanted.no_stored_events);
+  out->set_ground(wanted.ground);
   out->set_stored_since_us(schema::microseconds_of(wanted.stored_since));
   put_ids(wanted.makes, out->mutable_makes());
 }
@@ -45,7 +46,9 @@ Subscribe subscription_in(const operators::Subscribe& message) {
           message.reports(),
           ids_in<MakeId>(message.makes()),
           schema::time_of(message.stored_since_us()),
-          message.unbound_reports()};
+          message.unbound_reports(),
+          message.no_stored_events(),
+          message.ground()};
 }
 
 struct Subject {
@@ -53,7 +56,7 @@ struct Subject {
   VehicleId vehicle{};
   std::uint32_t serial = 0;
   std::string reason;
-  trust::Seen seen;
+  judge::Seen seen;
   FlagTag tag{};
 };
 
@@ -63,15 +66,13 @@ void put(const Subject& subject, operators::Subject* out) {
   out->set_serial(subject.serial);
   out->set_reason(subject.reason);
   out->set_seen(field_of(encode(subject.seen)));
-  out->set_restores(subject.seen.restores);
   out->set_tag(raw(subject.tag));
 }
 
 template <class Order>
 std::optional<Order> order_in(const operators::Subject& message, auto... rest) {
-  auto seen = decode<trust::Seen>(bytes_in(message.seen()));
+  auto seen = decode<judge::Seen>(bytes_in(message.seen()));
   if (!seen) return std::nullopt;
-  seen->restores = message.restores();
   return Order{VehicleId{message.vehicle()}, message.serial(), message.reason(), rest..., std::move(*seen)};
 }
 
@@ -90,6 +91,7 @@ void put(const replica::ReplicaStatus& replica, operators::Replica* out) {
   out->set_lacks_commits(replica.lacks_commits);
   out->set_serves_nobody(replica.serves_nobody);
   out->set_copy_epoch(raw(replica.copy_epoch));
+  out->set_lacks_charter(replica.lacks_charter);
 }
 
 replica::ReplicaStatus replica_in(const operators::Replica& message) {
@@ -105,7 +107,8 @@ replica::ReplicaStatus replica_in(const operators::Replica& message) {
           .disk_failed = message.disk_failed(),
           .lacks_commits = message.lacks_commits(),
           .serves_nobody = message.serves_nobody(),
-          .copy_epoch = Epoch{message.copy_epoch()}};
+          .copy_epoch = Epoch{message.copy_epoch()},
+          .lacks_charter = message.lacks_charter()};
 }
 
 void put(const StatusReply& status, operators::Status* out) {
@@ -113,7 +116,11 @@ void put(const StatusReply& status, operators::Status* out) {
   for (const replica::ReplicaStatus& replica : status.replicas) put(replica, out->add_replicas());
   put_ids(status.serving, out->mutable_serving());
   out->set_clock_offset_us(status.clock_offset.count());
-  out->set_receipts(field_of(pack(status.receipts)));
+  if (status.rows) {
+    out->mutable_rows()->set_digest(status.rows->digest);
+    out->mutable_rows()->set_count(status.rows->count);
+    out->mutable_rows()->set_is_stored(status.rows->is_stored);
+  }
   out->set_software(status.software);
   out->set_oldest_format(raw(status.formats.oldest));
   out->set_newest_format(raw(status.formats.newest));
@@ -151,7 +158,8 @@ StatusReply status_in(const operators::Status& message) {
                      .uptime = schema::duration_of(message.uptime_us()),
                      .recent_reports = message.recent_reports(),
                      .recent_null_trust = message.recent_null_trust()};
-  status.receipts = receipts_in(message);
+  if (message.has_rows())
+    status.rows = {message.rows().digest(), message.rows().count(), message.rows().is_stored()};
   status.formats = {static_cast<Format>(message.oldest_format()),
                     static_cast<Format>(message.newest_format())};
   for (const operators::Replica& replica : message.replicas()) status.replicas.push_back(replica_in(replica));
@@ -180,7 +188,6 @@ AskFlags question_in(const operators::AskFlags& message) {
 }
 
 void put(const FlagsReply& reply, operators::Flags* out) {
-  out->set_receipts(field_of(pack(reply.receipts)));
   for (const RegionFlags& stored : reply.regions) {
     operators::RegionFlags* region = out->add_regions();
     region->set_region(raw(stored.region));
@@ -200,7 +207,7 @@ void put(const FlagsReply& reply, operators::Flags* out) {
 }
 
 std::optional<FlagsReply> flags_in(const operators::Flags& message) {
-  FlagsReply reply{.receipts = receipts_in(message)};
+  FlagsReply reply;
   for (const operators::RegionFlags& region : message.regions()) {
     RegionFlags& stored = reply.regions.emplace_back(RegionFlags{.region = region_in(region),
                                                                  .lacks_quorum = region.lacks_quorum(),
@@ -222,12 +229,10 @@ std::optional<FlagsReply> flags_in(const operators::Flags& message) {
 void put(const DossierReply& reply, operators::Dossier* out) {
   out->set_holder(raw(reply.holder));
   out->set_dossier(field_of(reply.dossier));
-  out->set_receipt(field_of(reply.receipt));
 }
 
 DossierReply dossier_in(const operators::Dossier& message) {
-  return {static_cast<RegionId>(message.holder()), Bytes(message.dossier().begin(), message.dossier().end()),
-          Bytes(message.receipt().begin(), message.receipt().end())};
+  return {static_cast<RegionId>(message.holder()), Bytes(message.dossier().begin(), message.dossier().end())};
 }
 
 void put(const ArrivedReport& arrival, operators::ArrivedReport* out) {
@@ -235,10 +240,7 @@ void put(const ArrivedReport& arrival, operators::ArrivedReport* out) {
   out->set_number(arrival.number);
   out->set_arrived_us(schema::microseconds_of(arrival.arrived));
   out->set_sender(field_of(encode(arrival.sender)));
-  out->set_report(field_of(encode(arrival.report)));
-  out->set_sector_is_partial(arrival.report.sector_is_partial);
-  out->set_is_cut_short(arrival.report.is_cut_short);
-  if (arrival.report.ground.is_given()) out->set_ground(field_of(encode(arrival.report.ground)));
+  schema::put_report(arrival.report, *out);
 }
 
 void put(const FeedProgress& progress, operators::FeedProgress* out) {
@@ -257,11 +259,8 @@ FeedProgress progress_in(const operators::FeedProgress& message) {
 
 std::optional<ArrivedReport> arrival_in(const operators::ArrivedReport& message) {
   const auto sender = decode<Identity>(bytes_in(message.sender()));
-  auto report = decode<Report>(bytes_in(message.report()));
+  auto report = schema::report_in(message);
   if (!sender || !report) return std::nullopt;
-  report->sector_is_partial = message.sector_is_partial();
-  report->is_cut_short = message.is_cut_short();
-  report->ground = decode<Ground>(bytes_in(message.ground())).value_or(Ground{});
   return ArrivedReport{static_cast<RegionId>(message.lane()), message.number(),
                        schema::time_of(message.arrived_us()), *sender, std::move(*report)};
 }
@@ -294,13 +293,26 @@ std::optional<RecordPage> page_in(const operators::RecordPage& message) {
                     message.has_next() ? std::optional(message.next()) : std::nullopt};
 }
 
+void put(const RowsReply& reply, operators::Rows* out) {
+  out->set_rows(field_of(record::pack(reply.rows)));
+  if (reply.next) out->set_next(*reply.next);
+  out->mutable_hashes()->Assign(reply.hashes.begin(), reply.hashes.end());
+  put_ids(reply.unstored, out->mutable_unstored());
+}
+
+std::optional<RowsReply> rows_in(const operators::Rows& message) {
+  auto rows = record::unpack_rows(bytes_in(message.rows()));
+  if (!rows) return std::nullopt;
+  return RowsReply{std::move(*rows), message.has_next() ? std::optional(message.next()) : std::nullopt,
+                   ids_in<std::uint64_t>(message.hashes()), ids_in<VehicleId>(message.unstored())};
+}
+
 std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request& message) {
   switch (message.body_case()) {
     case operators::Request::kSubscribe:
       return subscription_in(message.subscribe());
     case operators::Request::kAskStatus:
       if (message.has_claim_restarts()) return ClaimRestarts{message.claim_restarts()};
-      if (!message.receipts().empty()) return ShowReceipts{receipts_in(message)};
       return AskStatus{};
     case operators::Request::kRestartNode:
       return RestartNode{};
@@ -309,6 +321,11 @@ std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request&
                    Bytes(message.erase().dossier().begin(), message.erase().dossier().end())};
     case operators::Request::kScrubFiles:
       return ScrubFiles{};
+    case operators::Request::kAskRows:
+      return AskRows{ids_in<std::uint64_t>(message.ask_rows().hashes()), message.ask_rows().first_slice()};
+    case operators::Request::kOfferRows:
+      if (auto rows = record::unpack_rows(bytes_in(message.offer_rows()))) return OfferRows{std::move(*rows)};
+      break;
     case operators::Request::kAskFlags:
       return question_in(message.ask_flags());
     case operators::Request::kAskRecords:
@@ -327,7 +344,8 @@ std::optional<decltype(OperatorRequest::body)> body_of(const operators::Request&
       return order_in<HoldFlag>(message.confirm_flag(), true);
     case operators::Request::kVouch:
       return Vouch{region_in(message.vouch()), message.vouch().reason(),
-                   Bytes(message.vouch().signature().begin(), message.vouch().signature().end())};
+                   Bytes(message.vouch().signature().begin(), message.vouch().signature().end()),
+                   message.vouch().is_forced()};
     case operators::Request::BODY_NOT_SET:
       break;
   }
@@ -352,6 +370,8 @@ std::optional<decltype(OperatorReply::body)> body_of(const operators::Reply& mes
       return progress_in(message.progress());
     case operators::Reply::kPage:
       return page_in(message.page());
+    case operators::Reply::kRows:
+      return rows_in(message.rows());
     case operators::Reply::kDone:
       return Done{message.done()};
     case operators::Reply::kFailed:
@@ -371,15 +391,6 @@ std::optional<std::string> fault_in_reason(const std::string& reason) {
   return fmt::format("the reason has {} bytes, and the limit is {}", reason.size(), kLongestReason);
 }
 
-Bytes pack(const Receipts& receipts) {
-  return encode(std::vector<std::pair<RegionId, Bytes>>(receipts.begin(), receipts.end()));
-}
-
-Receipts unpack_receipts(ByteView packed) {
-  const auto listed = decode<std::vector<std::pair<RegionId, Bytes>>>(packed);
-  return listed ? Receipts(listed->begin(), listed->end()) : Receipts{};
-}
-
 Bytes serialize_request(const OperatorRequest& request) {
   operators::Request out;
   out.set_id(request.id);
@@ -391,15 +402,16 @@ Bytes serialize_request(const OperatorRequest& request) {
                    out.mutable_ask_status();
                    out.set_claim_restarts(claim.wanted);
                  },
-                 [&](const ShowReceipts& shown) {
-                   out.mutable_ask_status();
-                   out.set_receipts(field_of(pack(shown.kept)));
-                 },
                  [&](const Erase& order) {
                    put({order.region, order.vehicle}, out.mutable_erase());
                    out.mutable_erase()->set_dossier(field_of(order.dossier));
                  },
                  [&](const ScrubFiles&) { out.mutable_scrub_files(); },
+                 [&](const AskRows& ask) {
+                   out.mutable_ask_rows()->mutable_hashes()->Assign(ask.hashes.begin(), ask.hashes.end());
+                   out.mutable_ask_rows()->set_first_slice(ask.first_slice);
+                 },
+                 [&](const OfferRows& offer) { out.set_offer_rows(field_of(record::pack(offer.rows))); },
                  [&](const AskFlags& question) { put(question, out.mutable_ask_flags()); },
                  [&](const AskRecords& question) { put(question, out.mutable_ask_records()); },
                  [&](const AskEvidence& ask) {
@@ -421,6 +433,7 @@ Bytes serialize_request(const OperatorRequest& request) {
                  [&](const Vouch& order) {
                    put({.region = order.region, .reason = order.reason}, out.mutable_vouch());
                    out.mutable_vouch()->set_signature(field_of(order.signature));
+                   out.mutable_vouch()->set_is_forced(order.is_forced);
                  },
              },
              request.body);
@@ -441,6 +454,7 @@ Bytes serialize_reply(const OperatorReply& reply) {
           [&](const ArrivedReport& arrival) { put(arrival, out.mutable_report()); },
           [&](const FeedProgress& progress) { put(progress, out.mutable_progress()); },
           [&](const RecordPage& page) { put(page, out.mutable_page()); },
+          [&](const RowsReply& rows) { put(rows, out.mutable_rows()); },
           [&](const Done& done) { out.set_done(done.what); },
           [&](const Failed& failed) { out.set_failed(failed.cause); },
       },

@@ -8,12 +8,13 @@
 #include "base/bytes.h"
 #include "base/format.h"
 #include "base/state.h"
+#include "judge/seen.h"
 #include "model/evidence.h"
 #include "model/flag_outcome.h"
 #include "model/report.h"
+#include "record/rows.h"
 #include "region/driving.h"
 #include "replica/status.h"
-#include "trust/seen.h"
 
 namespace harborline::host {
 
@@ -27,7 +28,9 @@ struct Subscribe {
   std::vector<MakeId> makes;  // Whose reports. Empty means all.
   // Stored flags and events from this time on are sent again, now and by each new leader.
   WallTime stored_since = WallTime::max();
-  bool unbound_reports = false;  // With `reports`. They are of no make.
+  bool unbound_reports = false;   // With `reports`. They are of no make.
+  bool no_stored_events = false;  // Of what is stored, only the flags. 0.7.0 sends both.
+  bool ground = false;            // Of scenes. 0.7.0 sends none.
 };
 
 struct AskStatus {};
@@ -48,12 +51,12 @@ struct AskDossier {
   VehicleId vehicle{};
 };
 
-// Answered with the dossier once the clearance is committed. trust/decisions.h says when it is refused.
+// Answered with the dossier once the clearance is committed. judge/decisions.h says when it is refused.
 struct ClearFlags {
   VehicleId vehicle{};
   std::uint32_t through_serial = 0;
   std::string reason;
-  trust::Seen seen;
+  judge::Seen seen;
 };
 
 // Holds one open flag for an operator. Answered with the dossier once that is committed.
@@ -62,7 +65,7 @@ struct HoldFlag {
   std::uint32_t serial = 0;
   std::string reason;
   bool confirm = false;  // The operator also finds that the lie was real.
-  trust::Seen seen;
+  judge::Seen seen;
 };
 
 // host/signed_vouch.h makes one.
@@ -70,6 +73,7 @@ struct Vouch {
   RegionId region{};
   std::string reason;
   Bytes signature;
+  bool is_forced = false;  // It does not wait for the panel.
 };
 
 // The node hands over its regions and exits, for its supervisor to start it again.
@@ -78,17 +82,6 @@ struct RestartNode {};
 // For the sole right to restart nodes, which each node gives to one session until that ends or gives it back.
 struct ClaimRestarts {
   bool wanted = true;
-};
-
-// By region, as in replica/receipt.h.
-using Receipts = std::map<RegionId, Bytes>;
-
-Bytes pack(const Receipts& receipts);
-Receipts unpack_receipts(ByteView packed);  // None if they are damaged.
-
-// For a leader that seems to lack what the operator has seen. It has no answer.
-struct ShowReceipts {
-  Receipts kept;
 };
 
 // For a page of a region's record, from its leader. Nearly all ids are vehicles'.
@@ -119,12 +112,24 @@ struct Erase {
 // Answered once the node's files have nothing that its replicas no longer have.
 struct ScrubFiles {};
 
+// For a page of the rows that differ from the asker's. Only a node whose status has `rows` knows this
+// request, and the next.
+struct AskRows {
+  record::SliceHashes hashes;  // Empty asks for all.
+  std::uint32_t first_slice = 0;
+};
+
+// The node merges them into its own, and passes them on. Answered once they are on its disk.
+struct OfferRows {
+  record::Rows rows;
+};
+
 // Why an order may not give this reason, if it may not.
 std::optional<std::string> fault_in_reason(const std::string& reason);
 
 using RequestBody =
     std::variant<Subscribe, AskStatus, AskFlags, AskEvidence, AskDossier, ClearFlags, HoldFlag, Vouch,
-                 RestartNode, AskRecords, Erase, ScrubFiles, ClaimRestarts, ShowReceipts>;
+                 RestartNode, AskRecords, Erase, ScrubFiles, ClaimRestarts, AskRows, OfferRows>;
 
 struct OperatorRequest {
   std::uint64_t id = 0;
@@ -145,9 +150,22 @@ struct Access {
 // Someone knew of a later state than a region had, so disks have lost records.
 struct Rollback {
   RegionId region{};
-  bool lacks_commits = false;     // A member knew. None of its vehicles has weight until an operator vouches.
-  std::optional<WallTime> seen;   // A home or a neighbour knew, lately.
-  std::vector<VehicleId> behind;  // Those held there that have no weight until an operator clears them.
+  bool lacks_commits = false;     // By the word of 0.7.0. None of its vehicles has weight under format 5.
+  std::optional<WallTime> seen;   // Lately. The vehicles concerned have been put on probation.
+  std::vector<VehicleId> behind;  // Those held there that 0.7.0 has left with no weight.
+};
+
+struct RowsSummary {
+  std::uint64_t digest = 0;
+  std::uint64_t count = 0;
+  bool is_stored = false;  // The disk has them all.
+};
+
+struct RowsReply {
+  record::Rows rows;
+  std::optional<std::uint32_t> next;  // The slice to ask again from.
+  record::SliceHashes hashes;         // The node's.
+  std::vector<VehicleId> unstored{};  // Whose rows, in this page or not, have yet to reach its disk.
 };
 
 struct StatusReply {
@@ -165,7 +183,7 @@ struct StatusReply {
   std::vector<Instant> starts;  // Of each lane, by its own clock. They tell this run of the node from others.
   Formats formats;              // Those that its program speaks.
   region::DrivingByMake recent_driving;  // Of about the last hour.
-  Receipts receipts{};
+  std::optional<RowsSummary> rows{};     // 0.7.0 keeps none.
 };
 
 struct RegionFlags {
@@ -182,13 +200,11 @@ struct RegionFlags {
 
 struct FlagsReply {
   std::vector<RegionFlags> regions;
-  Receipts receipts{};
 };
 
 struct DossierReply {
   RegionId holder{};
-  Bytes dossier;    // An encoded trust::Dossier. Empty if the vehicle has never reported.
-  Bytes receipt{};  // The holder's, which covers any decision that this answers.
+  Bytes dossier;  // An encoded judge::Dossier. Empty if the vehicle has never reported.
 };
 
 // A vehicle's report as it reached its region.
@@ -233,7 +249,7 @@ struct OperatorReply {
   std::uint64_t id = 0;
   std::uint16_t lanes = 1;
   std::variant<Record, StatusReply, FlagsReply, FlagEvidence, DossierReply, ArrivedReport, Done, Failed,
-               FeedProgress, RecordPage>
+               FeedProgress, RecordPage, RowsReply>
       body;
 };
 

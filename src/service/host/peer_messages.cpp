@@ -117,6 +117,19 @@ wire::Answer answer_in(const peer::Answers::Recipient& recipient) {
   return answer;
 }
 
+void add_own_clock(const FleetClock& clock, Lane lane, Now now, peer::Message& message) {
+  peer::OwnClock& word = *message.mutable_own_clock();
+  word.set_lane(lane.index);
+  word.set_time((now.wall - clock.offset()).time_since_epoch().count());
+  word.set_backers(clock.own_count().backers);
+  word.set_dissenters(clock.own_count().dissenters);
+}
+
+void hear_own_clock(NodeId from, const peer::OwnClock& word, Instant now, FleetClock& clock) {
+  clock.hear_peer({from, static_cast<std::uint16_t>(word.lane())}, schema::time_of(word.time()),
+                  {word.backers(), word.dissenters()}, now);
+}
+
 peer::TimeMargin to_message(FleetClock::Margin margin) {
   peer::TimeMargin message;
   message.set_slow_us(static_cast<std::int32_t>(margin.slow.count()));

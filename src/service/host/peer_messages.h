@@ -65,6 +65,9 @@ peer::Answers::Recipient& add_recipient(peer::Answers& answers, VehicleId vehicl
                                         const wire::Answer& answer);
 wire::Answer answer_in(const peer::Answers::Recipient& recipient);
 
+// `now` is the corrected time.
+void add_own_clock(const FleetClock& clock, Lane lane, Now now, peer::Message& message);
+void hear_own_clock(NodeId from, const peer::OwnClock& word, Instant now, FleetClock& clock);
 peer::TimeMargin to_message(FleetClock::Margin margin);
 FleetClock::Margin margin_in(const peer::TimeMargin& message);
 

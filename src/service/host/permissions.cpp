@@ -18,12 +18,13 @@ cluster::Role role_for(const RequestBody& request) {
   return std::visit(Overloaded{
                         [](const AskStatus&) { return kViewer; },
                         [](const AskFlags&) { return kViewer; },
+                        [](const AskRows&) { return kViewer; },
+                        [](const OfferRows&) { return kAdministrator; },
                         [](const AskEvidence&) { return kViewer; },
                         [](const AskDossier&) { return kViewer; },
                         [](const Subscribe& wanted) { return wanted.reports ? kReviewer : kViewer; },
                         [](const ClearFlags&) { return kReviewer; },
                         [](const HoldFlag&) { return kReviewer; },
-                        [](const ShowReceipts&) { return kAdministrator; },
                         [](const AskRecords& ask) {
                           // They link a pseudonym to its vehicle.
                           if (ask.part == AskRecords::Part::kOriginals) return kReviewer;

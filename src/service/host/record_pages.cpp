@@ -39,8 +39,6 @@ ReplyBody read_page(replica::Registers& registers, const AskRecords& question, I
   if (!epoch) return Failed{"this node does not lead the region"};
   const State& state = registers.state(region);
   const bool wants_dossiers = question.part == AskRecords::Part::kDossiers;
-  if (wants_dossiers && state.contains({Table::kLoss}))
-    return Failed{"it has lost records: see `harborline status`"};
 
   auto tables = wants_dossiers ? std::span<const Table>(kDossierTables) : kArchiveTables;
   if (question.part == AskRecords::Part::kAccesses) tables = tables.last(1);
@@ -53,7 +51,10 @@ ReplyBody read_page(replica::Registers& registers, const AskRecords& question, I
       page.next = id;
       break;
     }
+    // A suspect's signed messages are soon dropped, which they would never be from a backup.
+    const bool is_flagged = first_id_from(*id, std::array{Table::kFlag}, state) == id;
     for (const Table table : tables) {
+      if (table == Table::kOriginal && !is_flagged) continue;
       const auto end = state.upper_bound({table, *id, UINT64_MAX});
       for (auto entry = state.lower_bound({table, *id}); entry != end; ++entry) {
         page.entries.emplace_back(entry->first,

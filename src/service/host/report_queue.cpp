@@ -15,8 +15,11 @@ constexpr Duration kOverloadAfter = 300ms;
 constexpr Duration kShortWait = 10ms;
 // One such wait presses it for this long.
 constexpr Duration kPressedFor = 1s;
-// Overload ends when the queue is empty, and no report has been shed for this long.
-constexpr Duration kCalmAfter = 30ms;
+// A vehicle gets no second turn in a round for this long after a report has been shed for want of time.
+constexpr Duration kShortOfTimeFor = 30ms;
+// Overload ends when the queue is empty, and none has been for this long. So it ends only if the lane has
+// kept up with those second reports too.
+constexpr Duration kCalmAfter = kShortOfTimeFor + region::kRound;
 // A deadline's worth of reports for a lane that is at its limit, at about 3 KB each.
 constexpr std::size_t kMostWaiting = 4096;
 // Longer than any copy follows its original.
@@ -65,10 +68,12 @@ ReportQueue::Turn ReportQueue::take(Instant now) {
     turn.dropped = Refusal::kRepeated;
   } else if (waited > kLongestWait ||
              (overloaded_ && queued + (request.resent ? kLostByResend : 0ms) > Turns::kLongestWait) ||
-             (request.resent && waited + kLostByResend > kDeadline) ||
-             (!turns_.spend(turn.report) && overloaded_)) {
+             (request.resent && waited + kLostByResend > kDeadline)) {
     turn.dropped = Refusal::kOverloaded;
     last_shed_ = now;
+  } else if (!turns_.spend(turn.report) && overloaded_ && now - last_shed_ < kShortOfTimeFor) {
+    // This shows no want of time, or a few vehicles that send often would keep an idle lane overloaded.
+    turn.dropped = Refusal::kOverloaded;
   }
   end_overload_if_calm(now);
   return turn;

@@ -23,6 +23,9 @@ constexpr std::size_t kStrangersAProbe = 2;
 constexpr Duration kRememberReplicaFor = 2s;
 // Nobody is asked after a region to which nothing has been sent for this long.
 constexpr Duration kInterest = 1s;
+// Between round trips to a leader. Shorter finds a slow link and its repair sooner, and sends more.
+constexpr Duration kTripGap = 700ms;
+constexpr Duration kNamedWithin = 3 * kTripGap;
 // A report is passed to the regions within its sensors' reach.
 constexpr float kNeighbourhoodM = 100;
 
@@ -60,6 +63,43 @@ void Router::send(RegionId region, const peer::Message& message, Delivery delive
   look_for(region, now);
 }
 
+void Router::post(RegionId region, const peer::Message& mail, Delivery delivery, Instant now,
+                  bool is_stream) {
+  const Route best = route(region);
+  const auto to = next_hop(best, now);
+  if (!to) return;
+  context_.send(*to, region, mail, delivery);
+  look_for(region, now);
+  if (best.leader && best.leader != context_.self && now >= known(region).next_trip &&
+      (is_stream || to != best.leader || lines_.is_in_doubt(*to)))
+    time_lines(best, now);
+}
+
+// A member passes mail on to its leader. One that still names a leader which this node can't reach has a link
+// to it, or will soon have another leader.
+std::optional<NodeId> Router::next_hop(const Route& best, Instant now) {
+  const auto direct = best.leader ? lines_.trip(*best.leader, now) : std::nullopt;
+  if (direct <= kTooSlowTrip) return likeliest_leader(best);
+  const auto& named_by = known(best.region).named_by;
+  for (const NodeId member : best.members) {
+    const auto named = named_by.find(member);
+    if (named != named_by.end() && now - named->second < kNamedWithin &&
+        is_much_quicker(lines_.trip(member, now).value_or(kTooSlowTrip), *direct))
+      return member;
+  }
+  return best.leader;
+}
+
+void Router::time_lines(const Route& best, Instant now) {
+  known(best.region).next_trip = now + kTripGap;
+  const bool is_poor = lines_.trip(*best.leader, now) > kTooSlowTrip;
+  for (const NodeId member : best.members) {
+    if (member == best.leader ||
+        (is_poor && member != context_.self && dials_.admit(member, DialWindow::Purpose::kMember, now)))
+      lines_.ask(member, best.region, now);
+  }
+}
+
 void Router::look_for(RegionId region, Instant now) {
   Known& entry = known(region);
   entry.last_sent = now;
@@ -68,7 +108,7 @@ void Router::look_for(RegionId region, Instant now) {
 }
 
 bool Router::may_send_unhurried(RegionId region, DialWindow::Purpose purpose, Instant now) {
-  const auto to = likeliest_leader(route(region));
+  const auto to = next_hop(route(region), now);
   return to && dials_.admit(*to, purpose, now);
 }
 
@@ -81,7 +121,7 @@ void Router::heard(RegionId region, Epoch epoch, NodeId leader) {
   Known& entry = known(region);
   if (epoch < entry.route.epoch) return;
   entry.route.epoch = epoch;
-  entry.route.leader = leader;
+  if (std::exchange(entry.route.leader, leader) != leader) entry.named_by.clear();
   answered(entry);
 }
 
@@ -90,11 +130,14 @@ void Router::learn(NodeId from, const Route& route, Instant now) {
   Known& entry = known(route.region);
   if (!route.members.empty() && route.epoch >= entry.route.epoch) entry.replica_heard = now;
   if (!route.leader || route.epoch < entry.route.epoch) return;
+  if (route.leader != entry.route.leader) entry.named_by.clear();
+  if (route.leader != from && from != context_.self) entry.named_by[from] = now;
   entry.route = without_standbys(route);
   if (route.leader == from) answered(entry);
 }
 
 void Router::link_lost(NodeId peer) {
+  lines_.link_lost(peer);
   for (auto& [region, entry] : known_) {
     if (likeliest_leader(entry.route) == peer) {
       entry.next_probe = {};
@@ -127,7 +170,7 @@ Instant Router::probe(Instant now) {
     const Route best = route(region);
     Known& entry = known(region);
     if (now < entry.next_probe) continue;
-    entry.next_probe = now + kProbeGap;
+    entry.next_probe = now + (next_hop(best, now) == likeliest_leader(best) ? kProbeGap : kTripGap);
     search(best, entry.unanswered_probes++, now);
   }
   return next_look_;
@@ -151,8 +194,13 @@ void Router::search(const Route& best, std::uint32_t unanswered_probes, Instant 
   Known& entry = known(best.region);
   if (unanswered_probes >= kProbesOfThePreferred && now - entry.replica_heard > kRememberReplicaFor)
     ask_strangers(entry, asked, now);
-  for (const NodeId node : asked)
-    context_.send(node, best.region, locate_message(context_.lane), Delivery::kFleeting);
+  for (const NodeId node : asked) {
+    if (contains(best.members, node) || node == best.leader) {
+      lines_.ask(node, best.region, now);
+    } else {
+      context_.send(node, best.region, locate_message(context_.lane), Delivery::kFleeting);
+    }
+  }
 }
 
 // A region stays where it is until its preferred nodes run, so the longest listed come first. A node that has

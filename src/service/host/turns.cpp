@@ -152,9 +152,15 @@ void Turns::expire(Instant now, const std::function<void(const PendingReport&)>&
 bool Turns::spend(const PendingReport& report) {
   Vehicle& vehicle = vehicle_of(report);
   const Instant arrived = report.caller.arrived;
-  if (rank_of(report.caller.unanswered ? vehicle.judged : vehicle.answered, arrived) == 0) return false;
+  // A copy has its original's turn, and not that of the report that follows it.
+  const bool follows_a_copy =
+      vehicle.was_answered_for_a_copy && !report.request.resent && arrived > vehicle.answered;
+  if (rank_of(report.caller.unanswered ? vehicle.judged : vehicle.answered, arrived) == 0 && !follows_a_copy)
+    return false;
   vehicle.judged = std::max(vehicle.judged, arrived);
-  if (!report.caller.unanswered) vehicle.answered = arrived;
+  if (report.caller.unanswered) return true;
+  vehicle.answered = arrived;
+  vehicle.was_answered_for_a_copy = report.request.resent;
   return true;
 }
 

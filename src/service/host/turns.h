@@ -56,6 +56,7 @@ class Turns {
     std::optional<std::uint32_t> sequence;
     RegionId region{};
     bool is_suspect = false;
+    bool was_answered_for_a_copy = false;
 
     bool is_located(RegionId in, Instant now) const { return in == region && now < located_until; }
   };

@@ -9,7 +9,7 @@ namespace harborline::host {
 
 // Whether a leader's vehicles take its scenes. It may commit and answer, and still serve nobody: every answer
 // may be late or lost, or be numbered below what a restored disk has forgotten that it sent. Each request
-// names the last frame that its vehicle took, which shows all of these. Only `status` goes by it.
+// names the last frame that its vehicle took, which shows all of these.
 class Uptake {
  public:
   void sent_fresh(SegmentId segment, FrameNumber frame) {

@@ -10,11 +10,13 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "cluster/change.h"
+#include "cluster/registry.h"
+#include "cluster/revocations.h"
 #include "host/permissions.h"
+#include "judge/merging.h"
 #include "link/dial.h"
 #include "link/host_lookups.h"
 #include "link/mesh.h"
-#include "link/receipt_book.h"
 
 namespace harborline::link {
 namespace {
@@ -34,6 +36,8 @@ constexpr Duration kPoll = 1ms;
 // A question is given up once those that owe an answer have sent nothing at all for this long, or up to twice
 // as long. Less gets past a node that stalls in mid-answer sooner, and gives up on a busy one.
 constexpr Duration kStalled = 3s;
+// For each question about rows that another command brings about, to a node that has just answered.
+constexpr Duration kTouchTimeout = 500ms;
 
 void add_lane(const host::StatusReply& lane, host::StatusReply& whole) {
   whole.cluster_version = std::min(whole.cluster_version, lane.cluster_version);
@@ -155,15 +159,50 @@ class OperatorClient::Worker final : public Mesh::Events {
     });
   }
 
-  // Links are ordered, so a leader's second answer comes after it has seen the receipts.
   Answers ask(const std::vector<NodeId>& nodes, const Question& question, Duration timeout,
               Stall stall = Stall::kWaitOut) {
     Answers answers = ask_once(nodes, question, timeout, stall);
-    if (show_receipts_to(answers)) answers = ask_once(nodes, question, timeout, stall);
+    if (std::holds_alternative<host::AskStatus>(question))
+      rows_.touch(statuses_in(answers), *cluster(), asking_within(kTouchTimeout));
     return answers;
   }
 
+  // So that even a command which asks for no status brings the rows that only this directory has.
+  void touch_rows() {
+    if (host::objection_to(host::OfferRows{}, key_.public_key(), *cluster())) return;
+    const auto greeted = announcements();
+    if (greeted.empty()) return;
+    const NodeId node =
+        std::next(greeted.begin(), static_cast<int>(wire::random_number() % greeted.size()))->first;
+    ask({node}, host::AskStatus{}, kTouchTimeout);
+  }
+
+  // A holder's answer may be ahead of every other node's rows.
+  void learn_row(const Question& question, const Reply& reply) {
+    const auto* held = std::get_if<host::DossierReply>(&reply);
+    const auto dossier = held != nullptr ? judge::read_dossier(held->dossier) : std::nullopt;
+    const auto learn = [&](const auto& about) {
+      if constexpr (requires { about.vehicle; })
+        rows_.learn({{about.vehicle, judge::row_of(*dossier)}}, *cluster());
+    };
+    if (dossier) std::visit(learn, question);
+  }
+
+  LevelRows level_rows(const std::map<NodeId, host::StatusReply>& statuses, Duration timeout,
+                       const record::Rows& more) {
+    return rows_.level(statuses, *cluster(), asking_within(timeout), more);
+  }
+
  private:
+  RowLeveller::Ask asking_within(Duration timeout) {
+    return [this, timeout](const std::vector<NodeId>& nodes, const Question& question) {
+      std::map<NodeId, host::OperatorReply> replies;
+      for (auto& [node, answer] : ask_once(nodes, question, timeout, Stall::kGiveUp))
+        replies[node].body = std::move(answer.front());
+      return replies;
+    };
+  }
+
   Answers ask_once(const std::vector<NodeId>& nodes, const Question& question, Duration timeout,
                    Stall stall) {
     if (revoked_) return {};
@@ -185,27 +224,6 @@ class OperatorClient::Worker final : public Mesh::Events {
     Answers answers = result.get();
     await_news();  // A node announces its file before it answers.
     return answers;
-  }
-
-  // Returns whether any node had to see some.
-  bool show_receipts_to(const Answers& answers) {
-    bool has_shown = false;
-    for (const auto& answer : answers) {
-      host::ShowReceipts shown;
-      for (const Reply& reply : answer.second) {
-        if (const auto* status = std::get_if<host::StatusReply>(&reply))
-          shown.kept.merge(receipts_.take(status->receipts));
-        if (const auto* flags = std::get_if<host::FlagsReply>(&reply))
-          shown.kept.merge(receipts_.take(flags->receipts));
-        // It may come through a node that does not lead, so a loss is left for the next survey to show.
-        if (const auto* dossier = std::get_if<host::DossierReply>(&reply))
-          receipts_.take({{dossier->holder, dossier->receipt}});
-      }
-      if (shown.kept.empty() || host::objection_to(shown, key_.public_key(), *cluster())) continue;
-      ask_once({answer.first}, shown, 0s, Stall::kWaitOut);
-      has_shown = true;
-    }
-    return has_shown;
   }
 
   void await_briefly(const std::function<bool()>& condition) {
@@ -312,6 +330,8 @@ class OperatorClient::Worker final : public Mesh::Events {
     if (joined.edition == mesh_.cluster_file().edition) return;
     try {
       directory_.keep(joined);
+      if (!std::ranges::includes(cluster::erased_in(*cluster()), cluster::erased_in(*joined.cluster)))
+        cluster::Registry(directory_, *joined.cluster).blank_out_erased();
     } catch (const Error& error) {
       fmt::print(stderr, "The nodes' newer cluster file is used, but not kept: {}\n", error.what());
     }
@@ -330,7 +350,7 @@ class OperatorClient::Worker final : public Mesh::Events {
   const cluster::Directory directory_;
   const wire::SecretKey key_;
   const std::vector<NodeId> only_;
-  ReceiptBook receipts_{directory_};
+  RowLeveller rows_{directory_};
   asio::io_context io_{1};
   Mesh mesh_;
   HostLookups hosts_{io_, mesh_.cluster_file(), [this](cluster::ClusterFile file) { use(std::move(file)); }};
@@ -351,6 +371,7 @@ OperatorClient::OperatorClient(const cluster::Directory& directory, std::vector<
   allow_many_sockets();
   worker_->greet();
   if (const auto fault = cluster::fault_in_format(*cluster())) throw Error("{}", *fault);
+  worker_->touch_rows();
 }
 
 OperatorClient::~OperatorClient() = default;
@@ -405,11 +426,17 @@ std::optional<Reply> OperatorClient::ask_any(const Question& question, Duration 
     auto replies = ask(node, question, std::min(kTurn, deadline - read_clocks().mono));
     if (replies.empty()) continue;
     last_to_answer_ = node;
+    worker_->learn_row(question, replies.front());
     if (auto* failed = std::get_if<host::Failed>(&replies.front()); failed && is_order && turn != first)
       failed->cause += ". An earlier try had no answer, so it may or may not be on the record later";
     return std::move(replies.front());
   }
   return std::nullopt;
+}
+
+LevelRows OperatorClient::level_rows(const std::map<NodeId, host::StatusReply>& statuses, Duration timeout,
+                                     const record::Rows& more) {
+  return worker_->level_rows(statuses, timeout, more);
 }
 
 bool OperatorClient::is_shut_out() { return worker_->is_shut_out(); }

@@ -7,6 +7,7 @@
 #include "cluster/directory.h"
 #include "host/operator_messages.h"
 #include "link/cluster_exchange.h"
+#include "link/row_leveller.h"
 
 namespace harborline::link {
 
@@ -19,8 +20,9 @@ inline constexpr std::string_view kShutOut =
     "makes a new one, or else they run another release than this program";
 
 // An operator's links to a cluster's nodes, kept by a thread of its own. It reconnects by itself, learns
-// newer cluster files from the nodes, stores them in the directory and passes on its own. A node that is dead
-// or paused holds up nothing but the questions put to it. Safe across threads.
+// newer cluster files from the nodes, stores them in the directory and passes on its own. An administrator's
+// does the same with rows. A node that is dead or paused holds up nothing but the questions put to it. Safe
+// across threads.
 class OperatorClient {
  public:
   // With `only` empty, it talks to every node, those added later too. It returns with the newest cluster file
@@ -73,6 +75,10 @@ class OperatorClient {
   // ask_all(AskStatus), with each node's lanes joined.
   std::map<NodeId, host::StatusReply> statuses(Duration timeout);
   std::map<NodeId, host::StatusReply> statuses(const std::vector<NodeId>& nodes, Duration timeout);
+  // Merges the rows of the nodes that gave these statuses, and `more`. An administrator then gives each node
+  // what it lacks. Each question may take `timeout`.
+  LevelRows level_rows(const std::map<NodeId, host::StatusReply>& statuses, Duration timeout,
+                       const record::Rows& more = {});
   // Why the link to the node failed. Empty if it has not.
   std::string last_failure(NodeId node);
 

@@ -4,6 +4,7 @@
 
 #include <asio/use_future.hpp>
 
+#include "base/one_instant.h"
 #include "region/rhythm.h"
 
 namespace harborline::node {
@@ -53,7 +54,7 @@ Lane::Lane(const Shared& shared, host::Lane lane, cluster::ClusterFile file,
       replicas_(std::move(replicas)) {}
 
 Now Lane::clocks() const {
-  const Now now = read_clocks();
+  const Now now = read_one_instant();
   return {now.mono + phase_, now.wall};
 }
 
@@ -72,7 +73,7 @@ void Lane::run(const std::stop_token& stop) {
   pthread_setname_np(pthread_self(), fmt::format("lane {}", lane_.index).c_str());
   const auto keep_running = asio::make_work_guard(io_);
   host_.emplace(mesh_.cluster_file().cluster, shared_.self, shared_.key, lane_, std::move(replicas_),
-                static_cast<host::Driver&>(*this), clocks());
+                static_cast<host::Driver&>(*this), clocks(), shared_.row_file.rows());
   if (shared_.crowd_limit < SIZE_MAX) touch_spare_memory();
   bool busy = false;
   Instant last_input;

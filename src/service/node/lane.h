@@ -10,6 +10,7 @@
 #include "link/mesh.h"
 #include "node/disk_thread.h"
 #include "node/metrics.h"
+#include "node/row_file.h"
 #include "node/sessions.h"
 #include "node/spare_cores.h"
 #include "node/spare_memory.h"
@@ -28,6 +29,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
     asio::ip::udp::endpoint local;
     const std::vector<std::unique_ptr<Lane>>& lanes;
     DiskThread& disk;
+    RowFile& row_file;
     Sessions& sessions;
     link::ClusterExchange::Handlers exchange;
     std::function<void(NodeId)> on_unreachable;
@@ -87,6 +89,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   void send_reply(host::SessionId session, ByteView reply, host::Delivery delivery) override;
   void write(replica::DiskWrite write) override;
   void read(const replica::DiskRead& read) override;
+  void store_rows() override { shared_.row_file.store(); }
   std::uint64_t random() override;
   void log(std::string_view event) override;
   bool has_link(NodeId node) const override { return node == shared_.self || mesh_.has_link(node); }

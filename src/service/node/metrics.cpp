@@ -58,6 +58,8 @@ constexpr std::array kLaneMetrics{
     LaneMetric{"handoffs_total", "Dossiers handed to another region.", FIELD(host.regions.handoffs)},
     LaneMetric{"takeovers_total", "Times that this node began to lead a region.", FIELD(host.takeovers)},
     LaneMetric{"regions_led", "Regions that this node leads.", FIELD(host.regions_led)},
+    LaneMetric{"regions_unserved", "Regions led whose vehicles get hardly any fresh scene.",
+               FIELD(host.regions_unserved)},
     LaneMetric{"regions_degraded", "Regions led without a majority.", FIELD(host.regions_degraded)},
     LaneMetric{"regions_backed_off", "Regions led here whose quorum has lately been slow or silent.",
                FIELD(host.regions_backed_off)},
@@ -220,6 +222,8 @@ std::string ailments_of(const NodeSnapshot& node) {
       "regions whose alarm for lost records is on");
   add(node.stuck_lanes, "lanes that don't answer");
   add(total(node, [](auto& lane) { return lane.host.regions_degraded; }), "regions led without a majority");
+  add(total(node, [](auto& lane) { return lane.host.regions_unserved; }),
+      "regions whose vehicles get hardly any fresh scene");
   add(total(node, [](auto& lane) { return lane.host.replicas_recovering; }), "replicas still recovering");
   return lines;
 }

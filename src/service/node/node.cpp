@@ -117,6 +117,7 @@ class Node {
         self_(listing_of(*file_.cluster, key_)),
         was_long_away_(was_long_away(folder_.data_path())),
         disk_(std::in_place, folder_.data_path(), self_.key, file_.cluster->city.get()),
+        row_file_(folder_.data_path(), self_.key),
         sessions_(io_, file_, session_handlers()) {
     listen(options.threads > 0 ? options.threads
                                : default_lanes(*file_.cluster, self_.id, available_cores()));
@@ -182,6 +183,7 @@ class Node {
                               {address, self_.endpoint.port},
                               lanes_,
                               *disk_,
+                              row_file_,
                               sessions_,
                               {on_cluster_file, on_dismissal},
                               on_unreachable,
@@ -415,6 +417,7 @@ class Node {
   std::atomic<std::uint64_t> links_refused_ = 0;
   const bool was_long_away_;
   std::optional<DiskThread> disk_;
+  RowFile row_file_;
   Sessions sessions_;
   std::optional<link::Listener> listener_;
   std::vector<std::unique_ptr<Lane>> lanes_;
@@ -434,6 +437,16 @@ cluster::NodeFolder only_folder_in(const cluster::Directory& directory) {
   if (folders.size() != 1)
     throw Error("{}: it has {} nodes' folders: give --name", directory.root().string(), folders.size());
   return folders.front();
+}
+
+// They may have been copied here a moment ago, and without them the node can't return from a power cut. With
+// a failing disk it can still relay, and say what is wrong.
+void sync_own_files(const cluster::Directory& directory, const cluster::NodeFolder& folder) try {
+  for (const auto& path :
+       {folder.key_path(), folder.root(), directory.nodes_path(), directory.cluster_path(), directory.root()})
+    sync_path(path);
+} catch (const Error& error) {
+  spdlog::error(error.what());
 }
 
 }  // namespace
@@ -466,20 +479,18 @@ void run_node(const cluster::Directory& directory, const Options& options) try {
     throw StaysDown("{}: this node's key is revoked", folder.root().string());
   const BackgroundLog log(folder.name());
   const ProcessLock lock(folder);
-  // They may have been copied here a moment ago, and without them the node can't return from a power cut.
-  for (const auto& path :
-       {folder.key_path(), folder.root(), directory.nodes_path(), directory.cluster_path(), directory.root()})
-    sync_path(path);
+  sync_own_files(directory, folder);
   link::allow_many_sockets();
-  std::signal(SIGXFSZ, SIG_IGN);  // A file size limit is one more way for a disk to be full.
   Keeper keeper(directory, folder);
   const auto require_format = [&keeper] {
     if (const auto fault = cluster::fault_in_format(*keeper.newest().cluster)) throw StaysDown("{}", *fault);
   };
   require_format();
   Ending ending{};
-  while ((ending = Node(keeper, folder, options).run()) == Ending::kDiskMended)
+  while ((ending = Node(keeper, folder, options).run()) == Ending::kDiskMended) {
     spdlog::info("the disk works again: starting afresh");
+    sync_own_files(directory, folder);
+  }
   if (ending == Ending::kRevoked) {
     replace_file(note_file, {}, Readers::kAll);
     throw StaysDown("this node's key is revoked");

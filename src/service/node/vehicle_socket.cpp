@@ -5,6 +5,8 @@
 #include <netinet/udp.h>
 #include <spdlog/spdlog.h>
 
+#include "base/one_instant.h"
+
 namespace harborline::node {
 namespace {
 
@@ -131,7 +133,7 @@ std::span<const VehicleSocket::Datagram> VehicleSocket::receive(Now& now) {
   const Instant asked = read_clocks().mono;
   const std::size_t count =
       std::max(0, recvmmsg(socket_.native_handle(), in_headers_.data(), kBatch, MSG_DONTWAIT, nullptr));
-  now = read_clocks();
+  now = read_one_instant();
   for (std::size_t index = 0; index < count; ++index) {
     mmsghdr& header = in_headers_[index];
     // The kernel stamps by the time of day, which may jump. The monotonic clock bounds the wait.

@@ -1,1 +1,1 @@
-harborline_library(region hl_fusion hl_custody hl_schema)
+harborline_library(region hl_clearance hl_custody hl_schema)

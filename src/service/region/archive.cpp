@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/contains.h"
+#include "region/keys.h"
 #include "region/region.pb.h"
 #include "schema/message.h"
 #include "schema/stored_flags.h"
@@ -11,13 +12,11 @@
 namespace harborline::region {
 namespace {
 
-// A flag may have been closed elsewhere, which only its dossier shows. At ten syncs a second, this finds it
-// within any visit of its vehicle but the briefest.
+// A flag may have been closed elsewhere, which only its row shows. Fewer drops its evidence sooner, and looks
+// at the rows more often.
 constexpr int kSyncsBetweenSweeps = 20;
-// Between two vehicles' questions, and after the last. Shorter drops evidence sooner, and asks more often
-// about flags that stay open.
-constexpr Duration kQuestionGap = 1s;
-constexpr Duration kRestBetweenQuestions = 5min;
+
+using Suspects = std::vector<std::pair<VehicleId, WallTime>>;
 
 Key key_of(const FlagRecord& flag) { return Archive::flag_key(flag.vehicle, flag.key()); }
 
@@ -57,6 +56,8 @@ void leave_out(const std::set<VehicleId>& witnesses, FlagEvidence& evidence) {
 }
 
 Archive::Archive(const State& synced) : originals_(synced) {
+  const auto suspects = decode<Suspects>(value_of(synced, kSuspectsKey)).value_or(Suspects{});
+  suspects_.insert(suspects.begin(), suspects.end());
   std::multimap<WallTime, std::pair<Key, FlagEvent>> events;
   for (const auto& [key, value] : synced) {
     if (key.table == Table::kFlag) {
@@ -95,6 +96,7 @@ std::function<bool(WallTime)> Archive::beside_clips_of(VehicleId vehicle) const 
   for (const FlagRecord& flag : flags_) {
     if (flag.vehicle == vehicle && clips_.contains(key_of(flag))) times.push_back(flag.time);
   }
+  if (suspects_.contains(vehicle)) times.push_back(suspects_.at(vehicle));
   return [times](WallTime date) {
     return std::ranges::none_of(times, [=](WallTime flag) { return Original::bears_on(flag, date); });
   };
@@ -107,6 +109,24 @@ bool Archive::keep(VehicleId vehicle, std::span<const Original> originals) {
   for (const Original& original : originals)
     synced &= is_unwanted(original.date) || originals_.keep(vehicle, original);
   return synced;
+}
+
+void Archive::suspect(VehicleId vehicle, WallTime now) {
+  if (erased_.contains(vehicle) || has_unsynced_flag(vehicle)) return;
+  suspects_[vehicle] = now;
+  has_new_suspects_ = true;
+  originals_.drop_if(vehicle, beside_clips_of(vehicle));
+}
+
+void Archive::release_suspects(WallTime now) {
+  for (const auto& [vehicle, time] : std::map(suspects_)) {
+    if (std::chrono::abs(now - time) <= Original::kBeforeFlag + Original::kAfterFlag ||
+        has_unsynced_flag(vehicle))
+      continue;
+    suspects_.erase(vehicle);
+    has_new_suspects_ = true;
+    originals_.drop_if(vehicle, beside_clips_of(vehicle));
+  }
 }
 
 // The flag's serial, and above it a count of the flag's events.
@@ -150,24 +170,10 @@ bool Archive::is_due_to_go(std::size_t flag) const {
          (flag + kMostClips < flags_.size() && clips_.contains(key_of(flags_[flag])));
 }
 
-std::optional<std::pair<VehicleId, std::vector<FlagKey>>> Archive::next_to_ask_about(Instant now) {
-  if (now < next_question_) return std::nullopt;
-  if (to_ask_about_.empty()) {
-    for (std::size_t index = 0; index + kMostClips < flags_.size(); ++index) {
-      if (is_due_to_go(index)) to_ask_about_[flags_[index].vehicle].push_back(flags_[index].key());
-    }
-  }
-  next_question_ = now + (to_ask_about_.size() > 1 ? kQuestionGap : kRestBetweenQuestions);
-  if (to_ask_about_.empty()) return std::nullopt;
-  auto first = to_ask_about_.extract(to_ask_about_.begin());
-  return std::pair(first.key(), std::move(first.mapped()));
-}
-
 // An old flag that is closed loses its clip, and a very old one its record too. An open one loses nothing,
 // since another region may have held it for an operator.
 void Archive::sweep(const IsClosed& shows_closed, Changes& out) {
   syncs_unswept_ = 0;
-  const std::set<Key> told_closed = std::exchange(told_closed_, {});
   if (flags_.size() <= kMostClips) return;
   FlagOutcomes known;
   if (std::exchange(has_news_, false)) known = histories([](VehicleId /*vehicle*/) { return true; });
@@ -177,17 +183,14 @@ void Archive::sweep(const IsClosed& shows_closed, Changes& out) {
     const Key key = key_of(flag);
     const bool is_very_old = index + kMostRecords < flags_.size();
     if (!is_due_to_go(index)) continue;
-    if (!told_closed.contains(key) && !shows_closed(flag) &&
-        (known.empty() || !is_closed(flag.key(), known.at(flag.vehicle))))
-      continue;
+    if (!shows_closed(flag) && (known.empty() || !is_closed(flag.key(), known.at(flag.vehicle)))) continue;
     clips_.erase(key);
     if (originals_.has_any(flag.vehicle)) originals_.drop_if(flag.vehicle, beside_clips_of(flag.vehicle));
     if (is_very_old) dropped.insert(key);
     out.push_back(
         {key, is_very_old ? std::nullopt : std::optional(schema::stored(FlagEvidence{.flag = flag}))});
   }
-  if (!dropped.empty())
-    std::erase_if(flags_, [&](const FlagRecord& flag) { return dropped.contains(key_of(flag)); });
+  std::erase_if(flags_, [&](const FlagRecord& flag) { return dropped.contains(key_of(flag)); });
 }
 
 void Archive::drop_forgotten() {
@@ -218,6 +221,8 @@ void Archive::prepare_sync(const IsClosed& shows_closed, Changes& out) {
   drop_forgotten();
   if (has_news_ || ++syncs_unswept_ == kSyncsBetweenSweeps) sweep(shows_closed, out);
   originals_.prepare_sync(out);
+  if (std::exchange(has_new_suspects_, false))
+    out.push_back({kSuspectsKey, encode(Suspects(suspects_.begin(), suspects_.end()))});
   for (FlagEvidence& evidence : std::exchange(new_flags_, {})) {
     leave_out(erased_, evidence);
     out.push_back({key_of(evidence.flag), schema::stored(evidence)});

@@ -53,12 +53,25 @@ class Archive {
   bool wants_originals(VehicleId vehicle, WallTime now) const;
   // Stores those that bear on a clip of the vehicle's, for as long as that. True once they are synced.
   bool keep(VehicleId vehicle, std::span<const Original> originals);
+  // It may soon be flagged, so those are kept too that would bear on a flag of this time.
+  void suspect(VehicleId vehicle, WallTime now);
+  // Lets go of those that no flag can now come for.
+  void release_suspects(WallTime now);
+  bool has_suspects() const { return !suspects_.empty(); }
 
-  // Now and then, the next vehicle with flags that only their being open keeps from being swept.
-  std::optional<std::pair<VehicleId, std::vector<FlagKey>>> next_to_ask_about(Instant now);
-  void note_closed(VehicleId vehicle, FlagKey flag) { told_closed_.insert(flag_key(vehicle, flag)); }
+  // Whether it is full, and has nothing older.
+  bool would_drop(const FlagRecord& flag) const {
+    return flags_.size() >= kMostRecords && flag.time <= flags_[flags_.size() - kMostRecords].time;
+  }
+  bool would_drop(const FlagEvent& event) const {
+    return events_.size() >= kMostRecords && event.time <= events_.front().time;
+  }
+  bool is_synced() const {
+    return new_flags_.empty() && new_events_.empty() && carried_.empty() && proposed_flags_.empty() &&
+           proposed_events_.empty();
+  }
 
-  // Whether a flag's dossier is at hand, and shows it closed. That may have happened in any region.
+  // Whether a flag's dossier or its row shows it closed. That may have happened in any region.
   using IsClosed = std::function<bool(const FlagRecord&)>;
   // Appends all that is new to `out`.
   void prepare_sync(const IsClosed& shows_closed, Changes& out);
@@ -80,7 +93,7 @@ class Archive {
   void keep_outcome(const FlagEvent& event, Changes& out);
   void drop_forgotten();
   bool has_unsynced_flag(VehicleId vehicle) const;
-  // Tells the dates that bear on no clip of the vehicle's.
+  // Tells the dates that bear on no clip of the vehicle's, nor on a suspicion.
   std::function<bool(WallTime)> beside_clips_of(VehicleId vehicle) const;
   bool is_due_to_go(std::size_t flag) const;
   void sweep(const IsClosed& shows_closed, Changes& out);
@@ -90,12 +103,11 @@ class Archive {
   std::deque<Key> event_keys_;  // Of those, and then of the proposed ones.
   FlagOutcomes outcomes_;
   Originals originals_;
+  std::map<VehicleId, WallTime> suspects_;  // When each last was one.
+  bool has_new_suspects_ = false;
   std::set<Key> clips_;    // The flags that are stored with their evidence.
   bool has_news_ = false;  // Flags or events, since the last sweep.
   int syncs_unswept_ = 0;
-  std::set<Key> told_closed_;  // Since the last sweep.
-  std::map<VehicleId, std::vector<FlagKey>> to_ask_about_;
-  Instant next_question_;
   std::vector<FlagRecord> proposed_flags_;
   std::vector<FlagEvent> proposed_events_;
   std::vector<FlagEvidence> new_flags_;

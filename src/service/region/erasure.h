@@ -2,22 +2,23 @@
 #pragma once
 
 #include "base/state.h"
-#include "trust/dossier.h"
+#include "judge/dossier.h"
 
 namespace harborline::region {
 
-inline bool has_places_from_before(WallTime time, const trust::Dossier& dossier) {
+inline bool has_places_from_before(WallTime time, const judge::Dossier& dossier) {
   return (dossier.bearings.position || !dossier.pairs.empty()) && dossier.judged_at() < time;
 }
 
 // Its flags stay, and are held, since their evidence goes.
-inline void strip(trust::Dossier& dossier) {
+inline void strip(judge::Dossier& dossier) {
   dossier.hold_flags(1, UINT32_MAX);
   dossier.pairs.clear();
   dossier.bearings = {};
   dossier.precedent = {};
-  dossier.last_list = {};
-  dossier.judged = {};
+  dossier.source.last_list = {};
+  dossier.source.absences = {};
+  dossier.source.judged = {};
 }
 
 }  // namespace harborline::region

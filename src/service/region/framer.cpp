@@ -22,11 +22,10 @@ Framer::Stream& Framer::stream_of(SegmentId segment) {
   return *stream;
 }
 
-void Framer::await(SegmentId segment, Waiter waiter) { stream_of(segment).waiters.push_back(waiter); }
-
-void Framer::note_lack(SegmentId segment, Instant until) {
-  Instant& lacks_until = stream_of(segment).lacks_until;
-  lacks_until = std::max(lacks_until, until);
+void Framer::await(SegmentId segment, Waiter waiter) {
+  Stream& stream = stream_of(segment);
+  stream.waiters.push_back(waiter);
+  stream.wants_ground |= waiter.wants_ground;
 }
 
 Instant Framer::Stream::due(bool watched) const {
@@ -70,7 +69,7 @@ void Framer::cut(Stream& stream, fusion::Engine& engine, FrameMarks marks, Outle
   auto& frame = std::get<SceneRecord>(record);
   Scene& scene = frame.scene;
   scene.truncated = !engine.cut(stream.segment, now.mono, marks.degraded, scene.objects) || marks.truncated ||
-                    now.mono < stream.lacks_until;
+                    engine.witnesses().losses().is_placed_in(stream.segment, now.mono);
   scene.segment = stream.segment;
   scene.frame = frame_number(epoch_, ++stream.counter);
   stream.recent_cuts.at(stream.counter % stream.recent_cuts.size()) = {stream.counter, now.mono};
@@ -82,6 +81,9 @@ void Framer::cut(Stream& stream, fusion::Engine& engine, FrameMarks marks, Outle
   frame.stale = marks.stale || misdated;
   nearly_exhausted_ |= kCounterLimit - stream.counter < kSpareFrames;
   ++counters_.frames;
+  const bool feed_wants_ground = outlet.wants_ground();
+  clearance_.describe(scene, std::exchange(stream.wants_ground, false) | (publishing & feed_wants_ground),
+                      engine, now.mono);
 
   if (!stream.waiters.empty()) {
     for (Waiter& waiter : stream.waiters) waiter.stale = misdated || now.mono - waiter.arrived > kDeadline;
@@ -96,7 +98,10 @@ void Framer::cut(Stream& stream, fusion::Engine& engine, FrameMarks marks, Outle
   }
   engine.contributors(stream.segment, now.mono, frame.vehicles);
   if (marks.degraded) {
-    for (Contributor& contributor : frame.vehicles) contributor.stamp.reset();
+    for (Contributor& contributor : frame.vehicles) {
+      contributor.stamp.reset();
+      contributor.withheld = Cause::kDegraded;
+    }
   }
   if (scene.objects.empty() && frame.vehicles.empty()) {
     // An empty segment shows its first object with the next frame, without waiting out the gap.
@@ -105,6 +110,7 @@ void Framer::cut(Stream& stream, fusion::Engine& engine, FrameMarks marks, Outle
     return;
   }
   frame.serial = ++stream.publications;
+  clearance::Clearance::blank_if_stale(frame);
   outlet.publish(record);
 }
 

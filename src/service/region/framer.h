@@ -2,7 +2,7 @@
 
 #include <utility>
 
-#include "fusion/engine.h"
+#include "clearance/clearance.h"
 #include "region/counters.h"
 #include "region/frame_number.h"
 #include "region/outlet.h"
@@ -23,8 +23,6 @@ class Framer {
   Framer(std::span<const SegmentId> segments, Epoch epoch, Counters& counters, std::uint32_t frames_used = 0);
 
   void await(SegmentId segment, Waiter waiter);
-  // One of the segment's vehicles lists an object that no scene has a place for.
-  void note_lack(SegmentId segment, Instant until);
   // Cuts the frames that are due, and returns when the next will be.
   Instant cut_due(fusion::Engine& engine, FrameMarks marks, Outlet& outlet, Now now);
 
@@ -32,6 +30,8 @@ class Framer {
   void note_input();
   // When the segment's frame was cut, if that was here and lately.
   std::optional<Instant> cut_at(SegmentId segment, FrameNumber frame) const;
+
+  clearance::Clearance& clearance() { return clearance_; }
 
   // The counters are running out.
   bool nearly_exhausted() const { return nearly_exhausted_; }
@@ -46,8 +46,8 @@ class Framer {
     WallTime last_time;
     Instant next_cut;
     Instant next_publication;
-    Instant lacks_until = Instant::min();
-    bool still_empty = false;  // Its last frame was empty, and nothing has been fused since.
+    bool wants_ground = false;  // One of the waiters does.
+    bool still_empty = false;   // Its last frame was empty, and nothing has been fused since.
     // Each at its counter's remainder. They lie apart, so that a search of the streams reads few cache lines.
     std::vector<std::pair<std::uint32_t, Instant>> recent_cuts{128};
 
@@ -61,6 +61,7 @@ class Framer {
   Epoch epoch_;
   Counters& counters_;
   std::vector<Stream> streams_;
+  clearance::Clearance clearance_;
   bool nearly_exhausted_ = false;
   bool any_empty_ = false;
   Duration slowest_answer_{};

@@ -2,6 +2,7 @@
 
 #include "base/codec.h"
 #include "base/error.h"
+#include "judge/merging.h"
 #include "region/keys.h"
 #include "region/rhythm.h"
 
@@ -16,17 +17,8 @@ bool is_silent(const Resident& resident, Instant now) {
   return now - resident.last_report >= kParkAfter && !resident.quarantined;
 }
 
-// A home that could not reach the holder has taken a clear for its own old copy. It stands as it would have
-// at the holder: unless a flag or a decision there came first.
-bool was_cleared_in(const trust::Dossier& earlier, const trust::Dossier& later) {
-  const auto is_closed = [&](const trust::OpenFlag& flag) { return earlier.has_closed(flag.key()); };
-  return earlier.decisions.count > later.decisions.count && !later.open_flags.empty() && !later.behind &&
-         std::ranges::all_of(later.open_flags, is_closed);
-}
-
-trust::Dossier merged(trust::Dossier later, const trust::Dossier& earlier) {
+judge::Dossier merged(judge::Dossier later, const judge::Dossier& earlier) {
   const std::uint64_t version = later.version;
-  if (was_cleared_in(earlier, later)) later.clear_flags();
   later.merge_flags(earlier);
   // Both may have been shown, and a version names one stamp.
   if (earlier.version >= version && earlier.stamp() != later.stamp())
@@ -36,11 +28,6 @@ trust::Dossier merged(trust::Dossier later, const trust::Dossier& earlier) {
 
 }  // namespace
 
-void Resident::fall_behind(std::uint64_t later_version) {
-  amend().behind = true;
-  dossier.version = std::max(dossier.version, later_version) + 1;
-}
-
 bool Resident::lacks(const Stamp& known) const {
   const Stamp own = synced.value_or(dossier.stamp());
   return !dossier.behind && known.version >= own.version && known != own && known != proposed &&
@@ -48,9 +35,9 @@ bool Resident::lacks(const Stamp& known) const {
 }
 
 Bytes merge_copies(ByteView later, ByteView earlier) {
-  const auto winner = trust::read_dossier(later);
-  const auto loser = trust::read_dossier(earlier);
-  if (winner && loser) return trust::stored(merged(*winner, *loser));
+  const auto winner = judge::read_dossier(later);
+  const auto loser = judge::read_dossier(earlier);
+  if (winner && loser) return judge::stored(merged(*winner, *loser));
   const ByteView unreadable = winner ? earlier : later;
   return {unreadable.begin(), unreadable.end()};
 }
@@ -70,7 +57,7 @@ void Holdings::restore(const State& state, const custody::Custody& custody, bool
   }
 }
 
-void Holdings::allow_for_loss(trust::Dossier& dossier) const {
+void Holdings::allow_for_loss(judge::Dossier& dossier) const {
   if (loss_accepted_) dossier.skip_serials(*loss_accepted_);
 }
 
@@ -86,22 +73,24 @@ Resident* Holdings::find(VehicleId vehicle) {
 }
 
 Resident* Holdings::add(VehicleId vehicle, ByteView stored, Instant now) {
-  auto dossier = stored.empty() ? trust::Dossier{} : trust::read_dossier(stored);
+  auto dossier = stored.empty() ? judge::Dossier{} : judge::read_dossier(stored);
   if (!dossier) return nullptr;
   const auto [entry, is_new] = residents_.try_emplace(vehicle);
+  invariant(is_new, "a region holds one dossier of a vehicle");
   entry->second = {.dossier = std::move(*dossier), .last_report = now};
   const std::pair own(vehicle, &entry->second);
-  if (is_new) order_.insert(std::ranges::lower_bound(order_, own), own);
+  order_.insert(std::ranges::lower_bound(order_, own), own);
   return own.second;
 }
 
 Resident* Holdings::take_in(const custody::Received& received, bool synced, Instant now) {
   if (Resident* resident = find(received.vehicle)) {
-    if (const auto other = trust::read_dossier(received.dossier)) {
+    if (const auto other = judge::read_dossier(received.dossier)) {
       resident->amend() =
           received.is_later ? merged(*other, resident->dossier) : merged(resident->dossier, *other);
     } else {
-      resident->fall_behind(0);
+      judge::begin_probation(resident->amend());
+      resident->synced = resident->proposed = std::nullopt;
     }
     resident->recorded = false;
     return resident;
@@ -133,18 +122,27 @@ std::size_t Holdings::send_off(Panel& panel, custody::Custody& custody, const st
     // This region may not hear of its next flag, nor have used one that this very sync raises.
     panel.expire_by(vehicle, now + kForeignLease);
     if (resident.leaving) {
-      custody.release(vehicle, trust::stored(resident.dossier), resident.leaving->to, now);
+      custody.release(vehicle, judge::stored(resident.dossier), resident.leaving->to, now);
       ++handed_off;
     } else if (awaits_operator) {
-      custody.release(vehicle, trust::stored(resident.dossier), custody.home(vehicle), now);
+      custody.release(vehicle, judge::stored(resident.dossier), custody.home(vehicle), now);
     } else {
-      custody.park(vehicle, trust::stored(resident.dossier), now);
+      custody.park(vehicle, judge::stored(resident.dossier), now);
     }
     for_next_sync_.push_back({synced_dossier_key(vehicle), std::nullopt});
     residents_.erase(vehicle);
     return true;
   });
   return handed_off;
+}
+
+record::Rows Holdings::take_changed_rows() {
+  record::Rows rows;
+  for (const auto& [vehicle, resident] : order_) {
+    if (record::Row row = judge::row_of(resident->dossier); row != resident->shared)
+      rows[vehicle] = resident->shared = std::move(row);
+  }
+  return rows;
 }
 
 void Holdings::prepare_sync(custody::Custody& custody, Changes& out) {
@@ -155,7 +153,7 @@ void Holdings::prepare_sync(custody::Custody& custody, Changes& out) {
     if (stamp.flags > 0 &&
         (!resident->recorded || !resident->synced || stamp.flags > resident->synced->flags))
       custody.note_flagged(vehicle, stamp.version);
-    if (durable_) out.push_back({synced_dossier_key(vehicle), trust::stored(resident->dossier)});
+    if (durable_) out.push_back({synced_dossier_key(vehicle), judge::stored(resident->dossier)});
     resident->proposed = stamp;
     resident->recorded = true;
     resident->unsynced = false;
@@ -166,7 +164,7 @@ Changes Holdings::draft(const std::set<VehicleId>& apart_from) const {
   Changes changes;
   for (const auto& [vehicle, resident] : order_) {
     if (resident->recorded && resident->unsynced && !apart_from.contains(vehicle))
-      changes.push_back({synced_dossier_key(vehicle), trust::stored(resident->dossier)});
+      changes.push_back({synced_dossier_key(vehicle), judge::stored(resident->dossier)});
   }
   return changes;
 }

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "custody/custody.h"
+#include "record/rows.h"
 #include "region/panel.h"
 #include "region/region.pb.h"
 
@@ -18,17 +19,15 @@ struct Resident {
   };
 
   // The dossier, for a change that the next round must save.
-  trust::Dossier& amend() {
+  judge::Dossier& amend() {
     unsynced = true;
     return dossier;
   }
-  // Someone knows of this version, which the dossier has lost. It has no weight until an operator clears it.
-  void fall_behind(std::uint64_t later_version);
   bool is_believed() const { return !quarantined && !dossier.behind; }
   // Whether the dossier should have known of this stamp, and doesn't.
   bool lacks(const Stamp& known) const;
 
-  trust::Dossier dossier;
+  judge::Dossier dossier;
   // The newest stamp that a quorum has synced, here or at the last holder. No other may be shown.
   std::optional<Stamp> synced;
   std::optional<Stamp> proposed;  // In the pending sync.
@@ -38,10 +37,12 @@ struct Resident {
   // The dossier leaves with the next commit, and is judged here until then. So a handoff leaves the vehicle
   // unjudged only while that one is being synced.
   std::optional<Leaving> leaving;
-  std::size_t desk = 0;      // Of the engine that had its last report.
-  bool quarantined = false;  // It comes from a state that may lack commits. It has no weight, and stays here.
-  bool unsynced = false;     // The record lacks a change.
-  bool recorded = false;     // The record has some copy.
+  std::size_t desk = 0;  // Of the engine that had its last report.
+  record::Row shared;    // Its row, as last proposed by this leader.
+  bool quarantined =
+      false;  // It comes from a state in which 0.7.0 found a loss. It has no weight, and stays here.
+  bool unsynced = false;  // The record lacks a change.
+  bool recorded = false;  // The record has some copy.
 };
 
 // The later of two stored copies of a dossier, with the other's flags added.
@@ -59,11 +60,13 @@ class Holdings {
   Resident* take_in(const custody::Received& received, bool synced, Instant now);
 
   // For a dossier that comes from this region's own state, and so may lack flags that other regions list.
-  void allow_for_loss(trust::Dossier& dossier) const;
+  void allow_for_loss(judge::Dossier& dossier) const;
   bool shows_closed(const FlagRecord& flag) const;
   // Hands over the dossiers that are leaving, silent or superseded. Returns how many went to another holder.
   std::size_t send_off(Panel& panel, custody::Custody& custody, const std::set<VehicleId>& erased,
                        Instant now);
+  // The rows that the next commit will change, or that this leader has yet to share.
+  record::Rows take_changed_rows();
   void prepare_sync(custody::Custody& custody, Changes& out);
   void synced();
   // The dossiers that have changed since then, and could be stored by themselves.

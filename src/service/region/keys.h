@@ -1,4 +1,4 @@
-// The keys of a region's own state. These numbers are stored.
+// The keys of a region's own state. These numbers are stored, and 0.7.0 also used kRound 6 and kWorking 4.
 #pragma once
 
 #include "base/ids.h"
@@ -9,13 +9,15 @@ namespace harborline::region {
 // Four bytes, which every version can read.
 inline constexpr Key kFormatKey{Table::kRound, 3};
 inline constexpr Key kRollbackKey{Table::kRound, 5};
-// The time of the latest accepted loss after which a cross-check has finished.
-inline constexpr Key kLossCheckedKey{Table::kRound, 6};
+// The kDoubtKey for which the dossiers that were held have been put on probation.
+inline constexpr Key kProbationKey{Table::kRound, 8};
 // Stands for the erased vehicles that the state is rid of. A store that is given it writes over its old data.
 inline constexpr Key kErasedKey{Table::kRound, 7};
+// The vehicles whose signed messages are stored in case they are flagged.
+inline constexpr Key kSuspectsKey{Table::kRound, 12};
 inline constexpr Key kStampsKey{Table::kWorking, 1};
 inline constexpr Key kTracksKey{Table::kWorking, 2};
-inline constexpr Key kCrossCheckedKey{Table::kWorking, 4};
+inline constexpr Key kTenuresKey{Table::kWorking, 5};
 
 constexpr Key synced_dossier_key(VehicleId vehicle) { return {Table::kDossier, raw(vehicle)}; }
 

@@ -2,6 +2,7 @@
 
 #include <numbers>
 
+#include "clearance/gaze.h"
 #include "fusion/view_codec.h"
 #include "schema/records.h"
 
@@ -10,8 +11,6 @@ namespace {
 
 static_assert(tracker::kViewWait == 2 * kViewGap);
 
-// A region with no vehicles of its own still answers its neighbours this often, so they may hand off to it.
-constexpr Duration kReplyGap = 100ms;
 // A neighbour sends pulses for this long after it was last asked, and a far one is listened to for this long
 // after its last view. Longer makes fewer requests, and more needless pulses.
 constexpr Duration kListenFor = 1s;
@@ -46,19 +45,14 @@ std::vector<Vec2> road_samples(const City& city, RegionId region) {
   return samples;
 }
 
-fusion::Ranges ranges_in(const auto& message) {
-  fusion::Ranges ranges{};
+witnesses::Ranges ranges_in(const auto& message) {
+  witnesses::Ranges ranges{};
   std::copy_n(message.ranges_m().begin(), std::min<std::size_t>(message.ranges_m_size(), ranges.size()),
               ranges.begin());
   return ranges;
 }
 
-std::optional<int> members_in(const auto& message) {
-  if (!message.has_members()) return std::nullopt;
-  return static_cast<int>(std::min<std::uint32_t>(message.members(), UINT16_MAX));
-}
-
-void write_ranges(const fusion::Ranges& ranges, auto& message) {
+void write_ranges(const witnesses::Ranges& ranges, auto& message) {
   message.clear_ranges_m();
   for (const float range_m : ranges) message.add_ranges_m(static_cast<std::uint32_t>(std::ceil(range_m)));
 }
@@ -126,7 +120,7 @@ void Neighbours::note_range(float range_m, Vec2 standpoint, Instant now) {
   }
 }
 
-bool Neighbours::would_be_lost_unseen(const fusion::Arrival& arrival, Instant now) const {
+bool Neighbours::would_be_lost_unseen(const intake::Arrival& arrival, Instant now) const {
   std::vector<RegionId> near;
   const auto is_unheeded = [&](const Detection& object) {
     const Size size = size_or_typical(object.size, object.kind);
@@ -140,11 +134,15 @@ bool Neighbours::would_be_lost_unseen(const fusion::Arrival& arrival, Instant no
                         size};
     near.clear();
     city_.regions_near(place, extent_m, near);
+    // While the roads change, another region may have either set, and its ground is that of both.
+    const bool has_two_maps = !city_.plan().other_segments.empty();
+    if (has_two_maps) near = city_.regions_that_see_into(self_, kLongestRangeM);
     return std::ranges::any_of(near, [&](RegionId region) {
-      const Area& area = city_.tracked_area(region);
-      if (region == self_ || !(area.contains(place) || (extent_m > 0 && area.meets(box)))) return false;
       const Neighbour* found = find(region);
-      return found == nullptr || now >= found->heeds_until;
+      if (region == self_ || (found != nullptr && now < found->heeds_until)) return false;
+      if (has_two_maps) return city_.served_area(region).comes_within(kTrackingMarginM + extent_m, place);
+      const Area& area = city_.tracked_area(region);
+      return area.contains(place) || (extent_m > 0 && area.meets(box));
     });
   };
   const Detection body{.heading_deg = arrival.report.heading(), .size = arrival.report.size};
@@ -158,16 +156,14 @@ void Neighbours::expect_views(Neighbour& neighbour, Instant until) {
   if (!was_awaited && awaits(neighbour)) owe_reply(neighbour);
 }
 
-void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arrival, const ReportName& name,
-                       const std::optional<Stamp>& stamp, bool only_shown) {
+void Neighbours::share(const fusion::Engine& engine, const intake::Arrival& arrival, const ReportName& name,
+                       const std::optional<Stamp>& stamp, bool only_shown, float reach_m) {
   near_.clear();
-  city_.regions_near(arrival.position, engine.last_reach_m(), near_);
+  city_.regions_near(arrival.position, reach_m, near_);
   fusion::ViewWriter writer(engine.last_view());
   for (const RegionId region : near_) {
     if (region == self_) continue;
     Neighbour& neighbour = of(region);
-    if (neighbour.members && neighbour.is_late(arrival.measured) && has_driven_into(region, arrival.position))
-      ++*neighbour.members;
     if (neighbour.tracked == nullptr) neighbour.tracked = &city_.tracked_area(region);
     view_.clear();
     if (!writer.write(*neighbour.tracked, view_)) continue;
@@ -181,8 +177,13 @@ void Neighbours::share(const fusion::Engine& engine, const fusion::Arrival& arri
     if (const Bytes& sight = engine.last_view().sight; !sight.empty())
       view.mutable_sight()->assign(reinterpret_cast<const char*>(sight.data()), sight.size());
     view.set_only_shown(only_shown);
+    view.set_gaze(clearance::packed_gaze(neighbour.wants_gazes, arrival, engine));
     view.set_age_is_guessed(arrival.age_is_guessed);
-    if (stamp) *view.mutable_stamp() = schema::to_message(*stamp);
+    if (stamp) {
+      *view.mutable_stamp() = schema::to_message(*stamp);
+    } else {
+      view.set_withheld(raw(engine.last_view().withheld));
+    }
     if (stamp && engine.last_interval() > kSlowInterval) {
       neighbour.slow.insert(arrival.sender.vehicle);
     } else {
@@ -218,11 +219,14 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
   const Duration slowest_listing = schema::duration_of(batch.slowest_listing_us());
   if (had_views || batch.in_reach()) expect_views(neighbour, now + kListenFor);
   neighbour.heard = now;
+  neighbour.wants_gazes = batch.wants_gazes();
   if (departure.earliest) neighbour.distance.note(now - *departure.earliest, now);
   if (std::exchange(neighbour.sees_further, batch.in_reach()) != batch.in_reach()) owe_reply(neighbour);
   neighbour.heeds_until = batch.heeds_reach() ? weight_until(batch, departure) : Instant::min();
   if (!was_awaited && awaits(neighbour)) neighbour.advance_to(now);
-  if (had_views && (!departure.earliest || now - neighbour.sent >= kReplyGap)) owe_reply(neighbour);
+  // A region with no vehicles of its own still answers once a round, so that its neighbours may hand off to
+  // it.
+  if (had_views && (!departure.earliest || now - neighbour.sent >= kRound)) owe_reply(neighbour);
   std::optional<Instant> attested;
   if (departure.earliest && batch.has_complete_to_age_us())
     attested = *departure.earliest - schema::duration_of(batch.complete_to_age_us());
@@ -256,7 +260,6 @@ void Neighbours::account_for(RegionId from, const pb::ViewBatch& batch, const De
          false,
          disc.has_reporting() ? std::optional(VehicleId{disc.reporting()}) : std::nullopt});
   neighbour.ranges = ranges_in(batch);
-  neighbour.members = batch.roads_digest() == city_.roads_digest() ? members_in(batch) : std::nullopt;
   const bool in_step =
       batch.batches() == std::exchange(neighbour.batches_heard, batch.batches()) + (had_views ? 1 : 0);
   // While a new map spreads, the two may disagree on what concerns this region.
@@ -309,12 +312,6 @@ void Neighbours::note_missing_vote(RegionId from, Instant now) {
     neighbour.votes_from = now + kWitnessesBackWithin;
 }
 
-// Only one report of such a vehicle is accepted here.
-bool Neighbours::has_driven_into(RegionId region, Vec2 place) const {
-  const auto segment = city_.serving_segment(place, self_);
-  return segment && city_.segment(*segment).region == region;
-}
-
 bool Neighbours::just_heard(RegionId region, Instant now) const {
   const Neighbour* found = find(region);
   return found != nullptr && now - found->heard < kJustHeard;
@@ -330,7 +327,6 @@ bool Neighbours::listen(bool listening) {
   if (std::exchange(listening_, listening) == listening) return false;
   for (auto& [region, neighbour] : neighbours_) {
     if (awaits(neighbour)) owe_reply(neighbour);
-    if (listening) neighbour.members.reset();
   }
   return listening;
 }
@@ -341,27 +337,18 @@ bool Neighbours::complete(Instant now) const {
 }
 
 // A silent region's vehicles may be anywhere on its ground. They see as far as it last said, and any number
-// may have come that see as far as most here. But the members of one that has stopped hear its vehicles, and
-// only those that they lack are unaccounted for. Either way, one more may have set out.
+// may have come that see as far as most here. That holds even if its members say that it has stopped, since a
+// majority may be serving it beyond a cut.
 void Neighbours::add_silent(RegionId region, const Neighbour& neighbour, float own_range_m, Instant now) {
   const Area& ground = city_.served_area(region);
   const auto add = [&](float range_m, int vehicles, bool is_supposed = false) {
-    without_votes_.push_back({{}, fusion::Whereabouts::kAnywhere, range_m, vehicles, &ground, is_supposed});
+    without_votes_.push_back(
+        {{}, witnesses::Whereabouts::kAnywhere, range_m, vehicles, &ground, is_supposed});
   };
-  const float usual_m = std::max({neighbour.ranges.back(), own_range_m, trust::kLookRangeM});
+  const float usual_m = std::max({neighbour.ranges.back(), own_range_m, sight::kLookRangeM});
   const auto unserved =
-      neighbour.sees_further ? fusion::Unserved{kLongestRangeM} : post_.outlet().unserved_in(region, now);
-  if (unserved && unserved->vehicles && neighbour.members) {
-    for (const fusion::Whereabouts& one : *unserved->vehicles)
-      without_votes_.emplace_back(one).ground = &ground;
-    const auto lacking = static_cast<int>(*neighbour.members - std::ssize(*unserved->vehicles));
-    const int farthest = std::clamp<int>(lacking, 0, std::tuple_size_v<fusion::Ranges>);
-    for (const float range_m : std::span(neighbour.ranges).first(farthest))
-      add(std::max(range_m, usual_m), 1);
-    if (lacking > farthest) add(usual_m, lacking - farthest);
-    return add(usual_m, 1, true);
-  }
-  add(usual_m, fusion::Whereabouts::kAnyNumber);
+      neighbour.sees_further ? witnesses::Unserved{kLongestRangeM} : post_.outlet().unserved_in(region, now);
+  add(usual_m, witnesses::Whereabouts::kAnyNumber);
   for (const float range_m : neighbour.ranges) {
     if (range_m > usual_m) add(range_m, 1);
   }
@@ -369,7 +356,7 @@ void Neighbours::add_silent(RegionId region, const Neighbour& neighbour, float o
 }
 
 // The first votes lapse well before the last, so a late batch is enough.
-std::span<const fusion::Whereabouts> Neighbours::without_votes(const fusion::Ranges& own, Instant now) {
+std::span<const witnesses::Whereabouts> Neighbours::without_votes(const witnesses::Ranges& own, Instant now) {
   without_votes_.clear();
   for (const auto& [region, neighbour] : neighbours_) {
     if (!awaits(neighbour)) continue;
@@ -384,20 +371,17 @@ std::span<const fusion::Whereabouts> Neighbours::without_votes(const fusion::Ran
 
 void Neighbours::save(pb::SavedAbsentees& out) const {
   for (const auto& [region, neighbour] : neighbours_) {
-    if (neighbour.ranges.front() == 0 && !(neighbour.members && awaits(neighbour))) continue;
+    if (neighbour.ranges.front() == 0) continue;
     pb::SavedAbsentees::Neighbour& saved = *out.add_neighbours();
     saved.set_region(raw(region));
     write_ranges(neighbour.ranges, saved);
-    if (neighbour.members && awaits(neighbour)) saved.set_members(*neighbour.members);
   }
 }
 
 void Neighbours::restore(const pb::SavedAbsentees& saved) {
   for (const pb::SavedAbsentees::Neighbour& one : saved.neighbours()) {
     if (one.region() >= city_.region_count()) continue;
-    Neighbour& neighbour = of(static_cast<RegionId>(one.region()));
-    neighbour.ranges = ranges_in(one);
-    neighbour.members = members_in(one);
+    of(static_cast<RegionId>(one.region())).ranges = ranges_in(one);
   }
 }
 
@@ -407,6 +391,8 @@ bool Neighbours::any_listens(Instant now) const {
 }
 
 Instant Neighbours::flush(const Attestation& own, Now now) {
+  const std::size_t news = own.haze.size() + own.lacking.size();
+  anything_queued_ |= renews_unasked_ && news > 0;
   const Instant due = anything_queued_ ? next_flush_ : next_pulse_;
   if (now.mono < due) return due;
   next_pulse_ = Instant::max();
@@ -417,7 +403,7 @@ Instant Neighbours::flush(const Attestation& own, Now now) {
   };
   for (auto& [region, neighbour] : neighbours_) {
     const bool pulses = awaits(neighbour) || now.mono < neighbour.listens_until ||
-                        (renews_unasked_ && !neighbour.slow.empty());
+                        (renews_unasked_ && news + neighbour.slow.size() > 0);
     // A batch that left during a commit attested less than its date, so the next is due sooner.
     const Instant pulsed = own.through > neighbour.attested ? neighbour.attested : neighbour.sent;
     const int views = neighbour.outgoing.views().views_size();
@@ -467,14 +453,15 @@ void Neighbours::send(RegionId to, Neighbour& neighbour, const Attestation& own,
   batch.set_just_took_over(own.just_took_over);
   batch.set_slowest_listing_us(own.slowest_listing.count());
   batch.set_last(own.last);
+  batch.set_wants_gazes(own.wants_gazes);
   batch.set_roads_digest(city_.roads_digest());
   write_ranges(own.ranges, batch);
-  batch.set_members(own.members);
+  batch.mutable_haze()->assign(own.haze.begin(), own.haze.end());
   batch.clear_lacking_segments();
   for (const SegmentId segment : own.lacking) {
     if (city_.segment(segment).region == to) batch.add_lacking_segments(raw(segment));
   }
-  for (const fusion::Whereabouts& some : own.absentees) {
+  for (const witnesses::Whereabouts& some : own.absentees) {
     pb::Whereabouts& disc = *batch.add_absentees();
     disc.set_x(some.centre.x);
     disc.set_y(some.centre.y);

@@ -12,8 +12,8 @@
 
 namespace harborline::region {
 
-using fusion::incomplete_for;
-using fusion::kIncompleteFor;
+using witnesses::incomplete_for;
+using witnesses::kIncompleteFor;
 
 // Every region listens for sensors of this range, since one may set out beyond a cut, where it can't be told
 // of. More sends more pulses, and spreads a fault's marks further.
@@ -29,10 +29,11 @@ struct Attestation {
   bool just_took_over = false;
   Duration slowest_listing{};
   bool last = false;
-  std::span<const fusion::Whereabouts> absentees;
-  fusion::Ranges ranges{};
-  int members = 0;
+  std::span<const witnesses::Whereabouts> absentees;
+  witnesses::Ranges ranges{};
   std::span<const SegmentId> lacking;  // Its vehicles that miss turns could see into these.
+  ByteView haze;
+  bool wants_gazes = false;
 };
 
 // Until when the stamps in a neighbour's batch give weight.
@@ -49,8 +50,8 @@ class Neighbours {
   Neighbours(const City& city, RegionId self, Post& post, StandingStamp standing_stamp, Instant now);
 
   // Queues the report that the engine fused last.
-  void share(const fusion::Engine& engine, const fusion::Arrival& arrival, const ReportName& name,
-             const std::optional<Stamp>& stamp, bool only_shown);
+  void share(const fusion::Engine& engine, const intake::Arrival& arrival, const ReportName& name,
+             const std::optional<Stamp>& stamp, bool only_shown, float reach_m);
   // Renews the votes that a slow vehicle's last holder shared, for as long as they stand here.
   void renew_for(VehicleId vehicle, const fusion::Engine::Outlook& outlook);
   // Queues the denials of the view that it fused last, for the holder that sent it.
@@ -66,19 +67,20 @@ class Neighbours {
 
   // Returns whether it begins to.
   bool listen(bool listening);
-  // Where no region ever listens, pulses must still carry the renewals of slow witnesses' stamps.
-  void renew_unasked() { renews_unasked_ = true; }
+  // Where no region ever listens, pulses must still carry the renewals of slow witnesses' stamps, the haze,
+  // and what scenes lack.
+  void renew_unasked(bool unasked) { renews_unasked_ = unasked; }
   // Listens to every region from which a sensor of that range could see into this one's scenes.
   void listen_as_far_as(float range_m);
   // A vehicle here says that it sees this far, so those within its reach must listen before it sees anything.
   void note_range(float range_m, Vec2 standpoint, Instant now);
   // Whether the report lists an object beyond the range that regions expect, for a region that would not
   // miss it if the link were cut.
-  bool would_be_lost_unseen(const fusion::Arrival& arrival, Instant now) const;
+  bool would_be_lost_unseen(const intake::Arrival& arrival, Instant now) const;
   bool complete(Instant now) const;
   // Where their vehicles may be, whose votes don't count here now. `own` is how far this region's see. Valid
   // until the next call.
-  std::span<const fusion::Whereabouts> without_votes(const fusion::Ranges& own, Instant now);
+  std::span<const witnesses::Whereabouts> without_votes(const witnesses::Ranges& own, Instant now);
   // What they have told of their vehicles' ranges, since a next leader may never hear from them.
   void save(pb::SavedAbsentees& out) const;
   void restore(const pb::SavedAbsentees& saved);
@@ -120,6 +122,7 @@ class Neighbours {
     Instant sent{-1h};
     Instant attested{-1h};  // By the last batch. As `sent`, if that attested nothing.
     bool owed_reply = false;
+    bool wants_gazes = false;
     Instant listens_until{-1h};
     Instant in_reach_until{-1h};  // Of a sensor here that sees further than regions expect.
 
@@ -137,9 +140,8 @@ class Neighbours {
     Instant lost_views{-1h};
     Instant all_seen_until{-1h};  // Each of its witnesses has a view here, with weight or without.
     Instant votes_resumed{-1h};
-    std::vector<fusion::Whereabouts> absentees;  // These two are by its last batch.
-    fusion::Ranges ranges{};
-    std::optional<int> members;  // By that too, with those that have since driven there from here.
+    std::vector<witnesses::Whereabouts> absentees;  // These two are by its last batch.
+    witnesses::Ranges ranges{};
   };
 
   static void hear_last_leader(Neighbour& neighbour, const pb::ViewBatch& batch, Epoch epoch, bool dropped,
@@ -149,7 +151,6 @@ class Neighbours {
   bool awaits(const Neighbour& neighbour) const;
   void expect_views(Neighbour& neighbour, Instant until);
   void add_silent(RegionId region, const Neighbour& neighbour, float own_range_m, Instant now);
-  bool has_driven_into(RegionId region, Vec2 place) const;
   void owe_reply(Neighbour& neighbour);
   void renew_votes(Neighbour& neighbour, Instant lease_from, Instant now);
   void send(RegionId to, Neighbour& neighbour, const Attestation& own, Now now);
@@ -170,7 +171,7 @@ class Neighbours {
   Instant next_flush_;
   Instant next_pulse_ = Instant::max();
   std::vector<RegionId> near_;
-  std::vector<fusion::Whereabouts> without_votes_;
+  std::vector<witnesses::Whereabouts> without_votes_;
   Bytes view_;
 };
 

@@ -6,9 +6,10 @@
 
 #include "base/bytes.h"
 #include "custody/shelf.h"
-#include "fusion/whereabouts.h"
 #include "model/records.h"
+#include "record/shared_rows.h"
 #include "region/messages.h"
+#include "witnesses/whereabouts.h"
 
 namespace harborline::region {
 
@@ -19,6 +20,7 @@ struct Waiter {
   Instant arrived;
   bool hurried = false;  // The lane is behind, so the report may be shown and not judged.
   bool stale = false;    // Of its answer, once it has one.
+  bool wants_ground = false;
 };
 
 // The synced outcome of an operator's inquiry.
@@ -26,6 +28,7 @@ struct Finding {
   Bytes return_address;
   Bytes dossier;        // Empty if the vehicle has never reported.
   std::string refusal;  // Why the order was not carried out, if it wasn't.
+  bool is_of_order = false;
 };
 
 // Where a region's results go. No call may re-enter the region.
@@ -37,6 +40,8 @@ class Outlet {
   virtual void send(RegionId to, MessageKind kind, Bytes message, Now now) = 0;
   // Whether anyone reads this region's scenes from the feed.
   virtual bool watched() const = 0;
+  // And wants their ground.
+  virtual bool wants_ground() const { return false; }
   // Whether the time of day that the region is given may be wrong.
   virtual bool time_is_unconfirmed(Instant /*now*/) const { return false; }
   // Whether vehicles or other leaders have borne it out, which is more than the absence of doubt.
@@ -50,7 +55,7 @@ class Outlet {
   // Whether the operator whose order this envelope has may still give it.
   virtual bool still_allows(ByteView /*envelope*/) const { return true; }
   // Nothing, unless that region is known to have no leader.
-  virtual std::optional<fusion::Unserved> unserved_in(RegionId /*region*/, Instant /*now*/) const {
+  virtual std::optional<witnesses::Unserved> unserved_in(RegionId /*region*/, Instant /*now*/) const {
     return std::nullopt;
   }
   // Calls `part` with each index below `count`, on any threads, and returns when all have ended.
@@ -58,6 +63,17 @@ class Outlet {
     for (std::size_t index = 0; index < count; ++index) part(index);
   }
   virtual custody::Shelf shelf() { return {}; }
+  // The node's. There are none where nothing can be lost.
+  virtual const record::SharedRows& rows() const {
+    static const record::SharedRows none;
+    return none;
+  }
+  // Rows that are committed here, and may be news to every node.
+  virtual void share(const record::Rows& /*rows*/) {}
+  // That its home had reached before the vehicle had a key. Zero if that is not known.
+  virtual Epoch home_epoch(VehicleId /*vehicle*/) const { return {}; }
+  // Until then, a dossier that 0.7.0 found to be behind has no weight.
+  virtual bool has_format_of_rows() const { return true; }
   virtual void publish(const Record& record) = 0;
   virtual void settle(Finding finding) = 0;
 };

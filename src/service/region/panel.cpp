@@ -4,8 +4,8 @@ namespace harborline::region {
 
 using fusion::Engine;
 
-Panel::Panel(const City& city, RegionId region, const trust::SensorModel& model,
-             std::unique_ptr<trust::Observer> observer, std::size_t engines, Outlet& outlet)
+Panel::Panel(const City& city, RegionId region, const judge::SensorModel& model,
+             std::unique_ptr<judge::Observer> observer, std::size_t engines, Outlet& outlet)
     : city_(city),
       region_(region),
       model_(model),
@@ -19,7 +19,7 @@ void Panel::resize(std::size_t engines, Instant now) {
   while (size() > engines) clerks_.pop_back();
   while (size() < engines) {
     Desk& clerk = clerks_.emplace_back(city_, region_, model_);
-    clerk.judges_from = now + fusion::kReportedWithin;
+    clerk.judges_from = now + witnesses::kReportedWithin;
     clerk.engine.ids() = chief().ids();
     clerk.engine.ids().take_share(clerks_.size(), kMostEngines);
   }
@@ -80,24 +80,24 @@ fusion::Load Panel::end_round(Instant now) {
     loads.at(desk) = at(desk).engine.end_round(now);
   });
   // Only the engine that judges a sender allows for its being slower than it has yet shown.
-  fusion::Coverage& coverage = chief().coverage();
+  witnesses::Losses& losses = chief().witnesses().losses();
   for (Desk& clerk : clerks_)
-    coverage.note_listing(
-        std::max(coverage.slowest_listing(now), clerk.engine.coverage().slowest_listing(now)));
+    losses.note_listing(
+        std::max(losses.slowest_listing(now), clerk.engine.witnesses().losses().slowest_listing(now)));
   fusion::Load all;
   for (const fusion::Load& load : loads)
     all = {all.pairs + load.pairs, all.sums + load.sums, all.second_tier + load.second_tier};
   return all;
 }
 
-void Panel::lack_beyond(std::span<const fusion::Whereabouts> missing) {
-  chief().coverage().lack_beyond(missing);
+void Panel::lack_beyond(std::span<const witnesses::Whereabouts> missing) {
+  chief().witnesses().absentees().lack_beyond(missing);
   if (clerks_.empty()) return;
   std::vector all(missing.begin(), missing.end());
-  std::ranges::copy(chief().coverage().missing(), std::back_inserter(all));
+  std::ranges::copy(chief().witnesses().absentees().to_tell(), std::back_inserter(all));
   for (Desk& clerk : clerks_) {
-    clerk.engine.coverage().lack_beyond(all);
-    clerk.engine.coverage().share_losses_of(chief().coverage());
+    clerk.engine.witnesses().absentees().lack_beyond(all);
+    clerk.engine.witnesses().losses().share(chief().witnesses().losses());
   }
 }
 

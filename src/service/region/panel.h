@@ -20,8 +20,8 @@ class Panel {
   static constexpr std::size_t kMostEngines = 4;
 
   // So many engines begin together, and judge at once.
-  Panel(const City& city, RegionId region, const trust::SensorModel& model,
-        std::unique_ptr<trust::Observer> observer, std::size_t engines, Outlet& outlet);
+  Panel(const City& city, RegionId region, const judge::SensorModel& model,
+        std::unique_ptr<judge::Observer> observer, std::size_t engines, Outlet& outlet);
 
   fusion::Engine& chief() { return chief_.engine; }
   std::size_t size() const { return 1 + clerks_.size(); }
@@ -55,12 +55,12 @@ class Panel {
   fusion::Load end_round(Instant now);
   // Only the chief keeps the roll of the region's vehicles, so a clerk is told of those that are missing too,
   // and of lost reports.
-  void lack_beyond(std::span<const fusion::Whereabouts> missing);
+  void lack_beyond(std::span<const witnesses::Whereabouts> missing);
 
  private:
   struct Desk {
-    Desk(const City& city, RegionId region, const trust::SensorModel& model,
-         std::unique_ptr<trust::Observer> observer = nullptr)
+    Desk(const City& city, RegionId region, const judge::SensorModel& model,
+         std::unique_ptr<judge::Observer> observer = nullptr)
         : engine(city, region, model, std::move(observer)) {}
 
     fusion::Engine engine;
@@ -72,7 +72,7 @@ class Panel {
 
   const City& city_;
   RegionId region_;
-  const trust::SensorModel& model_;
+  const judge::SensorModel& model_;
   Outlet& outlet_;
   Desk chief_;
   std::deque<Desk> clerks_;

@@ -12,16 +12,18 @@
 namespace harborline::region {
 namespace {
 
-fusion::Member member_in(const pb::SavedAbsentees::Member& saved) {
+witnesses::Member member_in(const pb::SavedAbsentees::Member& saved) {
   return {VehicleId{saved.vehicle()},
           {saved.x(), saved.y()},
           saved.speed_mps(),
           saved.range_m(),
           schema::duration_of(saved.silent_us()),
-          !saved.has_dossier()};
+          !saved.has_dossier(),
+          {},
+          saved.is_awaited()};
 }
 
-void write(const fusion::Member& member, pb::SavedAbsentees::Member& out) {
+void write(const witnesses::Member& member, pb::SavedAbsentees::Member& out) {
   out.set_vehicle(raw(member.vehicle));
   out.set_x(member.place.x);
   out.set_y(member.place.y);
@@ -29,7 +31,8 @@ void write(const fusion::Member& member, pb::SavedAbsentees::Member& out) {
   out.set_range_m(member.range_m);
   out.set_silent_us(member.silent.count());
   out.set_has_dossier(!member.lacks_dossier);
-  out.set_dissents(member.lost_word == fusion::LostWord::kDissenting);
+  out.set_is_awaited(member.was_awaited);
+  out.set_dissents(member.lost_word == witnesses::LostWord::kDissenting);
 }
 
 }  // namespace
@@ -58,32 +61,22 @@ Region::Region(const Setup& setup, const State& committed, Instant commit_sent, 
   if (raw(setup.epoch) >> kEpochBits != 0)
     throw Error("the epoch of region r{} is too high for a frame number", raw(setup.id));
   neighbours_.listen(setup.durable);
-  if (!setup.durable) neighbours_.renew_unasked();
-  if (upgrade_.empty()) {
-    restore(committed, now);
-  } else {
-    State upgraded = committed;
-    apply_changes(upgrade_, upgraded);
-    restore(upgraded, now);
-    sync_now_ = true;
-  }
+  neighbours_.renew_unasked(!setup.durable);
+  sync_now_ = !upgrade_.empty();
+  restore(committed, now);
+  const Duration age = restore_round(committed, now);
   // What the last leader heard after its last commit is gone.
   if (raw(setup.epoch) > 1) {
     expect_members(now);
-    coverage_.note_takeover(now.mono);
+    witnesses_.note_takeover(now.mono);
   }
-  panel_.lack_beyond(neighbours_.without_votes(coverage_.ranges(), now.mono));
+  panel_.together([&](fusion::Engine& engine) { Tenures::restore(committed, age, engine, now.mono); });
+  panel_.lack_beyond(neighbours_.without_votes(witnesses_.ranges(), now.mono));
 }
 
-// Working state can be made again, so whatever of it can't be read is left out.
 void Region::restore(const State& committed, Now now) {
   custody_.restore(committed, now.mono);
-  // While nobody has weight anyway, it waits for the operator's vouch, which may mend much.
-  if (!lacks_commits_) cross_check_ = {setup_.id, setup_.city.region_count(), setup_.restart, committed};
-  if (cross_check_.is_open()) custody_.ask_homes_again(now.mono);
-  if (lacks_commits_ || cross_check_.follows_vouch()) custody_.doubt_pointers();
   holdings_.restore(committed, custody_, lacks_commits_, now.mono);
-  for (const auto& [vehicle, resident] : holdings_.in_order()) quarantine_until_checked(vehicle, *resident);
   archive_ = Archive(committed);
   if (const ByteView stored = value_of(committed, kRollbackKey); !stored.empty())
     rollback_seen_ =
@@ -92,33 +85,43 @@ void Region::restore(const State& committed, Now now) {
   stamps_.restore(value_of(committed, kStampsKey), now.mono);
   for (const auto& [vehicle, resident] : holdings_.in_order())
     stamps_.adopt(vehicle, resident->synced.value_or(Stamp{}), now.mono);
-  const ByteView saved = value_of(committed, kTracksKey);
-  const auto tracks = schema::parse<pb::SavedTracks>(saved);
+  follow_doubt(committed, now);
+}
+
+// Working state can be made again, so whatever of it can't be read is left out. Returns its age.
+Duration Region::restore_round(const State& committed, Now now) {
+  const auto round =
+      schema::parse<pb::SavedTracks>(value_of(committed, kTracksKey)).value_or(pb::SavedTracks{});
   // Each takeover commits its epoch, so the ids that a leader skips to are its own before it shows one.
-  const std::uint32_t leaders = std::max(raw(setup_.epoch) - (tracks ? tracks->epoch() : 0), 1U) - 1;
+  const std::uint32_t leaders = std::max(raw(setup_.epoch) - round.epoch(), 1U) - 1;
   panel_.each([=](fusion::Engine& engine) { engine.skip_ids_of(leaders); });
   panel_.each([this](fusion::Engine& engine) { engine.ids().belong_to(incarnation_of(setup_.epoch)); });
-  if (saved.empty() || !tracks) {
-    // A power cut has taken the knowledge of how slow its vehicles are.
-    if (!holdings_.all().empty()) coverage_.inherit_listing(fusion::kSightingStands);
-    return;
-  }
-  coverage_.inherit_listing(schema::duration_of(tracks->slowest_listing_us()));
-  saved_rumours_ = tracks->has_rumours();
+  // Only the latest round says who was sending. With any other, the slowest of senders may have been.
+  const bool is_unused = !committed.contains(kFormatKey);
+  const bool is_latest =
+      round.time_of_day_us() != 0 && !setup_.restart.awaits_panel &&
+      std::ranges::equal(value_of(committed, kDoubtKey), value_of(committed, kProbationKey));
+  witnesses_.losses().inherit_listing(is_latest || is_unused ? schema::duration_of(round.slowest_listing_us())
+                                                             : intake::kSightingStands);
+  witnesses_.roll().inherited_lag =
+      std::max(schema::duration_of(round.slowest_listing_us()) - tracker::kShortestInterval, Duration{});
+  saved_rumours_ = round.has_rumours();
   if (saved_rumours_) {
     rumours_until_ = now.mono + fusion::Rumours::kLongestLife;
     for (const SegmentId segment : setup_.city.segments_of(setup_.id))
-      framer_.note_lack(segment, rumours_until_);
+      witnesses_.losses().place(segment, rumours_until_);
   }
-  for (const auto& member : tracks->absentees().members()) coverage_.expect(member_in(member), now.mono);
-  for (const auto& one : tracks->absentees().silent()) {
-    fusion::Member member = member_in(one);
-    member.lost_word = one.dissents() ? fusion::LostWord::kDissenting : fusion::LostWord::kAny;
-    coverage_.inherit_silent(member, now.mono);
+  for (const auto& member : round.absentees().members())
+    witnesses_.roll().expect(member_in(member), now.mono);
+  for (const auto& one : round.absentees().silent()) {
+    witnesses::Member member = member_in(one);
+    member.lost_word = one.dissents() ? witnesses::LostWord::kDissenting : witnesses::LostWord::kAny;
+    witnesses_.roll().inherit_silent(member, now.mono);
   }
-  neighbours_.restore(tracks->absentees());
-  if (tracks->has_surely_past_us()) inherited_past_ = schema::time_of(tracks->surely_past_us());
-  if (!tracks->tracks().empty()) restore_tracks(*tracks, now);
+  neighbours_.restore(round.absentees());
+  if (round.has_surely_past_us()) inherited_past_ = schema::time_of(round.surely_past_us());
+  if (!round.tracks().empty()) restore_tracks(round, now);
+  return std::max(now.wall - schema::time_of(round.time_of_day_us()), Duration{});
 }
 
 void Region::restore_tracks(const pb::SavedTracks& saved, Now now) {
@@ -156,17 +159,17 @@ void Region::check_clock_that_restored(WallTime date, Instant now) {
 }
 
 void Region::note_rival(Instant now) {
-  coverage_.note_rival(now);
+  witnesses_.note_rival(now);
   if (setup_.durable) panel_.each([=](fusion::Engine& engine) { engine.note_outage(now); });
 }
 
 void Region::note_cut(Instant now) {
-  coverage_.note_cut(now);
+  witnesses_.absentees().note_cut(now);
   panel_.each([=](fusion::Engine& engine) { engine.note_outage(now); });
 }
 
 void Region::note_unheard_member(Instant now) {
-  coverage_.note_takeover(now);
+  witnesses_.note_takeover(now);
   panel_.each([=](fusion::Engine& engine) { engine.note_outage(now); });
 }
 
@@ -177,15 +180,16 @@ void Region::expect_members(Now now) {
     if (resident->dossier.bearings.position) newest = std::max(newest, resident->dossier.judged_at());
   }
   for (const auto& [vehicle, resident] : holdings_.in_order()) {
-    if (resident->dossier.judged_at() >= newest - fusion::kReportedWithin)
-      expect_member(vehicle, *resident, now, fusion::LostWord::kAny);
+    if (resident->dossier.judged_at() >= newest - witnesses::kReportedWithin)
+      expect_member(vehicle, *resident, now, witnesses::LostWord::kAny);
   }
 }
 
-void Region::expect_member(VehicleId vehicle, const Resident& resident, Now now, fusion::LostWord lost_word) {
-  const trust::Bearings& bearings = resident.dossier.bearings;
+void Region::expect_member(VehicleId vehicle, const Resident& resident, Now now,
+                           witnesses::LostWord lost_word) {
+  const judge::Bearings& bearings = resident.dossier.bearings;
   if (!bearings.position || bearings.on_trial || resident.dossier.stamp().down_weighted()) return;
-  coverage_.expect(
+  witnesses_.roll().expect(
       {vehicle, *bearings.position, bearings.speed_mps, bearings.range_m.value_or(kExpectedRangeM),
        std::max(now.wall - resident.dossier.judged_at(), Duration{}), false, lost_word},
       now.mono);
@@ -200,14 +204,15 @@ void Region::stop_leading(bool had_no_rival, Now now) {
 Attestation Region::attest(Instant now) {
   shedding_.heed_drops(panel_, now);
   attested_ = std::max(attested_, std::min(now, std::max(led_at_, led_until_) + kAttestFor));
-  return {.through = coverage_.has_no_gap(now) ? std::optional(attested_) : std::nullopt,
+  return {.through = witnesses_.losses().has_no_gap(now) ? std::optional(attested_) : std::nullopt,
           .lease_from = lease_from_,
-          .just_took_over = coverage_.just_took_over(now),
-          .slowest_listing = coverage_.slowest_listing(now),
-          .absentees = coverage_.missing(),
-          .ranges = coverage_.ranges(),
-          .members = coverage_.members(),
-          .lacking = shedding_.lacking(now)};
+          .just_took_over = witnesses_.losses().just_took_over(now),
+          .slowest_listing = witnesses_.losses().slowest_listing(now),
+          .absentees = witnesses_.absentees().to_tell(),
+          .ranges = witnesses_.ranges(),
+          .lacking = shedding_.lacking(now),
+          .haze = engine_.weather().word_on_haze(),
+          .wants_gazes = framer_.clearance().is_asked(now)};
 }
 
 // A flag's old weight must end in time however slow its commit is, so no lease runs from after it was raised.
@@ -227,7 +232,7 @@ bool Region::has_majority(Instant now) const {
 bool Region::may_sleep(Instant now) const {
   return setup_.durable && is_idle(proposal_.sent) && holdings_.all().empty() && custody_.idle() &&
          !custody_.has_changes() && !custody_.awaits_sync() && !sync_now_ && !neighbours_.any_listens(now) &&
-         trusted(now);
+         !archive_.has_suspects() && trusted(now);
 }
 
 void Region::wake(Instant now) {
@@ -236,9 +241,28 @@ void Region::wake(Instant now) {
   commit_early_ = true;
 }
 
+// One on probation is not. If a whole fleet had no vote on the time, a wrong clock would keep it there.
 bool Region::is_down_weighted(VehicleId vehicle) const {
   const auto stamp = stamps_.highest(vehicle);
-  return stamp && stamp->down_weighted();
+  return stamp && stamp->say() == 0;
+}
+
+bool Region::is_suspect(VehicleId vehicle) const {
+  const auto held = holdings_.all().find(vehicle);
+  return held != holdings_.all().end() &&
+         std::ranges::any_of(held->second.dossier.pairs, &judge::Pair::second_tier) &&
+         !is_down_weighted(vehicle);
+}
+
+// 0.7.0 would never let go of those of a vehicle that is not flagged.
+bool Region::wants_originals(VehicleId vehicle, WallTime now) const {
+  return archive_.wants_originals(vehicle, now) || (outlet_.has_format_of_rows() && is_suspect(vehicle));
+}
+
+bool Region::keep(VehicleId vehicle, std::span<const Original> originals, Now now) {
+  wake(now.mono);
+  if (outlet_.has_format_of_rows() && is_suspect(vehicle)) archive_.suspect(vehicle, now.wall);
+  return archive_.keep(vehicle, originals);
 }
 
 std::size_t Region::dossiers_behind() const {
@@ -252,26 +276,27 @@ Departure Region::receive(RegionId from, ByteView message, Now now) {
   wake(now.mono);
   const Departure departure = post_.read(from, envelope->postmark(), now);
   if (envelope->has_views()) fuse_views(from, envelope->views(), departure, now);
-  if (envelope->has_stray_receipt()) coverage_.settle(VehicleId{envelope->stray_receipt()});
+  if (envelope->has_stray_receipt()) witnesses_.roll().settle(VehicleId{envelope->stray_receipt()});
   if (envelope->has_custody()) take_letter(from, envelope->custody(), now);
-  take_cross_check_mail(from, *envelope, now);
-  if (envelope->has_absorbed()) salvages_.settle(envelope->absorbed());
-  if (envelope->has_closed()) take_closed_flags(envelope->closed());
+  if (envelope->has_fall_taken()) note_fall_taken(envelope->fall_taken());
+  if (answer_cross_check(from, *envelope, now)) return departure;
   add_travel(*envelope, now.mono - departure.likeliest);
-  if (envelope->has_for_holder()) pass_to_holder(*envelope, std::nullopt, now);
+  if (envelope->for_holder().purpose_case() != pb::ForHolder::PURPOSE_NOT_SET)
+    pass_to_holder(*envelope, std::nullopt, now);
   return departure;
 }
 
 Instant Region::work(Now now) {
   retry_unfetched(now);
+  follow_rows(now);
   Instant next = Instant::max();
   if (neighbours_.listen(!is_idle(now.mono) && setup_.durable)) neighbours_due_ = now.mono + kWakeWithin;
-  panel_.lack_beyond(neighbours_.without_votes(coverage_.ranges(), now.mono));
+  panel_.lack_beyond(neighbours_.without_votes(witnesses_.ranges(), now.mono));
   // A successor may be answering vehicles that this leader doesn't hear.
   if (!has_majority(now.mono) && now.mono - led_at_ >= kTrustLease) note_rival(now.mono);
   if (now.mono < waking_until_ && !trusted(now.mono)) return waking_until_;
   const Attestation own = attest(now.mono);
-  const bool own_complete = coverage_.is_whole(now.mono) && now.mono - attested_ <= kViewsDueWithin;
+  const bool own_complete = witnesses_.losses().is_whole(now.mono) && now.mono - attested_ <= kViewsDueWithin;
   if (now.mono < frames_delayed_until_) {
     next = frames_delayed_until_;
   } else if (now.mono < neighbours_due_ && own_complete && !neighbours_.complete(now.mono)) {
@@ -287,9 +312,7 @@ Instant Region::work(Now now) {
   }
   next = std::min(next, neighbours_.flush(own, now));
   const auto round_due = [&] {
-    return is_idle(now.mono) && custody_.idle() && !cross_check_.is_open() && !salvages_.has_due()
-               ? next_load_record_
-               : next_round_;
+    return is_idle(now.mono) && custody_.idle() ? next_load_record_ : next_round_;
   };
   if (now.mono >= round_due()) end_round(now);
   return std::min(next, round_due());
@@ -300,9 +323,6 @@ void Region::end_round(Now now) {
   load_ = panel_.end_round(now.mono);
   admission_.forget_absent(now.mono);
   custody_.tick(now.mono);
-  continue_cross_check(now);
-  pass_on_salvage(now);
-  ask_about_old_flags(now);
   send_letters(now);
   if (now.mono >= next_load_record_) publish_load(now);
 }
@@ -339,7 +359,6 @@ Changes Region::prepare_commit(Now now) {
   save_record(changes, now);
   proposal_.has_round = active || (has_residents && (proposal_.is_urgent || !changes.empty())) ||
                         saved_rumours_ != (now.mono < rumours_until_);
-  cross_check_.prepare_commit(changes);
   if (proposal_.has_round) save_round(changes, now);
   return changes;
 }
@@ -360,12 +379,14 @@ void Region::save_record(Changes& changes, Now now) {
   changes = std::exchange(upgrade_, {});
   for (auto& [vehicle, finding] : std::exchange(open_inquiries_, {})) {
     if (const Resident* resident = holdings_.find(vehicle))
-      finding.dossier = trust::stored(resident->dossier);
+      finding.dossier = judge::stored(resident->dossier);
     proposal_.findings.push_back(std::move(finding));
   }
+  if (setup_.durable) proposal_.rows = holdings_.take_changed_rows();
   counters_.handoffs += holdings_.send_off(panel_, custody_, archive_.erased(), now.mono);
   holdings_.prepare_sync(custody_, changes);
-  archive_.prepare_sync([this](const FlagRecord& flag) { return holdings_.shows_closed(flag); }, changes);
+  archive_.release_suspects(now.wall);
+  archive_.prepare_sync([this](const FlagRecord& flag) { return is_closed(flag); }, changes);
   custody_.prepare_sync(changes);
   if (!std::exchange(rollback_noted_, false)) return;
   proposal_.rollback = now.wall;
@@ -392,6 +413,7 @@ void Region::save_round(Changes& changes, Now now) {
   saved_rumours_ = now.mono < rumours_until_;
   if (!setup_.durable) return;
   if (stamps_changed) changes.push_back({kStampsKey, stamps_.save()});
+  if (outlet_.has_format_of_rows()) tenures_.prepare_commit(engine_, now.mono, changes);
   pb::SavedTracks tracks;
   tracks.set_epoch(raw(setup_.epoch));
   tracks.set_time_of_day_us(schema::microseconds_of(now.wall));
@@ -399,10 +421,10 @@ void Region::save_round(Changes& changes, Now now) {
   if (const auto past = outlet_.surely_past(now)) tracks.set_surely_past_us(schema::microseconds_of(*past));
   tracks.set_misplaced_for_us(std::max(time_line_.in_error_until(now) - now.mono, Duration{}).count());
   tracks.set_has_rumours(saved_rumours_);
-  tracks.set_slowest_listing_us(coverage_.slowest_listing(now.mono).count());
-  for (const auto& member : coverage_.silent_to_hand_on(now.mono))
+  tracks.set_slowest_listing_us(witnesses_.losses().slowest_listing(now.mono).count());
+  for (const auto& member : witnesses_.silent_to_hand_on(now.mono))
     write(member, *tracks.mutable_absentees()->add_silent());
-  for (const auto& member : coverage_.to_hand_on(now.mono))
+  for (const auto& member : witnesses_.absentees().to_hand_on(now.mono))
     write(member, *tracks.mutable_absentees()->add_members());
   neighbours_.save(*tracks.mutable_absentees());
   tracks.set_tracks(packed.data(), packed.size());
@@ -429,9 +451,9 @@ void Region::committed(Now now) {
 
 void Region::use_record(Now now) {
   holdings_.synced();
+  if (!proposal_.rows.empty()) outlet_.share(std::exchange(proposal_.rows, {}));
   for (const Record& record : archive_.synced()) {
     counters_.flags += std::holds_alternative<FlagRecord>(record) ? 1 : 0;
-    if (const auto* flag = std::get_if<FlagRecord>(&record)) cross_check_.note_raised(*flag);
     outlet_.publish(record);
   }
   for (Finding& finding : std::exchange(proposal_.findings, {})) outlet_.settle(std::move(finding));

@@ -1,28 +1,28 @@
 #pragma once
 
+#include "model/restart.h"
 #include "region/admission.h"
 #include "region/archive.h"
-#include "region/cross_check.h"
 #include "region/framer.h"
 #include "region/holdings.h"
 #include "region/neighbours.h"
 #include "region/rhythm.h"
-#include "region/salvage.h"
 #include "region/shedding.h"
 #include "region/stamp_book.h"
+#include "region/tenures.h"
 #include "region/time_line.h"
 
 namespace harborline::region {
 
 struct Setup {
   const City& city;
-  const trust::SensorModel& model;
+  const judge::SensorModel& model;
   RegionId id{};
   Epoch epoch{};
   Duration round_phase{};  // Regions whose rounds end together share their members' syncs.
   Restart restart;
   bool durable = true;  // False where nothing can crash or be lost: no saved rounds, and no listening.
-  trust::ObserverMaker make_observer;  // For calibration, which blames nobody.
+  judge::ObserverMaker make_observer;  // For calibration, which blames nobody.
   std::size_t engines = 1;
 };
 
@@ -64,6 +64,8 @@ class Region {
   void locate(const Report& report, Instant now) { shedding_.locate(report, now); }
   // A front has dropped one in overload.
   void note_shed() { shedding_.note_drop(false); }
+  // Objects that the segment's scenes may have had were left out of a list.
+  void note_cut_list(SegmentId segment, Instant now);
   // Another node may be answering vehicles that this leader doesn't hear.
   void note_rival(Instant now);
   // Just after the takeover, the last leader has yet to answer. The neighbours may know that it has stopped.
@@ -112,14 +114,19 @@ class Region {
   const Archive& archive() const { return archive_; }
   // For a change that the next commit must have.
   Archive& amend_archive(Instant now);
-  bool keep(VehicleId vehicle, std::span<const Original> originals, Instant now) {
-    wake(now);
-    return archive_.keep(vehicle, originals);
-  }
-  // As in region/salvage.h. True once every holder has stored its part. It sends nothing before `work`.
-  bool take_salvage(ByteView salvage, Instant now);
+  // It is in the second tier, and has yet to lose its weight.
+  bool is_suspect(VehicleId vehicle) const;
+  // A suspect's signed messages are fetched before any flag, which its gateway might not live to hear of.
+  bool wants_originals(VehicleId vehicle, WallTime now) const;
+  // True once they are synced.
+  bool keep(VehicleId vehicle, std::span<const Original> originals, Now now);
+  // These three take in what a copy of the region had when it was given up. Each is false if there is nothing
+  // to commit.
+  bool merge_back(FlagEvidence evidence, Instant now);
+  bool merge_back(FlagEvent event, Instant now);
+  bool merge_back(VehicleId vehicle, const judge::Dossier& lost, Now now);
   void set_erased(const std::set<VehicleId>& erased) { archive_.set_erased(erased); }
-  // When those were erased that have a key again. A salvage may be from before that.
+  // When those were erased that have a key again. What is merged back may be from before that.
   void set_readmitted(std::map<VehicleId, WallTime> erased_at) { readmitted_ = std::move(erased_at); }
   const Holdings& holdings() const { return holdings_; }
   const fusion::Load& load() const { return load_; }
@@ -127,7 +134,7 @@ class Region {
   std::optional<WallTime> inherited_past() const { return inherited_past_; }
   // When this region last saw a sign that it, or one that it deals with, had lost synced state.
   std::optional<WallTime> rollback_seen() const { return rollback_seen_; }
-  // The dossiers held here that have no weight, because a later state of them is known.
+  // The dossiers held here that have no weight, because of an alarm that 0.7.0 raised.
   std::size_t dossiers_behind() const;
 
  private:
@@ -136,7 +143,7 @@ class Region {
     enum class Treatment : std::uint8_t { kJudge, kOnlyShow, kShowOvertaken, kFuseUnjudged };
 
     // It touches only the engine, the dossier and this.
-    void put_to(fusion::Engine& engine, const fusion::Arrival& arrival);
+    void put_to(fusion::Engine& engine, const intake::Arrival& arrival);
 
     Treatment treatment{};
     ReportName name;
@@ -149,12 +156,12 @@ class Region {
     bool has_unvoted = false;
   };
   struct Deferred {
-    Deferred(Case admitted, const fusion::Arrival& lent, std::size_t its_desk);
+    Deferred(Case admitted, const intake::Arrival& lent, std::size_t its_desk);
 
     Case one;
     Identity sender;
     Report report;
-    fusion::Arrival arrival;  // Of those two.
+    intake::Arrival arrival;  // Of those two.
     std::size_t desk;
     tracker::View view;
     Bytes packed;  // For the other engines.
@@ -172,6 +179,7 @@ class Region {
     bool is_urgent = false;  // It is pending, and has a flag or the like.
     bool has_round = false;  // The stamps and tracks.
     std::vector<Finding> findings;
+    record::Rows rows;
     std::optional<WallTime> rollback;
   };
 
@@ -179,12 +187,13 @@ class Region {
   Reception accept_unbound(const Identity& sender, const Report& report, std::optional<Waiter> waiter,
                            Now now);
   bool lacks_dossier(VehicleId vehicle, const Resident* resident) const;
-  std::optional<Refusal> fuse(fusion::Arrival arrival, Resident* resident, std::optional<SegmentId> segment,
+  std::optional<Refusal> fuse(intake::Arrival arrival, Resident* resident, std::optional<SegmentId> segment,
                               bool hurried, Now now);
-  void assign(Case one, const fusion::Arrival& arrival, std::size_t desk);
-  void conclude(Case& one, const fusion::Arrival& arrival);
+  void assign(Case one, const intake::Arrival& arrival, std::size_t desk);
+  void conclude(Case& one, const intake::Arrival& arrival);
   std::optional<Stamp> record_judgement(Case& one, VehicleId vehicle);
-  void note_member(const fusion::Arrival& arrival, Resident* resident, SegmentId segment, Instant now);
+  void note_member(const intake::Arrival& arrival, Resident* resident, SegmentId segment, float reach_m,
+                   Instant now);
   void expect(VehicleId vehicle);
   void fuse_views(RegionId from, const pb::ViewBatch& batch, const Departure& departure, Now now);
   void fuse_view(RegionId from, const pb::View& view, Instant measured, Instant weight_until, Now now);
@@ -199,43 +208,44 @@ class Region {
   void note_input(Instant measured, Instant now);
 
   // region_custody.cpp
-  void send_stray(const fusion::Arrival& arrival, std::optional<RegionId> likely_holder, Now now);
+  void send_stray(const intake::Arrival& arrival, std::optional<RegionId> likely_holder, Now now);
   void pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> likely_holder, Now now);
   static void add_travel(pb::Envelope& envelope, Duration leg);
-  bool awaits_holders(const pb::ForHolder& message) const;
   void retry_unfetched(Now now);
-  void ask_about_old_flags(Now now);
-  void tell_of_closed_flags(const pb::ForHolder& question, const Resident* held, Now now);
-  void take_closed_flags(const pb::ForHolder& answer);
   void take_stray(const pb::StrayReport& stray, VehicleId vehicle, Resident& resident, Now now);
-  bool is_also_here(const fusion::Arrival& stray, bool judged, Resident& resident, Instant now);
+  bool is_also_here(const intake::Arrival& stray, bool judged, Resident& resident, Instant now);
   void open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Resident* resident, Instant now);
   std::string carry_out(const pb::Inquiry& inquiry, Resident& resident);
   void take_letter(RegionId from, const custody::pb::Letter& letter, Now now);
-  Resident* take_in(const custody::Received& received, bool synced, Instant now);
-  void fall_behind(Resident& resident, std::uint64_t later_version);
+  Resident* take_in(const custody::Received& received, bool synced, Now now);
   void send_letters(Now now);
 
-  // region_cross_check.cpp
-  void continue_cross_check(Now now);
-  void quarantine_until_checked(VehicleId vehicle, Resident& resident);
-  void take_cross_check_mail(RegionId from, const pb::Envelope& envelope, Now now);
-  bool parked_has_lost(VehicleId vehicle, const pb::OnRecord& on_record) const;
-  void compare_with_record(const pb::ForHolder& message, Resident* resident, Now now);
+  // region_rows.cpp
+  void follow_doubt(const State& committed, Now now);
+  void follow_rows(Now now);
+  void take_row(VehicleId vehicle, Resident& resident, Now now);
+  void put_on_probation(VehicleId vehicle, Resident& resident, Now now);
+  void fall_behind(VehicleId vehicle, Resident& resident, std::uint64_t later_version, Now now);
+  void take_fall(const pb::ForHolder& message, Resident& resident, Now now);
+  void note_fall_taken(const pb::ForHolder& message);
+  void void_stamp(VehicleId vehicle, Resident& resident, Now now);
+  Identity as_witness(Identity sender, const Resident* resident) const;
+  bool is_closed(const FlagRecord& flag) const;
+  std::set<VehicleId> erased_since(WallTime time) const;
 
-  // region_salvage.cpp
-  void pass_on_salvage(Now now);
-  bool parked_lacks(const pb::Salvage::Part& part) const;
-  void absorb_salvaged(const pb::Salvaged& salvaged, Resident* resident, Now now);
+  // region_format_5.cpp
+  bool answer_cross_check(RegionId from, const pb::Envelope& envelope, Now now);
 
   // region.cpp
   void restore(const State& committed, Now now);
+  Duration restore_round(const State& committed, Now now);
   void restore_tracks(const pb::SavedTracks& saved, Now now);
   void check_restored_age(WallTime date, Instant now);
   void check_clock_that_restored(WallTime date, Instant now);
   bool is_idle(Instant now) const { return now - std::max(last_input_, last_unbound_) >= kIdleAfter; }
   void expect_members(Now now);
-  void expect_member(VehicleId vehicle, const Resident& resident, Now now, fusion::LostWord lost_word = {});
+  void expect_member(VehicleId vehicle, const Resident& resident, Now now,
+                     witnesses::LostWord lost_word = {});
   Attestation attest(Instant now);
   bool may_sleep(Instant now) const;
   void wake(Instant now);
@@ -249,14 +259,14 @@ class Region {
   Counters& counters_;
   Panel panel_;
   fusion::Engine& engine_ = panel_.chief();  // What changes tracks or votes must reach the whole panel.
-  fusion::Coverage& coverage_ = engine_.coverage();
+  witnesses::Witnesses& witnesses_ = engine_.witnesses();
   custody::Custody custody_;
   Holdings holdings_;
   StampBook stamps_;
+  Tenures tenures_;
   Archive archive_;
-  CrossCheck cross_check_;
-  std::vector<VehicleId> withheld_;  // Their dossiers are doubted for as long as the cross-check says.
-  Salvages salvages_;
+  std::uint64_t rows_revision_ = 0;  // The held dossiers have taken the rows of that revision.
+  std::set<std::pair<VehicleId, std::string>> falls_taken_;
   std::map<VehicleId, WallTime> readmitted_;
   Admission admission_;
   Post post_;
@@ -266,11 +276,12 @@ class Region {
   std::deque<Deferred> deferred_;
   bool defers_ = false;
 
-  Changes upgrade_;             // From the format that this leader found. Its first commit makes them.
-  bool lacks_commits_ = false;  // So none of the dossiers that this leader found can be believed.
-  Instant commit_sent_;         // Of the latest commit that a majority holds.
-  Instant led_at_;              // No successor had been elected by then.
-  Instant lease_from_;          // Nor was any flag waiting for its commit.
+  Changes upgrade_;  // Of the state that this leader found. Its first commit makes them.
+  bool lacks_commits_ =
+      false;             // By 0.7.0's word, so none of the dossiers that this leader found can be believed.
+  Instant commit_sent_;  // Of the latest commit that a majority holds.
+  Instant led_at_;       // No successor had been elected by then.
+  Instant lease_from_;   // Nor was any flag waiting for its commit.
   Instant led_until_{-1h};
   Instant nothing_urgent_at_{-1h};
   Proposal proposal_;  // The latest commit begun.

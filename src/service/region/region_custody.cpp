@@ -1,12 +1,13 @@
 // Finding a vehicle's holder, and what the holder does with what finds it.
 #include "base/codec.h"
 #include "base/error.h"
+#include "judge/bearings.h"
+#include "judge/decisions.h"
 #include "model/incarnation.h"
 #include "region/erasure.h"
 #include "region/region.h"
 #include "schema/records.h"
-#include "trust/bearings.h"
-#include "trust/decisions.h"
+#include "schema/report.h"
 
 namespace harborline::region {
 namespace {
@@ -17,9 +18,6 @@ constexpr std::size_t kMostOpenInquiries = 1024;
 // So many messages wait so long for parked dossiers to be read. The senders of the rest try again.
 constexpr std::size_t kMostUnfetched = 256;
 constexpr Duration kLongestFetch = 2s;
-// A clear is refused once silent regions have had this long to answer again. Longer outlasts its sender's
-// wait.
-constexpr Duration kLastCall = 400ms;
 // A vehicle that has sent a report from here this lately is still here. Longer keeps the dossier of one that
 // tells two stories through more lost reports, and leaves one whose position has jumped longer without
 // weight.
@@ -37,13 +35,18 @@ pb::Inquiry& inquiry_in(pb::Envelope& envelope, VehicleId vehicle, ByteView retu
 }  // namespace
 
 Bytes inquiry(VehicleId vehicle, ByteView return_address, const std::optional<FlagEvent>& order,
-              const trust::Seen& seen) {
+              const judge::Seen& seen) {
   pb::Envelope envelope;
   pb::Inquiry& inquiry = inquiry_in(envelope, vehicle, return_address);
   if (order) *inquiry.mutable_order() = schema::to_message(*order);
   inquiry.set_seen(schema::field_of(encode(seen)));
-  inquiry.set_restores(seen.restores);
-  inquiry.set_brings_flag(seen.lost.has_value());
+  return schema::serialize(envelope);
+}
+
+Bytes news_of_row(VehicleId vehicle) {
+  pb::Envelope envelope;
+  envelope.mutable_for_holder()->set_vehicle(raw(vehicle));
+  envelope.mutable_for_holder()->set_row(true);
   return schema::serialize(envelope);
 }
 
@@ -61,14 +64,14 @@ Archive& Region::amend_archive(Instant now) {
   return archive_;
 }
 
-void Region::send_stray(const fusion::Arrival& arrival, std::optional<RegionId> likely_holder, Now now) {
+void Region::send_stray(const intake::Arrival& arrival, std::optional<RegionId> likely_holder, Now now) {
   if (!outlet_.may_send_stray(arrival.sender.vehicle, now.mono)) return;
   pb::Envelope envelope;
   envelope.mutable_for_holder()->set_vehicle(raw(arrival.sender.vehicle));
   pb::StrayReport& stray = *envelope.mutable_for_holder()->mutable_stray();
   stray.set_origin(raw(setup_.id));
   stray.set_sender(schema::field_of(encode(arrival.sender)));
-  stray.set_report(schema::field_of(encode(arrival.report)));
+  schema::put_report(arrival.report, stray);
   stray.set_age_us((now.mono - arrival.measured).count());
   stray.set_age_is_guessed(arrival.age_is_guessed);
   pass_to_holder(envelope, likely_holder, now);
@@ -78,13 +81,8 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
   pb::ForHolder& message = *envelope.mutable_for_holder();
   const VehicleId vehicle{message.vehicle()};
   Resident* resident = custody_.is_superseded(vehicle) ? nullptr : holdings_.find(vehicle);
-  const auto wait_for_holders = [&] {
-    cross_check_.hurry(now.mono);
-    if (unfetched_.size() < kMostUnfetched) unfetched_.emplace_back(envelope, now.mono);
-  };
   if (resident == nullptr) {
     if (const auto onward = likely_holder ? likely_holder : custody_.towards_holder(vehicle)) {
-      if (cross_check_.follows_vouch() && awaits_holders(message)) return wait_for_holders();
       const bool holder_missed =
           message.hops() > 1 || (message.has_stray() && message.stray().origin() == raw(*onward));
       if (holder_missed) custody_.search_for(vehicle, now.mono);
@@ -100,41 +98,23 @@ void Region::pass_to_holder(pb::Envelope& envelope, std::optional<RegionId> like
       if (unfetched_.size() < kMostUnfetched) unfetched_.emplace_back(envelope, now.mono);
       return;
     }
-    if (message.has_old_flags()) return tell_of_closed_flags(message, nullptr, now);
     // A home that lacks commits may have an old copy, or have forgotten the vehicle.
-    const bool creates = (message.has_stray() && !lacks_commits_) || message.inquiry().brings_flag() ||
-                         message.has_on_record() || message.has_salvaged();
-    if (message.has_salvaged() && !parked_lacks(message.salvaged().part()))
-      return absorb_salvaged(message.salvaged(), nullptr, now);
-    if (message.has_on_record() && !parked_has_lost(vehicle, message.on_record()))
-      return compare_with_record(message, nullptr, now);
-    if (const auto woken = custody_.wake(vehicle, creates)) {
-      resident = take_in(*woken, false, now.mono);
+    const bool creates =
+        message.has_stray() ? !lacks_commits_ : message.has_fall() || !outlet_.rows().find(vehicle).empty();
+    if (const auto woken = custody_.wake(vehicle, creates, outlet_.home_epoch(vehicle))) {
+      resident = take_in(*woken, false, now);
       if (resident == nullptr) return;
       resident->quarantined = lacks_commits_;
       holdings_.allow_for_loss(resident->dossier);
-      quarantine_until_checked(vehicle, *resident);
     }
   }
-  if (resident != nullptr && awaits_holders(message)) return wait_for_holders();
+  if (message.has_inquiry()) follow_rows(now);
   if (message.has_inquiry()) open_inquiry(vehicle, message.inquiry(), resident, now.mono);
   if (resident == nullptr) return;
   if (message.has_stray()) take_stray(message.stray(), vehicle, *resident, now);
-  if (message.has_old_flags()) tell_of_closed_flags(message, resident, now);
-  if (message.has_on_record()) compare_with_record(message, resident, now);
-  if (message.has_salvaged()) absorb_salvaged(message.salvaged(), resident, now);
+  if (message.has_fall()) take_fall(message, *resident, now);
   if (message.has_later_stamp() && resident->lacks(schema::from_message(message.later_stamp())))
-    fall_behind(*resident, message.later_stamp().version());
-}
-
-// A home's copy may be an old one. Merging it into the real holder's keeps a hold, but may lose a clear.
-bool Region::awaits_holders(const pb::ForHolder& message) const {
-  return message.inquiry().has_order() && schema::from_message(message.inquiry().order()).closes() &&
-         custody::home_of(VehicleId{message.vehicle()}, setup_.city.region_count()) == setup_.id &&
-         cross_check_.awaits_holders() &&
-         !cross_check_.were_raised_meanwhile(
-             VehicleId{message.vehicle()},
-             decode<trust::Seen>(schema::bytes_in(message.inquiry().seen())).value_or(trust::Seen{}).flags);
+    fall_behind(vehicle, *resident, message.later_stamp().version(), now);
 }
 
 void Region::add_travel(pb::Envelope& envelope, Duration leg) {
@@ -146,22 +126,12 @@ void Region::add_travel(pb::Envelope& envelope, Duration leg) {
 
 void Region::retry_unfetched(Now now) {
   for (auto& [envelope, since] : std::exchange(unfetched_, {})) {
-    if (custody_.fetch(VehicleId{envelope.for_holder().vehicle()}) &&
-        !awaits_holders(envelope.for_holder())) {
+    if (custody_.fetch(VehicleId{envelope.for_holder().vehicle()})) {
       if (envelope.for_holder().inquiry().has_order() && !outlet_.still_allows(schema::serialize(envelope)))
         continue;
       wake(now.mono);
       add_travel(envelope, now.mono - since);
       pass_to_holder(envelope, std::nullopt, now);
-    } else if (const auto silent = now.mono - since >= kLastCall && awaits_holders(envelope.for_holder())
-                                       ? cross_check_.silent_holder()
-                                       : std::nullopt) {
-      const ByteView address = schema::bytes_in(envelope.for_holder().inquiry().return_address());
-      outlet_.settle(
-          {.return_address = {address.begin(), address.end()},
-           .refusal = fmt::format("its home has restarted, and region {}, which may have a later copy of its "
-                                  "dossier, has not answered since. See `harborline status`",
-                                  region_name(*silent))});
     } else if (now.mono - since < kLongestFetch) {
       unfetched_.emplace_back(std::move(envelope), since);
     }
@@ -171,13 +141,14 @@ void Region::retry_unfetched(Now now) {
 void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Resident& resident, Now now) {
   const City& city = setup_.city;
   const auto sender = decode<Identity>(schema::bytes_in(stray.sender()));
-  const auto report = decode<Report>(schema::bytes_in(stray.report()));
+  const auto report = schema::report_in(stray);
   if (stray.origin() >= city.region_count() || !sender || sender->vehicle != vehicle || !report ||
       fault_in(*report))
     return;
   const auto origin = static_cast<RegionId>(stray.origin());
   const Duration age = std::max(schema::duration_of(stray.age_us()), Duration{});
-  const fusion::Arrival arrival{*sender, *report, city.plane().to_plane(report->position), now.mono - age,
+  const Identity witness = as_witness(*sender, &resident);
+  const intake::Arrival arrival{witness, *report, city.plane().to_plane(report->position), now.mono - age,
                                 stray.age_is_guessed()};
   // The stray itself shows that its origin is up, unless it lay long in a queue or on a link. A receipt says
   // that only the vehicle's own doing can keep its dossier here.
@@ -191,8 +162,8 @@ void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Residen
   if (!serving) return;
   const bool within_sight = city.tracked_area(setup_.id).contains(arrival.position);
   // A report from before the latest that was judged may be from before the vehicle got here.
-  const bool outdated =
-      report->measured < resident.dossier.judged && is_overtaken(report->measured, resident.dossier.judged);
+  const bool outdated = report->measured < resident.dossier.source.judged &&
+                        intake::is_overtaken(report->measured, resident.dossier.source.judged);
   if (within_sight && arrival.age_is_guessed)
     time_line_.note(report->measured, arrival.measured, false, now.mono);
   if (within_sight) fuse(arrival, &resident, std::nullopt, false, now);
@@ -204,17 +175,17 @@ void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Residen
 }
 
 // A dossier that followed each of two stories would be on its way all the time, and neither would be judged.
-bool Region::is_also_here(const fusion::Arrival& stray, bool judged, Resident& resident, Instant now) {
+bool Region::is_also_here(const intake::Arrival& stray, bool judged, Resident& resident, Instant now) {
   std::optional<Visitor::Presence>& here = admission_.visitor(stray.sender.vehicle).presence;
   if (!here) return false;
   const float apart_m = norm(stray.position - here->position);
   const auto apart_s = static_cast<float>(
       seconds(std::min(std::chrono::abs(stray.report.measured - here->measured), kFarthestApart)));
-  if (!trust::is_leap(apart_m, apart_s)) return false;
+  if (!sight::is_leap(apart_m, apart_s)) return false;
   // The engine counts the leaps between the reports that it judges.
   if (!judged && !std::exchange(here->contradicted, true)) {
     const Stamp before = resident.dossier.stamp();
-    trust::note_travel(apart_m, apart_s, resident.amend());
+    judge::note_travel(apart_m, apart_s, resident.amend());
     if (resident.dossier.stamp() != before) resident.dossier.version = before.version + 1;
   }
   return now - here->arrived < kStillHereFor;
@@ -223,7 +194,7 @@ bool Region::is_also_here(const fusion::Arrival& stray, bool judged, Resident& r
 void Region::open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Resident* resident, Instant now) {
   if (open_inquiries_.size() >= kMostOpenInquiries) return;
   const ByteView address = schema::bytes_in(inquiry.return_address());
-  Finding finding{.return_address = {address.begin(), address.end()}};
+  Finding finding{.return_address = {address.begin(), address.end()}, .is_of_order = inquiry.has_order()};
   if (resident != nullptr) resident->last_report = now;
   if (resident != nullptr && inquiry.strips() &&
       (!inquiry.has_strips_before_us() ||
@@ -241,16 +212,12 @@ void Region::open_inquiry(VehicleId vehicle, const pb::Inquiry& inquiry, Residen
 // Returns why not, if it isn't.
 std::string Region::carry_out(const pb::Inquiry& inquiry, Resident& resident) {
   FlagEvent order = schema::from_message(inquiry.order());
-  auto seen = decode<trust::Seen>(schema::bytes_in(inquiry.seen()));
+  const auto seen = decode<judge::Seen>(schema::bytes_in(inquiry.seen()));
   if (!seen) return "the order is malformed";
   // The audit leaves it out, and no decision may go unrecorded.
   if (archive_.erased().contains(order.vehicle))
     return "the vehicle is erased, and its flags can be decided only once it has a key again";
-  if (lacks_commits_ && order.closes())
-    return "its region has lost records, and this may be an old copy. Run `harborline vouch --all-stuck` "
-           "first";
-  seen->restores = inquiry.restores();
-  trust::Ruling ruling = trust::carry_out(order, *seen, resident.amend());
+  judge::Ruling ruling = judge::carry_out(order, *seen, resident.amend());
   if (!ruling.carried_out) return std::move(ruling.refusal);
   order.flags = std::move(ruling.flags);
   if (order.closes()) {
@@ -264,40 +231,37 @@ std::string Region::carry_out(const pb::Inquiry& inquiry, Resident& resident) {
 
 void Region::take_letter(RegionId from, const custody::pb::Letter& letter, Now now) {
   if (const auto received = custody_.receive(from, letter, now.mono)) {
-    const Resident* resident = take_in(*received, true, now.mono);
-    if (resident != nullptr && now.wall - resident->dossier.judged_at() <= fusion::kReportedWithin)
+    const Resident* resident = take_in(*received, true, now);
+    if (resident != nullptr && now.wall - resident->dossier.judged_at() <= witnesses::kReportedWithin)
       expect_member(received->vehicle, *resident, now);
   }
   send_letters(now);
 }
 
-Resident* Region::take_in(const custody::Received& received, bool synced, Instant now) {
+Resident* Region::take_in(const custody::Received& received, bool synced, Now now) {
   const VehicleId vehicle = received.vehicle;
-  Resident* resident = holdings_.take_in(received, synced, now);
+  Resident* resident = holdings_.take_in(received, synced, now.mono);
   if (resident == nullptr) return nullptr;
   if (!synced)
     resident->dossier.version = std::max(resident->dossier.version, lowest_version_in(setup_.epoch));
-  coverage_.settle(vehicle);
+  witnesses_.roll().settle(vehicle);
   if (const auto known = stamps_.highest(vehicle); known && resident->lacks(*known))
-    fall_behind(*resident, known->version);
+    fall_behind(vehicle, *resident, known->version, now);
+  if (received.may_be_old) put_on_probation(vehicle, *resident, now);
+  take_row(vehicle, *resident, now);
   // Its vehicle has no weight until the next commit. The sync lets its sender go on with any backlog.
-  sync_now_ |= !resident->synced || !stamps_.see(vehicle, *resident->synced, now);
+  sync_now_ |= !resident->synced || !stamps_.see(vehicle, *resident->synced, now.mono);
   return resident;
-}
-
-void Region::fall_behind(Resident& resident, std::uint64_t later_version) {
-  resident.fall_behind(later_version);
-  sync_now_ = rollback_noted_ = true;
 }
 
 void Region::send_letters(Now now) {
   if (const auto rollback = custody_.take_rollback()) {
     sync_now_ = rollback_noted_ = true;
     for (const custody::Received& lost : rollback->lost) {
-      if (Resident* resident = take_in(lost, false, now.mono)) resident->quarantined = lacks_commits_;
+      if (Resident* resident = take_in(lost, false, now)) resident->quarantined = lacks_commits_;
     }
     for (const auto& [vehicle, version] : rollback->behind) {
-      if (Resident* resident = holdings_.find(vehicle)) fall_behind(*resident, version);
+      if (Resident* resident = holdings_.find(vehicle)) fall_behind(vehicle, *resident, version, now);
     }
   }
   for (custody::Letter& letter : custody_.take_letters()) {

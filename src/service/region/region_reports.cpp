@@ -1,5 +1,4 @@
 // A report's path through a region: from its vehicle, or as a view from a neighbour.
-#include "base/contains.h"
 #include "model/unbound.h"
 #include "region/region.h"
 #include "schema/records.h"
@@ -7,8 +6,26 @@
 namespace harborline::region {
 namespace {
 
+using intake::Candidate;
+using intake::Novelty;
+using intake::Verdict;
+
 WallTime date_of(const pb::View& view) {
   return schema::time_of(static_cast<std::int64_t>(view.measured_us()));
+}
+
+// Of a vehicle that has no stamp to be weighed by.
+Cause why_unjudged(const Resident* resident, bool is_trusted) {
+  if (!is_trusted) return Cause::kDegraded;
+  if (resident == nullptr) return Cause::kNoDossier;
+  return resident->is_believed() ? Cause::kUncommitted : Cause::kOldDossier;
+}
+
+// Of a view that has no weight here.
+Cause why_unweighed(const pb::View& view, bool is_trusted, bool is_in_time) {
+  if (!view.has_stamp()) return cause_numbered(view.withheld());
+  if (!is_trusted) return Cause::kDegraded;
+  return is_in_time ? Cause::kUncommitted : Cause::kLateView;
 }
 
 }  // namespace
@@ -20,14 +37,15 @@ void Region::expect(VehicleId vehicle) {
   engine_.expect(vehicle);
 }
 
-Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter, Now now,
-                         std::optional<std::uint32_t> sequence) {
+Reception Region::accept(const Identity& enrolled, const Report& report, std::optional<Waiter> waiter,
+                         Now now, std::optional<std::uint32_t> sequence) {
   wake(now.mono);
   shedding_.heed_drops(panel_, now.mono);
-  if (is_unbound(sender.vehicle)) return accept_unbound(sender, report, waiter, now);
-  Resident* resident = holdings_.find(sender.vehicle);
+  if (is_unbound(enrolled.vehicle)) return accept_unbound(enrolled, report, waiter, now);
+  Resident* resident = holdings_.find(enrolled.vehicle);
   if (resident != nullptr) hint(*resident);
-  expect(sender.vehicle);
+  expect(enrolled.vehicle);
+  const Identity sender = as_witness(enrolled, resident);
 
   const City& city = setup_.city;
   const Vec2 position = city.plane().to_plane(report.position);
@@ -48,7 +66,7 @@ Reception Region::accept(const Identity& sender, const Report& report, std::opti
 
   const Duration age = now.wall - report.measured;
   const bool confirmed = outlet_.time_confirmed(now.mono);
-  fusion::Arrival arrival{sender, report, position, now.mono - std::max(age, Duration{}), !confirmed};
+  intake::Arrival arrival{sender, report, position, now.mono - std::max(age, Duration{}), !confirmed};
   // A gateway numbers its own requests, and not its sender's messages.
   if (!sender.carried) arrival.sequence = sequence;
   if (confirmed && resident != nullptr) engine_.date(arrival, resident->dossier, now);
@@ -98,15 +116,15 @@ Reception Region::accept_unbound(const Identity& sender, const Report& report, s
     return Elsewhere{region};
   if (report.is_cut_short) {
     // What was left out would have shown for this long, which a new leader must know too.
-    framer_.note_lack(*serving, now.mono + fusion::Rumours::kLongestLife);
+    witnesses_.losses().place(*serving, now.mono + fusion::Rumours::kLongestLife);
     note_rumours(newest_measured_, now.mono);
   }
   if (is_stranger(sender.vehicle)) {
     const Duration age = std::max(now.wall - report.measured, Duration{});
     if (age > kOldestReport) return refuse(Refusal::kLate);
-    const fusion::Arrival arrival{sender, report, position, now.mono - age};
+    const intake::Arrival arrival{sender, report, position, now.mono - age};
     const bool whole = engine_.hear_rumours(arrival, now.mono);
-    neighbours_.share(engine_, arrival, {report.measured}, std::nullopt, true);
+    neighbours_.share(engine_, arrival, {report.measured}, std::nullopt, true, engine_.last_reach_m());
     note_rumours(arrival.measured, now.mono);
     ++counters_.reports;
     if (!whole) return refuse(Refusal::kTooFrequent);
@@ -128,7 +146,7 @@ void Region::count_refusal(Refusal cause, bool located) {
   if (cause == Refusal::kOverloaded) shedding_.note_drop(located);
 }
 
-std::optional<Refusal> Region::fuse(fusion::Arrival arrival, Resident* resident,
+std::optional<Refusal> Region::fuse(intake::Arrival arrival, Resident* resident,
                                     std::optional<SegmentId> segment, bool hurried, Now now) {
   const VehicleId vehicle = arrival.sender.vehicle;
   const bool judging =
@@ -137,10 +155,11 @@ std::optional<Refusal> Region::fuse(fusion::Arrival arrival, Resident* resident,
   // Two gateways may fill in what one message lacks differently, so there the date alone names it.
   const ReportName name =
       arrival.sender.carried ? ReportName{arrival.report.measured} : name_of(arrival.report);
-  const Candidate candidate{name, now.mono - arrival.measured, weight.has_value(),
-                            resident != nullptr ? std::optional(resident->dossier.judged) : std::nullopt};
+  const Candidate candidate{
+      name, now.mono - arrival.measured, weight.has_value(),
+      resident != nullptr ? std::optional(resident->dossier.source.judged) : std::nullopt};
   check_restored_age(arrival.report.measured, now.mono);
-  const Verdict verdict = admission_.visitor(vehicle).admit(candidate, now.mono);
+  const Verdict verdict = admission_.visitor(vehicle).order.admit(candidate, now.mono);
   if (const auto* refusal = std::get_if<Refusal>(&verdict)) return *refusal;
   const Duration waited =
       resident != nullptr ? now.mono - std::exchange(resident->last_report, now.mono) : 0s;
@@ -151,7 +170,7 @@ std::optional<Refusal> Region::fuse(fusion::Arrival arrival, Resident* resident,
   // What a thinned list has, its next will not.
   const bool only_shown = may_judge && hurried && !arrival.sender.thinned &&
                           now.mono < resident->judge_by + shedding_.respite(waited, now.mono) &&
-                          std::ranges::none_of(resident->dossier.pairs, &trust::Pair::second_tier);
+                          std::ranges::none_of(resident->dossier.pairs, &judge::Pair::second_tier);
   Case one{Case::Treatment::kFuseUnjudged, name, resident, weight.value_or(Stamp{}), segment, now};
   if (only_shown) {
     ++counters_.unjudged_reports;
@@ -161,10 +180,12 @@ std::optional<Refusal> Region::fuse(fusion::Arrival arrival, Resident* resident,
     resident->judge_by = now.mono + kJudgeWithin;
     arrival.time_of_day = now.wall;
     arrival.time_confirmed = outlet_.time_confirmed(now.mono);
-    arrival.weightless = verdict == Verdict{Novelty::kWeightless};
+    if (verdict == Verdict{Novelty::kWeightless}) arrival.withheld = Cause::kBackdating;
     counters_.driving[arrival.sender.make].judged += std::min<Duration>(waited, tracker::kLongestInterval);
-  } else if (admission_.visitor(vehicle).has_later_than(name)) {
+  } else if (admission_.visitor(vehicle).order.has_later_than(name)) {
     one.treatment = Case::Treatment::kShowOvertaken;
+  } else {
+    arrival.withheld = weight ? Cause::kOvertaken : why_unjudged(resident, trusted(now.mono));
   }
   const std::size_t desk = panel_.desk_of(vehicle, now.mono);
   if (resident != nullptr && std::exchange(resident->desk, desk) != desk) panel_.close(vehicle);
@@ -178,7 +199,7 @@ std::optional<Refusal> Region::fuse(fusion::Arrival arrival, Resident* resident,
   return std::nullopt;
 }
 
-void Region::Case::put_to(fusion::Engine& engine, const fusion::Arrival& arrival) {
+void Region::Case::put_to(fusion::Engine& engine, const intake::Arrival& arrival) {
   if (treatment == Treatment::kJudge) {
     const bool was_flagged = resident->dossier.stamp().flags > 0;
     judgement = engine.judge(arrival, weight, resident->amend(), now.mono);
@@ -190,7 +211,7 @@ void Region::Case::put_to(fusion::Engine& engine, const fusion::Arrival& arrival
   }
 }
 
-Region::Deferred::Deferred(Case admitted, const fusion::Arrival& lent, std::size_t its_desk)
+Region::Deferred::Deferred(Case admitted, const intake::Arrival& lent, std::size_t its_desk)
     : one(std::move(admitted)),
       sender(lent.sender),
       report(lent.report),
@@ -201,11 +222,11 @@ Region::Deferred::Deferred(Case admitted, const fusion::Arrival& lent, std::size
               lent.age_is_guessed,
               lent.time_of_day,
               lent.time_confirmed,
-              lent.weightless,
+              lent.withheld,
               lent.sequence},
       desk(its_desk) {}
 
-void Region::assign(Case one, const fusion::Arrival& arrival, std::size_t desk) {
+void Region::assign(Case one, const intake::Arrival& arrival, std::size_t desk) {
   Deferred& deferred = deferred_.emplace_back(std::move(one), arrival, desk);
   panel_.assign(desk, [this, &deferred](fusion::Engine& engine) {
     engine.expect(deferred.sender.vehicle);
@@ -224,14 +245,15 @@ void Region::conclude() {
     const bool votes =
         one.treatment == Case::Treatment::kJudge || one.treatment == Case::Treatment::kFuseUnjudged;
     if (!deferred.packed.empty()) {
-      panel_.assign_to_all_but(deferred.desk,
-                               [votes, vehicle = deferred.sender.vehicle, group = deferred.sender.group,
-                                view = std::move(deferred.packed), measured = deferred.arrival.measured,
-                                stamp = one.judgement.stamp, now = one.now.mono](fusion::Engine& engine) {
-                                 if (!votes) return engine.show_view(vehicle, group, view, measured, now);
-                                 if (engine.fuse_view(vehicle, group, view, measured, stamp, now))
-                                   engine.count_as_own(vehicle);
-                               });
+      panel_.assign_to_all_but(
+          deferred.desk, [votes, vehicle = deferred.sender.vehicle, group = deferred.sender.group,
+                          view = std::move(deferred.packed), measured = deferred.arrival.measured,
+                          stamp = one.judgement.stamp, withheld = deferred.view.withheld,
+                          now = one.now.mono](fusion::Engine& engine) {
+            if (!votes) return engine.show_view(vehicle, group, view, measured, now);
+            if (engine.fuse_view(vehicle, group, view, measured, stamp, now, {}, false, withheld))
+              engine.count_as_own(vehicle);
+          });
     }
     std::swap(engine_.last_view(), deferred.view);
     conclude(one, deferred.arrival);
@@ -241,25 +263,29 @@ void Region::conclude() {
 }
 
 // The chief's last view is the report's.
-void Region::conclude(Case& one, const fusion::Arrival& arrival) {
+void Region::conclude(Case& one, const intake::Arrival& arrival) {
   const VehicleId vehicle = arrival.sender.vehicle;
   const Instant now = one.now.mono;
   const bool only_shown = one.treatment == Case::Treatment::kOnlyShow;
   const auto stamp = one.treatment == Case::Treatment::kJudge ? record_judgement(one, vehicle) : std::nullopt;
   if (one.is_first_flag) ++counters_.driving[arrival.sender.make].flagged;
-  if (one.has_unvoted && !only_shown) admission_.visitor(vehicle).note_backdating(now);
+  if (one.has_unvoted && !only_shown) admission_.visitor(vehicle).order.note_backdating(now);
+  framer_.clearance().note(arrival, engine_, one.treatment == Case::Treatment::kJudge, now);
+  const float reach_m = engine_.last_reach_m();
   if (!only_shown || !shedding_.withholds(arrival.report, now))
-    neighbours_.share(engine_, arrival, one.name, stamp, only_shown);
+    neighbours_.share(engine_, arrival, one.name, stamp, only_shown, reach_m);
   if (!one.segment) return;
-  counters_.null_trust_reports += stamp || only_shown ? 0 : 1;
+  counters_.null_trust_reports += (stamp && !stamp->on_probation) || only_shown ? 0 : 1;
   // Its dossier may have come since it was admitted.
-  note_member(arrival, one.resident != nullptr ? one.resident : holdings_.find(vehicle), *one.segment, now);
+  note_member(arrival, one.resident != nullptr ? one.resident : holdings_.find(vehicle), *one.segment,
+              reach_m, now);
 }
 
-void Region::note_member(const fusion::Arrival& arrival, Resident* resident, SegmentId segment, Instant now) {
+void Region::note_member(const intake::Arrival& arrival, Resident* resident, SegmentId segment, float reach_m,
+                         Instant now) {
   const Identity& sender = arrival.sender;
   const Report& report = arrival.report;
-  const float range_m = std::max(report.range_m, engine_.last_reach_m());
+  const float range_m = std::max(report.range_m, reach_m);
   neighbours_.note_range(range_m, arrival.position, now);
   if (resident != nullptr) {
     resident->range_m = std::max(resident->range_m.value_or(0), std::ceil(range_m));
@@ -269,12 +295,17 @@ void Region::note_member(const fusion::Arrival& arrival, Resident* resident, Seg
   if (!sender.on_trial && (lacking || (resident != nullptr && !resident->dossier.stamp().down_weighted()))) {
     const float speed_mps =
         resident != nullptr ? resident->dossier.bearings.speed_mps : std::abs(report.speed().value_or(0));
-    coverage_.hear({sender.vehicle, arrival.position, speed_mps, range_m, {}, lacking}, now);
+    witnesses_.roll().hear({sender.vehicle, arrival.position, speed_mps, range_m, {}, lacking}, now);
   } else {
-    panel_.each([vehicle = sender.vehicle](fusion::Engine& engine) { engine.coverage().dismiss(vehicle); });
+    panel_.each([vehicle = sender.vehicle](fusion::Engine& engine) { engine.witnesses().dismiss(vehicle); });
   }
-  if (engine_.last_lists_off_map()) framer_.note_lack(segment, now + incomplete_for(engine_.last_interval()));
-  if (report.is_cut_short) framer_.note_lack(segment, now + incomplete_for(tracker::kLongestInterval));
+  if (engine_.last_lists_off_map())
+    witnesses_.losses().place(segment, now + incomplete_for(engine_.last_interval()));
+  if (report.is_cut_short) note_cut_list(segment, now);
+}
+
+void Region::note_cut_list(SegmentId segment, Instant now) {
+  witnesses_.losses().place(segment, now + incomplete_for(tracker::kLongestInterval));
 }
 
 std::optional<Stamp> Region::record_judgement(Case& one, VehicleId vehicle) {
@@ -282,6 +313,8 @@ std::optional<Stamp> Region::record_judgement(Case& one, VehicleId vehicle) {
   Resident& resident = *one.resident;
   const Stamp& weight = one.weight;
   const Now now = one.now;
+  // 0.7.0 would keep these places as they are, even through an erasure.
+  if (!outlet_.has_format_of_rows()) resident.dossier.source.absences = {};
   sync_now_ |= !judgement.flags.empty() || !judgement.events.empty();
   for (FlagEvidence& evidence : judgement.flags) {
     evidence.flag.time = now.wall;
@@ -299,11 +332,12 @@ std::optional<Stamp> Region::record_judgement(Case& one, VehicleId vehicle) {
   // This region's own stamp may date from an earlier visit, and neighbours may have shown a newer one since.
   if (judgement.stamp && resident.synced && resident.synced->version > weight.version)
     judgement.stamp = resident.synced;
-  if (weight.down_weighted() || !discredits(resident.dossier.stamp(), weight)) return judgement.stamp;
+  if (weight.say() == 0 || !discredits(resident.dossier.stamp(), weight)) return judgement.stamp;
   // The new stamp can't be used yet, and the old one must not travel further.
   sync_now_ |= resident.dossier.stamp() != resident.proposed;
   // Nor may it outlast this lease here. No commit replaces it if the dossier is handed off meanwhile.
   panel_.expire_by(vehicle, lease_from_ + kTrustLease);
+  engine_.last_view().withheld = Cause::kUncommitted;
   return std::nullopt;
 }
 
@@ -311,12 +345,12 @@ void Region::fuse_views(RegionId from, const pb::ViewBatch& batch, const Departu
   const bool too_old = now.mono - departure.likeliest > kOldestReport;
   neighbours_.account_for(from, batch, departure, too_old, now.mono);
   if (neighbours_.just_lost_views(from, now.mono))
-    panel_.each([=](fusion::Engine& engine) { engine.coverage().note_lost_views(now.mono); });
-  for (const SegmentId segment : setup_.city.segments_of(setup_.id)) {
-    if (contains(batch.lacking_segments(), raw(segment)))
-      framer_.note_lack(segment, now.mono + kIncompleteFor);
-  }
+    panel_.each([=](fusion::Engine& engine) { engine.witnesses().note_lost_views(now.mono); });
+  for (const std::uint32_t segment : batch.lacking_segments())
+    witnesses_.losses().place(SegmentId{segment}, now.mono + kIncompleteFor);
   if (too_old) return;
+  if (const std::string& haze = batch.haze(); !haze.empty())
+    panel_.each([haze](fusion::Engine& engine) { engine.weather().hear_of_haze(schema::bytes_in(haze)); });
   const Instant until = weight_until(batch, departure);
   for (const pb::View& view : batch.views()) {
     const Duration age = std::clamp<Duration>(schema::duration_of(view.age_us()), {}, kIdleAfter);
@@ -353,18 +387,19 @@ void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, In
   }
   const ReportName name{date_of(view), view.fingerprint()};
   check_restored_age(name.measured, now.mono);
-  const Verdict verdict = visitor.admit({name, now.mono - measured, view.has_stamp()}, now.mono);
+  const Verdict verdict = visitor.order.admit({name, now.mono - measured, view.has_stamp()}, now.mono);
   // The neighbour accepted the report, so its objects must show.
   const bool votes = !view.only_shown() && verdict == Verdict{Novelty::kNew};
   const bool may_weigh = view.has_stamp() && trusted(now.mono) && now.mono < weight_until;
   if (!may_weigh) weight.reset();
   const bool late = view.has_stamp() && !weight && !is_down_weighted(vehicle);
+  const Cause withheld = why_unweighed(view, trusted(now.mono), now.mono < weight_until);
   const auto fuse_in = [=, newest = may_weigh && !weight ? stamps_.highest(vehicle) : std::nullopt](
                            fusion::Engine& engine, const pb::View& same, std::optional<RegionId> holder) {
     const ByteView sightings = schema::bytes_in(same.sightings());
     if (!votes) return engine.show_view(vehicle, GroupId{same.group()}, sightings, measured, now.mono);
-    const bool fused =
-        engine.fuse_view(vehicle, GroupId{same.group()}, sightings, measured, weight, now.mono, holder, late);
+    const bool fused = engine.fuse_view(vehicle, GroupId{same.group()}, sightings, measured, weight, now.mono,
+                                        holder, late, withheld);
     if (weight) engine.expire_by(vehicle, weight_until);
     if (fused && weight && !weight->down_weighted() && !same.sight().empty())
       engine.hear_of_sight(vehicle, schema::bytes_in(same.sight()));
@@ -374,6 +409,7 @@ void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, In
   if (panel_.size() > 1)
     panel_.assign_to_all_but(0, [=](fusion::Engine& clerk) { fuse_in(clerk, view, std::nullopt); });
   if (!votes) return;
+  framer_.clearance().note(vehicle, view.gaze(), now.mono);
   neighbours_.answer(engine_, from, vehicle);
   ++counters_.views;
 }

@@ -1,7 +1,7 @@
 // A region's timing.
 #pragma once
 
-#include "base/time.h"
+#include "intake/arrival.h"
 
 namespace harborline::region {
 
@@ -43,8 +43,7 @@ inline constexpr Duration kFeedGap = 90ms;
 // Longer saves more, and lets the vehicle's votes lapse.
 inline constexpr Duration kJudgeWithin = 150ms;
 
-// A report measured longer ago than this says little of the present, and is refused.
-inline constexpr Duration kOldestReport = 500ms;
+using intake::kOldestReport;
 // A report dated this far ahead comes from a wrong clock, and counts towards the alarm.
 inline constexpr Duration kClockTolerance = 250ms;
 // A frame is stale if keeping its segment's times in order puts it further ahead of the clock than this.

@@ -9,7 +9,7 @@ namespace {
 constexpr Duration kTestEvery = 250ms;
 // The last drop may come at the end of a vehicle's time, and matters until the slowest has listed all again.
 constexpr Duration kMattersFor =
-    kTestEvery + kLocatedFor + fusion::incomplete_for(2 * tracker::kLongestInterval);
+    kTestEvery + kLocatedFor + witnesses::incomplete_for(2 * tracker::kLongestInterval);
 // Of the time that a vehicle has waited beyond a round. More answers more in a slight overload, and is slower
 // to catch a liar there.
 constexpr int kRespitePerWait = 5;
@@ -19,8 +19,8 @@ constexpr int kRespitePerWait = 5;
 void Shedding::locate(const Report& report, Instant now) {
   float range_m2 = square(std::min(report.range_m, kMaxOffsetM));
   for (const Detection& object : report.objects) range_m2 = std::max(range_m2, norm_squared(object.offset));
-  const auto disc = fusion::Whereabouts::after(kLocatedFor, city_.plane().to_plane(report.position),
-                                               std::abs(report.speed().value_or(0)), std::sqrt(range_m2));
+  const auto disc = witnesses::Whereabouts::after(kLocatedFor, city_.plane().to_plane(report.position),
+                                                  std::abs(report.speed().value_or(0)), std::sqrt(range_m2));
   const float reach_m = disc.radius_m + disc.range_m;
   near_.clear();
   city_.regions_near(disc.centre, reach_m, near_);
@@ -37,11 +37,11 @@ void Shedding::locate(const Report& report, Instant now) {
 
 void Shedding::heed_drops(Panel& panel, Instant now) {
   if (!has_dropped_ && !has_dropped_blindly_) return;
-  fusion::Coverage& coverage = panel.chief().coverage();
+  witnesses::Witnesses& witnesses = panel.chief().witnesses();
   panel.each([now](fusion::Engine& engine) { engine.note_drop(now); });
   on_until_ = now + kRound;
-  lacks_until_ = coverage.note_missed_turn(now);
-  if (has_dropped_blindly_ || now < knows_all_from_) coverage.note_loss(now);
+  lacks_until_ = witnesses.note_missed_turn(now);
+  if (has_dropped_blindly_ || now < knows_all_from_) witnesses.note_drop(now);
   has_dropped_ = has_dropped_blindly_ = false;
 }
 

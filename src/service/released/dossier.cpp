@@ -1,14 +1,14 @@
 #include "released/dossier.h"
 
 #include "base/codec.h"
+#include "judge/dossier.h"
+#include "judge/dossier.pb.h"
 #include "schema/message.h"
-#include "trust/dossier.h"
-#include "trust/dossier.pb.h"
 
 namespace harborline::released {
 namespace {
 
-using namespace trust;
+using namespace judge;
 
 // No positional dossier begins so: its first field is a number in its shortest form, and this is a long zero.
 constexpr std::string_view kMagic{"\x80\x00", 2};
@@ -89,7 +89,7 @@ std::optional<Dossier> read_positional(ByteView bytes) {
                   .bearings = {.alignment = {old->shift, old->turn_rad, old->lead_s},
                                .recovery_s = static_cast<float>(old->reports_to_recover) * kReportS,
                                .lost_s = std::clamp(old->recent_losses * kLossS, 0.0F, 2 * kFreeLostS)},
-                  .judged = old->judged};
+                  .source = {.judged = old->judged}};
   std::ranges::stable_sort(old->pairs, std::greater{}, &ReleasedPair::against);
   old->pairs.resize(std::min(old->pairs.size(), kMaxPairs));
   for (const ReleasedPair& pair : old->pairs) dossier.pairs.push_back(pair_of(pair, old->flags_raised));
@@ -173,7 +173,7 @@ bool convert_pose(pb::Dossier& dossier) {
 void convert_dossier(std::string& stored) {
   if (!stored.starts_with(kMagic)) {
     if (const auto old = read_positional(schema::bytes_in(stored)))
-      stored = schema::field_of(trust::stored(*old));
+      stored = schema::field_of(judge::stored(*old));
   } else if (auto message = schema::parse<pb::Dossier>(schema::bytes_in(stored).subspan(kMagic.size()))) {
     const std::array changed{convert_pairs(*message->mutable_pairs()),
                              coarsen_pairs(*message->mutable_pairs()), convert_pose(*message)};

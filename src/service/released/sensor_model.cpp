@@ -2,7 +2,7 @@
 
 namespace harborline::released {
 
-using namespace trust;
+using namespace judge;
 using namespace model_fields;
 
 MakeModel read_model_of_format_1(Fields& fields, MakeModel model) {

@@ -1,1 +1,1 @@
-harborline_library(replica hl_custody hl_trust hl_schema absl::strings)
+harborline_library(replica hl_custody hl_judge hl_schema absl::strings)

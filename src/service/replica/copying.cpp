@@ -26,8 +26,7 @@ std::shared_ptr<const SlicedCopy> Replica::sliced_copy() {
 }
 
 void Replica::offer_whole(NodeId to, pb::Patch& patch) {
-  if (!takes_manifests_[to] || !is_large(state()))
-    return pack_changes(copy_.all_keys(), state(), *patch.mutable_changes());
+  if (!is_large(state())) return pack_changes(copy_.all_keys(), state(), *patch.mutable_changes());
   const Upload& upload = uploads_[to] = {sliced_copy(), context_.now + kSlicesKept};
   patch.mutable_digests()->Add(upload.copy->order.begin(), upload.copy->order.end());
   patch.set_sliced_bytes(upload.copy->bytes);

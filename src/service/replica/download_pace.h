@@ -26,15 +26,18 @@ class DownloadPace {
   void answered(NodeId sender, Duration took, Instant now) {
     Duration& quickest = quickest_.try_emplace(sender, took).first->second;
     quickest = std::min(quickest, took);
+    // Word of slow commits waits in that same queue, so a long one is heeded without it.
+    const bool was_least = slices_ == 1;
+    const bool met_long_queue = !was_least && took > quickest + 2 * kQueued;
     if (took > quickest + kQueued) {
-      if (now < slow_until_) {
-        slices_ = std::max(slices_ / 2, 1);
-        wary_until_ = now + kWaryFor;
-      }
+      if (now < slow_until_) wary_until_ = now + kWaryFor;
+      if (now < slow_until_ || met_long_queue) slices_ = std::max(slices_ / 2, 1);
     } else if (now >= wary_until_) {
       slices_ = std::min(2 * slices_, kMostSlices);
     }
-    if (now < wary_until_) next_request_ = now + kRests * std::min(took, kLongestRequest);
+    if (now < wary_until_ || met_long_queue)
+      next_request_ =
+          now + (was_least ? kHalfRestsOfOneSlice : kHalfRests) * std::min(took, kLongestRequest) / 2;
   }
 
  private:
@@ -45,9 +48,10 @@ class DownloadPace {
   static constexpr Duration kSlowFor = 500ms;
   // Longer disturbs commits less often, and is later to use a line that has cleared.
   static constexpr Duration kWaryFor = 3s;
-  // For each request, the line is left alone this many times as long. More leaves commits more of it, and a
+  // For each request, the line is left alone this many halves as long. More leaves commits more of it, and a
   // region with fewer copies for longer.
-  static constexpr int kRests = 2;
+  static constexpr int kHalfRests = 4;
+  static constexpr int kHalfRestsOfOneSlice = 3;  // It leaves little queue to drain.
   static constexpr Duration kLongestRequest = 500ms;
 
   int slices_ = 1;

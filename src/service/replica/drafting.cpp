@@ -1,4 +1,4 @@
-// While a commit waits for slow disks, its leader sends what it would propose next as a draft. Members keep
+// While a commit is slow, its leader sends what it would propose next as a draft. Members keep
 // that in memory, and whoever takes over from just that version commits it with its epoch. A draft is never
 // counted as stored, so it adds nothing to what safety rests on.
 #include "replica/replica.h"
@@ -6,11 +6,13 @@
 
 namespace harborline::replica {
 
-// Polls that are answered at once show that it waits for disks, and not for a network that is full.
+// Polls that are answered as soon as ever show that it waits for disks or a long way, and not for a network
+// that is full.
 bool Replica::wants_draft(Instant now) const {
   const auto* leading = std::get_if<Leading>(&role_);
   return leading && has_pending() && !leading->peers.empty() && now - leading->drafted_at >= kDraftInterval &&
-         now - leading->confirmed_at < 2 * kRetry && leading->echoed_in < kFar - kPollAfter;
+         now - leading->confirmed_at < leading->quickest + 2 * kRetry &&
+         leading->echoed_in < leading->quickest + kFar - kPollAfter;
 }
 
 void Replica::draft(const Changes& changes) {

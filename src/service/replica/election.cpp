@@ -26,9 +26,10 @@ std::vector<Vote> votes_of(const Sender& candidate, const std::vector<const Stan
 
 }  // namespace
 
-void Replica::stand(Epoch above, std::string_view why, Changes opening) {
+void Replica::stand(Epoch above, std::string_view why, Changes opening, bool is_by_majority) {
   if (!own_doubt({}).may_stand()) return;
   promise_ = Epoch{raw(above) + 1};
+  if (is_past_era(lineage_)) promise_ = std::max(promise_, Epoch{raw(end_of_eras(lineage_)) + 1});
   granted_.reset();
   download_.drop_offers();
   tolerance_.deposed();
@@ -36,8 +37,14 @@ void Replica::stand(Epoch above, std::string_view why, Changes opening) {
   store();
   leader_.reset();
   note(fmt::format("stands for epoch {}: {}", raw(promise_), why));
-  tick(role_.emplace<Standing>(Standing{
-      .nonce = context_.environment.random(), .since = context_.now, .opening = std::move(opening)}));
+  tick(role_.emplace<Standing>(Standing{.nonce = context_.environment.random(),
+                                        .since = context_.now,
+                                        .opening = std::move(opening),
+                                        .is_by_majority = is_by_majority}));
+}
+
+void Replica::restart_by_majority(Epoch above) {
+  stand(above, "a majority of its members is back, and so is most of the panel", {}, true);
 }
 
 void Replica::renew_epoch() {
@@ -46,9 +53,13 @@ void Replica::renew_epoch() {
 
 // An unanswered candidate repeats its epoch, so being cut off costs one epoch however long it lasts.
 void Replica::tick(Standing& standing) {
-  if (standing.tied) return withdraw();
+  const Promises promises = promises_in(standing);
+  const pb::Lineage& lineage = lineage_after(promises);
+  if (standing.tied || should_make_way_for_restart(standing, votes_of(self(), promises), lineage))
+    return withdraw();
+  ask_for_grant(standing, kPanelRetry);
   standing.wake_at = context_.now + retry_after(unrest_.backoff(context_.now));
-  for (const NodeId voter : membership_after(promises_in(standing)).voters()) {
+  for (const NodeId voter : membership_after(promises).voters()) {
     if (voter != context_.self && download_.offer_of(voter) == nullptr) ask_for_promise(standing, voter);
   }
 }
@@ -146,12 +157,22 @@ void Replica::on_promise(Standing& standing, const Sender& sender, const pb::Pro
 void Replica::count_promises(Standing& standing, bool is_news) {
   if (!is_synced()) return;
   for (std::uint32_t round = 0; round <= standing.round; ++round) {
-    if (const Promises promises = promises_in(standing, round); is_quorum(promises))
-      return win(std::move(standing), promises);
+    const Promises promises = promises_in(standing, round);
+    const auto ground = ground_of(standing, promises);
+    if (!ground || (ground == pb::Lineage::MAJORITY && !is_granted(standing, promises, round))) continue;
+    if (ground != pb::Lineage::RESTARTED || !awaits_panel(standing, promises))
+      return win(std::move(standing), promises, *ground);
   }
-  if (!is_news || !is_quorum(promises_in(standing))) return;
+  if (!is_news || !ground_of(standing, promises_in(standing))) return;
   ++standing.round;
+  standing.rounds_began.push_back(context_.now);
   for (const auto& [node, promise] : standing.promises) ask_for_promise(standing, node);
+  ask_for_grant(standing, 0s);
+}
+
+void Replica::ask_for_grant(const Standing& standing, Duration gap) {
+  const pb::Lineage& lineage = lineage_after(promises_in(standing));
+  if (standing.round > 0 && is_past_era(lineage)) ask_panel(panel_nodes(lineage), claim(standing.nonce), gap);
 }
 
 // Null if this replica's own copy is the newest.
@@ -170,28 +191,56 @@ Membership Replica::membership_after(const Promises& promises) const {
   return differs ? read(newest->membership()).updated(roster_) : membership();
 }
 
-bool Replica::is_quorum(const Promises& promises) const {
-  return membership_after(promises).is_quorum(votes_of(self(), promises));
+const pb::Lineage& Replica::lineage_after(const Promises& promises) const {
+  const pb::Patch* newest = newest_patch(promises);
+  return newest != nullptr && newest->has_lineage() ? newest->lineage() : lineage_;
+}
+
+// Nothing if they are too few. Past the charter's last epoch, a restart by a majority may have come in
+// between with a lower one, and only the wider quorum is sure to know of that.
+std::optional<pb::Lineage::Ground> Replica::ground_of(const Standing& standing,
+                                                      const Promises& promises) const {
+  const Membership membership = membership_after(promises);
+  const pb::Lineage& lineage = lineage_after(promises);
+  const std::vector<Vote> votes = votes_of(self(), promises);
+  const bool is_quorum = membership.is_quorum(votes);
+  if (is_quorum && (!is_past_era(lineage) || membership.is_wide(votes)))
+    return roster_.has_recovered_majority(votes) ? pb::Lineage::RECOVERED : pb::Lineage::RESTARTED;
+  if ((is_quorum || standing.is_by_majority) && membership.has_sound_majority(votes) &&
+      may_restart_from(lineage))
+    return pb::Lineage::MAJORITY;
+  return std::nullopt;
+}
+
+// Only briefly, or its members would give up on it. As a rule it has asked before it stood.
+bool Replica::awaits_panel(const Standing& standing, const Promises& promises) {
+  const pb::Lineage& lineage = lineage_after(promises);
+  if (has_heard_panel(lineage)) return false;
+  ask_panel(panel_nodes(lineage), {}, kPanelRetry);
+  return context_.now - standing.since < 2 * kPatience;
 }
 
 // Whoever promised is admitted with the epoch's first Append. A standby that isn't needed waits for the
 // warm-up.
-void Replica::win(Standing standing, const Promises& promises) {
+void Replica::win(Standing standing, const Promises& promises, pb::Lineage::Ground ground) {
   const pb::Patch* newest = newest_patch(promises);
   const Version adopted = newest != nullptr ? read(newest->version()) : copy_.version();
-  const bool has_lost = loss_under(newest != nullptr && newest->has_lineage() ? newest->lineage()
-                                                                              : lineage_) == Loss::kAlarming;
+  const bool has_lost = loss_under(lineage_after(promises)) == Loss::kAlarming;
   if ((newest != nullptr && !adopt(*newest)) || !membership().may_lead(context_.self)) return withdraw();
 
   Changes opening = std::move(standing.opening);
   std::ranges::move(take_draft(), std::back_inserter(opening));
-  if (has_lost || membership_.roster.generation + 1 < roster_.generation)
-    opening.push_back({{Table::kLoss}, Bytes{}});
-  const bool is_sure = roster_.has_recovered_majority(votes_of(self(), promises));
-  add_takeover(promise_, standing.nonce, adopted, is_sure ? pb::Lineage::RECOVERED : pb::Lineage::RESTARTED,
-               lineage_);
-  if (contains(opening, Key{Table::kVouch, raw(promise_)}, &Change::key))
-    lineage_.set_forgiven_below(raw(promise_));
+  const bool is_told_of_loss =
+      std::erase_if(opening, [](const Change& change) { return change.key == kDoubtKey; }) > 0;
+  const bool ends_old_alarm = state().contains({Table::kLoss}) && context_.environment.has_format_of_rows();
+  if (ends_old_alarm) opening.push_back({{Table::kLoss}, std::nullopt});
+  if (has_lost || is_told_of_loss || ground == pb::Lineage::MAJORITY || ends_old_alarm ||
+      membership_.roster.generation + 1 < roster_.generation)
+    begin_doubt(true, opening);
+  const bool must_hear = lineage_.awaits_panel() || ground == pb::Lineage::RESTARTED;
+  lineage_.set_awaits_panel(must_hear && !has_heard_panel(lineage_));
+  if (lineage_.awaits_panel()) note("gives no weight until most of the panel has answered");
+  add_takeover(promise_, standing.nonce, adopted, ground, lineage_);
   Leading& leading = lead(std::move(opening));
   for (Peer& peer : leading.peers) {
     const auto promise = standing.promises.find(peer.node);

@@ -50,8 +50,10 @@ void Replica::lose_leader(Duration stand_delay) {
 void Replica::hear_leader(NodeId leader, const pb::Alive& alive) {
   const Epoch epoch{alive.epoch()};
   if (epoch < promise_ || std::holds_alternative<Out>(role_)) return;
+  // One that lost its quorum before its first commit answers for ever, and serves nobody.
+  const bool has_committed = !alive.slow() || alive.has_slow_by_ms();
   // A leader that sleeps would not miss this follower before its next call.
-  leader_heard_ = context_.now + (alive.pace() == pb::PACE_IDLE ? kPulse : 0s);
+  if (has_committed) leader_heard_ = context_.now + (alive.pace() == pb::PACE_IDLE ? kPulse : 0s);
   if (alive.stalled() || alive.has_slow_by_ms()) context_.pace.commits_are_slow(context_.now);
   auto* following = std::get_if<Following>(&role_);
   if (!alive.stalled()) {
@@ -115,11 +117,10 @@ void Replica::on_append(NodeId from, const pb::Append& append) {
 Loss Replica::accept(const pb::Append& append) {
   const pb::Patch& patch = append.patch();
   if (const Loss loss = loss_under(patch.lineage()); loss != Loss::kNone) {
-    const bool is_owned =
-        loss == Loss::kForgiven ||
-        contains(unpack_changes(patch.changes()).value_or(Changes{}), Key{Table::kLoss}, &Change::key);
+    const Changes whole = patch.has_base() ? Changes{} : unpack_changes(patch.changes()).value_or(Changes{});
+    const bool is_owned = loss == Loss::kForgiven || contains(whole, Key{Table::kLoss}, &Change::key);
     if (patch.has_base() || !is_owned) return loss;
-    give_up_copy(loss);
+    give_up_copy(loss, whole);
     committed_.Clear();
   }
   if (is_leaving()) role_ = Out{};
@@ -141,8 +142,12 @@ bool Replica::is_active_follower() const {
 }
 
 bool Replica::is_stranded(Instant now) const {
+  if (const auto* leading = std::get_if<Leading>(&role_))
+    return !leading->last_commit_started && leading->pending && now - leading->pending->started >= kStranded;
   const auto* following = std::get_if<Following>(&role_);
-  return (following ? following->given_up : std::holds_alternative<Standing>(role_)) &&
+  // The last two show that it has since heard only one that has yet to commit.
+  return (following ? following->given_up || following->tested_disk || following->heard_at > leader_heard_
+                    : std::holds_alternative<Standing>(role_)) &&
          now - leader_heard_ >= kStranded;
 }
 
@@ -237,6 +242,8 @@ void Replica::probe(Following& following, bool tell_others) {
     following.ask_outsiders_at = context_.now + kLongestRetry;
     for (const NodeId outsider : outsiders()) send_doubt(outsider, following);
   }
+  // A vouch may have to found the region afresh, above the epochs that the panel knows of.
+  if (!has_copy_ && context_.now - following.given_up_at >= kPulse) ask_panel(context_.panel, {}, kAbsence);
   consider_standing(following);
 }
 
@@ -273,20 +280,24 @@ void Replica::consider_standing(Following& following) {
     if (are_alike(own, endorsement.doubt)) alike.push_back(votes.back());
     highest = std::max(highest, Epoch{endorsement.doubt.promise()});
   }
-  if (!own.may_stand() || !roster_.is_quorum(votes) || !awaited_outsiders().empty())
+  const std::optional<Epoch> end_of_era =
+      own.may_stand() ? await_panel(votes, following.majority_since) : std::nullopt;
+  const bool is_by_majority = end_of_era && !roster_.is_quorum(votes);
+  if (!own.may_stand() || !has_waited_for_panel(votes, following.quorum_since) ||
+      !(is_by_majority || roster_.is_quorum(votes)) || !awaited_outsiders().empty())
     return following.agreed_at.reset();
 
   // While these disks were away, an operator may have vouched for an absent one. The region has then gone on
   // without them, at nodes that it would have invited.
   const bool may_be_left_behind =
-      !roster_.has_recovered_majority(votes) && votes.size() < roster_.nodes.size();
+      !is_by_majority && !roster_.has_recovered_majority(votes) && votes.size() < roster_.nodes.size();
   const std::vector<NodeId> to_consult = may_be_left_behind ? unheard_outsiders() : std::vector<NodeId>{};
   if (!following.agreed_at) {
     for (const NodeId outsider : to_consult) send_doubt(outsider, following);
   }
   const Instant agreed_at = following.agreed_at.value_or(context_.now);
   following.agreed_at = agreed_at;
-  if (!roster_.is_quorum(alike)) return;
+  if (!is_by_majority && !roster_.is_quorum(alike)) return;
   // Nodes that their cluster file is too old to list can't be asked, but those call within this time.
   const bool awaits_call = (may_be_left_behind || (is_sole_member() && recovery_ != Recovery::kRecovered)) &&
                            context_.environment.was_long_away();
@@ -297,6 +308,8 @@ void Replica::consider_standing(Following& following) {
     following.wake_at = std::min(following.wake_at, stand_at);
   } else if (!context_.environment.is_ready_to_lead()) {
     following.wake_at = std::min(following.wake_at, context_.now + kProbeInterval);
+  } else if (is_by_majority) {
+    restart_by_majority(std::max(highest, *end_of_era));
   } else if (leader_) {
     stand(highest, name(*leader_) + (following.tested_disk ? " has stopped committing" : " is silent"));
   } else {

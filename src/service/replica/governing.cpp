@@ -16,11 +16,13 @@ void Replica::retire() {
 
 // Nothing is pending, so the membership is committed.
 void Replica::govern(Leading& leading) {
-  if (!membership_.next.empty()) return commit_membership(leading, membership_.done());
+  if (is_changing() && publish(leading, leading.announced)) return complete_change(leading);
   // The same members under a newer generation, which the node with the twin will then believe.
-  if (std::exchange(leading.has_twin_roster, false))
+  if (!is_changing() && std::exchange(leading.has_twin_roster, false))
     return commit_membership(leading, {roster_, roster_.nodes});
-  const auto has_left = [this](const Peer& peer) { return !roster_.has(peer.node); };
+  const auto has_left = [this](const Peer& peer) {
+    return !roster_.has(peer.node) && !contains(membership_.next, peer.node);
+  };
   for (const Peer& peer : leading.peers) {
     if (has_left(peer)) send_roster(peer.node);
   }
@@ -30,6 +32,7 @@ void Replica::govern(Leading& leading) {
     return start_commit(leading, false);
   }
   if (leading.roll_call) try_change(leading);
+  if (!leading.pending && !leading.handing && !is_changing()) renew_charter(leading);
   if (!leading.pending && !leading.handing && context_.now >= leading.plan_at) plan(leading);
   if (leading.pending) return;
 
@@ -73,7 +76,7 @@ void Replica::plan(Leading& leading) {
   // Only for one that would do better, or a region would be passed round among slow disks.
   if (slow && !context_.retiring)
     std::erase_if(peers, [this](const Peer& peer) { return !peer.is_quick(context_.now); });
-  const bool must_go = slow || context_.retiring;
+  const bool must_go = slow || context_.retiring || context_.environment.must_give_way(region_);
   const auto successor = choose_successor(context_.self, must_go, peers, preferred_, context_.now);
   // A successor would have to mark its scenes for a whole lease again.
   const bool awaits_lease =
@@ -86,7 +89,7 @@ void Replica::plan(Leading& leading) {
   // Only the members that confirmed an earlier leader can tell a later one of its lease.
   const bool keeps_members = context_.now < others_led_until() + kSurelySilentAfter &&
                              std::ranges::none_of(leading.peers, &Peer::is_revoked);
-  if (leading.roll_call || keeps_members) return;
+  if (leading.roll_call || keeps_members || is_changing()) return;
   const std::vector<Move> moves = choose_moves(
       context_.self, leading.peers, {region_, preferred_, context_.environment.layout()}, context_.now);
   if (moves.empty() || self().fitness != Fitness::kFit) {
@@ -121,7 +124,7 @@ void Replica::try_change(Leading& leading) {
       context_.self, leading.peers, {region_, preferred_, context_.environment.layout()}, context_.now);
   const auto move =
       std::ranges::find(moves, joining ? std::optional(joining->node) : std::nullopt, &Move::joining);
-  if (move == moves.end() || context_.now >= call.until) return leading.roll_call.reset();
+  if (move == moves.end() || context_.now >= call.until || is_changing()) return leading.roll_call.reset();
 
   Membership changing{roster_, roster_.nodes};
   std::erase(changing.next, move->leaving);
@@ -134,7 +137,9 @@ void Replica::try_change(Leading& leading) {
     if (call.has_heard(peer) && peer.is_answering(context_.now) && peer.fitness == Fitness::kFit)
       votes.push_back(peer.vote());
   }
-  if (!changing.done().roster.is_quorum(votes) || self().fitness != Fitness::kFit) return;
+  if (!changing.done().roster.is_quorum(votes) || self().fitness != Fitness::kFit ||
+      !could_publish(leading, votes))
+    return;
   // A revoked member leaves at once, so the state must tell the next members of a lease that still runs.
   Changes changes;
   for (const Peer& peer : leading.peers) {
@@ -157,6 +162,7 @@ void Replica::commit_membership(Leading& leading, Membership membership, Changes
   seat_peers(leading);
   for (Peer& peer : leading.peers) peer.refresh_at = context_.now;
   write_record(std::move(changes));
+  leading.announced = copy_.version().record();
   start_commit(leading, false);
 }
 

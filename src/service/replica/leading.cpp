@@ -22,6 +22,11 @@ Duration confirm_within(const Changes& changes) {
   return contains(changes, Table::kClearance, table_of) ? Duration::max() : 0s;
 }
 
+bool must_be_published(const Change& change) {
+  return contains(std::array{Table::kFlag, Table::kClearance, Table::kVouch, Table::kAccess},
+                  change.key.table);
+}
+
 bool is_behind(const Peer& peer, const Leading& leading) {
   return peer.beat != leading.beat || may_admit(peer, leading);
 }
@@ -65,13 +70,11 @@ Leading& Replica::lead(Changes opening) {
   draft_ = {};
   membership_ = membership();
   seat_peers(leading);
-  const auto has_any = [this](Table table) {
-    return entries_of(state(), table).begin() != entries_of(state(), table).end();
-  };
-  if (has_any(Table::kFlag) || has_any(Table::kClearance)) leading.flags_by = unchanged_since_;
-  const bool opens_with_flag = confirm_within(opening) > 0s;
   write_record(std::move(opening));
-  if (opens_with_flag) leading.flags_by = copy_.version().record();
+  leading.announced = copy_.version().record();
+  // The last leader may not have published its last records. The standbys soon have them unasked.
+  leading.unpublished = leading.announced;
+  leading.publish_from = context_.now + kSettling;
   start_commit(leading, false);
   return leading;
 }
@@ -135,8 +138,11 @@ void Replica::propose(Changes changes, Bytes coded) {
     const Version from = copy_.version();
     const Version to = touches_record(changes) ? Version{promise_, from.sequence + 1, 1}
                                                : Version{promise_, from.sequence, from.round + 1};
+    if (std::ranges::any_of(changes, must_be_published)) {
+      leading.unpublished = to.record();
+      leading.publish_from = context_.now;
+    }
     copy_.advance(to, changes);
-    if (confirm_within(changes) > 0s) leading.flags_by = to.record();
     store(std::move(changes), false, coded);
     leading.coded = {from, to, std::move(coded)};
   }
@@ -162,10 +168,12 @@ void Replica::start_commit(Leading& leading, bool proposed) {
 
 void Replica::progress(Leading& leading) {
   leading.progressed_at = context_.now;
+  if (awaits_grant(leading)) return;
   if (leading.pending && context_.now - leading.pending->started >= kStall) unrest_.troubled(context_.now);
   if (leading.handing && context_.now >= leading.handing->until) abandon_handover(leading);
   count_acks(leading);
-  if (leading.pending && needs_election(leading)) return stand(promise_, "too many members have restarted");
+  publish_records(leading);
+  if (stands_again(leading)) return;
   if (!leading.pending) govern(leading);
   // A sole member's heartbeat is done at once, and no answer will come to prompt the step that waited for it.
   count_acks(leading);
@@ -205,16 +213,31 @@ void Replica::count_acks(Leading& leading) {
   leading.pending->confirms = true;
 }
 
-// Too few have recovered for the commit that would admit the rest, but together they can elect a leader.
-bool Replica::needs_election(const Leading& leading) const {
-  if (!is_synced() || context_.retiring) return false;
+// Of the members that have the pending commit. Empty while another may yet take it.
+std::vector<Vote> Replica::votes_of_the_level(const Leading& leading) const {
+  if (!leading.pending || !is_synced() || context_.retiring) return {};
   std::vector votes{self().vote()};
   for (const Peer& peer : leading.peers) {
     if (peer.is_late(context_.now)) continue;
-    if (peer.fitness != Fitness::kFailedDisk && is_behind(peer, leading)) return false;
+    if (peer.fitness != Fitness::kFailedDisk && is_behind(peer, leading)) return {};
     votes.push_back(peer.vote());
   }
-  return membership_.is_quorum(votes);
+  return votes;
+}
+
+// Too few may have recovered for the commit that would admit the rest, though together they can elect a
+// leader.
+bool Replica::stands_again(Leading& leading) {
+  const std::vector<Vote> votes = votes_of_the_level(leading);
+  if (has_waited_for_panel(votes, leading.quorum_since) && membership_.is_quorum(votes)) {
+    stand(promise_, "too many members have restarted");
+  } else if (const auto end_of_era = await_panel(votes, leading.majority_since);
+             end_of_era && !membership_.is_quorum(votes)) {
+    restart_by_majority(std::max(promise_, *end_of_era));
+  } else if (const auto above = heed_panel(leading)) {
+    stand(*above, "the panel has answered");
+  }
+  return !std::holds_alternative<Leading>(role_);
 }
 
 // A follower has one request at a time, so a slow one gets the newest values and skips the rest.
@@ -227,20 +250,23 @@ void Replica::replicate(Leading& leading) {
                           context_.now - leading.pending->started >= std::min(late_after(leading), kLatest) &&
                           std::ranges::none_of(peers(), is_on_its_way);
   // A newcomer may be active, and is no part of the old roster's quorum.
-  const bool is_changing = leading.pending && !membership_.next.empty();
+  const bool is_joint = leading.pending && !membership_.next.empty();
   // When every follower is late, the cause may well be a full network, which large patches would fill more.
   // So a standby first shows that it can overtake them.
   const bool all_are_late =
       leading.peers.size() > kActiveFollowers &&
       std::ranges::all_of(std::span(leading.peers).first(kActiveFollowers),
                           [this](const Peer& peer) { return peer.is_late(context_.now); });
+  // A standby that has been given a record must learn that it is committed, or its remains would doubt it.
+  const bool is_confirming = leading.pending && leading.pending->confirms && !context_.panel.empty();
   const std::size_t in_reserve = leading.pending && leading.pending->ends_rest ? 1 : 0;
   const auto asked =
       std::span(leading.peers).first(std::min(leading.active + in_reserve, leading.peers.size()));
   for (Peer& peer : leading.peers) {
     const bool is_successor = leading.handing && leading.handing->to == peer.node;
-    const bool is_needed = contains(asked, peer.node, &Peer::node) || is_overdue || is_changing ||
-                           is_successor || peer.awaits_admission();
+    const bool is_needed = contains(asked, peer.node, &Peer::node) || is_overdue || is_joint ||
+                           is_successor || peer.awaits_admission() || is_confirming ||
+                           (is_publishing(leading) && peer.version < leading.unpublished);
     const bool has_disk = peer.fitness != Fitness::kFailedDisk;
     const bool is_called = leading.roll_call && !leading.roll_call->has_heard(peer);
     if (peer.asked_at) {
@@ -358,6 +384,7 @@ Instant Replica::next_pulse(const Leading& leading) const {
 }
 
 Instant Replica::deadline(const Leading& leading) const {
+  if (leading.awaits_grant) return leading.progressed_at + kPanelRetry;
   Instant earliest = leading.handing ? leading.handing->until : Instant::max();
   if (!leading.pending && !leading.handing) earliest = next_pulse(leading);
   earliest = std::min(earliest, next_poll(leading));

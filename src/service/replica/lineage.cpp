@@ -58,11 +58,20 @@ void add_takeover(Epoch epoch, std::uint64_t nonce, Version adopted, pb::Lineage
     takeovers.erase(std::ranges::find_if(takeovers, is_alike));
 }
 
+Epoch latest_takeover(pb::Lineage::Ground ground, const pb::Lineage& lineage) {
+  Epoch latest{};
+  for (const Takeover& takeover : lineage.takeovers()) {
+    if (takeover.ground() == ground) latest = Epoch{takeover.epoch()};
+  }
+  return latest;
+}
+
 Restart latest_restart(const pb::Lineage& lineage) {
   const auto latest = std::find_if(lineage.takeovers().rbegin(), lineage.takeovers().rend(), is_risky);
   if (latest == lineage.takeovers().rend()) return {};
   return {Epoch{latest->epoch()},
-          latest->ground() == pb::Lineage::RESTARTED && latest->adopted().epoch() == 0};
+          latest->ground() == pb::Lineage::RESTARTED && latest->adopted().epoch() == 0,
+          latest_takeover(pb::Lineage::MAJORITY, lineage), lineage.awaits_panel()};
 }
 
 Loss loss_in(const pb::Lineage& lineage, const Knowledge& known) {
@@ -75,7 +84,8 @@ Loss loss_in(const pb::Lineage& lineage, const Knowledge& known) {
 
 bool may_have_lost(const pb::Lineage& lineage, const Knowledge& known) {
   return known.held && std::ranges::any_of(lineage.takeovers(), [&](const Takeover& takeover) {
-           return takeover.ground() == pb::Lineage::RESTARTED && takeover.epoch() > raw(known.held->epoch) &&
+           return is_risky(takeover) && takeover.ground() != pb::Lineage::VOUCHED &&
+                  takeover.epoch() > raw(known.held->epoch) &&
                   read(takeover.adopted()) < known.unchanged_since;
          });
 }

@@ -10,7 +10,7 @@ namespace harborline::replica {
 // What a state lacks of that which one replica knows.
 enum class Loss : std::uint8_t {
   kNone,
-  kForgiven,  // An operator has accepted it, or it is too long ago to tell.
+  kForgiven,  // A probation has allowed for it, or it is too long ago to tell.
   kAlarming,
 };
 
@@ -27,6 +27,8 @@ void add_takeover(Epoch epoch, std::uint64_t nonce, Version adopted, pb::Lineage
                   pb::Lineage& lineage);
 
 Restart latest_restart(const pb::Lineage& lineage);
+// Zero if there has been none.
+Epoch latest_takeover(pb::Lineage::Ground ground, const pb::Lineage& lineage);
 
 Loss loss_in(const pb::Lineage& lineage, const Knowledge& known);
 // Whether disks in doubt have gone on without a change that the replica holds, committed or not.

@@ -36,6 +36,10 @@ struct Roster {
   bool is_newer_than(const Roster& other) const;
   bool is_twin_of(const Roster& other) const;
   bool has_recovered_majority(std::span<const Vote> votes) const;
+  // Of members whose disks work, and were not blank.
+  bool has_sound_majority(std::span<const Vote> votes) const;
+  // So many have stored it that any majority has two of them.
+  bool is_wide(std::span<const Vote> votes) const;
   // A majority that has recovered, or else so many that two of them were in any earlier majority.
   bool is_quorum(std::span<const Vote> votes) const;
 };
@@ -48,6 +52,10 @@ struct Membership {
 
   std::vector<NodeId> voters() const;
   bool may_lead(NodeId node) const;
+  // Each as in a Roster, of both.
+  bool has_recovered_majority(std::span<const Vote> votes) const;
+  bool has_sound_majority(std::span<const Vote> votes) const;
+  bool is_wide(std::span<const Vote> votes) const;
   bool is_quorum(std::span<const Vote> votes) const;
   Membership done() const { return {{roster.generation + 1, next}}; }
   // A roster exists only once the change that led to it is committed, so a newer one is believed on sight.

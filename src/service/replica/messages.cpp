@@ -60,7 +60,8 @@ VouchRecord read(const pb::Vouch& message) {
           static_cast<NodeId>(message.disk()),
           Epoch{message.version().epoch()},
           message.version().sequence(),
-          nodes_in(message.given_up())};
+          nodes_in(message.given_up()),
+          message.is_forced()};
 }
 
 void write(Version version, pb::Version& out) {
@@ -127,6 +128,7 @@ void write(const VouchRecord& record, pb::Vouch& out) {
   out.set_disk(raw(record.disk));
   write({record.epoch, record.sequence}, *out.mutable_version());
   write_nodes(record.given_up, *out.mutable_given_up());
+  out.set_is_forced(record.is_forced);
 }
 
 Bytes stored(const VouchRecord& record) {

@@ -32,7 +32,8 @@ void Replica::poll(Leading& leading) {
 void Replica::on_poll(NodeId from, const pb::Poll& poll) {
   if (Epoch{poll.epoch()} < promise_) return;
   note_question(from, poll.far());
-  leader_heard_ = std::max(leader_heard_, context_.now);
+  if (read(committed_.version()).epoch == Epoch{poll.epoch()})
+    leader_heard_ = std::max(leader_heard_, context_.now);
   pb::Message reply;
   *reply.mutable_echo() = poll;
   send(from, std::move(reply));
@@ -64,6 +65,7 @@ void Replica::count_echoes(Leading& leading, Instant sent, bool far) {
 void Replica::confirm(Leading& leading, Instant sent, bool far) const {
   if (leading.pending && leading.confirmed_at < leading.pending->started && sent >= leading.pending->started)
     leading.confirmed_in = context_.now - leading.pending->started;
+  leading.quickest = std::min(leading.quickest, context_.now - sent);
   leading.confirmed_at = std::max(leading.confirmed_at, sent);
   if (far) leading.far_confirmed_at = std::max(leading.far_confirmed_at, sent);
 }

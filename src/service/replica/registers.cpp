@@ -100,7 +100,7 @@ Instant Registers::next_download() const {
 
 void Registers::receive(NodeId from, RegionId region, ByteView message, Instant now) {
   const auto decoded = schema::parse<pb::Message>(message);
-  if (!decoded || from == context_->self) return;
+  if (!decoded || (from == context_->self && !decoded->has_question() && !decoded->has_answer())) return;
   context_->now = now;
   act(open({region}), [&](Replica& replica) { replica.receive(from, *decoded); });
 }
@@ -134,6 +134,11 @@ void Registers::suspect_leader(RegionId region, Instant now, int unanswered) {
 }
 
 void Registers::placement_changed(const std::vector<RegionId>& expected, Instant now) {
+  Environment& environment = context_->environment;
+  const bool was_on_panel = context_->is_on_panel();
+  context_->panel = environment.has_format_of_rows() ? choose_panel(environment.layout()) : Panel{};
+  // Not at once, since a node that has just started or been listed has its regions' links to make first.
+  if (context_->is_on_panel() && !was_on_panel) context_->catch_up_on_marks_at = now + kSettling;
   act_on_all(now, [](Replica& replica) { replica.placement_changed(); });
   for (const RegionId region : expected) act(open({region}), [](Replica& replica) { replica.expect(); });
 }
@@ -147,20 +152,23 @@ void Registers::retire(Instant now) {
   act_on_all(now, [](Replica& replica) { replica.retire(); });
 }
 
-std::string Registers::vouch(RegionId region, const std::string& by, const std::string& reason, Now now) {
+std::string Registers::vouch(RegionId region, const std::string& by, const std::string& reason, Now now,
+                             bool is_forced) {
   if (!route(region)) throw Error("this node has no replica of the region: vouch at one of its members");
   std::string outcome;
-  act(region, now.mono, [&](Replica& replica) { outcome = replica.vouch({now.wall, by, reason}); });
+  act(region, now.mono, [&](Replica& replica) {
+    outcome = replica.vouch({.time = now.wall, .by = by, .reason = reason, .is_forced = is_forced});
+  });
   return outcome;
 }
 
-Bytes Registers::receipt(RegionId region) const { return slots_.at(region)->replica.receipt(); }
-
-void Registers::check_against(RegionId region, ByteView receipt, const std::string& keeper, Instant now) {
-  act(region, now, [&](Replica& replica) { replica.check_against(receipt, keeper); });
-}
-
 void Registers::tick(Instant now) {
+  if (now >= context_->catch_up_on_marks_at) {
+    context_->now = now;
+    context_->catch_up_on_marks_at = Instant::max();
+    for (const RegionId region : context_->environment.regions())
+      act(open({region}), [](Replica& replica) { replica.catch_up_on_marks(); });
+  }
   // A tick may leave its replica due at once in a new role, but never in the same one.
   while (!deadlines_.empty() && deadlines_.begin()->first <= now)
     act(deadlines_.begin()->second, now, [](Replica& replica) { replica.tick(); });
@@ -170,7 +178,8 @@ void Registers::tick(Instant now) {
 }
 
 Instant Registers::next_deadline() const {
-  return std::min(next_download(), deadlines_.empty() ? Instant::max() : deadlines_.begin()->first);
+  return std::min({next_download(), context_->catch_up_on_marks_at,
+                   deadlines_.empty() ? Instant::max() : deadlines_.begin()->first});
 }
 
 std::vector<RegionId> Registers::take_changed() {
@@ -209,6 +218,12 @@ void Registers::propose(RegionId region, Changes changes, Instant now, Bytes cod
 bool Registers::has_pending(RegionId region) const {
   const Replica* replica = find(region);
   return replica && replica->has_pending();
+}
+
+bool Registers::has_published(RegionId region) const { return slots_.at(region)->replica.has_published(); }
+
+void Registers::hasten_publishing(RegionId region, Instant now) {
+  act(region, now, [](Replica& replica) { replica.hasten_publishing(); });
 }
 
 bool Registers::wants_draft(RegionId region, Instant now) const {

@@ -54,17 +54,14 @@ class Registers {
   // The process is about to stop: hand over every leadership, and take no more.
   void retire(Instant now);
   // An operator's word that the disks within reach may stand in for those that are gone. Returns what was
-  // done, or throws Error saying why not.
-  std::string vouch(RegionId region, const std::string& by, const std::string& reason, Now now);
-  // As in replica/receipt.h. It is empty unless this node leads.
-  Bytes receipt(RegionId region) const;
-  // A leader whose state lacks what an operator has a receipt for raises the alarm.
-  void check_against(RegionId region, ByteView receipt, const std::string& keeper, Instant now);
+  // done, or throws Error saying why not. Unless it is forced, the region waits for most of the panel.
+  std::string vouch(RegionId region, const std::string& by, const std::string& reason, Now now,
+                    bool is_forced = false);
   void tick(Instant now);
   Instant next_deadline() const;
 
-  // Regions whose leading(), route() or can_propose() has changed, or that have committed, since the last
-  // call.
+  // Regions whose leading(), route(), can_propose() or has_published() has changed, or that have committed,
+  // since the last call.
   std::vector<RegionId> take_changed();
 
   // The epoch that this node has committed and may serve under. It lasts through a lost majority, until the
@@ -87,6 +84,10 @@ class Registers {
   // While leading: the last proposal is not yet committed. If the epoch ends first, its fate is
   // unknown, so look at leading() before this.
   bool has_pending(RegionId region) const;
+  // While leading: whether every flag, decision and entry of the audit would outlast a restart by a bare
+  // majority with an old disk. That follows their commit, or some seconds after a takeover unless hastened.
+  bool has_published(RegionId region) const;
+  void hasten_publishing(RegionId region, Instant now);
   // While leading: whether the pending commit has waited so long for disks that draft should be called.
   bool wants_draft(RegionId region, Instant now) const;
   // New values that a successor may commit after the pending commit, each with or without the others.

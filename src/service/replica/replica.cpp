@@ -1,6 +1,7 @@
 // A replica's dispatch, its knowledge of the roster, and its way to the disk and the wire.
 #include "replica/replica.h"
 
+#include "base/codec.h"
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/overloaded.h"
@@ -28,8 +29,10 @@ Replica::Replica(Context& context, StoredReplica stored)
     roster_ = membership_.roster;
     lineage_ = header->lineage();
     committed_ = header->committed();
-    salvage_ = header->salvage();
-    if (header->has_salvage()) offer_salvage_at_ = context_.now;
+    remains_ = header->remains();
+    marks_ = header->marks();
+    fence_ = std::max(fence_, Epoch{marks_.fence()});
+    if (header->has_remains()) offer_remains_at_ = context_.now;
     if (header->has_left_for()) {
       roster_ = read(header->left_for());
       role_ = Out{.wake_at = context_.now};
@@ -38,6 +41,9 @@ Replica::Replica(Context& context, StoredReplica stored)
     if (has_copy_) copy_ = Copy(version, std::move(stored.state));
     leader_epoch_ = version.epoch;
     unchanged_since_ = unchanged_since(*header);
+    decided_in_ = header->has_decided_in() ? read(header->decided_in()) : unchanged_since_;
+    if (const auto keys = decode<std::vector<Key>>(schema::bytes_in(header->unsure())))
+      unsure_.emplace(keys->begin(), keys->end());
     if (has_copy_ && version_in(committed_) < version.record()) unmarked_ = version.record();
   } else if (!stored.header.empty()) {
     note("its stored header is unreadable, so it counts as blank");
@@ -54,12 +60,13 @@ void Replica::begin_life() {
 }
 
 void Replica::receive(NodeId from, const pb::Message& message) {
+  if (message.has_question()) return on_question(from, message.question());
+  if (message.has_answer()) return on_answer(from, message.answer());
   const Sender sender{from, message.life(), schema::enum_of(message.recovery(), Recovery::kBlank),
                       schema::enum_of(message.fitness(), Fitness::kFailedDisk)};
   if (sender.recovery != Recovery::kRecovered) tolerance_.restarted(from);
   tolerance_.heard(from, context_.now);
   absent_since_.erase(from);
-  takes_manifests_[from] = message.takes_manifests();
   if (from == leader_) {
     leader_spoke_ = context_.now;
     leaders_part_at_.reset();
@@ -108,8 +115,8 @@ void Replica::dispatch(const Sender& sender, const pb::Message& message) {
     return progress(*leading);
   }
   if (message.has_farewell()) return on_farewell(sender, message.farewell());
-  if (message.has_salvage()) return on_salvage(from, message.salvage());
-  if (message.has_absorbed()) return on_absorbed(message.absorbed());
+  if (message.has_remains()) return on_remains(from, message.remains());
+  if (message.has_merged()) return on_merged(message.merged());
   if (message.has_doubt() && std::holds_alternative<Out>(role_)) return send_roster(from);
   if (!roster_.has(from)) return;
 
@@ -180,11 +187,7 @@ void Replica::expect() {
 
 void Replica::placement_changed() {
   const std::vector<NodeId> before = std::exchange(preferred_, context_.environment.preferred_nodes(region_));
-  fence_ = context_.environment.fence(region_);
-  if (is_fenced() && (std::holds_alternative<Leading>(role_) || std::holds_alternative<Standing>(role_))) {
-    note("steps aside, as a vouch has restarted the region without this copy");
-    lose_leader();
-  }
+  raise_fence(context_.environment.fence(region_));
   auto* leading = std::get_if<Leading>(&role_);
   // The last file may have been an old one, and these may know a newer roster.
   if (leading || (has_copy_ && recovery_ != Recovery::kRecovered && roster_.has(context_.self))) {
@@ -215,7 +218,8 @@ void Replica::started_from_old_placement() {
 
 void Replica::tick() {
   if (context_.now >= shelve_at_) return shelve();
-  if (context_.now >= offer_salvage_at_) return offer_salvage();
+  if (context_.now >= offer_remains_at_) return offer_remains();
+  if (context_.now >= compare_marks_at_) return compare_marks();
   if (context_.now >= copies_deadline()) return expire_copies();
   if (vouching_ && context_.now >= vouching_->decide_at) {
     VouchRecord record = std::move(vouching_->record);
@@ -233,7 +237,7 @@ Instant Replica::deadline() const {
   const Instant of_role = std::visit(Overloaded{[this](const Leading& leading) { return deadline(leading); },
                                                 [](const auto& role) { return role.wake_at; }},
                                      role_);
-  return std::min({of_role, shelve_at_, offer_salvage_at_, copies_deadline(),
+  return std::min({of_role, shelve_at_, offer_remains_at_, compare_marks_at_, copies_deadline(),
                    vouching_ ? vouching_->decide_at : Instant::max()});
 }
 
@@ -304,8 +308,8 @@ bool Replica::adopt(const pb::Patch& patch) {
   std::optional<Changes> unpacked = unpack_changes(patch.changes());
   if (!unpacked) return false;
   if (const Loss loss = loss_under(patch.lineage()); loss != Loss::kNone && !patch.has_base())
-    give_up_copy(loss);
-  if (!patch.has_base() && may_have_lost(patch.lineage(), knowledge())) salvage_copy();
+    give_up_copy(loss, *unpacked);
+  if (!patch.has_base() && may_have_lost(patch.lineage(), knowledge())) keep_remains(Loss::kNone, *unpacked);
   Changes changes = std::move(*unpacked);
   if (patch.has_base()) {
     copy_.advance(to, changes);
@@ -332,7 +336,11 @@ pb::Header Replica::header() const {
   *header.mutable_lineage() = lineage_;
   *header.mutable_committed() = committed_;
   if (has_copy_) write(unchanged_since_, *header.mutable_unchanged_since());
-  if (!salvage_.content().empty()) *header.mutable_salvage() = salvage_;
+  if (has_copy_) write(decided_in_, *header.mutable_decided_in());
+  if (const auto keys = unsure_records(); keys && !keys->empty())
+    header.set_unsure(schema::field_of(encode(std::vector(keys->begin(), keys->end()))));
+  if (!remains_.content().empty()) *header.mutable_remains() = remains_;
+  if (marks_.ByteSizeLong() > 0) *header.mutable_marks() = marks_;
   if (is_leaving()) write(roster_, *header.mutable_left_for());
   return header;
 }
@@ -340,6 +348,7 @@ pb::Header Replica::header() const {
 void Replica::store(Changes changes, bool wipe, ByteView coded) {
   if (draft_.base < copy_.version()) draft_.entries.clear();
   if (touches_record(changes)) unchanged_since_ = copy_.version().record();
+  note_records(changes);
   DiskWrite write{.region = region_,
                   .wipe = wipe,
                   .header = schema::serialize(header()),
@@ -365,7 +374,6 @@ Bytes Replica::sign(pb::Message& message) const {
   message.set_takes_manifests(true);
   if (const pb::Patch* patch = patch_in(message); patch == nullptr || patch->digests().empty())
     return schema::serialize(message);
-  // A node that has just gone back to 0.6.0 would take a bare manifest for an empty state.
   pb::Message wrapper;
   *wrapper.mutable_manifest() = message;
   return sign(wrapper);

@@ -10,6 +10,7 @@
 #include "replica/download.h"
 #include "replica/download_pace.h"
 #include "replica/lineage.h"
+#include "replica/panel.h"
 #include "replica/roles.h"
 #include "replica/status.h"
 #include "replica/timing.h"
@@ -28,6 +29,10 @@ struct Context {
   bool retiring = false;
   Duration quickest_quorum = kLate;  // Of the commits that it has led, if any was quicker.
   DownloadPace pace{};
+  Panel panel{};  // By the cluster file.
+  Instant catch_up_on_marks_at = Instant::max();
+
+  bool is_on_panel() const { return std::ranges::binary_search(panel, self); }
 };
 
 // One node's part in one region's register. spec/register.pml models its safety rules. Each group of private
@@ -47,10 +52,10 @@ class Replica {
   void expect();
   void placement_changed();
   void started_from_old_placement();
+  // From the rest of the panel.
+  void catch_up_on_marks();
   void retire();
   std::string vouch(VouchRecord record);
-  Bytes receipt() const;
-  void check_against(ByteView kept, const std::string& keeper);
   void tick();
   Instant deadline() const;
   const Download& download() const { return download_; }
@@ -65,6 +70,8 @@ class Replica {
   bool can_propose() const;
   void propose(Changes changes, Bytes coded);
   bool has_pending() const;
+  bool has_published() const;
+  void hasten_publishing();
   bool wants_draft(Instant now) const;
   void draft(const Changes& changes);
   const State& drafted() const { return draft_.entries; }
@@ -86,7 +93,7 @@ class Replica {
   // Differs whenever the serving epoch, the route or the progress of proposals does.
   auto visible_state() const {
     return std::tuple(role_.index(), leader_, leader_epoch_, roster_.generation, roster_.nodes.size(),
-                      commits_, can_propose(), is_active_follower());
+                      commits_, can_propose(), has_published(), is_active_follower());
   }
 
  private:
@@ -145,6 +152,41 @@ class Replica {
   void refuse(NodeId to, Epoch epoch);
   Sender self() const;
 
+  // sitting.cpp
+  std::vector<NodeId> panel_nodes(const pb::Lineage& lineage) const;
+  // The same question is not repeated within the gap.
+  void ask_panel(const std::vector<NodeId>& nodes, pb::Marks marks, Duration gap);
+  void send_question(const std::vector<NodeId>& nodes, const pb::Marks& marks);
+  void on_question(NodeId from, const pb::Question& question);
+  void keep_marks(const pb::Marks& marks);
+  void on_answer(NodeId from, const pb::Question& answer);
+  void compare_marks();
+
+  // chartering.cpp
+  bool is_past_era(const pb::Lineage& lineage) const;
+  pb::Marks claim(std::uint64_t nonce) const;
+  bool is_granted(const Standing& standing, const Promises& promises, std::uint32_t round) const;
+  bool has_heard_panel(const pb::Lineage& lineage) const;
+  bool has_waited_for_panel(std::span<const Vote> votes, std::optional<Instant>& since);
+  bool has_copy_of_roster() const;
+  std::optional<Epoch> await_panel(std::span<const Vote> votes, std::optional<Instant>& since);
+  bool may_restart_from(const pb::Lineage& lineage) const;
+  bool should_make_way_for_restart(const Standing& standing, std::span<const Vote> votes,
+                                   const pb::Lineage& lineage);
+  bool is_changing() const { return !membership_.next.empty() || lineage_.has_next_charter(); }
+  bool is_wide(std::vector<Vote> votes) const;
+  bool is_enough_of_panel(std::size_t nodes) const;
+  Panel living_panel() const;
+  void fall_back_on_panel(const Leading& leading, pb::Marks marks);
+  bool could_publish(const Leading& leading, const std::vector<Vote>& answering);
+  bool publish(const Leading& leading, Version version);  // False until that is done.
+  bool is_publishing(const Leading& leading) const;
+  void publish_records(Leading& leading);
+  bool lacks_charter() const;
+  void renew_charter(Leading& leading);
+  void complete_change(Leading& leading);
+  std::optional<Epoch> heed_panel(const Leading& leading);
+
   // copying.cpp
   std::shared_ptr<const SlicedCopy> sliced_copy();
   void offer_whole(NodeId to, pb::Patch& patch);
@@ -169,22 +211,26 @@ class Replica {
   // leaving.cpp
   Knowledge knowledge() const { return {lineage_, committed_, version(), unchanged_since_}; }
   Loss loss_under(const pb::Lineage& lineage) const { return loss_in(lineage, knowledge()); }
-  void give_up_copy(Loss loss);
+  void give_up_copy(Loss loss, const Changes& kept = {});
   void disown_lone_history();
   void disown_history();
   void leave();
   bool is_leaving() const;
   void tick(Out& out);
   void on_farewell(const Sender& sender, const pb::Header& left);
-  void own_to_loss(const std::string& witness);
+  void own_to_loss(const std::string& witness, Epoch known_to_it = {});
+  void begin_doubt(bool is_loss_known, Changes& opening);
   void on_release(const pb::Release& release);
 
-  // salvaging.cpp
-  void salvage_copy();
-  void offer_salvage();
-  bool is_absorbed(const pb::Salvage& salvage);
-  void on_salvage(NodeId from, const pb::Salvage& salvage);
-  void on_absorbed(std::uint64_t id);
+  // remains.cpp
+  std::optional<std::set<Key>> unsure_records() const;
+  void note_records(const Changes& changes);
+  void keep_remains(Loss loss, const Changes& kept);
+  void turn_to_next_remains();
+  void offer_remains();
+  bool is_merged(const pb::Remains& remains);
+  void on_remains(NodeId from, const pb::Remains& remains);
+  void on_merged(std::uint64_t id);
 
   // following.cpp
   Following& follow(NodeId leader, Epoch epoch);
@@ -206,7 +252,8 @@ class Replica {
   Duration deference(const Following& following, const pb::Doubt& own) const;
 
   // election.cpp
-  void stand(Epoch above, std::string_view why, Changes opening = {});
+  void stand(Epoch above, std::string_view why, Changes opening = {}, bool is_by_majority = false);
+  void restart_by_majority(Epoch above);
   void tick(Standing& standing);
   void ask_for_promise(const Standing& standing, NodeId node);
   void withdraw();
@@ -217,8 +264,11 @@ class Replica {
   void count_promises(Standing& standing, bool is_news);
   const pb::Patch* newest_patch(const Promises& promises) const;
   Membership membership_after(const Promises& promises) const;
-  bool is_quorum(const Promises& promises) const;
-  void win(Standing standing, const Promises& promises);
+  const pb::Lineage& lineage_after(const Promises& promises) const;
+  std::optional<pb::Lineage::Ground> ground_of(const Standing& standing, const Promises& promises) const;
+  void ask_for_grant(const Standing& standing, Duration gap);
+  bool awaits_panel(const Standing& standing, const Promises& promises);
+  void win(Standing standing, const Promises& promises, pb::Lineage::Ground ground);
   void on_refusal(NodeId from, const pb::Refusal& refusal);
 
   // leading.cpp
@@ -234,7 +284,8 @@ class Replica {
   void replicate(Leading& leading);
   void ask(Leading& leading, Peer& peer, bool with_changes);
   void count_acks(Leading& leading);
-  bool needs_election(const Leading& leading) const;
+  std::vector<Vote> votes_of_the_level(const Leading& leading) const;
+  bool stands_again(Leading& leading);
   void on_ack(Leading& leading, const Sender& sender, const pb::Ack& ack);
   void on_doubt(Leading& leading, const Sender& sender, const pb::Doubt& doubt);
   void describe(const Leading& leading, NodeId follower, pb::Alive& alive) const;
@@ -269,8 +320,10 @@ class Replica {
   void decide_vouch(VouchRecord record);
   std::string found_afresh(VouchRecord record);
   void leap_over(Epoch highest);
-  Leading& lead_on_word(Changes opening);
-  Changes vouch_for_own_copy(VouchRecord record, Epoch epoch) const;
+  Leading& lead_on_word(VouchRecord record, bool is_afresh, Changes opening);
+  bool awaits_grant(Leading& leading);
+  void raise_fence(Epoch fence);
+  Changes vouch_for_own_copy(VouchRecord record) const;
   bool is_fenced() const { return copy_.version().epoch < fence_; }
   bool is_served(Instant now) const;
   bool has_lease(NodeId passed_over) const;
@@ -296,21 +349,28 @@ class Replica {
   pb::Committed committed_;
   Copy copy_;
   Version unchanged_since_;  // Takeovers and changes of membership since have left the record as it was.
-  pb::Salvage salvage_;
+  Version decided_in_;       // The last to bring a flag or a decision.
+  std::optional<std::set<Key>> unsure_;  // As in a LostCopy, until that version is committed.
+  pb::Remains remains_;
+  std::vector<Bytes> later_remains_;  // Pages that no header has yet.
+  pb::Marks marks_;                   // As a node of the panel.
   WriteId last_write_{};
   std::optional<Version> unmarked_;  // The disk has it, and should say that it is committed once it is.
   std::shared_ptr<const DiskWrite> superseded_;  // For the next write.
   std::vector<Deferred> deferred_;               // At most one of each kind for each node.
   std::set<std::optional<Key>> reads_;           // That the disk has yet to answer.
   Instant shelve_at_ = Instant::max();
-  Instant offer_salvage_at_ = Instant::max();
+  Instant offer_remains_at_ = Instant::max();
   bool owes_rescue_ = false;
   std::optional<pb::Patch> partial_rescue_;  // It waits for this replica's parked dossiers.
+
+  Hearing hearing_;
+  Instant compare_marks_at_ = Instant::max();
+  Duration compare_marks_gap_{};
 
   Download download_;
   std::map<NodeId, Upload> uploads_;
   std::weak_ptr<const SlicedCopy> last_sliced_;
-  std::map<NodeId, bool> takes_manifests_;  // As each last said.
 
   std::uint64_t life_ = 0;
   Recovery recovery_ = Recovery::kBlank;

@@ -29,7 +29,9 @@ struct Following {
   bool ran_out_of_probes = false;
   bool tested_disk = false;
   std::map<NodeId, Endorsement> endorsements;
-  std::optional<Instant> agreed_at;  // When it first found that a quorum had given up.
+  std::optional<Instant> agreed_at;       // When it first found that a quorum had given up.
+  std::optional<Instant> majority_since;  // A bare one has, and the panel bears it out.
+  std::optional<Instant> quorum_since;    // One that must first ask the panel.
   Instant stand_after;
   std::optional<Instant> ask_outsiders_at;
   Instant wake_at;
@@ -48,9 +50,11 @@ struct Standing {
   std::uint64_t nonce = 0;
   Instant since;
   std::uint32_t round = 0;
+  std::vector<Instant> rounds_began;  // From the first that confirms promises.
   std::map<NodeId, Promise> promises;
-  bool tied = false;  // A rival has the same epoch.
-  Changes opening;    // For the epoch's first commit.
+  bool tied = false;            // A rival has the same epoch.
+  Changes opening;              // For the epoch's first commit.
+  bool is_by_majority = false;  // It may do with a bare one, of disks in doubt.
   Instant wake_at;
 };
 
@@ -91,13 +95,13 @@ struct Leading {
   std::optional<Instant> last_commit_started;  // Empty until the epoch's first commit.
   Instant last_proposed;
   Instant drafted_at;  // Or proposed.
-  Version flags_by;    // As in a Receipt.
   Coded coded;         // Of the last proposal.
   Instant polled_at{-1h};
   Instant confirmed_at{-1h};      // When the latest poll or commit that a quorum has answered was sent.
   Instant far_confirmed_at{-1h};  // The same for one that said `far`.
   Duration confirmed_in{};        // From the start of the latest commit that has been.
   Duration echoed_in{};           // The latest poll that a quorum has answered.
+  Duration quickest = 1h;         // Of all polls and commits. It stands for the way, without queues or disks.
   bool far = false;               // For this beat.
   Instant progressed_at;
   std::optional<Handing> handing;
@@ -105,6 +109,12 @@ struct Leading {
   std::size_t invitations = 0;  // Since the last move, so that each candidate gets its turn.
   std::optional<Peer> accepted;
   std::optional<RollCall> roll_call;
+  Version announced;  // The epoch's first, or the latest to change the membership or the charter.
+  std::optional<Version> unpublished;     // It has flags, decisions or audit that a bare majority could miss.
+  Instant publish_from;                   // Until then no node is asked for its sake.
+  std::optional<Instant> majority_since;  // These two as in Following.
+  std::optional<Instant> quorum_since;
+  bool awaits_grant = false;     // Of its vouch's epoch, by the panel.
   bool has_twin_roster = false;  // A node has another roster of this generation, as old disks can cause.
 };
 

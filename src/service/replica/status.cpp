@@ -1,6 +1,7 @@
 // A replica in an operator's words.
 #include <absl/strings/str_join.h>
 
+#include "base/contains.h"
 #include "base/error.h"
 #include "replica/replica.h"
 #include "replica/timing.h"
@@ -37,10 +38,14 @@ std::optional<ReplicaStatus> Replica::status(Instant now) const {
   } else {
     status.role = Role::kCandidate;
     status.waiting_on = other_members();
-    std::erase_if(status.waiting_on,
-                  [this](NodeId node) { return std::get<Standing>(role_).promises.contains(node); });
-    status.trouble = fmt::format("stands for leader, and waits for {}. If they are gone for good, vouch",
-                                 names(status.waiting_on));
+    std::erase_if(status.waiting_on, [&promises = std::get<Standing>(role_).promises](NodeId node) {
+      return promises.contains(node) && promises.at(node).sender.vote().is_stored;
+    });
+    status.trouble =
+        status.waiting_on.empty()
+            ? "stands for leader, and has every member's promise: if that lasts, check their disks"
+            : fmt::format("stands for leader, and waits for {}. If they are gone for good, vouch",
+                          names(status.waiting_on));
   }
   if (status.trouble.empty() && context_.disk.keeps_stalling(now)) {
     status.trouble = fmt::format("its disk keeps taking over {} ms to sync", kStall / 1ms);
@@ -75,9 +80,9 @@ void Replica::describe(const Following& following, ReplicaStatus& status) const 
     const auto heard = following.endorsements.find(member);
     if (heard == following.endorsements.end()) {
       status.waiting_on.push_back(member);
-    } else if (heard->second.sender.vote().is_unread()) {
+    } else if (!heard->second.sender.vote().is_stored) {
       status.waiting_on.push_back(member);
-      unread.push_back(member);
+      if (heard->second.sender.vote().is_unread()) unread.push_back(member);
     } else if (heard->second.sender.recovery == Recovery::kBlank) {
       blanks.push_back(member);
     }
@@ -95,6 +100,11 @@ void Replica::describe(const Following& following, ReplicaStatus& status) const 
     status.trouble =
         fmt::format("waits for {}. The disk of {} can't be read: mend it, and start what is down",
                     names(status.waiting_on), names(unread));
+  } else if (following.majority_since) {
+    status.trouble = fmt::format("waits a moment for {}, and will then restart the region on probation",
+                                 names(status.waiting_on));
+  } else if (status.waiting_on.empty() && following.given_up) {
+    status.trouble = "hears every member, and no leader yet: if that lasts, check their disks";
   } else if (recovery_ != Recovery::kRecovered) {
     status.trouble = fmt::format(
         "can't trust its disk until it hears from {}: start what is down or, if it is gone for good, vouch",
@@ -112,6 +122,7 @@ void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& statu
   status.role = leading.last_commit_started ? Role::kLeader : Role::kCandidate;
   status.has_majority = is_served(now);
   status.lacks_commits = state().contains({Table::kLoss});
+  status.lacks_charter = lacks_charter();
   std::vector<NodeId> downloading;
   for (const Peer& peer : leading.peers) {
     if (peer.is_downloading(now)) downloading.push_back(peer.node);
@@ -126,7 +137,16 @@ void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& statu
       std::ranges::find_if(leading.peers, [now](const Peer& peer) { return peer.is_lost(now); });
   std::vector<NodeId> unleased = passed_over();
   std::erase_if(unleased, [this](NodeId node) { return has_lease(node); });
-  if (!status.has_majority && !is_synced()) {
+  const auto silent_of = [&](Panel panel) {
+    const std::vector<NodeId> present = hearing_.present(panel, now);
+    std::erase_if(panel, [&](NodeId node) { return contains(present, node); });
+    return names(panel);
+  };
+  if (leading.awaits_grant) {
+    status.trouble =
+        fmt::format("its vouch waits for most of the panel: start more of {}, or vouch with --force",
+                    silent_of(context_.panel));
+  } else if (!status.has_majority && !is_synced()) {
     status.trouble = "can't commit, as its own disk doesn't finish a write";
   } else if (!status.has_majority && !downloading.empty()) {
     status.trouble = fmt::format("can't commit until its copy has reached {}: wait", names(downloading));
@@ -136,13 +156,22 @@ void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& statu
                     names(status.waiting_on));
   } else if (status.lacks_commits) {
     status.trouble =
-        "a member or an operator knew of commits that are lost, as two disks were old at once. Flags may be "
-        "missing, so its vehicles have no weight until you vouch";
+        "an earlier release found that it had lost commits. Flags may be missing, so its vehicles have no "
+        "weight until you run `harborline upgrade`";
+  } else if (lineage_.awaits_panel()) {
+    status.trouble = fmt::format(
+        "has restarted, and gives no weight until most of the panel has answered: start more of {} or, if "
+        "they are gone for good, replace them",
+        silent_of(context_.panel));
   } else if (!unleased.empty()) {
     status.trouble = fmt::format(
         "{} has not heard of the vouch and may be answering vehicles, so scenes are marked truncated: start "
         "it, or replace it",
         names(unleased));
+  } else if (lost != leading.peers.end() && !living_panel().empty() && hearing_.has_asked_lately(now) &&
+             !is_enough_of_panel(hearing_.present(living_panel(), now).size())) {
+    status.trouble = fmt::format("{} is absent, and keeps its seat until more of {} are started or replaced",
+                                 name(lost->node), silent_of(living_panel()));
   } else if (lost != leading.peers.end()) {
     status.trouble = fmt::format(
         "{} is absent or its disk is unfit, and no other node has taken its place: mend it, or add a node",

@@ -22,6 +22,7 @@ struct ReplicaStatus {
   bool serves_nobody =
       false;           // A leader's, which its host sets: vehicles report, and take none of its scenes.
   Epoch copy_epoch{};  // With the sequence, the version of its record.
+  bool lacks_charter = false;  // A leader's: none that names the cluster file's panel is in force yet.
 };
 
 }  // namespace harborline::replica

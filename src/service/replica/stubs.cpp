@@ -5,7 +5,7 @@
 
 #include "base/raw_fields.h"
 #include "custody/custody.pb.h"
-#include "trust/dossier.pb.h"
+#include "judge/dossier.pb.h"
 
 namespace harborline::replica {
 

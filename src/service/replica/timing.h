@@ -100,10 +100,20 @@ inline constexpr Duration kGrace = 2 * kProbeInterval;
 // Restarted members that lack one of their number wait this long for a silent node that may know of a vouch.
 // Longer allows for a slower network, and delays a restart that lacks both a member and a spare.
 inline constexpr Duration kConsultFor = 1s;
+// A bare majority of restarted members waits this long for another, with which it needs no probation. Longer
+// spares more probations when nodes start unevenly, and serves nobody meanwhile.
+inline constexpr Duration kAwaitMembers = 2s;
+// A candidate that has only such a majority then gives up. It must exceed an election on the slowest disks.
+inline constexpr Duration kLongestCandidacy = 5s;
+// How often a question to the panel is repeated, and for how long after it an answer shows who is there. The
+// second must exceed a first link and a slow sync, and be less than a vouch takes.
+inline constexpr Duration kPanelRetry = 400ms;
+inline constexpr Duration kAnswerStands = 2500ms;
 // A write or commit that takes this long is stalled: at 250 ms from the last commit, scenes lose their trust.
 inline constexpr Duration kStall = 100ms;
-// A flag's commit is confirmed by a second only if it took less than this. Longer lets slower disks notice
-// its loss, and marks their scenes, since no lease is renewed until the flag is shown.
+// A flag's commit is confirmed by a second only if it took less than this, and it waits as long to be
+// published. Longer guards it on slower disks, and marks their scenes, since no lease is renewed until the
+// flag is shown.
 inline constexpr Duration kConfirmWithin = 40ms;
 // A disk counts as slow for this long after a stalled write.
 inline constexpr Duration kSlowDiskMemory = 2s;

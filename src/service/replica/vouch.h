@@ -19,6 +19,7 @@ struct VouchRecord {
   Epoch epoch{};  // With the sequence, the version of that copy.
   std::uint64_t sequence = 0;
   std::vector<NodeId> given_up;  // The members that were out of reach or had no copy.
+  bool is_forced = false;        // It does not wait for the panel.
 };
 
 Bytes stored(const VouchRecord& record);

@@ -23,14 +23,7 @@ bool has_sound_disk(const Endorsement& entry) { return entry.second.sender.vote(
 }  // namespace
 
 std::string Replica::vouch(VouchRecord record) {
-  if (is_served(context_.now)) {
-    if (!serving_epoch() || !state().contains({Table::kLoss}))
-      throw Error("the region is being served, so there is nothing to vouch for");
-    const std::string why = record.by + " vouches for its state";
-    const std::uint32_t epoch = raw(promise_) + kVouchLeap;
-    stand(Epoch{epoch - 1}, why, vouch_for_own_copy(std::move(record), Epoch{epoch}));
-    return "the region's vehicles have weight again, with the records that are left";
-  }
+  if (is_served(context_.now)) throw Error("the region is being served, so there is nothing to vouch for");
   const auto* following = std::get_if<Following>(&role_);
   const auto hears = [following](const auto& which) {
     return following && std::ranges::any_of(following->endorsements, which);
@@ -60,6 +53,7 @@ void Replica::start_vouching(VouchRecord record) {
   if (vouching_ || context_.disk.failure()) return;
   note(fmt::format("{} vouches for the disks within reach: {}", record.by, record.reason));
   vouching_ = {std::move(record), context_.now + kVouchWait};
+  ask_panel(panel_nodes(lineage_), {}, 0s);
   lose_leader();
 }
 
@@ -100,8 +94,7 @@ void Replica::decide_vouch(VouchRecord record) {
   leap_over(highest);
   if (second) roster_.nodes.push_back(second->node);
   note(fmt::format("restarts from this disk, on {}'s word", record.by));
-  std::ranges::move(vouch_for_own_copy(std::move(record), promise_), std::back_inserter(opening));
-  Leading& leading = lead_on_word(std::move(opening));
+  Leading& leading = lead_on_word(std::move(record), false, std::move(opening));
   if (second) {
     leading.peers.front().heard(*second, 0);
     leading.peers.front().admit_at_beat = 0;
@@ -110,8 +103,7 @@ void Replica::decide_vouch(VouchRecord record) {
   progress(leading);
 }
 
-// With nothing to go on from, it begins as a region that lacks commits, so nobody has weight until the
-// operator accepts that too.
+// Flags come back from the rows. Serials skip, since nobody knows which the lost dossiers had used.
 std::string Replica::found_afresh(VouchRecord record) {
   const auto* following = std::get_if<Following>(&role_);
   std::vector<NodeId> unheard = other_members();
@@ -132,29 +124,55 @@ std::string Replica::found_afresh(VouchRecord record) {
   record.given_up = other_members();
   leap_over(promise_);
   has_copy_ = true;
-  Changes opening = vouch_for_own_copy(std::move(record), promise_);
-  opening.push_back({{Table::kLoss}, Bytes{}});
-  progress(lead_on_word(std::move(opening)));
-  return "every copy is lost, so the region begins with no records. Vouch again to give its vehicles weight";
+  progress(lead_on_word(record, true, {{{Table::kAcceptedLoss}, encode(record.time)}}));
+  return "every copy is lost, so the region begins with only the flags that nodes have in their rows";
 }
 
-// And over the leaps of the vouches that this copy has missed.
+// And over the leaps of the vouches and restarts that this copy has missed.
 void Replica::leap_over(Epoch highest) {
-  const std::uint32_t leap = kVouchLeap + raw(std::max(highest, fence_)) - raw(highest);
+  const std::uint32_t leap =
+      kVouchLeap + raw(std::max({highest, fence_, hearing_.highest_epoch()})) - raw(highest);
   promise_ = Epoch{raw(highest) + leap};
   roster_ = {roster_.generation + leap, {context_.self}};
 }
 
-Leading& Replica::lead_on_word(Changes opening) {
-  add_takeover(promise_, context_.environment.random(), copy_.version(), pb::Lineage::VOUCHED, lineage_);
-  return lead(std::move(opening));
+Leading& Replica::lead_on_word(VouchRecord record, bool is_afresh, Changes opening) {
+  const bool needs_grant = !record.is_forced && can_outlast_members(context_.panel);
+  std::ranges::move(vouch_for_own_copy(std::move(record)), std::back_inserter(opening));
+  const std::uint64_t nonce = context_.environment.random();
+  add_takeover(promise_, nonce, copy_.version(), pb::Lineage::VOUCHED, lineage_);
+  lineage_.set_awaits_panel(false);
+  begin_doubt(is_afresh, opening);
+  Leading& leading = lead(std::move(opening));
+  leading.awaits_grant = needs_grant;
+  ask_panel(panel_nodes(lineage_), claim(nonce), 0s);
+  return leading;
 }
 
-Changes Replica::vouch_for_own_copy(VouchRecord record, Epoch epoch) const {
+// The claim brings the fence. It leaves only once this disk has the vouch, so no fence stands for nothing.
+bool Replica::awaits_grant(Leading& leading) {
+  if (!leading.awaits_grant) return false;
+  const pb::Marks marks = claim(lineage_.takeovers().rbegin()->nonce());
+  leading.awaits_grant =
+      can_outlast_members(context_.panel) &&
+      hearing_.granting(context_.panel, marks.claim(), Instant::min()).size() < most_of(context_.panel);
+  if (leading.awaits_grant) ask_panel(panel_nodes(lineage_), marks, kPanelRetry);
+  return leading.awaits_grant;
+}
+
+void Replica::raise_fence(Epoch fence) {
+  fence_ = std::max(fence_, fence);
+  if (!is_fenced() || !(std::holds_alternative<Leading>(role_) || std::holds_alternative<Standing>(role_)))
+    return;
+  note("steps aside, as a vouch has restarted the region without this copy");
+  lose_leader();
+}
+
+Changes Replica::vouch_for_own_copy(VouchRecord record) const {
   record.disk = context_.self;
   record.epoch = copy_.version().epoch;
   record.sequence = copy_.version().sequence;
-  Changes changes{{{Table::kVouch, raw(epoch)}, stored(record)}, {{Table::kLoss}, std::nullopt}};
+  Changes changes{{{Table::kVouch, raw(promise_)}, stored(record)}, {{Table::kLoss}, std::nullopt}};
   if (state().contains({Table::kLoss})) changes.push_back({{Table::kAcceptedLoss}, encode(record.time)});
   return changes;
 }

@@ -1,6 +1,7 @@
 #include "sight/forest.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace harborline::sight {
 namespace {
@@ -33,6 +34,25 @@ float odds_nats(const Forest& forest, std::span<const float> features) {
   for (; next + kAtOnce <= forest.size(); next += kAtOnce) add_leaves<kAtOnce>(&forest[next], ranks, nats);
   for (; next < forest.size(); ++next) add_leaves<1>(&forest[next], ranks, nats);
   return nats;
+}
+
+Shares shares_of(const Forest& forest, std::span<const float> features) {
+  Shares shares{};
+  for (const Tree& tree : forest) {
+    std::span<const float> leaves = tree.leaves;
+    const auto mean = [&] {
+      return std::reduce(leaves.begin(), leaves.end()) / static_cast<float>(leaves.size());
+    };
+    for (std::size_t node = 0; node < Tree::kSplits;) {
+      const std::size_t feature = tree.features[node];
+      const auto way = static_cast<std::size_t>(features[feature] >= tree.thresholds[node].value());
+      shares[feature] -= mean();
+      leaves = leaves.subspan(way * leaves.size() / 2, leaves.size() / 2);
+      shares[feature] += mean();
+      node = 2 * node + 1 + way;
+    }
+  }
+  return shares;
 }
 
 }  // namespace harborline::sight

@@ -8,7 +8,7 @@
 
 namespace harborline::sight {
 
-inline constexpr std::size_t kMaxFeatures = 72;
+inline constexpr std::size_t kMaxFeatures = 112;
 
 struct FeatureTraits {
   std::string_view name;  // As a file of trees has it.
@@ -48,5 +48,9 @@ struct Tree {
 using Forest = std::vector<Tree>;
 
 float odds_nats(const Forest& forest, std::span<const float> features);
+
+// What each feature adds to that sum, taking either way of every split to be as likely.
+using Shares = std::array<float, kMaxFeatures>;
+Shares shares_of(const Forest& forest, std::span<const float> features);
 
 }  // namespace harborline::sight

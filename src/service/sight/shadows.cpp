@@ -330,6 +330,7 @@ HWY_EXPORT(expose_one);
 
 void Shadows::stand(float sensor_height_m) {
   sensor_height_m_ = sensor_height_m;
+  sensor_ = projected_from_ = {};
   count_ = 0;
 }
 
@@ -343,11 +344,11 @@ void Shadows::add_wall(Vec2 from, Vec2 to, float height_m) {
          Matter::kWall});
 }
 
-void Shadows::move_sensor(Vec2 by) {
-  for (Box& box : std::span(boxes_).first(count_)) box.centre = box.centre - by;
-}
-
 void Shadows::project() {
+  if (const Vec2 by = sensor_ - std::exchange(projected_from_, sensor_); by != Vec2{}) {
+    for (Box& box : std::span(boxes_).first(count_)) box.centre = box.centre - by;
+  }
+  is_stale_ = false;
   shadows_.resize(boxes_.size());
   in_the_way_.resize(boxes_.size() + 4);
   sectors_.resize(boxes_.size() / 64 + 1);
@@ -356,6 +357,7 @@ void Shadows::project() {
 
 bool Shadows::expose(std::size_t box, const Optics& optics, Exposure& exposure,
                      std::optional<std::size_t> twin) {
+  if (is_stale_) project();
   return HWY_DYNAMIC_DISPATCH(expose_one)({shadows_.data(), count_}, sectors_.data(),
                                           {box, twin.value_or(box)}, sensor_height_m_, optics,
                                           in_the_way_.data(), exposure);

@@ -87,18 +87,26 @@ class Shadows {
   void stand(float sensor_height_m);
   // Boxes are numbered from zero as they are added.
   std::size_t add(const Box& box) { return &(add_if(true) = box) - boxes_.data(); }
+  const Box& box(std::size_t number) const { return boxes_[number]; }
   // Room for the next, which is added only if it is wanted.
   Box& add_if(bool wanted) {
     if (boxes_.begin() + count_ == boxes_.end()) boxes_.resize(2 * count_ + 1);
     return boxes_[std::exchange(count_, count_ + wanted)];
   }
-  void set(std::size_t number, const Box& box) { boxes_[number] = box; }
+  void set(std::size_t number, const Box& box) {
+    (boxes_[number] = box).centre = box.centre - projected_from_;
+    is_stale_ = true;
+  }
+  void drop_from(std::size_t number) { count_ = number; }
   Matter matter_of(std::size_t box) const { return boxes_[box].matter; }
   // The box, which has been projected, casts no shadow any more.
   void remove_matter(std::size_t box) { shadows_[box].matter = raw(boxes_[box].matter = Matter::kNone); }
   void add_wall(Vec2 from, Vec2 to, float height_m);
-  void move_sensor(Vec2 by);
-  // Works out the bearings. Call it after the boxes have been added or moved.
+  // Its place is counted from where it first stood. After this or `set`, the bearings follow when they are
+  // next needed.
+  void move_sensor(Vec2 to) { is_stale_ |= std::exchange(sensor_, to) != to; }
+  Vec2 sensor() const { return sensor_; }
+  // Works out the bearings. Call it after the boxes have been added.
   void project();
 
   // False if next to nothing of the box shows by any rule. `twin` is another box of the same object.
@@ -106,6 +114,8 @@ class Shadows {
               std::optional<std::size_t> twin = {});
 
  private:
+  Vec2 sensor_, projected_from_;
+  bool is_stale_ = false;
   float sensor_height_m_ = 0;
   std::size_t count_ = 0;
   std::vector<Box> boxes_;

@@ -107,6 +107,7 @@ void Accounts::gather(const Voters& voters, const Tracks& tracks, Instant now) {
     account.voter = &voter - voters.all().data();
     account.offset =
         claim.position - low_of(carried(present.motion(vote.slot), -in_seconds(now - voter.instant)));
+    account.standpoint = voter.standpoint;
     account.variance = claim.variance;
     account.velocity = vote.is_told ? vote.course.told : claim.velocity;
     account.axis = claim.has_heading ? kDirections[claim.heading] : Vec2{};
@@ -120,6 +121,10 @@ void Accounts::gather(const Voters& voters, const Tracks& tracks, Instant now) {
     account.outvoted = wanted[at].outvoted;
     account.has_velocity = vote.is_told || vote.course.watched_s > kGivenAfterS;
     account.moves_so = vote.course.watched_s > kProvedAfterS;
+    if (vote.divided) {
+      std::tie(account.size, account.axis, account.kind) = std::tuple(Size{}, Vec2{}, ObjectClass::kUnknown);
+      account.has_velocity = account.moves_so = false;
+    }
   }
 }
 

@@ -12,22 +12,15 @@ class Accounts {
   // Once a round. That reads every vote, so in a crowd that is heard seldom, a track on which many agree
   // keeps its accounts until most votes are new.
   void gather(const Voters& voters, const Tracks& tracks, Instant now);
-  // As of the last round, so none for a track that has begun since.
+  AccountTable table() const { return {shelves_, accounts_}; }
   std::span<const Account> of(Slot slot, const Track& track) const {
-    if (slot >= shelves_.size() || shelves_[slot].generation != track.generation) return {};
-    return {accounts_.data() + shelves_[slot].first, shelves_[slot].count};
+    return table().of(slot, track.generation);
   }
   bool are_new(Slot slot) const { return shelves_[slot].is_new; }
   bool any_outvoted() const { return any_outvoted_; }
 
  private:
-  struct Shelf {
-    std::uint32_t first = 0;
-    std::uint16_t count = 0;
-    std::uint16_t generation = 0;
-    bool outvoted = false;
-    bool is_new = false;
-  };
+  using Shelf = AccountTable::Shelf;
 
   bool are_most_votes_new(const Voters& voters, Instant now) const;
   bool has_lost_often(const Voter& voter) const;

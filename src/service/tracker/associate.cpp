@@ -31,9 +31,11 @@ bool is_dwarfed(const Claim& body, const Track& track) {
          (track.measured || track.is_long() || body.size.width < kNarrowestCarM);
 }
 
-// A report doesn't name its sender's class, so any that could carry a sensor will do.
+// A sender's own class may be a guess from its size, so any that could be of that size will do.
 bool alike(const Claim& claim, const Track& track) {
-  if (claim.own_body) return track.kind != ObjectClass::kPedestrian && !is_dwarfed(claim, track);
+  if (claim.own_body)
+    return !is_dwarfed(claim, track) && (is_small(claim.family()) ? confusable(claim.kind, track.kind)
+                                                                  : track.kind != ObjectClass::kPedestrian);
   return confusable(claim.kind, track.kind) || (!track.named && claim.kind != ObjectClass::kPedestrian);
 }
 
@@ -138,6 +140,13 @@ bool could_be_due(const Claim& claim, const Claim& last, float since_s) {
          (claim.has_velocity && norm(claim.velocity - last.velocity) > kDueMps);
 }
 
+// Only the engine that judges a sender follows its sightings, so here the track may still have no velocity.
+bool has_come_from(const Claim& claim, Vec2 place, const Track& track, Instant instant) {
+  return track.covariance.velocity > square(kUnknownVelocityMps) && !claim.stacked &&
+         norm_squared(claim.position - claim.velocity * in_seconds(instant - track.seen) - place) <
+             square(kUnlikeGateM);
+}
+
 }  // namespace
 
 void Associator::begin(const Voter& voter, Instant now) {
@@ -199,7 +208,7 @@ float Associator::preference(const Claim& claim, Slot slot) const {
 // of a neighbour. With no ids, so is one that was not due, and that no honest error could put there.
 bool Associator::is_listed_apart(const Claim& claim, Slot slot, const View& view) const {
   const SeenVote* last = last_vote(slot);
-  if (last == nullptr || last->borrowed || claim.own_body || last->claim.own_body) return false;
+  if (last == nullptr || claim.own_body || last->claim.own_body) return false;
   const float since_s = in_seconds(instant_ - voter_->instant);
   const Vec2 offset = claim.position - last->claim.position - last->claim.velocity * since_s;
   constexpr float kHonestVariances = 4;
@@ -413,8 +422,9 @@ void Associator::match(View& view, float slack_m) {
     if (const Slot known = std::exchange(claim.slot, kNoSlot); known != kNoSlot && claim_on_[known] < 0) {
       const Vec2 position = tracks_.position(known, instant_);
       const bool sure = norm_squared(claim.position - position) < square(kUnlikeGateM) && !claim.stacked;
-      const Option option =
-          sure ? Option{.cost = 0, .slot = known, .claim = index} : price(view, index, known, position);
+      const Option option = sure || has_come_from(claim, position, tracks_[known], instant_)
+                                ? Option{.cost = 0, .slot = known, .claim = index}
+                                : price(view, index, known, position);
       if (option.cost < kNoFit) take(view, option);
     }
     if (claim.slot == kNoSlot)

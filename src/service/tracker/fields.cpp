@@ -106,6 +106,17 @@ void settle_size(Witnesses witnesses, Track& track) {
   track.borne_out.size = sizes.carries(track);
   track.firm_size = track.borne_out.size && sizes.agreeing >= 3;
   if (track.borne_out.size) track.agreed_size = track.shown_size;
+  // A longer box that holds the track has its middle elsewhere, until the track has followed it there.
+  const auto gives_it = [&](const Account& one) { return one.size.length >= kPartShare * shown[0]; };
+  const auto gives_it_here = [&](const Account& one) {
+    return gives_it(one) & (norm(one.offset) < track.parameters().merge_m);
+  };
+  if ((kPartShare * shown[0] < track.size.length) | (shown[0] > kLongestVehicleM) ||
+      std::ranges::any_of(witnesses, gives_it_here) == std::ranges::any_of(witnesses, gives_it))
+    return;
+  if (sizes.agreeing >= 2) track.agreed_size = track.shown_size;
+  track.shown_size = track.size;
+  track.borne_out.size = track.firm_size = false;
 }
 
 void settle_the_rest(Witnesses witnesses, Vec2 velocity, Track& track) {

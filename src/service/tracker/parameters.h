@@ -24,6 +24,9 @@ inline constexpr std::array<FamilyParameters, kFamilyCount> kByFamily{{
     {2.2F, 2.3F, 10, 2.0F},  // Truck or bus
 }};
 
+// A sender that gives no class, and is shorter than this, is taken to move as a person does.
+inline constexpr float kLongestPersonM = 1.2F;
+
 // ---- Measurements
 
 // No detector places an object better than this, whatever sigma it claims. It grows with range.
@@ -250,6 +253,9 @@ inline constexpr float kRoundsToLinger = 2;
 // slower to change its mind.
 inline constexpr float kExistencePrior = 0.25F;
 inline constexpr float kExistenceMemory = 10;
+// However long one witness repeats itself, that is worth so many rounds. With these, its word alone gives an
+// existence of about its trust.
+inline constexpr float kRoundsOfOneWitness = 2.5F;
 // After so many rounds with no witness, a belief keeps this share each round. Fewer may not span a takeover.
 inline constexpr std::uint8_t kRoundsUnwitnessed = 30;
 inline constexpr float kUnwitnessedKept = 0.8F;

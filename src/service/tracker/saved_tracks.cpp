@@ -22,6 +22,9 @@ constexpr float kManoeuvreMps2 = 5;
 constexpr float kLongestManoeuvreS = 3;
 // How much longer a track may have gone unseen by the time that the next leader looks for it.
 constexpr float kNextTakeoverS = 0.7F;
+// After a takeover. The last leader had all the votes, and a few first sightings may draw one track onto
+// another.
+constexpr std::uint8_t kRoundsToMergeNone = kRoundsToBeHeard + 1;
 constexpr float kClearlyMore = 1.05F;
 // The work is the product of these. A time that is judged by only one end of a queue may be a whole car out.
 constexpr std::size_t kMostTimesTried = 192;
@@ -39,6 +42,7 @@ struct Row {
   std::uint8_t traits = 0;  // From the low bit: class (3), has heading, measured, named, corroborated, apart.
   Existence::Packed existence{};
   std::uint8_t age = 0;
+  std::uint8_t witnesses = 0;  // Stored apart. Zero if they were not counted, and then it has the most.
 
   void fields(auto& io) {
     io(Varint{id}, Varint{x}, Varint{y}, Varint{vx}, Varint{vy}, size.sides[0], size.sides[1], size.sides[2],
@@ -74,7 +78,7 @@ void restore(const Row& row, Vec2 position, bool misdated, bool guessed, Duratio
   // Votes kept it in the scenes however late its sightings came, and they are not saved.
   if (plausible && age <= kTimeToReturn && row.age * kAgeStep <= kBelievedLinger)
     track.rounds_to_show = kRoundsToShow;
-  track.rounds_apart = trait(7) ? kRoundsApart : 0;
+  track.rounds_apart = trait(7) ? kRoundsApart : kRoundsToMergeNone;
   if (trait(6)) {
     track.rounds_corroborated = kRoundsToBeHeard;
     // Its old witnesses speak for it only if it would have lasted until now with no outage.
@@ -82,7 +86,10 @@ void restore(const Row& row, Vec2 position, bool misdated, bool guessed, Duratio
       track.seen_by_two = track.seen_by_three = now - kThirdMayLapse;
   }
   const Existence existence = Existence::of(row.existence);
-  track.belief = {existence, existence.mean(), row.existence, true, true};
+  track.belief = {.working = existence,
+                  .proposed = row.existence,
+                  .witnesses = row.witnesses > 0 ? row.witnesses : std::uint8_t{UINT8_MAX}};
+  track.belief.commit();
   // Its witnesses may have shielded it, and two that lose it just now can't show that they did.
   if (existence.mean() > kVerifiedAbove) track.rounds_unrefutable = kCorroboration / kShortestInterval + 1;
   tracks.update_shape(slot, now);
@@ -119,8 +126,9 @@ std::optional<Estimate> estimate(const Claim& claim, Instant instant, float misd
   const float leeway_s = (tracks[slot].needs_dating() ? kMostMisdatedS : misdated_s) +
                          lost_s / 2 * std::min(kManoeuvreMps2 * lost_s / norm(velocity), 1.0F);
   if (std::abs(more_s) > std::min(leeway_s, kMostMisdatedS) || !alike) return {};
-  const float unseen_s =
-      std::min(std::abs(in_seconds(instant - tracks[slot].seen) + more_s), kLongestManoeuvreS);
+  // One that lags may have braked for all of that time.
+  const float unseen_s = std::min(
+      std::max(std::abs(in_seconds(instant - tracks[slot].seen) + more_s), lost_s), kLongestManoeuvreS);
   const float swerve_mps = is_small(tracks[slot].family) ? 0 : kManoeuvreMps2 * unseen_s;
   const float off_path_m = norm(offset - velocity * more_s);
   const float off_course_mps = claim.has_velocity ? norm(claim.velocity - velocity) : 0;
@@ -172,9 +180,10 @@ void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
                quantise<std::int16_t>(tracks.velocity(slot).y, kStepsPerMps), size, track.heading,
                static_cast<std::uint8_t>(raw(track.kind) | track.has_heading << 3 | track.measured << 4 |
                                          track.named << 5 | (track.rounds_corroborated > 0) << 6 |
-                                         (track.rounds_apart > 0) << 7),
+                                         (track.rounds_apart > kRoundsToMergeNone) << 7),
                existence,
                static_cast<std::uint8_t>(std::clamp<std::int64_t>((now - track.seen) / kAgeStep, 0, 255))});
+    saved.mutable_witnesses()->push_back(static_cast<char>(track.belief.witnesses));
     if (track.needs_dating()) saved.add_misdated(row.id);
     if (track.rests_on_outvoted) saved.add_outvoted(row.id);
     if (track.covariance.velocity > square(kUnknownVelocityMps) && !track.tally.ballot.bears_out(kVelocity))
@@ -213,6 +222,8 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
       row.size.coarse = static_cast<std::uint8_t>(*coarse++);
     const bool is_guessed = guessed != message->guessed().end() && last_guessed + *guessed == row.id;
     if (is_guessed) last_guessed += *guessed++;
+    if (const ByteView witnesses = schema::bytes_in(message->witnesses()); tracks.slots() < witnesses.size())
+      row.witnesses = witnesses[tracks.slots()];
     restore(row, Vec2{static_cast<float>(row.x), static_cast<float>(row.y)} * (1 / kStepsPerM),
             misdated.contains(row.id), is_guessed, age, now, tracks);
     last = row;

@@ -171,10 +171,16 @@ void list_contributors(const Voters& voters, Tracks& tracks, const Area& area, I
   for (const Voter& voter : voters.all()) hint_items(voter.subjects);
   for (const Voter& voter : voters.all()) {
     // Its sightings may show for longer than they have weight.
-    if (now <= std::max(voter.expires, voter.stands_until) &&
-        (area.contains(voter.standpoint) || std::ranges::any_of(voter.subjects, is_inside)))
-      out.push_back(
-          {voter.sender.vehicle, now <= voter.expires ? voter.stamp : std::nullopt, voter.standpoint});
+    if (now > std::max(voter.expires, voter.stands_until) ||
+        !(area.contains(voter.standpoint) || std::ranges::any_of(voter.subjects, is_inside)))
+      continue;
+    const bool on_probation = voter.stamp && voter.stamp->on_probation;
+    if (voter.stamp && !on_probation && now <= voter.expires) {
+      out.push_back({voter.sender.vehicle, voter.stamp, voter.standpoint});
+    } else {
+      out.push_back({voter.sender.vehicle, std::nullopt, voter.standpoint,
+                     on_probation ? Cause::kProbation : voter.why_unweighed(now)});
+    }
   }
 }
 
@@ -189,23 +195,26 @@ void weigh_existence(Tracks& tracks, float rounds) {
     // Votes that only count heads disprove nothing, but a claim that they outnumber earns no belief.
     const Ballot& ballot = track.tally.ballot;
     const int undecided = ballot.seen >= 3 && ballot.missed >= ballot.seen ? ballot.seen_trust : 0;
-    const float denied = static_cast<float>(std::max(ballot.covered_trust, undecided)) * share;
+    // The first to report to a new leader miss what they would have left to its many witnesses.
+    if ((undecided > 0) & track.inherited & (track.rounds <= 2 * kRoundsToBeHeard)) continue;
+    const int against = std::max(ballot.covered_trust, undecided);
+    const float denied = static_cast<float>(against) * share;
     // Each round of votes fades the older ones by its own weight.
     const float kept = kExistenceMemory / (kExistenceMemory + affirmed + denied);
     belief.working = {(belief.working.affirmed + affirmed) * kept, (belief.working.denied + denied) * kept};
     if (track.rounds_unwitnessed > kRoundsUnwitnessed)
       belief.working.affirmed *= 1 - (1 - kUnwitnessedKept) * rounds;
     belief.proposed = belief.working.packed();
-    belief.is_proposed = true;
+    // Those who have left count for as long as their evidence does.
+    const float voting =
+        static_cast<float>(ballot.seen_trust + against) * (Belief::kWitnessSteps / kTrustSteps);
+    const float lately = voting + (static_cast<float>(belief.witnesses) - voting) * kept;
+    belief.witnesses = static_cast<std::uint8_t>(std::clamp(std::max(voting, lately), 1.0F, 255.0F));
   }
 }
 
 void commit_existence(Tracks& tracks) {
-  for (const Slot slot : tracks.in_id_order()) {
-    Belief& belief = tracks[slot].belief;
-    belief.committed = Existence::of(belief.proposed).mean();
-    belief.is_committed = belief.is_proposed;
-  }
+  for (const Slot slot : tracks.in_id_order()) tracks[slot].belief.commit();
 }
 
 }  // namespace harborline::tracker

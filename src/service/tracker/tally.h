@@ -61,6 +61,7 @@ struct SeenVote : Vote {
   bool is_told = false;   // It came with a velocity.
   bool gainsaid = false;  // Its places disagree with that, which once may be noise.
   bool borrowed = false;  // Its sender has yet to show a velocity, so it has the track's, or none.
+  bool divided = false;   // Its group is divided on the object, so it bears out none of its fields.
   Ints weights{};         // By aspect. Zero where the claim doesn't give it.
   Vec2 correction;
   Course course;

@@ -30,6 +30,11 @@ struct Existence {
 
   float evidence() const { return affirmed + denied; }
   float mean() const { return (kExistencePrior + affirmed) / (2 * kExistencePrior + evidence()); }
+  // A witness that repeats itself adds nothing, so the evidence counts only as far as so many can give it.
+  float mean_by(float witnesses) const {
+    const float share = std::min(kRoundsOfOneWitness * witnesses / std::max(evidence(), 1.0F), 1.0F);
+    return Existence{affirmed * share, denied * share}.mean();
+  }
   Packed packed() const {
     return {quantise<std::uint8_t>(affirmed, kSteps), quantise<std::uint8_t>(denied, kSteps)};
   }
@@ -43,8 +48,16 @@ struct Belief {
   Existence working;
   float committed = 0.5F;
   Existence::Packed proposed{};  // Scenes use exactly what a restore would.
-  bool is_proposed = false;
+  // The sum of the trust of the independent witnesses behind that, in steps. Zero until it is first proposed.
+  std::uint8_t witnesses = 0;
   bool is_committed = false;
+
+  static constexpr float kWitnessSteps = 255 * kRoundsOfOneWitness / kExistenceMemory;
+
+  void commit() {
+    committed = Existence::of(proposed).mean_by(static_cast<float>(witnesses) / kWitnessSteps);
+    is_committed = witnesses > 0;
+  }
 };
 
 inline constexpr Instant kLongAgo{-24h};
@@ -141,12 +154,19 @@ struct alignas(kCacheLineBytes) Track {
     rounds_to_show = std::max(rounds_to_show, quantise<std::uint8_t>(std::ceil(span_s / kReportS), 1));
   }
 
+  // What it is tracked and looked for as. A sender is a road user, though its class may not be known.
+  ObjectClass presumed_class() const {
+    if (named | (kind != ObjectClass::kUnknown)) return kind;
+    return size.length < kLongestPersonM ? ObjectClass::kPedestrian : ObjectClass::kMotorcycle;
+  }
+
   void set_class(ObjectClass to) {
     kind = to;
     if (!measured) size = typical_size(kind);
     // With neither class nor box, it may well be a car.
-    family = kind == ObjectClass::kUnknown && !measured ? Family::kCar
-                                                        : family_of(apparent_class(kind, size.length));
+    family = kind == ObjectClass::kUnknown && !measured
+                 ? Family::kCar
+                 : family_of(apparent_class(presumed_class(), size.length));
   }
 };
 

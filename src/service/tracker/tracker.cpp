@@ -4,6 +4,7 @@
 #include "tracker/disputes.h"
 #include "tracker/fields.h"
 #include "tracker/follow.h"
+#include "tracker/readings.h"
 #include "tracker/repeats.h"
 #include "tracker/scene.h"
 #include "tracker/update.h"
@@ -62,6 +63,7 @@ void Tracker::locate(View& view, bool searching, Instant now, const Recall& reca
   spawn_unmatched(view, now);
   note_rivals(view);
   join_parts(view);
+  excuse_other_readings(view, tracks_, accounts_, associator_);
 }
 
 void Tracker::locate_aligned(View& view, Instant now) {
@@ -171,8 +173,8 @@ void Tracker::note_rivals(const View& view) {
     if (!are_duplicates(tracks_, taken, other, view.instant())) continue;
     if (tells_apart({taken, other}, view, associator_, tracks_)) {
       tracks_[taken].rounds_apart = tracks_[other].rounds_apart = kRoundsApart;
-    } else if (tracks_[taken].rounds_apart == 0 || tracks_[other].rounds_apart == 0) {
-      duplicates_.push_back({{taken, other}, {tracks_[taken].id, tracks_[other].id}});
+    } else {
+      duplicates_.push_back({{tracks_[taken].id, tracks_[other].id}});
     }
   }
 }
@@ -227,6 +229,7 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
   voter.sightings.assign(room.data(), weigh(casting, associator_, tracks_, room.data()));
   Track* const tracks = tracks_.data();
   SeenVote* next_vote = voter.sightings.data();
+  const auto id_rounds = static_cast<std::uint8_t>(kRoundsIdKept + view.interval / kShortestInterval - 1);
   for (Claim& claim : view.claims) {
     if (claim.slot == kNoSlot) continue;
     Track& track = tracks[claim.slot];
@@ -240,11 +243,13 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
     if (claim.kind != ObjectClass::kUnknown && track.tally.reporters == 0 && !claim.own_body)
       track.named_lately = claim.kind;
     if (track.rumoured_axis && casting.witness) {
-      track.heading = claim.has_heading ? claim.heading : view.ahead;
+      const bool moves = norm(claim.velocity) > kHeadingFromSpeedMps;
+      const Heading guessed = moves ? heading_along(claim.velocity) : view.ahead;
+      track.heading = claim.has_heading ? claim.heading : guessed;
       track.has_heading = claim.has_heading;
       track.rumoured_axis = track.axis_borne_out = false;
     }
-    tracks_.adopt(claim.slot, claim.object);
+    tracks_.adopt(claim.slot, claim.object, id_rounds);
     claim.object = track.id;
     claim.apart = track.rounds_apart > kRoundsToShow + 1;
   }
@@ -259,6 +264,7 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
                 quantise<std::uint8_t>(miss.nats, kStepsPerNat)};
   });
   voter.stamp = voter.weighed_by = stamp;
+  voter.withheld = stamp ? std::nullopt : std::optional(view.withheld);
   voter.awaits_stamp = false;
   voter.standpoint = view.standpoint;
   voter.alignment = view.alignment;
@@ -391,12 +397,13 @@ bool Tracker::cut(const Area& area, Instant now, bool degraded, std::vector<Scen
 
 void Tracker::end_round(Instant now) {
   voters_.end_round(now);
-  for (const auto& [slots, ids] : duplicates_) {
-    const Track& one = tracks_[slots.taken];
-    const Track& other = tracks_[slots.other];
-    if (one.id == ids[0] && other.id == ids[1] && (one.rounds_apart == 0 || other.rounds_apart == 0) &&
-        are_duplicates(tracks_, slots.taken, slots.other, now))
-      tracks_.merge(slots.taken, slots.other);
+  for (const auto& [ids, are_twins] : duplicates_) {
+    const Slot one = tracks_.find(ids[0]);
+    const Slot other = tracks_.find(ids[1]);
+    if (std::max(one, other) == kNoSlot) continue;
+    if ((are_twins || std::min(tracks_[one].rounds_apart, tracks_[other].rounds_apart) == 0) &&
+        are_duplicates(tracks_, one, other, now))
+      tracks_.merge(one, other);
   }
   duplicates_.clear();
   show_strays(now);

@@ -29,6 +29,8 @@ class Tracker {
   // The objects in `area`, among which is one for each recent sighting. False if some found no room.
   bool cut(const Area& area, Instant now, bool degraded, std::vector<SceneObject>& objects);
 
+  // Witnesses bear out both on one spot. They merge as the round ends, whatever a report once listed apart.
+  void note_twins(std::array<ObjectId, 2> ids) { duplicates_.push_back({ids, true}); }
   // Merges, prunes and ages the tracks, about every 100 ms.
   void end_round(Instant now);
   // Adopts an earlier leader's tracks in place of all that it has. False, with no change, if malformed.
@@ -70,8 +72,8 @@ class Tracker {
     bool has_course = false;  // Its claim's velocity says where it has gone since.
   };
   struct Duplicates {
-    Rivals slots;
-    std::array<ObjectId, 2> ids{};
+    std::array<ObjectId, 2> ids;
+    bool are_twins = false;
   };
 
   void begin(const View& view, const Recall& recall, Instant now);

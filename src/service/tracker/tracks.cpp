@@ -30,16 +30,19 @@ void age(Track& track, Instant now, const auto& may_be_outvoted) {
                          now - track.seen_by_two > kOutlastedAfter &&
                          track.belief.working.mean() < kRefutedBelow;
   if (long_gone || vacated || outlasted) track.seen_by_two = kLongAgo;
-  if (long_gone) track.seen_by_three = kLongAgo;
+  if (long_gone) {
+    track.seen_by_three = kLongAgo;
+    track.rounds_unrefutable = 0;
+  }
   const int seen = ballot.seen - track.seen_otherwise();
   if (seen >= 2) track.seen_by_two = now;
   track.unsettled &= seen < 2;
   count_down(track.rounds_unrefutable);
-  if (long_gone) track.rounds_unrefutable = 0;
-  if (seen >= 3 && seen > ballot.covered) track.rounds_unrefutable = kCorroboration / kShortestInterval + 1;
+  const bool most_see_it = seen >= 3 && seen > ballot.covered;
+  if (most_see_it) track.rounds_unrefutable = kCorroboration / kShortestInterval + 1;
   // Corroboration shields those who list it, so it begins only once no absent witnesses could level the
   // votes.
-  if (seen >= 3 && ballot.agreeing[kPlace] >= 3 && seen > ballot.covered &&
+  if (most_see_it && ballot.agreeing[kPlace] >= 3 &&
       (track.rounds_corroborated > 0 || !may_be_outvoted(seen - ballot.covered))) {
     track.seen_by_three = now;
     count_up(track.rounds_corroborated);

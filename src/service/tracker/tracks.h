@@ -106,10 +106,11 @@ class Tracks {
   // Starts a track with no votes, under the claim's id if that is free. kNoSlot if the table is full.
   Slot spawn(const Claim& claim, Heading ahead, Instant time);
   // Notes the id that a sighting came with, if any. The track takes it if it is free, and older or the only
-  // one in use.
-  void adopt(Slot slot, ObjectId id) {
+  // one in use. It is in use for so many rounds, until the sender's next sighting is overdue.
+  void adopt(Slot slot, ObjectId id, std::uint8_t rounds = kRoundsIdKept) {
     Track& track = tracks_[slot];
-    if ((id == ObjectId{}) | (id == track.id) || rename(slot, id)) track.rounds_id_kept = kRoundsIdKept;
+    if ((id == ObjectId{}) | (id == track.id) || rename(slot, id))
+      track.rounds_id_kept = std::max(track.rounds_id_kept, rounds);
   }
   // Ends the lesser of two tracks of one object.
   void merge(Slot one, Slot other);

@@ -37,14 +37,18 @@ void put_length_first(Claim& claim) {
   claim.heading += turns_left ? -kQuarterTurn : kQuarterTurn;
 }
 
-// A report doesn't name its sender's class.
-ObjectClass class_by_length(float length_m) {
-  if (length_m >= kLongestCarM) return ObjectClass::kTruck;
-  return length_m > 0 && length_m < kShortestCarM ? ObjectClass::kMotorcycle : ObjectClass::kCar;
+// Its word, unless its size is that of the other sort of road user. No size tells a person, a bicycle and a
+// motorcycle apart.
+ObjectClass own_class(const Report& report) {
+  const float length_m = report.size.length;
+  const bool is_stated = report.kind != ObjectClass::kUnknown;
+  if (length_m == 0) return is_stated ? report.kind : ObjectClass::kCar;
+  const bool suits = is_small(family_of(report.kind)) == (length_m < kShortestCarM);
+  return apparent_class(suits ? report.kind : ObjectClass::kUnknown, length_m);
 }
 
 Claim own_body(const Report& report, const SensorProfile& profile, const View& view, float north_deg) {
-  const ObjectClass kind = class_by_length(report.size.length);
+  const ObjectClass kind = own_class(report);
   const std::optional<float> heading_deg = report.heading();
   const std::optional<float> speed_mps = report.speed();
   const float radians = std::remainder(heading_deg.value_or(0) + north_deg, 360.0F) * kRadiansPerDegree;

@@ -5,6 +5,7 @@
 
 #include "base/bytes.h"
 #include "base/lanes.h"
+#include "model/cause.h"
 #include "model/footprint.h"
 #include "model/report.h"
 #include "tracker/parameters.h"
@@ -116,6 +117,7 @@ struct View {
   bool follows_loss = false;    // Its gateway lost the reports before it. It doesn't reach neighbours.
   bool keeps_voice = false;     // Only a fault has cost it its weight, so it can still keep a question open.
   bool lacks_listings = false;  // Of a thinned list: lost reports may have had anything that it omits.
+  Cause withheld{};             // Why it has no stamp, if it has none. It travels beside the packed view.
   std::vector<Claim> claims;
   std::vector<Miss> misses;
   Bytes sight;  // Its judge's word on how far it sees, now and then. It travels beside the packed view.
@@ -137,6 +139,7 @@ struct View {
 
 // With a thinned list's standing sightings.
 inline constexpr std::size_t kMaxClaims = 1 + kMaxDetections + 128;
+inline constexpr std::size_t kMaxMisses = 1024;
 
 // Fills the view from a report, unaligned. `north_deg` is the plane's heading of true north.
 void place_report(const Identity& sender, const Report& report, Vec2 position, float north_deg,

@@ -27,9 +27,10 @@ void fade(Voter& voter) {
 // The middle of a part is not the middle of the vehicle. Its witnesses would keep the track at their end if
 // they came first, since those who see the whole then seem far off.
 bool is_one_end(const Claim& claim, const Track& track) {
-  const float whole_m = track.shown_size.length;
-  return whole_m >= kLongestCarM && whole_m <= kLongestVehicleM && track.borne_out.size &&
-         claim.size.length > 0 && claim.size.length < kPartShare * whole_m;
+  const float whole_m = track.agreed_size.length;
+  return whole_m >= kLongestCarM && whole_m <= kLongestVehicleM &&
+         (track.borne_out.size | (whole_m > track.shown_size.length)) && claim.size.length > 0 &&
+         claim.size.length < kPartShare * whole_m;
 }
 
 // Two members of a group give one account of an object within these. Less moves seats for honest errors.
@@ -37,18 +38,38 @@ constexpr float kSameLengthTimes = 1.3F;
 constexpr float kSamePlaceM = 1.5F;
 constexpr float kSameAxisSine = 0.35F;
 
-// The second is so much later than the first.
-bool are_alike(const Claim& one, const Claim& other, float later_s) {
+// The bit of a vote's counts for the ballot's count at this offset.
+constexpr int count_at(std::size_t offset) { return 1 << offset / sizeof(std::int16_t); }
+
+// The counts of a sighting that a mate's vote, which is so much later, puts in doubt. One that differs on the
+// object's fields still finds it there, and one that differs on its place leaves only the head to count.
+int doubted_by(const Vote& mate, const Claim& one, float later_s) {
+  const int all = UINT16_MAX & ~count_at(offsetof(Ballot, seen)) & ~count_at(offsetof(Ballot, agreeing));
+  if (!mate.seen) return all;
+  const Claim& other = static_cast<const SeenVote&>(mate).claim;
+  if (norm(other.position - other.velocity * later_s - one.position) >= kSamePlaceM) return all;
   const auto [shorter_m, longer_m] = std::minmax(one.size.length, other.size.length);
   const bool turned = one.has_heading && other.has_heading &&
                       std::abs(cross(kDirections[one.heading], kDirections[other.heading])) > kSameAxisSine;
   const bool resized = shorter_m > 0 && longer_m > kSameLengthTimes * shorter_m;
-  return confusable(one.kind, other.kind) && (longer_m < kShortestCarM || !(turned || resized)) &&
-         norm(other.position - other.velocity * later_s - one.position) < kSamePlaceM &&
-         (!one.has_velocity || !other.has_velocity || move_alike(one.velocity, other.velocity));
+  const bool alike = confusable(one.kind, other.kind) && (longer_m < kShortestCarM || !(turned || resized)) &&
+                     (!one.has_velocity || !other.has_velocity || move_alike(one.velocity, other.velocity));
+  return alike ? 0 : all & ~count_at(offsetof(Ballot, sure));
+}
+
+void narrow(SeenVote& vote, int doubted) {
+  vote.counts &= ~doubted;
+  vote.divided = true;
+  for (const Aspect aspect : {kSize, kHeading}) vote.weights[aspect] = std::min(vote.weights[aspect], 1);
 }
 
 }  // namespace
+
+// A stamp ends early if its holder's lease does, or if a flag is waiting for its commit here.
+Cause Voter::why_unweighed(Instant now) const {
+  if (now > (withheld ? overdue : overdue - kVoteGrace)) return Cause::kOverdue;
+  return withheld.value_or(judged_here ? Cause::kUncommitted : Cause::kLateView);
+}
 
 Voter* Voters::find(VehicleId vehicle) {
   const auto found = index_.find(vehicle);
@@ -108,6 +129,8 @@ void Voters::take_seat(const Voter& voter, Vote& vote) {
     vote.standing = Standing::kNone;
     return;
   }
+  if (const auto found = divided_.find(seat_of(voter, vote)); found != divided_.end() && vote.seen)
+    narrow(static_cast<SeenVote&>(vote), found->second);
   const Seat own{&vote, voter.trust, voter.instant};
   const auto [entry, vacant] = seats_.try_emplace(seat_of(voter, vote), own);
   if (vacant) return;
@@ -121,47 +144,60 @@ void Voters::take_seat(const Voter& voter, Vote& vote) {
   seat = own;
 }
 
-// A sighting stops speaking for its group once most of the group's sightings differ from it.
-void Voters::unseat_the_outvoted() {
+// A sighting stops speaking for its group once most of the group's votes differ from it. Unless most are like
+// the one that then speaks, the group's word is only what all of them agree on.
+void Voters::hear_the_groups() {
   const auto for_each_seconder = [&](auto visit) {
     for (Voter& voter : voters_) {
       const Standing standing = standing_of(voter);
       if (!voter.grouped || !voter.counted || !has_voice(standing)) continue;
-      for (SeenVote& vote : voter.sightings) {
-        if (vote.standing != Standing::kSeconds || !tracks_.holds(vote.slot, vote.generation)) continue;
+      const auto compare = [&](Vote& vote) {
+        if (vote.standing != Standing::kSeconds || !tracks_.holds(vote.slot, vote.generation)) return;
         const auto found = seats_.find(SeatKey{voter.sender.group, vote.slot, vote.generation, standing});
-        if (found == seats_.end() || !found->second.vote->seen) continue;
+        if (found == seats_.end() || !found->second.vote->seen || !(vote.seen | vote.refutes)) return;
         Seat& seat = found->second;
         const Claim& seated = static_cast<const SeenVote*>(seat.vote)->claim;
-        visit(voter, vote, seat, are_alike(seated, vote.claim, in_seconds(voter.instant - seat.instant)));
-      }
+        visit(voter, vote, seat, doubted_by(vote, seated, in_seconds(voter.instant - seat.instant)));
+      };
+      std::ranges::for_each(voter.sightings, compare);
+      std::ranges::for_each(voter.misses, compare);
     }
   };
-  for (auto& [key, seat] : seats_) seat.lead = 1;
-  bool any = false;
-  for_each_seconder([&](const Voter& /*voter*/, const SeenVote& /*vote*/, Seat& seat, bool alike) {
-    seat.lead += alike ? 1 : -1;
-    any |= seat.lead < 0;
-  });
-  if (!any) return;
-  for_each_seconder([&](const Voter& voter, SeenVote& vote, Seat& seat, bool alike) {
-    if (alike || seat.lead >= 0) return;
-    Track& track = tracks_[vote.slot];
-    const auto give = [&](const Seat& to, Standing standing) {
-      auto& sighting = static_cast<SeenVote&>(*to.vote);
-      track.tally.count(sighting, to.trust, to.instant, -1);
-      sighting.standing = standing;
-      track.tally.count(sighting, to.trust, to.instant, 1);
-    };
-    give(std::exchange(seat, {&vote, voter.trust, voter.instant}), Standing::kSeconds);
-    give(seat, standing_of(voter));
-    tracks_.update_motion(vote.slot, track);
-  });
+  const auto count_leads = [&] {
+    for (auto& [key, seat] : seats_) std::tie(seat.lead, seat.doubted) = std::pair(1, 0);
+    for_each_seconder([&](const Voter& /*voter*/, const Vote& /*vote*/, Seat& seat, int doubted) {
+      seat.lead += doubted == 0 ? 1 : -1;
+      seat.doubted |= doubted;
+    });
+  };
+  const auto recount = [&](const Seat& seat, auto change) {
+    auto& sighting = static_cast<SeenVote&>(*seat.vote);
+    Track& track = tracks_[sighting.slot];
+    track.tally.count(sighting, seat.trust, seat.instant, -1);
+    change(sighting);
+    track.tally.count(sighting, seat.trust, seat.instant, 1);
+    tracks_.update_motion(sighting.slot, track);
+  };
+  count_leads();
+  if (std::ranges::any_of(seats_, [](const auto& entry) { return entry.second.lead < 0; })) {
+    for_each_seconder([&](const Voter& voter, Vote& vote, Seat& seat, int doubted) {
+      if (doubted == 0 || seat.lead >= 0 || !vote.seen) return;
+      recount(seat, [](Vote& outvoted) { outvoted.standing = Standing::kSeconds; });
+      recount(seat = {&vote, voter.trust, voter.instant},
+              [&](Vote& own) { own.standing = standing_of(voter); });
+    });
+    count_leads();
+  }
+  divided_.clear();
+  for (const auto& [key, seat] : seats_) {
+    if (seat.lead > 0) continue;
+    recount(seat, [doubted = divided_[key] = seat.doubted](SeenVote& vote) { narrow(vote, doubted); });
+  }
 }
 
 HARBORLINE_VECTORISED void Voters::cast(Voter& voter) {
-  const bool weighs = voter.stamp && !voter.stamp->down_weighted();
-  voter.trust = weighs ? static_cast<int>(voter.stamp->trust * kTrustSteps) : 0;
+  voter.trust = voter.stamp ? static_cast<int>(voter.stamp->say() * kTrustSteps) : 0;
+  voter.sender.on_trial |= voter.stamp && voter.stamp->on_probation;
   const Standing standing = standing_of(voter);
   Track* const tracks = tracks_.data();
   voter.subjects.resize(voter.sightings.size() + voter.misses.size());
@@ -215,7 +251,7 @@ const Tally& Voters::without_group(const Voter& voter, Slot slot) {
     const auto seat = seats_.find(SeatKey{voter.sender.group, slot, tracks_[slot].generation, standing});
     if (seat == seats_.end()) continue;
     if (others == nullptr) others = &(without_group_ = tracks_[slot].tally);
-    const auto [vote, trust, instant, lead] = seat->second;
+    const auto [vote, trust, instant, lead, doubted] = seat->second;
     if (vote->seen) {
       others->count(*static_cast<const SeenVote*>(vote), trust, instant, -1);
     } else {
@@ -239,10 +275,12 @@ void Voters::clear() {
   index_.clear();
   members_.clear();
   seats_.clear();
+  divided_.clear();
 }
 
 void Voters::weigh(Voter& voter, const Stamp& stamp, Instant until) {
   voter.awaits_stamp = false;
+  voter.withheld.reset();
   voter.expires = until;
   recount(voter, [&] { voter.stamp = voter.weighed_by = stamp; });
 }
@@ -327,7 +365,7 @@ void Voters::prepare_for(VehicleId vehicle, const Recall& recall, Instant now) {
 void Voters::end_round(Instant now) {
   constexpr float kKeptEachRound = 1 - kReportS / in_seconds(kTrackLifetime);
   expire(now);
-  unseat_the_outvoted();
+  hear_the_groups();
   for (std::uint32_t index = 0; index < voters_.size();) {
     Voter& voter = voters_[index];
     voter.lone_tracks *= kKeptEachRound;

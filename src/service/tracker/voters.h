@@ -32,8 +32,9 @@ struct Voter {
       Instant::max();  // Its next report is then overdue, and fresher sightings place its objects.
   Instant stands_until = kLongAgo;  // Its next report may take until then, so its sightings still show.
   Trail trail;
-  float lone_tracks = 0;  // A fading count of the tracks that it has taken up alone.
-  int trust = 0;          // Of the votes as they are counted. Zero if it is no witness.
+  float lone_tracks = 0;          // A fading count of the tracks that it has taken up alone.
+  int trust = 0;                  // Of the votes as they are counted. Zero if it is no witness.
+  std::optional<Cause> withheld;  // Why its votes came with no stamp.
   bool displaced = false;
   bool judged_here = false;   // Its last report came here, and not as a neighbour's view.
   bool awaits_stamp = false;  // That view came in time, with a stamp that was not yet committed here.
@@ -43,6 +44,9 @@ struct Voter {
   std::vector<SeenVote> sightings;
   std::vector<Vote> misses;
   std::vector<Subject> subjects;  // Of both, side by side, for those who need no more.
+
+  // Of one whose votes have no stamp now.
+  Cause why_unweighed(Instant now) const;
 };
 
 // Whether a voter's expired votes may judge a report that was held up. If it is empty, nobody's may.
@@ -92,7 +96,8 @@ class Voters {
     Vote* vote = nullptr;
     int trust = 0;
     Instant instant;
-    int lead = 0;  // In a count of the group's sightings: those like this one, less the rest.
+    int lead = 0;     // In a count of the group's votes: those like this one, less the rest.
+    int doubted = 0;  // The bits of its counts that the rest put in doubt.
   };
   using SeatKey = std::tuple<GroupId, Slot, std::uint16_t, Standing>;
 
@@ -101,7 +106,7 @@ class Voters {
   }
   const Tally& without_group(const Voter& voter, Slot slot);
   void take_seat(const Voter& voter, Vote& vote);
-  void unseat_the_outvoted();
+  void hear_the_groups();
   void recount(Voter& voter, auto change);
   void expire(Voter& voter, Instant now);
   void look_again_by(const Voter& voter, Instant latest);
@@ -116,6 +121,8 @@ class Voters {
   absl::flat_hash_map<VehicleId, std::uint32_t> index_;
   absl::flat_hash_map<GroupId, std::uint32_t> members_;
   absl::flat_hash_map<SeatKey, Seat> seats_;
+  // The doubted counts of each seat that had no lead as the last round ended.
+  absl::flat_hash_map<SeatKey, int> divided_;
   Tally without_group_;
   // By voter: nothing of its votes expires until then. A crowd has some that do before most reports.
   std::vector<Instant> due_;

@@ -11,6 +11,11 @@
 namespace harborline::admin {
 namespace {
 
+// That has no probation, so a loss takes vehicles' weight until an operator acts.
+constexpr const char* kUnderFormat5 =
+    "Compare the flags with your last audit export. `harborline upgrade --force` then merges back every flag "
+    "that is left, and lets the others earn their weight again.";
+
 std::string span_text(Duration span) {
   if (span < 2min) return fmt::format("{} s", span / 1s);
   return span < 2h ? fmt::format("{} min", span / 1min) : fmt::format("{} h", span / 1h);
@@ -72,10 +77,8 @@ std::string advice_on_behind(const cluster::Cluster& cluster, const std::vector<
     names.push_back(enrolled ? printable(enrolled->name) : fmt::format("{:016x}", raw(vehicle)));
   }
   std::ranges::sort(names);
-  return fmt::format(
-      "These vehicles have no weight, because a later record of each was lost: {}. Once you have checked "
-      "one, use `harborline dossier VEHICLE --restore REASON`.",
-      fmt::join(names, ", "));
+  return fmt::format("These vehicles have no weight, because a later record of each was lost: {}. {}",
+                     fmt::join(names, ", "), kUnderFormat5);
 }
 
 }  // namespace
@@ -109,16 +112,13 @@ std::vector<std::string> alarms_of(const Survey& survey, RegionId region) {
     if (!view.status) continue;
     for (const host::Rollback& rollback : view.status->rollbacks) {
       if (rollback.region != region) continue;
-      if (rollback.lacks_commits) {
-        alarms.emplace_back(
-            "A replica knew of commits that this region has lost, so flags may be missing, and its "
-            "vehicles have no weight. Compare with your last audit export, and then use `harborline vouch "
-            "--region`.");
-      }
+      if (rollback.lacks_commits)
+        alarms.push_back(
+            fmt::format("It has lost commits, so its vehicles have no weight. {}", kUnderFormat5));
       if (rollback.seen) {
         alarms.push_back(fmt::format(
-            "At {}, this region and another disagreed on what had been committed. Disks were "
-            "lost or restored from old copies, so flags may be missing. Compare with your last audit export.",
+            "At {}, its disks were found to be old or lost. Flags come back by themselves from any node or "
+            "administrator that has them, but their evidence and rows of the audit may be missing.",
             utc_text(*rollback.seen)));
       }
       if (!rollback.behind.empty()) alarms.push_back(advice_on_behind(*survey.cluster, rollback.behind));

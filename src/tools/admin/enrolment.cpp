@@ -242,7 +242,7 @@ Enrolled rekey(const cluster::Directory& directory, const std::vector<Applicatio
   next.once_stored([&] {
     for (Issued& each : issued) {
       const std::filesystem::path waiting = std::exchange(each.file, folder / each.file.filename());
-      std::filesystem::rename(waiting, each.file);
+      move_secret(waiting, each.file);
     }
     std::filesystem::remove_all(aside);
     sync_path(folder);

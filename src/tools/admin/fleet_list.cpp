@@ -37,10 +37,13 @@ struct Columns {
   std::optional<std::size_t> station;
   std::optional<std::size_t> thinned;
   std::array<std::optional<std::size_t>, kProfileFields.size()> profile;
+  std::vector<std::pair<FurtherColumn, std::optional<std::size_t>>> further;
   std::vector<std::string> ignored;
 
   Columns() = default;
-  Columns(const TableRow& header, std::string_view source) : count(header.cells.size()) {
+  Columns(const TableRow& header, std::string_view source, std::span<const FurtherColumn> wanted)
+      : count(header.cells.size()) {
+    for (const FurtherColumn& column : wanted) further.emplace_back(column, std::nullopt);
     for (std::size_t index = 0; index < count; ++index) {
       const std::string& heading = header.cells[index];
       std::optional<std::size_t>* column = headed(heading);
@@ -63,6 +66,10 @@ struct Columns {
     if (plain_heading(heading) == "thinned") return &thinned;
     for (std::size_t field = 0; field < profile.size(); ++field) {
       if (plain_heading(heading) == plain_heading(kProfileFields[field].name)) return &profile[field];
+    }
+    for (auto& [column, index] : further) {
+      const std::string word = plain_heading(heading);
+      if (word == column.name || word == fmt::format("{}{}", column.name, column.unit)) return &index;
     }
     return nullptr;
   }
@@ -97,11 +104,11 @@ Application application_in(TableRow row, const Columns& columns, std::string_vie
   return application;
 }
 
-OtherCells other_cells_in(const TableRow& row, const TableRow& header, const Columns& columns) {
+OtherCells other_cells_in(const TableRow& row, const Columns& columns) {
   OtherCells cells;
-  for (std::size_t index = 0; index < std::min(row.cells.size(), columns.count); ++index) {
-    if (!row.cells[index].empty() && contains(columns.ignored, header.cells[index]))
-      cells.emplace(plain_heading(header.cells[index]), row.cells[index]);
+  for (const auto& [column, index] : columns.further) {
+    if (index && *index < row.cells.size() && !row.cells[*index].empty())
+      cells.emplace(column.name, row.cells[*index]);
   }
   return cells;
 }
@@ -209,18 +216,19 @@ float number_in(const std::string& cell, std::string_view field, const std::stri
   return value;
 }
 
-FleetList parse_fleet_list(std::string_view text, std::string_view source) {
+FleetList parse_fleet_list(std::string_view text, std::string_view source,
+                           std::span<const FurtherColumn> further) {
   if (text.find('\0') != std::string_view::npos)
     throw Error("{}: not UTF-8 text: save it as CSV UTF-8", source);
   const std::vector<TableRow> rows = rows_of(plain_lines(text), source);
-  const Columns columns(rows.front(), source);
+  const Columns columns(rows.front(), source, further);
   FleetList list{.ignored_columns = columns.ignored};
   for (const TableRow& row : std::span(rows).subspan(1)) {
     if (is_total(row, columns)) {
       list.lines_of_totals.push_back(row.line);
     } else if (!std::ranges::equal(row.cells, rows.front().cells, {}, plain_heading, plain_heading)) {
       list.vehicles.push_back(application_in(row, columns, source));
-      list.other_cells.push_back(other_cells_in(row, rows.front(), columns));
+      list.other_cells.push_back(other_cells_in(row, columns));
     }
   }
   if (list.vehicles.empty()) throw Error("{}: it lists no vehicle", source);
@@ -228,9 +236,13 @@ FleetList parse_fleet_list(std::string_view text, std::string_view source) {
   return list;
 }
 
-FleetList read_fleet_list(const std::filesystem::path& path) {
+FleetList read_fleet_list(const std::filesystem::path& path, std::span<const FurtherColumn> further) {
   InputFile file(path);
-  return parse_fleet_list(read_text(file, kMaxFileBytes), file.name());
+  FleetList list = parse_fleet_list(read_text(file, kMaxFileBytes), file.name(), further);
+  name_unknown_columns(file.name(), list.ignored_columns);
+  for (const std::size_t line : list.lines_of_totals)
+    fmt::print(stderr, "{}: ignoring line {}, which is a total.\n", file.name(), line);
+  return list;
 }
 
 }  // namespace harborline::admin

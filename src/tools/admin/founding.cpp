@@ -65,7 +65,7 @@ Bytes sign_within_limit(const cluster::Cluster& cluster, const wire::SigningKey&
 }
 
 cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
-                               const trust::SensorModel& sensor_model,
+                               const judge::SensorModel& sensor_model,
                                const std::vector<cluster::Node>& nodes) {
   make_folders(directory.root());
   // Making the folder is also what keeps two foundings from running at once.

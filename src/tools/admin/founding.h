@@ -9,7 +9,7 @@ namespace harborline::admin {
 // if the directory has any part of a cluster in it. It resolves no host name, so it works away from the
 // nodes.
 cluster::Cluster found_cluster(const cluster::Directory& directory, City city,
-                               const trust::SensorModel& sensor_model,
+                               const judge::SensorModel& sensor_model,
                                const std::vector<cluster::Node>& nodes);
 
 // What the regions begin with. Their first leaders have a later epoch.

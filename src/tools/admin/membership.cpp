@@ -201,7 +201,7 @@ void drain_node(Publication& next, const std::string& name) {
     throw Error("that would leave fewer than {} nodes for the replicas: add one first",
                 cluster::kActivePerRegion);
   node.standing = cluster::Standing::kDrained;
-  next.note("node_drained", name);
+  next.note(kNodeDrained, name);
   next.draft().place_regions();
 }
 
@@ -251,7 +251,7 @@ void unseat(const cluster::Directory& directory, const std::string& name) {
   Publication next(directory);
   cluster::Node& node = node_named(next, name);
   node.standing = cluster::Standing::kDrained;
-  next.note("node_drained", name);
+  next.note(kNodeDrained, name);
   next.draft().place_regions();
   next.publish(Risk::kRefuse);
   const auto has_left = [&](const Survey& survey) {

@@ -6,6 +6,8 @@
 
 namespace harborline::admin {
 
+inline constexpr const char* kNodeDrained = "node_drained";
+
 // Throws Error if the cluster has never had three nodes.
 void require_room_to_grow(const cluster::Cluster& cluster);
 // An empty address puts the node on this machine, beside the others.

@@ -50,6 +50,17 @@ struct Columns {
   std::optional<std::size_t> port;
   std::optional<std::size_t> metrics_port = 2;
   std::optional<std::size_t> zone;
+  Cells headings{};
+
+  // Also the second of two that mean the same.
+  Cells unknown() const {
+    Cells unread = headings;
+    for (const auto column : {name, address, port, metrics_port, zone}) {
+      if (column && *column < unread.size()) unread[*column].clear();
+    }
+    for (std::string& heading : unread) absl::StripAsciiWhitespace(&heading);
+    return unread;
+  }
 };
 
 // Below the first line, where it could be taken for a node's, a header must also head the names.
@@ -61,6 +72,7 @@ std::optional<Columns> header_in(const std::string& line, bool is_first) {
   const Cells headings =
       columns.delimiter ? absl::StrSplit(line, *columns.delimiter) : headings_among(words_in(line));
   columns.count = headings.size();
+  columns.headings = headings;
   for (std::size_t index = headings.size(); index-- > 0;) {
     const std::string heading = plain_heading(headings[index]);
     if (contains(kNameHeadings, heading)) columns.name = index;
@@ -128,6 +140,7 @@ std::vector<cluster::Node> read_nodes_file(const std::filesystem::path& path) {
   std::vector<std::string> comments;
   std::ranges::transform(lines, std::back_inserter(comments), cut_comment);
   const auto [columns, first] = layout_of(lines);
+  name_unknown_columns(file.name(), columns.unknown());
   std::vector<cluster::Node> nodes;
   for (std::size_t index = first; index < lines.size(); ++index) {
     const Cells cells = cells_in(lines[index], columns, file.name(), index + 1);

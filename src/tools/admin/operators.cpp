@@ -78,7 +78,7 @@ Published add_operator(const cluster::Directory& directory, const std::string& n
     copy_whole(directory.cluster_path(), home.cluster_path(), Readers::kAll);
   }
   // This comes last, since a command that is cut short resumes only while the key is aside.
-  std::filesystem::rename(aside.operator_key_path(), home.operator_key_path());
+  move_secret(aside.operator_key_path(), home.operator_key_path());
   sync_path(home.root());
   std::error_code in_use;
   if (!is_own) std::filesystem::remove(aside.root(), in_use);

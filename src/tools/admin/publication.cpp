@@ -8,8 +8,10 @@
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/replace_file.h"
+#include "cluster/authority_link.h"
 #include "cluster/cluster_codec.h"
 #include "cluster/revocations.h"
+#include "custody/custody.h"
 #include "node/node.h"
 #include "node/process_lock.h"
 
@@ -44,6 +46,18 @@ std::size_t limit_for(const cluster::Cluster& draft, const cluster::Cluster& bef
   return fills && !revokes ? cluster::kMaxClusterFileBytes : cluster::kMaxAmendedFileBytes;
 }
 
+// Of the vehicles that have never had a key. One that only the directory lists may have driven already.
+void note_home_epochs(const std::map<VehicleId, cluster::Enrolment>& unlisted, const Survey& before,
+                      cluster::Cluster& draft) {
+  for (const auto& [id, enrolment] : draft.vehicles.changed()) {
+    if (before.cluster->vehicles.contains(id) || unlisted.contains(id) || draft.sole_keys.contains(id))
+      continue;
+    const RegionView& home = before.regions.at(raw(custody::home_of(id, before.regions.size())));
+    // Nothing is lost before the second epoch, and the file has room for fewer vehicles with it.
+    if (home.leader && raw(home.epoch) > 1) draft.vehicles.set_home_epoch(id, home.epoch);
+  }
+}
+
 }  // namespace
 
 Publication::Publication(cluster::Directory directory)
@@ -55,7 +69,7 @@ Publication::Publication(cluster::Directory directory)
       draft_(*before_.cluster),
       registry_(directory_, draft_) {
   const cluster::Operator* own = draft_.operator_with(directory_.operator_key().secret.public_key());
-  operator_name_ = own != nullptr ? own->name : "authority";
+  operator_name_ = own != nullptr ? own->name : cluster::kAuthorityName;
   std::vector<cluster::Act> postponed = directory_.postponed_acts();
   if (postponed.empty()) return;
   // Those that the history has were published, and the directory was restored or the command was cut short.
@@ -173,6 +187,7 @@ cluster::Act& Publication::note(std::string kind, std::string subject, std::stri
 
 void Publication::list_vehicles() {
   auto recorded = registry_.unlisted();
+  note_home_epochs(recorded, before_, draft_);
   // The directory may hold names that no enrolment allows, and they must not keep a revocation from the
   // nodes.
   std::erase_if(recorded, [](const auto& entry) {
@@ -242,6 +257,14 @@ void Publication::require_newest() const {
               reaches_any_node(before_) ? "too few nodes answer" : "no node answers");
 }
 
+record::Rows Publication::rows() {
+  std::map<NodeId, host::StatusReply> statuses;
+  for (const NodeView& view : before_.nodes) {
+    if (view.status) statuses.emplace(view.node.id, *view.status);
+  }
+  return client_.level_rows(statuses, kRelinkTimeout).rows;
+}
+
 void Publication::postpone() {
   const std::span noted = std::span(draft_.history).subspan(before_.cluster->history.size());
   if (!noted.empty()) directory_.write_postponed_acts(noted);
@@ -288,7 +311,7 @@ std::optional<cluster::Enrolment> names_in(const cluster::Act& act) {
   return cluster::Enrolment{act.subject, found[1], found[2]};
 }
 
-void spell_as_enrolled(trust::SensorModel& model, cluster::Registry& registry) {
+void spell_as_enrolled(judge::SensorModel& model, cluster::Registry& registry) {
   for (auto& [id, make] : std::exchange(model.makes, {})) {
     make.name = registry.make_as_enrolled(make.name);
     model.put(std::move(make));

@@ -38,6 +38,8 @@ class Publication {
   // Throws Error unless every region is served within a few seconds, or every node is stopped on this
   // machine.
   void require_all_served();
+  // Of the directory, and of the nodes that answered.
+  record::Rows rows();
   cluster::Cluster& draft() { return draft_; }
   // It knows the draft's enrolments too. Those that the draft lacks are published with it.
   cluster::Registry& registry() { return registry_; }
@@ -82,7 +84,7 @@ std::string description_of(const cluster::Enrolment& enrolment);
 std::optional<cluster::Enrolment> names_in(const cluster::Act& act);
 
 // A model is found by its make's id, which only the enrolled spelling is sure to give.
-void spell_as_enrolled(trust::SensorModel& model, cluster::Registry& registry);
+void spell_as_enrolled(judge::SensorModel& model, cluster::Registry& registry);
 
 bool reaches_any_node(const Survey& survey);
 

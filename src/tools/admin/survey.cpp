@@ -32,6 +32,14 @@ bool is_in_touch(const replica::ReplicaStatus& status) {
          (status.role == replica::Role::kFollower && status.waiting_on.empty());
 }
 
+// A replica can't always tell a member whose disk has failed from one that is gone.
+bool waits_only_for_disks(const replica::ReplicaStatus& status, const std::vector<Testimony>& heard) {
+  return !status.waiting_on.empty() && std::ranges::all_of(status.waiting_on, [&](NodeId node) {
+    const auto member = std::ranges::find(heard, node, &Testimony::node);
+    return member != heard.end() && member->status->disk_failed && !member->status->blank;
+  });
+}
+
 RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::vector<Testimony>& heard) {
   RegionView view;
   std::vector<NodeId> out_of_touch;
@@ -53,6 +61,8 @@ RegionView view_of(const cluster::Cluster& cluster, RegionId region, const std::
     const bool is_member = contains(view.replicas, node) && listed != nullptr && !listed->is_revoked();
     if (is_member && is_in_touch(*status) && !contains(out_of_touch, node)) view.working.push_back(node);
     std::string trouble = status->trouble;
+    if (!view.leader && waits_only_for_disks(*status, heard))
+      trouble = "waits for the members whose disks are full or have failed";
     if (trouble.empty() && is_in_touch(*status) && contains(out_of_touch, node))
       trouble = "its leader waits for it: if that lasts, check its network and its disk";
     if (!trouble.empty()) view.troubles.push_back(cluster.name_of(node) + ": " + trouble);

@@ -39,6 +39,9 @@ struct Survey {
   std::vector<RegionView> regions;
   WallTime taken;
   bool shut_out = false;  // The nodes refuse this operator's key, so their silence says nothing of them.
+  // Whoever shows the makes fills these in: the directory's own enrolments, and the recent stored flags.
+  std::map<VehicleId, cluster::Enrolment> unpublished{};
+  std::vector<FlagRecord> flags{};
 
   std::size_t regions_served() const;
   // Whatever vehicles make of their scenes, so that no vehicle can hold up an operator's command.

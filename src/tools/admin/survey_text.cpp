@@ -10,7 +10,6 @@
 #include "admin/founding.h"
 #include "admin/zones.h"
 #include "base/contains.h"
-#include "cluster/makes.h"
 
 namespace harborline::admin {
 namespace {
@@ -92,11 +91,13 @@ std::string format_text(const Survey& survey) {
                      able == survey.nodes.size() ? " `harborline upgrade` raises it." : "");
 }
 
-std::string makes_table(const cluster::Cluster& cluster) {
+std::string makes_table(const cluster::Cluster& cluster, std::span<const MakeView> makes) {
   std::vector<Row> rows{{"make", "sensor model", "version", "enrolled", "on trial"}};
-  for (const cluster::MakeInUse& make : cluster::makes_in_use(cluster))
+  for (const MakeView& view : makes) {
+    const cluster::MakeInUse& make = view.make;
     rows.push_back(
         {make.make, make.model, make.version, std::to_string(make.vehicles), make.on_trial ? "yes" : "no"});
+  }
   std::vector<std::string> groups;
   groups.reserve(cluster.trial_groups.size());
   for (const auto& [group, name] : cluster.trial_groups) groups.push_back(printable(name));
@@ -179,16 +180,17 @@ Json null_trust_json(std::span<const NodeView> nodes) {
 
 Json makes_json(const Survey& survey) {
   Json makes = Json::array();
-  region::DrivingByMake recent = recent_driving(survey);
-  for (const cluster::MakeInUse& make : cluster::makes_in_use(*survey.cluster)) {
+  for (const MakeView& view : makes_of(survey)) {
+    const cluster::MakeInUse& make = view.make;
     makes.push_back({{"make", make.make},
                      {"model", make.model},
                      {"version", make.version},
                      {"vehicles", make.vehicles},
                      {"on_trial", make.on_trial},
-                     {"judged_s", seconds(recent[make.id].judged)},
-                     {"flagged", recent[make.id].flagged},
-                     {"alarm", is_far_over_budget(recent[make.id])}});
+                     {"judged_s", seconds(view.driving.judged)},
+                     {"flagged", view.driving.flagged},
+                     {"flagged_in_ten_minutes", view.flagged_at_once},
+                     {"alarm", view.is_far_over_budget()}});
   }
   return makes;
 }
@@ -205,7 +207,7 @@ std::string troubles_text(const Survey& survey) {
   text += nodes_advice(survey) + seats_advice(survey) + clocks_advice(survey);
   if (survey.cluster->has_erased_name) {
     text +=
-        "The cluster file still has the name of an erased vehicle, and no node can sign another\n"
+        "An erasure came late, so the name may be left in the authority's directory or in the cluster file\n"
         "  To do: Run `harborline publish` where authority.key is.\n";
   }
 
@@ -233,8 +235,9 @@ std::string status_text(const Survey& survey) {
   text += format_text(survey);
   if (const Json share = null_trust_json(survey.nodes); !share.is_null())
     text += fmt::format("In the last minute, {} of reports had null trust.\n", percent_text(share));
-  text += fmt::format("\n{}\n{}", nodes_table(survey), makes_table(*survey.cluster));
-  text += alarms_of_makes(survey);
+  const std::vector<MakeView> makes = makes_of(survey);
+  text +=
+      fmt::format("\n{}\n{}{}", nodes_table(survey), makes_table(*survey.cluster, makes), alarms_of(makes));
   if (const std::string zones = zones_table(survey); !zones.empty())
     text += "\n" + zones + flaws_of_zones(*survey.cluster);
   if (const std::string troubles = troubles_text(survey); !troubles.empty()) text += "\n" + troubles;
@@ -261,7 +264,9 @@ std::string status_json(const Survey& survey) {
     const RegionView& view = survey.regions[region];
     Json entry{{"region", region_name(static_cast<RegionId>(region))}};
     entry.update(leadership_json(cluster, view));
-    entry.update({{"served", view.is_served()},
+    const auto preferred = cluster.preferred_nodes(static_cast<RegionId>(region));
+    entry.update({{"preferred_leader", preferred.empty() ? Json() : Json(cluster.name_of(preferred.front()))},
+                  {"served", view.is_served()},
                   {"epoch", raw(view.epoch)},
                   {"working", view.working.size()},
                   {"troubles", view.troubles},

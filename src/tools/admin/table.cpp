@@ -8,6 +8,7 @@
 #include <memory>
 #include <utility>
 
+#include "admin/columns.h"
 #include "base/error.h"
 
 namespace harborline::admin {
@@ -40,6 +41,18 @@ std::string plain_lines(std::string_view text) {
 std::string plain_heading(std::string heading) {
   std::erase_if(heading, [](char letter) { return !absl::ascii_isalnum(letter); });
   return absl::AsciiStrToLower(heading);
+}
+
+void name_unknown_columns(std::string_view source, std::vector<std::string> headings) {
+  constexpr std::size_t kMostNamed = 50;
+  std::erase(headings, "");
+  if (headings.empty()) return;
+  if (headings.size() > kMostNamed) {
+    headings[kMostNamed] = fmt::format("and {} more", headings.size() - kMostNamed);
+    headings.resize(kMostNamed + 1);
+  }
+  fmt::print(stderr, "{}: ignoring the columns {}.\n", source,
+             printable(fmt::format("{}", fmt::join(headings, ", "))));
 }
 
 std::vector<TableRow> split_table(std::string_view text, char delimiter, std::string_view source,

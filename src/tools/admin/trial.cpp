@@ -37,7 +37,7 @@ std::size_t admit_from_trial(Publication& next, Cohort cohort, const std::string
   const std::size_t ended = cohort == Cohort::kMake ? next.draft().trial_makes.erase(make_id(enrolled))
                                                     : next.draft().trial_groups.erase(group_id(enrolled, {}));
   if (ended == 0) throw Error("no {} named \"{}\" is on trial", word_for(cohort), name);
-  const trust::MakeModel& model = next.draft().sensor_model.of(make_id(enrolled));
+  const judge::MakeModel& model = next.draft().sensor_model.of(make_id(enrolled));
   const bool is_unproved =
       cohort == Cohort::kMake && !(model.has_passed && make_id(model.name) == make_id(enrolled));
   if (is_unproved && !is_forced) {

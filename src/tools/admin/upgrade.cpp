@@ -12,6 +12,8 @@ namespace harborline::admin {
 namespace {
 
 constexpr Duration kOrderTimeout = 2s;
+// For most of the panel to store a mark of each region, and two commits.
+constexpr Duration kChartersWithin = 15s;
 // Two commands that claimed at the same moment try again after a random part of this.
 constexpr Duration kClaimAgainWithin = 300ms;
 
@@ -156,6 +158,41 @@ std::vector<std::string> restart_nodes(const cluster::Directory& directory,
   }
   if (restarted.empty()) throw Error("none of those nodes answers");
   return restarted;
+}
+
+void require_whole_record(const Survey& survey, Risk risk) {
+  for (std::size_t index = 0; index < survey.regions.size(); ++index) {
+    if (!survey.regions[index].leader)
+      throw Error("r{} is not served, so its flags can't be read. See `harborline status`", index);
+  }
+  for (const NodeView& view : survey.nodes) {
+    for (const host::Rollback& loss : view.status ? view.status->rollbacks : std::vector<host::Rollback>{}) {
+      if (risk == Risk::kRefuse && (loss.lacks_commits || !loss.behind.empty()))
+        throw Error("{} has an alarm that no operator has dealt with. See `harborline status`",
+                    region_name(loss.region));
+    }
+  }
+}
+
+void await_charters(const cluster::Directory& directory) {
+  const auto lacking_in = [](const Survey& survey) {
+    std::vector<std::string> regions;
+    for (const NodeView& view : survey.nodes) {
+      for (const auto& replica :
+           view.status ? view.status->replicas : std::vector<replica::ReplicaStatus>{}) {
+        if (replica.lacks_charter) regions.push_back(region_name(replica.route.region));
+      }
+    }
+    return regions;
+  };
+  link::OperatorClient client(directory);
+  const std::vector<std::string> lacking = lacking_in(survey_until(
+      client, kChartersWithin, [&](const Survey& survey) { return lacking_in(survey).empty(); }));
+  if (lacking.empty()) return;
+  throw Error(
+      "the format is in force, but {} can't yet restart with two members away. Run this again once most "
+      "nodes answer",
+      some_of(lacking));
 }
 
 bool raise_format(Publication& next) {

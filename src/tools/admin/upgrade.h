@@ -17,6 +17,12 @@ std::vector<std::string> restart_nodes(const cluster::Directory& directory,
                                        const std::vector<std::string>& names, const std::string& zone,
                                        const StartOptions& options);
 
+// Throws Error unless every region is served, and none has an alarm that waits for an operator.
+void require_whole_record(const Survey& survey, Risk risk);
+
+// Until every region that is served has a charter which names the panel. Throws Error if that takes long.
+void await_charters(const cluster::Directory& directory);
+
 // Puts in the draft the newest format that this program speaks. False if that is in force already, and no
 // node speaks a later one. Throws Error, naming the nodes that can't speak it or don't answer.
 bool raise_format(Publication& next);

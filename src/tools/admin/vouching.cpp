@@ -2,11 +2,13 @@
 
 #include <absl/strings/numbers.h>
 
+#include "admin/level_rows.h"
 #include "admin/publication.h"
 #include "base/contains.h"
 #include "base/error.h"
 #include "cluster/fences.h"
 #include "host/vitals.h"
+#include "replica/panel.h"
 
 namespace harborline::admin {
 namespace {
@@ -17,14 +19,6 @@ constexpr Duration kReplyTimeout = 3s;
 constexpr Duration kRestartTimeout = 10s;
 // Of its start, a node has shown its copies to their regions' leaders.
 constexpr Duration kSpeaksUpWithin = 1s;
-
-bool lacks_commits(const Survey& survey, RegionId region) {
-  return std::ranges::any_of(survey.nodes, [region](const NodeView& view) {
-    return view.status && std::ranges::any_of(view.status->replicas, [region](const auto& replica) {
-             return replica.route.region == region && replica.lacks_commits;
-           });
-  });
-}
 
 struct Copy {
   const NodeView* view;
@@ -42,7 +36,7 @@ std::vector<Copy> copies_of(const Survey& survey, RegionId region) {
   return copies;
 }
 
-// A node that is starting may yet complete a quorum, or show that records were lost. So each region must have
+// A node that is starting may yet complete a quorum, or bring rows. So each region must have
 // been stuck for a while, or else be served with every copy that is within reach.
 Survey survey_at_rest(link::OperatorClient& client) {
   const Instant began = read_clocks().mono;
@@ -80,27 +74,25 @@ std::string obstacle_in(const Survey& survey, RegionId region) {
       newest->view->node.name);
 }
 
-// Empty if it was taken. One replica alone is asked, since any other may be cut off from those that know
-// better: the leader if the region is served, or else the one with the newest copy.
+// Empty if it was taken. Only the replica with the newest copy is asked, since any other may be cut off from
+// those that know better.
 std::string offer(link::OperatorClient& client, const Survey& survey, const host::Vouch& order) {
   const std::vector<Copy> copies = copies_of(survey, order.region);
   if (copies.empty()) return "none of its replicas answers: start one";
-  const std::optional<NodeId> leader = survey.regions[raw(order.region)].leader;
-  if (leader && !lacks_commits(survey, order.region))
+  if (survey.regions[raw(order.region)].leader)
     return "the region is being served, so there is nothing to vouch for";
   for (const auto& [view, status] : copies) {
-    if (!leader && status->disk_failed && status->blank) {
+    if (status->disk_failed && status->blank) {
       return fmt::format("{} can't read its disk, which may have the newest copy: mend it, or stop the node",
                          view->node.name);
     }
   }
-  const Copy best = std::ranges::max(copies, {}, [&](const Copy& copy) {
+  const Copy best = std::ranges::max(copies, {}, [](const Copy& copy) {
     const replica::ReplicaStatus& status = *copy.status;
-    return std::tuple(copy.view->node.id == leader, !status.blank, status.copy_epoch, status.sequence,
-                      !status.disk_failed, -std::ssize(status.waiting_on));
+    return std::tuple(!status.blank, status.copy_epoch, status.sequence, !status.disk_failed,
+                      -std::ssize(status.waiting_on));
   });
-  if (const auto cut = leader ? std::nullopt : sign_of_a_cut(survey, *best.view, best.status->route))
-    return *cut;
+  if (const auto cut = sign_of_a_cut(survey, *best.view, best.status->route)) return *cut;
   const std::vector<link::Reply> replies = client.ask(best.view->node.id, order, kReplyTimeout);
   if (replies.empty())
     return fmt::format("{}, which has the newest copy, did not answer", best.view->node.name);
@@ -108,14 +100,22 @@ std::string offer(link::OperatorClient& client, const Survey& survey, const host
   return failed != nullptr ? failed->cause : "";
 }
 
-// A leader that a receipt has shown a loss stands again before it says so.
-void note_losses(link::OperatorClient& client, std::span<Vouched> outcomes) {
-  const Survey survey = survey_until(client, kRestartTimeout, [&](const Survey& latest) {
-    return std::ranges::all_of(outcomes, [&](const Vouched& each) {
-      return !each.served || latest.regions[raw(each.region)].leader;
-    });
-  });
-  for (Vouched& each : outcomes) each.lacks_commits = each.served && lacks_commits(survey, each.region);
+void require_panel(const Survey& survey, const std::vector<RegionId>& regions) {
+  const replica::Panel panel = replica::choose_panel(survey.cluster->layout());
+  std::vector<std::string> missing;
+  for (const NodeView& view : survey.nodes) {
+    if (contains(panel, view.node.id) && (!view.status || view.state() == "out"))
+      missing.push_back(view.node.name);
+  }
+  const auto is_led = [&](RegionId region) { return survey.regions[raw(region)].leader.has_value(); };
+  if (!replica::can_outlast_members(panel) || panel.size() - missing.size() >= replica::most_of(panel) ||
+      std::ranges::all_of(regions, is_led))
+    return;
+  throw Error(
+      "only {} of the panel's {} nodes can store the vouch, and it takes {} to stop the lost nodes from "
+      "serving "
+      "old trust if they return. Start more of {}, or replace them, or give --force",
+      panel.size() - missing.size(), panel.size(), replica::most_of(panel), fmt::join(missing, ", "));
 }
 
 }  // namespace
@@ -138,48 +138,40 @@ std::optional<std::string> sign_of_a_cut(const Survey& survey, const NodeView& v
 }
 
 std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions, const SignVouch& sign,
-                           const PutBackFlags& put_back_flags) {
+                           Risk risk) {
   const Survey survey = survey_at_rest(client);
   if (regions.empty()) {
     for (std::size_t index = 0; index < survey.regions.size(); ++index) {
-      const auto region = static_cast<RegionId>(index);
-      if (!survey.regions[index].leader || lacks_commits(survey, region)) regions.push_back(region);
+      if (!survey.regions[index].leader) regions.push_back(static_cast<RegionId>(index));
     }
   }
-  // Accepting a loss gives weight again, so the flags must be back first.
-  const auto accepts_loss = [&](RegionId region) {
-    return survey.regions[raw(region)].leader && lacks_commits(survey, region);
-  };
-  if (std::ranges::any_of(regions, accepts_loss)) put_back_flags();
+  std::vector<host::Vouch> orders;
+  std::ranges::transform(regions, std::back_inserter(orders), sign);
+  if (!regions.empty() && survey.cluster->format < kFormatOfRows) {
+    throw Error(
+        "format {} is in force, which has no probation. Go back to the package of 0.7.0 on the nodes and "
+        "here, "
+        "and vouch with that",
+        to_string(survey.cluster->format));
+  }
+  if (!orders.empty() && risk == Risk::kRefuse && !survey.shut_out) require_panel(survey, regions);
+  if (!survey.shut_out) level_rows(client, survey);
   std::vector<Vouched> outcomes;
-  outcomes.reserve(regions.size());
-  for (const RegionId region : regions) {
-    const auto is_kept = [](const Copy& copy) { return !copy.status->blank; };
-    outcomes.push_back({.region = region,
-                        .refusal = offer(client, survey, sign(region)),
-                        .had_copy = std::ranges::any_of(copies_of(survey, region), is_kept)});
+  outcomes.reserve(orders.size());
+  for (host::Vouch& order : orders) {
+    order.is_forced = risk == Risk::kAccept;
+    outcomes.push_back({.region = order.region, .refusal = offer(client, survey, order)});
   }
-  std::vector<RegionView> asked_in = survey.regions;
   const Survey last = survey_until(client, kRestartTimeout, [&](const Survey& latest) {
-    bool is_done = true;
-    for (auto& [region, served, refusal, restarted_in, lacks, had_copy] : outcomes) {
-      const RegionView& view = latest.regions[raw(region)];
-      served = view.leader && !(accepts_loss(region) && lacks_commits(latest, region));
-      // Only a leader can accept a loss, and the one that was asked may have been replaced.
-      if (view.leader && !served && std::exchange(asked_in[raw(region)].epoch, view.epoch) != view.epoch)
-        refusal = offer(client, latest, sign(region));
-      is_done &= served || (!refusal.empty() && (view.leader || !accepts_loss(region)));
-    }
-    return is_done;
+    return std::ranges::all_of(outcomes, [&](const Vouched& each) {
+      return latest.regions[raw(each.region)].leader || !each.refusal.empty();
+    });
   });
-  for (auto& [region, served, refusal, restarted_in, lacks, had_copy] : outcomes) {
+  for (auto& [region, served, refusal, restarted_in] : outcomes) {
+    served = last.regions[raw(region)].leader.has_value();
     if (!served && refusal.empty()) refusal = obstacle_in(last, region);
-    if (served && refusal.empty() && !accepts_loss(region)) restarted_in = last.regions[raw(region)].epoch;
+    if (served && refusal.empty()) restarted_in = last.regions[raw(region)].epoch;
   }
-  // With nothing to vouch for, it finishes what an earlier vouch could not.
-  const auto was_taken = [](const Vouched& each) { return each.served && each.refusal.empty(); };
-  if (outcomes.empty() || std::ranges::any_of(outcomes, was_taken)) put_back_flags();
-  if (std::ranges::any_of(outcomes, was_taken)) note_losses(client, outcomes);
   return outcomes;
 }
 

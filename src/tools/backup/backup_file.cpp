@@ -1,27 +1,27 @@
 #include "backup/backup_file.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <sodium.h>
 
 #include "base/codec.h"
 #include "base/error.h"
 #include "base/file.h"
 #include "base/replace_file.h"
+#include "judge/dossier.h"
 #include "schema/message.h"
 #include "schema/stored_flags.h"
-#include "trust/dossier.h"
 
 namespace harborline::backup {
 namespace {
 
 constexpr std::array<char, 8> kMagic{'H', 'B', 'B', 'A', 'C', 'K', 'U', 'P'};
-constexpr std::uint32_t kFormat = 1;
+constexpr std::uint32_t kWithoutRows = 1;
+constexpr std::uint32_t kFormat = 2;
 // Over a million dossiers. A command holds the file in memory about three times.
 constexpr std::size_t kMaxFileBytes = 2000 << 20;
 
 using Checksum = std::array<std::uint8_t, crypto_generichash_BYTES>;
 
-// The encoded Backup follows it.
+// The encoded Backup follows it, and then its packed rows.
 struct Head {
   std::array<char, 8> magic = kMagic;
   std::uint32_t format = kFormat;
@@ -46,11 +46,16 @@ Backup backup_in(ByteView file) {
   if (head.format > kFormat)
     throw Error("a backup of format {}, and this program reads up to {}", head.format, kFormat);
   if (!reader.ok() || content.size() < head.size) throw Error("the backup is cut short");
-  const bool is_sound =
-      head.format == kFormat && content.size() == head.size && checksum_of(content) == head.checksum;
-  std::optional<Backup> backup = is_sound ? decode<Backup>(content) : std::nullopt;
-  if (!backup) throw Error("the backup is damaged: its checksum does not match");
-  return std::move(*backup);
+  Backup backup;
+  bool is_sound =
+      head.format >= kWithoutRows && content.size() == head.size && checksum_of(content) == head.checksum;
+  if (is_sound) {
+    reader(backup);
+    if (head.format > kWithoutRows) backup.rows = record::unpack_rows(reader.rest());
+    is_sound = reader.ok() && (head.format > kWithoutRows ? backup.rows.has_value() : reader.rest().empty());
+  }
+  if (!is_sound) throw Error("the backup is damaged: its checksum does not match");
+  return backup;
 }
 
 }  // namespace
@@ -59,7 +64,7 @@ Contents contents_of(const Backup& backup) {
   Contents contents;
   std::optional<VehicleId> last;
   for (const auto& [vehicle, stored] : backup.dossiers) {
-    const auto dossier = trust::read_dossier(stored);
+    const auto dossier = judge::read_dossier(stored);
     if (!dossier || std::exchange(last, vehicle) >= vehicle)
       throw Error("the dossier of vehicle {:016x} can't be read, or is there twice", raw(vehicle));
     ++contents.dossiers;
@@ -78,19 +83,18 @@ Contents contents_of(const Backup& backup) {
 }
 
 void write_backup(const std::filesystem::path& path, const Backup& backup) {
-  const std::filesystem::path unchecked = path.string() + ".unchecked";
-  const absl::Cleanup tidy = [&] { std::remove(unchecked.c_str()); };
   {
     Bytes file = encode(backup);
-    const Bytes head = encode(Head{.size = file.size(), .checksum = checksum_of(file)});
+    if (backup.rows) std::ranges::copy(record::pack(*backup.rows), std::back_inserter(file));
+    const Bytes head = encode(Head{
+        .format = backup.rows ? kFormat : kWithoutRows, .size = file.size(), .checksum = checksum_of(file)});
     file.insert(file.begin(), head.begin(), head.end());
     if (file.size() > kMaxFileBytes)
       throw Error("the backup would be over the limit of {} MiB", kMaxFileBytes >> 20);
-    replace_file(unchecked, file, Readers::kOwner);
+    contents_of(backup_in(file));  // One that can't be read must not take an earlier one's place.
+    replace_file(path, file, Readers::kOwner);
   }
-  contents_of(read_backup(unchecked));
-  std::filesystem::rename(unchecked, path);
-  sync_path(std::filesystem::absolute(path).parent_path());
+  read_backup(path);
 }
 
 Backup read_backup(const std::filesystem::path& path) {

@@ -6,6 +6,7 @@
 #include "base/ids.h"
 #include "base/state.h"
 #include "base/time.h"
+#include "record/rows.h"
 
 namespace harborline::backup {
 
@@ -22,6 +23,8 @@ struct Backup {
   std::string registry;
   std::string ledger;
   std::uint64_t ledger_entries = 0;
+  // They follow the fields. A cluster that can still go back to 0.7.0 gives none, so that release reads it.
+  std::optional<record::Rows> rows{};
 
   void fields(auto& io) {
     io(began, highest_epoch, cluster_file, dossiers, archives, registry, ledger, ledger_entries);

@@ -6,7 +6,7 @@
 #include "admin/founding.h"
 #include "admin/membership.h"
 #include "admin/side_by_side.h"
-#include "backup/losses.h"
+#include "backup/flag_rows.h"
 #include "base/cores.h"
 #include "base/replace_file.h"
 #include "base/utc.h"
@@ -16,14 +16,17 @@
 #include "custody/custody.h"
 #include "host/eraser.h"
 #include "host/erasure.h"
+#include "judge/dossier.h"
+#include "link/row_book.h"
 #include "model/incarnation.h"
+#include "node/row_file.h"
 #include "region/archive.h"
 #include "region/erasure.h"
 #include "region/format.h"
 #include "region/frame_number.h"
 #include "region/region.pb.h"
+#include "replica/doubt.h"
 #include "schema/message.h"
-#include "trust/dossier.h"
 #include "wire/key_file.h"
 
 namespace harborline::backup {
@@ -54,9 +57,9 @@ std::uint32_t incarnation_after(const cluster::Cluster& cluster, const Backup& b
 
 // An operator may have held or confirmed a flag since, or its lie may have gone on. So none is worked off.
 Bytes with_flags_held(VehicleId vehicle, const Bytes& stored, WallTime now, region::Archive& archive) {
-  trust::Dossier dossier = trust::read_dossier(stored).value_or(trust::Dossier{});
-  if (std::ranges::all_of(dossier.open_flags, &trust::OpenFlag::held_until_cleared)) return stored;
-  for (trust::OpenFlag& flag : dossier.open_flags) {
+  judge::Dossier dossier = judge::read_dossier(stored).value_or(judge::Dossier{});
+  if (std::ranges::all_of(dossier.open_flags, &judge::OpenFlag::held_until_cleared)) return stored;
+  for (judge::OpenFlag& flag : dossier.open_flags) {
     if (flag.held_until_cleared()) continue;
     flag.hold = HoldCause::kInterrupted;
     archive.add(FlagEvent{.vehicle = vehicle,
@@ -67,13 +70,13 @@ Bytes with_flags_held(VehicleId vehicle, const Bytes& stored, WallTime now, regi
                           .first_serial = flag.serial,
                           .flags = {flag.key()}});
   }
-  return trust::stored(dossier);
+  return judge::stored(dossier);
 }
 
 Bytes stripped(const Bytes& stored) {
-  trust::Dossier dossier = trust::read_dossier(stored).value_or(trust::Dossier{});
+  judge::Dossier dossier = judge::read_dossier(stored).value_or(judge::Dossier{});
   region::strip(dossier);
-  return trust::stored(dossier);
+  return judge::stored(dossier);
 }
 
 // Even if they have been admitted again. With them are those whose erasure the backup may have interrupted.
@@ -100,10 +103,11 @@ admin::FirstRecords first_records(const Backup& backup, const cluster::Cluster& 
     State archive(backup.archives[index].begin(), backup.archives[index].end());
     for (const VehicleId vehicle : erased) apply_changes(host::erasure_of(vehicle, archive), archive);
     archives.emplace_back(archive);
-    // The accepted loss keeps a new flag from taking the id of one that is lost.
+    // The accepted loss keeps a new flag from taking the id of one that is lost, and the doubt puts
+    // every dossier on probation.
     records[index] = {{region::kFormatKey, encode(region::kFormat)},
                       {{Table::kAcceptedLoss}, encode(now)},
-                      {region::kLossCheckedKey, encode(now)}};
+                      replica::doubt_from(first_epoch_of(cluster.incarnation))};
     if (!finished.empty()) records[index].push_back({region::kErasedKey, host::marks_of(finished)});
     for (const auto& [key, value] : archive) records[index].push_back({key, value});
   }
@@ -115,15 +119,6 @@ admin::FirstRecords first_records(const Backup& backup, const cluster::Cluster& 
         erased.contains(vehicle) ? stripped(stored) : with_flags_held(vehicle, stored, now, archives[home])));
     records[home].push_back({{Table::kParked, raw(vehicle)}, schema::serialize(parked)});
   }
-  // A loss from before the backup still raises its alarm, and has each home compare its dossiers with the
-  // record.
-  region::pb::Rollback alarm;
-  alarm.set_time_of_day_us(schema::microseconds_of(now));
-  std::set<RegionId> alarmed;
-  for (const VehicleId vehicle : losses_in(backup).vehicles)
-    alarmed.insert(custody::home_of(vehicle, records.size()));
-  for (const RegionId home : alarmed)
-    records[raw(home)].push_back({region::kRollbackKey, schema::serialize(alarm)});
 
   admin::FirstRecords first{first_epoch_of(cluster.incarnation)};
   for (std::size_t index = 0; index < records.size(); ++index) {
@@ -131,6 +126,15 @@ admin::FirstRecords first_records(const Backup& backup, const cluster::Cluster& 
     first.by_region.push_back(std::move(records[index]));
   }
   return first;
+}
+
+// The directory and any node that answers may have flags and decisions from after the backup.
+record::Rows rows_for(admin::Publication& next, const Backup& backup) {
+  link::RowBook book(next.directory());
+  book.keep_in_directory();
+  book.merge(next.rows());
+  book.merge(rows_in(backup));
+  return book.table().all();
 }
 
 void list_own_operator(admin::Publication& next) {
@@ -204,6 +208,7 @@ void restore(admin::Publication& next, const Backup& backup, const std::vector<c
              const std::vector<std::string>& erased, const std::filesystem::path& note_file) {
   cluster::Cluster& draft = next.draft();
   draft.version += kVersionLeap;
+  draft.format = std::max(draft.format, kFormatOfRows);  // An older one has no probation.
   draft.incarnation = incarnation_after(draft, backup);
   const WallTime now = std::max(read_clocks().wall, backup.began);
   cluster::end_incarnations(draft);
@@ -213,13 +218,18 @@ void restore(admin::Publication& next, const Backup& backup, const std::vector<c
   for (const std::string& name : erased) admin::erase_name(next, name, admin::Risk::kAccept);
   const std::vector<cluster::NodeFolder> folders = admin::replace_every_node(next, nodes);
   const admin::FirstRecords first = first_records(backup, draft, now);
-  admin::side_by_side(folders.size(), available_cores(),
-                      [&](std::size_t index) { admin::write_genesis(folders[index], draft, first); });
+  const record::Rows rows = rows_for(next, backup);
+  admin::side_by_side(folders.size(), available_cores(), [&](std::size_t index) {
+    const cluster::NodeFolder& folder = folders[index];
+    admin::write_genesis(folder, draft, first);
+    node::RowFile::begin_with(folder.data_path(), draft.named(folder.name()).key, rows);
+  });
   list_own_operator(next);
 }
 
 std::string loss_since(const Backup& backup, WallTime now) {
-  return fmt::format("flags and decisions from {} to {} are lost", utc_text(backup.began), utc_text(now));
+  return fmt::format("the records of flags and decisions from {} to {} are lost", utc_text(backup.began),
+                     utc_text(now));
 }
 
 }  // namespace harborline::backup

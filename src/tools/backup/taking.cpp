@@ -2,15 +2,16 @@
 
 #include <thread>
 
-#include "admin/survey_text.h"
-#include "backup/losses.h"
+#include "admin/level_rows.h"
+#include "backup/flag_rows.h"
 #include "backup/region_reader.h"
 #include "binding/ledger.h"
-#include "cluster/registry.h"
 #include "cluster/revocations.h"
 
 namespace harborline::backup {
 namespace {
+
+constexpr Duration kStatusTimeout = 2s;
 
 std::string content_of(const std::filesystem::path& path) {
   return std::filesystem::exists(path) ? InputFile(path).read_all(INT32_MAX) : "";
@@ -32,21 +33,14 @@ void await_file(link::OperatorClient& client, Duration patience) {
   }
 }
 
-void require_no_loss(const Backup& backup, const cluster::Directory& directory,
-                     const cluster::Cluster& cluster) {
-  std::vector<VehicleId> vehicles = losses_in(backup).unmended;
-  // No order can mend these. The backup has their flags' outcomes, and a restore gives them no weight.
-  for (const VehicleId erased : cluster::erased_in(cluster)) std::erase(vehicles, erased);
-  if (vehicles.empty()) return;
-  cluster::Registry registry(directory, cluster);
-  std::vector<std::string> names(vehicles.size());
-  std::ranges::transform(vehicles, names.begin(), [&](VehicleId each) { return registry.name_of(each); });
-  throw Error(
-      "the dossiers of {} have lost records, so the cluster can't be backed up. `harborline vouch "
-      "--all-stuck` puts "
-      "their flags back. Check any that is still named after that, and use `harborline dossier VEHICLE "
-      "--restore REASON`",
-      admin::some_of(names));
+// 0.7.0 would restore such a backup with no alarm and no probation.
+void require_no_loss(const std::map<NodeId, host::StatusReply>& statuses) {
+  for (const auto& [node, status] : statuses) {
+    const auto loss = std::ranges::find(status.rollbacks, true, &host::Rollback::lacks_commits);
+    if (loss != status.rollbacks.end())
+      throw Error("region {} can't be backed up: it has lost records: see `harborline status`",
+                  region_name(loss->region));
+  }
 }
 
 }  // namespace
@@ -66,7 +60,12 @@ Backup take_backup(const cluster::Directory& directory, Duration patience) {
     const auto latest = readmissions_in(*file.cluster);
     if (std::exchange(known, latest) == latest) break;
   }
-  require_no_loss(backup, directory, *client.cluster());
+  const auto statuses = client.statuses(kStatusTimeout);
+  if (client.cluster()->format >= kFormatOfRows) {
+    backup.rows = client.level_rows(statuses, patience).rows;
+  } else {
+    require_no_loss(statuses);
+  }
   backup.highest_epoch = reader.highest_epoch();
 
   const FileHandle no_publication = cluster::lock(directory.root());
@@ -76,6 +75,16 @@ Backup take_backup(const cluster::Directory& directory, Duration patience) {
     backup.ledger_entries = binding::Ledger(directory.ledger_path()).entries();
   backup.ledger = content_of(directory.ledger_path());
   return backup;
+}
+
+void give_every_node_rows(const cluster::Directory& directory, const admin::Survey& survey,
+                          Duration patience) {
+  link::OperatorClient client(directory);
+  client.require_allowed(host::AskRecords{});
+  RegionReader reader(client, patience);
+  Backup records;
+  gather(reader, survey.regions.size(), records);
+  admin::level_rows(client, survey, rows_in(records));
 }
 
 }  // namespace harborline::backup

@@ -160,10 +160,11 @@ AddedGateway add_gateway(const cluster::Directory& directory, const GatewayAppli
   // The key follows from the cluster file, so if this is cut short, running it again gives the same one.
   admin::Published published = next.publish();
   roster::write_gateway_key(key_file, key);
-  return {gateway,
-          std::move(published),
-          {key_file, write_bindings_of(key.key, next.draft(), bindings_in_force(ledger, next.draft()),
-                                       authority, folder)}};
+  return {
+      gateway,
+      std::move(published),
+      {key_file, write_bindings_of(key.key, next.draft(), bindings_in_force(ledger, next.draft(), authority),
+                                   authority, folder)}};
 }
 
 void revoke_gateway(admin::Publication& next, const std::string& name) {

@@ -9,42 +9,12 @@ namespace {
 
 constexpr int kFormat = 1;
 
-constexpr const char* kNowMs = "CAST(round((julianday() - julianday(0, 'unixepoch')) * 86400000) AS INTEGER)";
+constexpr const char* kApplyEnds =
+    "UPDATE main.bindings SET expires_us = end_us FROM main.ends "
+    "WHERE bindings.pseudonym IN (SELECT pseudonym FROM main.ends) "
+    "AND ends.pseudonym = bindings.pseudonym AND expires_us > max(end_us, unixepoch() * 1000000)";
 
-// The numbers follow the time of day, so that they go on rising in an old copy.
-std::string sql_to_number(std::string_view vehicle) {
-  return fmt::format(
-      "INSERT INTO withdrawals VALUES ({}, {}) "
-      "ON CONFLICT DO UPDATE SET number = max(number + 1, excluded.number)",
-      vehicle, kNowMs);
-}
-
-constexpr const char* kDropRules =
-    "DROP TRIGGER IF EXISTS main.withdraw; DROP TRIGGER IF EXISTS main.keep_out;"
-    "DROP TRIGGER IF EXISTS main.mark_on_insert; DROP TRIGGER IF EXISTS main.mark_on_update";
-
-// The rules are in the file, so they hold while an earlier release writes to it too.
-void set_rules(node::Database& database) {
-  database.execute(kDropRules);
-  database.execute(
-      fmt::format("CREATE TRIGGER withdraw AFTER UPDATE ON bindings WHEN new.expires_us < old.expires_us "
-                  "BEGIN {}; END;"
-                  "CREATE TRIGGER keep_out BEFORE UPDATE ON bindings "
-                  "WHEN new.expires_us > old.expires_us AND new.pseudonym IN withdrawn "
-                  "BEGIN SELECT RAISE(IGNORE); END",
-                  sql_to_number("new.vehicle"))
-          .c_str());
-  for (const auto& [event, takes_no_time] :
-       {std::pair{"insert", "true"}, std::pair{"update", "new.expires_us >= old.expires_us"}}) {
-    database.execute(fmt::format("CREATE TRIGGER mark_on_{0} AFTER {0} ON bindings "
-                                 "WHEN new.expires_us / 1000 <= {1} AND new.pseudonym NOT IN withdrawn "
-                                 "BEGIN INSERT INTO withdrawn VALUES (new.pseudonym);"
-                                 "INSERT INTO lapsed SELECT new.pseudonym WHERE {2}; END",
-                                 event, kNowMs, takes_no_time)
-                         .c_str());
-  }
-}
-
+std::int64_t stored(WallTime time) { return time.time_since_epoch().count(); }
 std::int64_t stored(auto id) { return static_cast<std::int64_t>(raw(id)); }
 
 node::Database opened(const std::filesystem::path& path, WallTime as_of) {
@@ -57,16 +27,21 @@ node::Database opened(const std::filesystem::path& path, WallTime as_of) {
                   "CREATE TABLE IF NOT EXISTS bindings (pseudonym INTEGER PRIMARY KEY, vehicle, expires_us);",
                   kFormat)
           .c_str());
+  database.execute("CREATE TABLE IF NOT EXISTS ends (pseudonym INTEGER PRIMARY KEY, vehicle, end_us, hash)");
+  // The floors.
   database.execute("CREATE TABLE IF NOT EXISTS withdrawals (vehicle INTEGER PRIMARY KEY, number)");
-  // Of the withdrawn, those whose past expiry cut nothing short that this copy knew of.
+  // Of the withdrawn, those that 0.7.0 entered as expired.
   database.execute("CREATE TABLE IF NOT EXISTS lapsed (pseudonym INTEGER PRIMARY KEY)");
   // A ledger of 0.6.0 knows only whose pseudonyms were withdrawn.
   database.execute(fmt::format("CREATE TABLE IF NOT EXISTS withdrawn AS SELECT pseudonym FROM bindings "
                                "WHERE expires_us <= {} AND vehicle IN (SELECT vehicle FROM withdrawals);"
                                "CREATE UNIQUE INDEX IF NOT EXISTS withdrawn_once ON withdrawn (pseudonym)",
-                               as_of.time_since_epoch().count())
+                               stored(as_of))
                        .c_str());
-  set_rules(database);
+  // Earlier releases infer withdrawals by these, and can extend a pseudonym that has an end.
+  for (const char* trigger : {"withdraw", "keep_out", "mark_on_insert", "mark_on_update"})
+    database.execute(fmt::format("DROP TRIGGER IF EXISTS {}", trigger).c_str());
+  database.execute(kApplyEnds);
   return database;
 }
 
@@ -74,11 +49,13 @@ node::Database opened(const std::filesystem::path& path, WallTime as_of) {
 
 Ledger::Ledger(const std::filesystem::path& path, WallTime as_of) try
     : database_(opened(path, as_of)),
-      write_(database_,
-             "INSERT INTO bindings VALUES (?1, ?2, ?3) "
-             "ON CONFLICT DO UPDATE SET expires_us = ?3 WHERE vehicle = ?2 AND expires_us != ?3"),
-      read_(database_, "SELECT vehicle, expires_us FROM bindings WHERE pseudonym = ?"),
-      number_(database_, sql_to_number("?").c_str()) {
+      find_(database_,
+            "SELECT vehicle, expires_us, pseudonym IN withdrawn FROM bindings WHERE pseudonym = ?"),
+      end_of_(database_, "SELECT end_us FROM ends WHERE pseudonym = ?"),
+      enter_(database_, "REPLACE INTO bindings VALUES (?, ?, ?)"),
+      mark_(database_, "INSERT OR IGNORE INTO withdrawn VALUES (?)"),
+      withdraw_(database_, "REPLACE INTO ends VALUES (?, ?, ?, ?)"),
+      cut_short_(database_, "UPDATE bindings SET expires_us = min(expires_us, ?) WHERE pseudonym = ?") {
   node::Statement head(database_, "SELECT format, entries FROM head");
   if (!head.next_row() || head.number(0) != kFormat) throw Error("written by a later version of harborline");
   entries_ = head.number(1);
@@ -86,28 +63,49 @@ Ledger::Ledger(const std::filesystem::path& path, WallTime as_of) try
   throw Error("{}: {}", path.string(), error.what());
 }
 
-VehicleId Ledger::enter(const roster::Binding& binding) {
-  const int changes = sqlite3_total_changes(database_.handle());
-  write_.run(stored(binding.pseudonym), stored(binding.vehicle), binding.expires.time_since_epoch().count());
-  if (sqlite3_changes(database_.handle()) > 0) {
-    ++entries_;
-    if (binding.expires <= read_clocks().wall) {
-      taken_[binding.vehicle].pseudonyms.push_back(binding.pseudonym);
-      if (may_lack_entries_) number_.run(stored(binding.vehicle));
-    } else if (sqlite3_total_changes(database_.handle()) > changes + 1) {  // A rule has numbered it.
-      taken_[binding.vehicle].has_shortened = true;
-    }
-    return binding.vehicle;
-  }
-  read_.run(stored(binding.pseudonym));
-  const auto holder = static_cast<VehicleId>(read_.number(0));
-  if (holder == binding.vehicle && read_.number(1) < binding.expires.time_since_epoch().count()) ++kept_out_;
-  read_.next_row();
-  return holder;
+std::optional<Ledger::Entry> Ledger::find(geonet::CertificateId pseudonym) {
+  find_.bind_all(stored(pseudonym));
+  std::optional<Entry> entry;
+  while (find_.next_row())
+    entry = {static_cast<VehicleId>(find_.number(0)), WallTime{Duration{find_.number(1)}},
+             find_.number(2) != 0};
+  return entry;
 }
 
-void Ledger::withdraw_all(const roster::Withdrawal& missed) {
-  node::Statement(database_, "REPLACE INTO withdrawals VALUES (?, ?)")
+WallTime Ledger::end_of(geonet::CertificateId pseudonym) {
+  end_of_.bind_all(stored(pseudonym));
+  WallTime end = WallTime::max();
+  while (end_of_.next_row()) end = WallTime{Duration{end_of_.number(0)}};
+  return end;
+}
+
+void Ledger::enter(const roster::Binding& binding) {
+  enter_.run(stored(binding.pseudonym), stored(binding.vehicle), stored(binding.expires));
+  ++entries_;
+}
+
+bool Ledger::withdraw(const Withdrawal& act, WallTime now) {
+  cut_short_.run(stored(act.end), stored(act.pseudonym));
+  const WallTime end = act.end > now ? act.end : WallTime{};
+  if (end >= end_of(act.pseudonym)) return false;
+  withdraw_.run(stored(act.pseudonym), stored(act.vehicle), stored(end), stored(act.hash));
+  if (act.end <= now) mark_.run(stored(act.pseudonym));
+  ++entries_;
+  return true;
+}
+
+// The numbers follow the time of day, so that they go on rising in an old copy.
+void Ledger::raise_floor(VehicleId vehicle, WallTime now) {
+  node::Statement(database_,
+                  "INSERT INTO withdrawals VALUES (?, ?) "
+                  "ON CONFLICT DO UPDATE SET number = max(number + 1, excluded.number)")
+      .run(stored(vehicle), now.time_since_epoch() / 1ms);
+}
+
+void Ledger::withdraw_all(const roster::Floor& missed) {
+  node::Statement(
+      database_,
+      "INSERT INTO withdrawals VALUES (?, ?) ON CONFLICT DO UPDATE SET number = max(number, excluded.number)")
       .run(stored(missed.vehicle), static_cast<std::int64_t>(missed.number + 1));
   node::Statement(database_, "REPLACE INTO withdrawn SELECT pseudonym FROM bindings WHERE vehicle = ?")
       .run(stored(missed.vehicle));
@@ -116,10 +114,10 @@ void Ledger::withdraw_all(const roster::Withdrawal& missed) {
   entries_ += sqlite3_changes(database_.handle());
 }
 
-// Of each vehicle, the copy with the higher number of withdrawal knows better. What only the other has may
-// have been withdrawn, so it stays bound but is not in force until a list gives it again.
-// Under equal numbers neither has cut short a row of the other, so the later expiry is an extension, and a
-// mark on the earlier one was a wrong guess about a ledger of 0.6.0.
+// Of each vehicle, the copy with the higher floor knows better. What only the other has may have been
+// withdrawn, so it stays bound but is not in force until a list gives it again.
+// Under equal floors only an end cuts a row short, so the later expiry is an extension, and a mark on the
+// earlier one was a wrong guess about a ledger of 0.6.0.
 void Ledger::merge(const std::filesystem::path& copy, WallTime as_of) {
   {
     Ledger other(copy, as_of);
@@ -128,7 +126,6 @@ void Ledger::merge(const std::filesystem::path& copy, WallTime as_of) {
   }
   const std::string name = absl::StrReplaceAll(absolute(copy).string(), {{"'", "''"}});
   database_.execute(fmt::format("ATTACH '{}' AS other", name).c_str());
-  database_.execute(kDropRules);
   for (const auto& [one, another] : {std::pair{"main", "other"}, std::pair{"other", "main"}}) {
     constexpr const char* kDropGuesses = R"(
       DELETE FROM {0}.withdrawn WHERE pseudonym NOT IN {0}.lapsed AND pseudonym IN
@@ -154,8 +151,10 @@ void Ledger::merge(const std::filesystem::path& copy, WallTime as_of) {
     UPDATE main.bindings SET expires_us = min(expires_us, 0) WHERE pseudonym IN main.withdrawn;
     REPLACE INTO main.withdrawals SELECT vehicle, number FROM other.withdrawals JOIN leads USING (vehicle)
       WHERE lead < 0;
+    INSERT INTO main.ends SELECT * FROM other.ends WHERE true
+      ON CONFLICT DO UPDATE SET end_us = min(end_us, excluded.end_us);
     DROP TABLE leads)");
-  set_rules(database_);
+  database_.execute(kApplyEnds);
   commit();
 }
 
@@ -165,9 +164,8 @@ void Ledger::commit() {
 }
 
 std::vector<roster::Binding> Ledger::in_force(WallTime now) const {
-  node::Statement rows(
-      database_,
-      fmt::format("SELECT * FROM bindings WHERE expires_us > {}", now.time_since_epoch().count()).c_str());
+  node::Statement rows(database_,
+                       fmt::format("SELECT * FROM bindings WHERE expires_us > {}", stored(now)).c_str());
   std::vector<roster::Binding> bindings;
   while (rows.next_row()) {
     bindings.push_back({static_cast<geonet::CertificateId>(rows.number(0)),
@@ -176,9 +174,19 @@ std::vector<roster::Binding> Ledger::in_force(WallTime now) const {
   return bindings;
 }
 
-std::vector<roster::Withdrawal> Ledger::withdrawals() const {
+std::vector<Withdrawal> Ledger::withdrawals() const {
+  node::Statement rows(database_, "SELECT * FROM ends");
+  std::vector<Withdrawal> all;
+  while (rows.next_row()) {
+    all.push_back({static_cast<geonet::CertificateId>(rows.number(0)), static_cast<VehicleId>(rows.number(1)),
+                   WallTime{Duration{rows.number(2)}}, static_cast<wire::PseudonymHash>(rows.number(3))});
+  }
+  return all;
+}
+
+std::vector<roster::Floor> Ledger::floors() const {
   node::Statement rows(database_, "SELECT * FROM withdrawals");
-  std::vector<roster::Withdrawal> all;
+  std::vector<roster::Floor> all;
   while (rows.next_row())
     all.push_back({static_cast<VehicleId>(rows.number(0)), static_cast<std::uint64_t>(rows.number(1))});
   return all;

@@ -12,12 +12,16 @@ struct ListedPseudonym {
   std::size_t line = 0;
 };
 
+enum class Purpose : std::uint8_t { kBind, kWithdraw };
+
 struct PseudonymList {
   std::string source;
   std::vector<ListedPseudonym> rows;
+  Purpose purpose = Purpose::kBind;
 };
 
-// Throws Error, naming the line.
-PseudonymList read_pseudonym_list(const std::filesystem::path& path);
+// A withdrawal's time is under `ends`, and is the past if that is blank or missing. Throws Error, naming the
+// line.
+PseudonymList read_pseudonym_list(const std::filesystem::path& path, Purpose purpose);
 
 }  // namespace harborline::binding

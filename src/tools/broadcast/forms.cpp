@@ -5,7 +5,8 @@
 
 #include "base/error.h"
 #include "base/text_hash.h"
-#include "records/json_text.h"
+#include "broadcast/clear_regions.h"
+#include "records/ground_json.h"
 #include "records/log_writer.h"
 #include "v2x/cpm_detection.h"
 #include "v2x/cpm_report.h"
@@ -25,6 +26,10 @@ constexpr int kLeastVerifiedQuality = 8;
 // The confidence by which ETSI says that a dimension is not to be trusted.
 constexpr int kDimensionOutOfRange = 31;
 
+// A perception region takes 22 bytes, and they have at most a third of a message.
+constexpr std::size_t kBytesForARegion = 66;
+constexpr std::size_t kMostRegions = 256;
+
 // An id's low bits name its region, and are the same for most of a scene. A prime lets all the others count.
 constexpr std::uint32_t kIdModulus = 65521;
 
@@ -40,6 +45,7 @@ Bytes json_of(const Bulletin& bulletin) {
       .time(R"(,"late_after":)", bulletin.late_after)
       .boolean(R"(,"truncated":)", scene.truncated);
   records::append_objects(scene, bulletin.plane, text);
+  if (scene.ground) records::append_ground(*scene.ground, bulletin.plane, text);
   text += '}';
   return {text.begin(), text.end()};
 }
@@ -89,7 +95,8 @@ cpm::Message head_of(const Bulletin& bulletin, Vec2 reference, std::size_t list)
   return head;
 }
 
-std::vector<cpm::Message> cpms_of(const Bulletin& bulletin, std::size_t in_a_segment) {
+std::vector<cpm::Message> cpms_of(const Bulletin& bulletin, const cpm::Regions& clear,
+                                  std::size_t in_a_segment) {
   std::map<std::pair<float, float>, std::vector<const SceneObject*>> squares{{{0, 0}, {}}};
   for (const SceneObject& object : bulletin.scene.objects) {
     // A receiver would brake for it.
@@ -109,9 +116,10 @@ std::vector<cpm::Message> cpms_of(const Bulletin& bulletin, std::size_t in_a_seg
     std::span<const cpm::Object> left = objects;
     for (std::size_t list = 0; list == 0 || !left.empty(); ++list) {
       const std::size_t count = std::min(left.size(), v2x::kMostSegments * in_a_segment);
-      std::ranges::move(
-          v2x::with_objects(head_of(bulletin, reference, list), left.first(count), in_a_segment),
-          std::back_inserter(messages));
+      auto parts = v2x::with_objects(head_of(bulletin, reference, list), left.first(count), in_a_segment);
+      if (list == 0 && reference == bulletin.centre && !clear.empty())
+        parts.front().payload.containers.push_back({clear});
+      std::ranges::move(parts, std::back_inserter(messages));
       left = left.subspan(count);
     }
   }
@@ -128,10 +136,11 @@ Bytes padded(SceneLabel label) {
   return v2x::Encoder<std::monostate>::encode(label, {});
 }
 
-std::vector<Bytes> encoded_cpms_of(const Bulletin& bulletin, Form form, std::size_t in_a_segment) {
+std::vector<Bytes> encoded_cpms_of(const Bulletin& bulletin, Form form, const cpm::Regions& clear,
+                                   std::size_t in_a_segment) {
   const cpm::Dictionary dictionary =
       form == Form::kCpm211 ? cpm::Dictionary::kCdd211 : cpm::Dictionary::kCdd241;
-  std::vector<cpm::Message> messages = cpms_of(bulletin, in_a_segment);
+  std::vector<cpm::Message> messages = cpms_of(bulletin, clear, in_a_segment);
   SceneLabel label{.frame = static_cast<std::int64_t>(raw(bulletin.scene.frame)),
                    .late_after = v2x::cpm_time_of(bulletin.late_after),
                    .truncated = bulletin.scene.truncated,
@@ -160,8 +169,11 @@ std::optional<Bulletin> bulletin_of(const client::Delivered& delivered, const Pl
 
 std::vector<Bytes> messages_of(const Bulletin& bulletin, Form form, std::size_t most_bytes) {
   if (form == Form::kJson) return {json_of(bulletin)};
+  const cpm::Regions clear = clear_regions(bulletin.scene.ground.value_or(SceneGround{}), bulletin.centre,
+                                           bulletin.plane.north_heading_deg(bulletin.centre),
+                                           std::min(most_bytes / kBytesForARegion, kMostRegions));
   for (std::size_t in_a_segment = v2x::kObjectsInASegment;;) {
-    std::vector<Bytes> messages = encoded_cpms_of(bulletin, form, in_a_segment);
+    std::vector<Bytes> messages = encoded_cpms_of(bulletin, form, clear, in_a_segment);
     const std::size_t longest = std::ranges::max_element(messages, {}, &Bytes::size)->size();
     in_a_segment = std::min(in_a_segment, bulletin.scene.objects.size());
     if (longest <= most_bytes || in_a_segment <= 1) return messages;

@@ -24,6 +24,7 @@ Listeners::Listeners(const roster::GatewayKey& key, std::span<const roster::Road
     const VehicleId id = duty.empty() ? listener_id(first + listeners_.size())
                                       : wire::listener_for(text_hash("duty", duty + road.name), first);
     auto core = std::make_unique<client::Core>(key.credentials_of(id), driver, options);
+    core->set_wants_ground(world_.wants_ground(listeners_.size()));
     by_run_[core->run()] = listeners_.size();
     listeners_.push_back({road, std::move(core), !duty.empty()});
   }

@@ -25,6 +25,7 @@ class Listeners final : client::Driver {
     std::function<bool(std::size_t road, const client::Delivered&, bool stands_by)> deliver;
     // Gateways that give the same for a road take turns at it. Empty for none.
     std::function<std::string(std::size_t road)> duty;
+    std::function<bool(std::size_t road)> wants_ground;
   };
 
   Listeners(const roster::GatewayKey& key, std::span<const roster::Road> roads, NodeBook& nodes, World world);

@@ -5,6 +5,7 @@ namespace harborline::broadcast {
 Output read_output(TomlSection& section) {
   Output output{.segments = section.texts("segments")};
   section.choice("format", output.form, kFormNames);
+  section.flag("ground", output.with_ground);
   read_host_port(section, "udp", output.unit);
   if (!output.unit.host.empty()) {
     section.require(output.form != Form::kJson, "scenes for udp need a format of cpm-cdd211 or cpm-cdd241");

@@ -11,6 +11,7 @@ namespace harborline::broadcast {
 struct Output {
   Form form = Form::kJson;
   std::vector<std::string> segments;  // None means all.
+  bool with_ground = false;
   // It has either a topic and its broker, or a roadside unit.
   std::optional<TopicPattern> topic;
   mqtt::Broker broker;

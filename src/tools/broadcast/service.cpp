@@ -3,6 +3,7 @@
 #include <set>
 
 #include "base/contains.h"
+#include "base/one_instant.h"
 #include "broadcast/listeners.h"
 #include "client/udp_socket.h"
 
@@ -37,7 +38,7 @@ Service::Service(std::span<const Output> outputs, const roster::GatewayKey& key,
       const auto [place, is_new] = places.try_emplace(roads[road].name, roads_.size());
       if (is_new) roads_.push_back(roads[road]);
       routes_.resize(roads_.size());
-      routes_[place->second].push_back({outlets_.back().get(), road});
+      routes_[place->second].push_back({outlets_.back().get(), road, output.with_ground});
     }
   }
   if (!roads_.empty())
@@ -53,17 +54,20 @@ std::vector<std::string> Service::troubles() const {
 }
 
 Now Service::now() const {
-  const Now own = read_clocks();
+  const Now own = read_one_instant();
   return {own.mono, own.wall + clock_offset_.load()};
 }
 
 void Service::run(const std::stop_token& stop, const roster::GatewayKey& key, NodeBook& nodes) {
   client::UdpSocket socket;
-  Listeners listeners(key, roads_, nodes,
-                      {.send = [&](const Endpoint& to, ByteView datagram) { socket.send(to, datagram); },
-                       .random = wire::random_number,
-                       .deliver = std::bind_front(&Service::publish, this),
-                       .duty = std::bind_front(&Service::duty_of, this, key.name)});
+  Listeners listeners(
+      key, roads_, nodes,
+      {.send = [&](const Endpoint& to, ByteView datagram) { socket.send(to, datagram); },
+       .random = wire::random_number,
+       .deliver = std::bind_front(&Service::publish, this),
+       .duty = std::bind_front(&Service::duty_of, this, key.name),
+       .wants_ground =
+           [this](std::size_t road) { return contains(routes_[road], true, &Route::with_ground); }});
   const auto on_datagram = [&](ByteView datagram) { listeners.on_datagram(datagram, now()); };
   while (!stop.stop_requested()) {
     for (int batch = 0; batch < kBatchesInATurn && socket.receive(on_datagram); ++batch) {
@@ -86,13 +90,15 @@ std::string Service::duty_of(std::string_view gateway, std::size_t road) const {
 bool Service::publish(std::size_t road, const client::Delivered& delivered, bool stands_by) {
   const LatLon origin = delivered.held->setting.origin;
   if (!plane_ || plane_->origin() != origin) plane_.emplace(origin);
-  const auto bulletin = bulletin_of(delivered, *plane_, plane_->to_plane(roads_[road].post), now());
+  auto bulletin = bulletin_of(delivered, *plane_, plane_->to_plane(roads_[road].post), now());
   ++(bulletin ? counters_.scenes : counters_.withheld);
   if (!bulletin) return false;
+  const std::optional<SceneGround> ground = std::move(bulletin->scene.ground);
   bool is_able = true;
   for (const Route& route : routes_[road]) {
     const bool takes_turns = !route.outlet->duty({}).empty();
     if (takes_turns && stands_by) continue;
+    bulletin->scene.ground = route.with_ground ? ground : std::nullopt;
     const bool is_sent = route.outlet->take(route.road, *bulletin, delivered.freshness.due);
     counters_.published += is_sent ? 1 : 0;
     is_able &= is_sent || !takes_turns;

@@ -32,6 +32,7 @@ class Service {
   struct Route {
     Outlet* outlet;
     std::size_t road;  // Among the outlet's.
+    bool with_ground;
   };
 
   void run(const std::stop_token& stop, const roster::GatewayKey& key, NodeBook& nodes);

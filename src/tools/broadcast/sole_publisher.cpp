@@ -8,11 +8,10 @@
 
 namespace harborline::broadcast {
 
-// Every broker takes a client id of up to 23 letters and digits.
 SolePublisher::SolePublisher(const mqtt::Broker& broker, std::string_view duty, std::string_view pattern)
     : broker_(broker),
-      client_id_(fmt::format("harborline{:012x}", text_hash("duty", duty) >> 16)),
-      beat_topic_("harborline/publisher/" + client_id_),
+      client_id_(broker.client_id(text_hash("duty", duty))),
+      beat_topic_("harborline/publisher/" + mqtt::topic_level(client_id_)),
       claims_topic_(fmt::format("harborline/publisher/vehicles{:016x}", text_hash("pattern", pattern))),
       claims_(text_hash("duty", duty)),
       watcher_(broker, {.topics = {beat_topic_, claims_topic_},

@@ -60,7 +60,7 @@ Accusations sum_of(const std::vector<const Drive*>& drives) {
 
 }  // namespace
 
-std::map<MakeId, Accusations> count_accusations(const City& city, const trust::SensorModel& model,
+std::map<MakeId, Accusations> count_accusations(const City& city, const judge::SensorModel& model,
                                                 const Source& source, const Tallied& tallied,
                                                 replay::WorkerPool* pool) {
   std::map<VehicleId, Drive> drives;

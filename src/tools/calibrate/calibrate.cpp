@@ -8,7 +8,7 @@
 namespace harborline::calibrate {
 namespace {
 
-using trust::MakeModel;
+using judge::MakeModel;
 
 constexpr std::size_t kMostSamples = 1'000'000;
 // Within one make the live rates only say where and when a sample was taken, so its own trees don't use them.
@@ -31,7 +31,7 @@ void bound_influence(std::vector<Sample>& samples, Family family, const sight::F
   std::map<VehicleId, Looks> vehicles;
   for (Sample& sample : samples) {
     if (sample.view[sight::kFamily] != raw(family) ||
-        sight::odds_nats(forest, sample.view) < trust::kCoveredNats)
+        sight::odds_nats(forest, sample.view) < sight::kCoveredNats)
       continue;
     Looks& looks = vehicles[sample.vehicle];
     looks.all += sample.weight;
@@ -54,9 +54,9 @@ void bound_influence(std::vector<Sample>& samples, Family family, const sight::F
   }
 }
 
-trust::Rates mean_rates(const MakeRecord& record) {
-  trust::Rates rates{};
-  for (std::size_t rate = 0; rate < trust::kRateCount; ++rate)
+sight::Rates mean_rates(const MakeRecord& record) {
+  sight::Rates rates{};
+  for (std::size_t rate = 0; rate < sight::kRateCount; ++rate)
     rates[rate] = static_cast<float>(std::round(record.rate_seconds[rate] / record.judged_s * 1e4) / 1e4);
   return rates;
 }
@@ -96,7 +96,7 @@ Calibration calibrate(const City& city, const Source& source, replay::WorkerPool
     calibration.driven_s[record.name] = record.witnessed_s;
     longest_s = std::max(longest_s, record.witnessed_s);
     if (record.witnessed_s < kLeastDrivenS) continue;
-    MakeModel model = trust::built_in_model();
+    MakeModel model = judge::built_in_model();
     model.name = record.name;
     suit_to_rates(mean_rates(record), model, spared.contains(make));
     fit_views(record, pool != nullptr ? static_cast<int>(replay::threads_for(city)) : 1, model);

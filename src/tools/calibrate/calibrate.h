@@ -11,10 +11,10 @@ namespace harborline::calibrate {
 inline constexpr double kLeastDrivenS = 600;
 
 struct Calibration {
-  trust::SensorModel model;
+  judge::SensorModel model;
   std::map<std::string, double>
       driven_s;  // Among witnesses. By make, those with too little for a model included.
-  std::map<MakeId, trust::ByFamily<float>> open_nats;  // The odds of seeing that a make's open views reach.
+  std::map<MakeId, sight::ByFamily<float>> open_nats;  // The odds of seeing that a make's open views reach.
   std::map<MakeId, Pace> paces;
 };
 

@@ -22,9 +22,13 @@ struct Demand {
 };
 // `check` leaves moved cars out of promise 5, so they have only a floor.
 constexpr Demand demand_on(std::size_t lie) {
-  return kPromisedLies[lie].lie == trust::Lie::kMoved ? Demand{0.8, kLeastLies}
+  return kPromisedLies[lie].lie == judge::Lie::kMoved ? Demand{0.8, kLeastLies}
                                                       : Demand{kLeastCaughtShare, 100};
 }
+
+// Of hidden trucks and phantom pedestrians together. A fit spares a broken make by catching nobody, and then
+// its liars would have weight. Production-grade makes reach two thirds or more.
+constexpr Demand kSafeDemand{1.0 / 3, 2 * kLeastLies};
 
 constexpr int kBarWidth = 40;
 constexpr double kWidestAccused = 0.06;
@@ -49,12 +53,21 @@ bool rests_on_set_aside(const Accusations& accused) {
                                                 accused.driven_s) >= kFalseFlagLimit;
 }
 
-Findings::Verdict verdict_on(const PromisedCatches& catches, std::size_t lie) {
-  const auto [told, in_time] = catches[lie];
-  const Demand demand = demand_on(lie);
+Findings::Verdict verdict_on(Catches catches, Demand demand) {
+  const auto [told, in_time] = catches;
   if (in_time >= demand.share * told) return told >= demand.told ? Findings::kHolds : Findings::kNotShown;
   const bool is_sure = told >= kLeastLies && least_for(told - in_time) > (1 - demand.share) * told;
   return is_sure ? Findings::kFails : Findings::kNotShown;
+}
+
+Findings::Verdict verdict_on_teeth(const PromisedCatches& catches) {
+  Catches both;
+  for (std::size_t lie = 0; lie < catches.size(); ++lie) {
+    if (kPromisedLies[lie].lie == judge::Lie::kMoved) continue;
+    both.told += catches[lie].told;
+    both.in_time += catches[lie].in_time;
+  }
+  return verdict_on(both, kSafeDemand);
 }
 
 std::string bar(double share, double mark) {
@@ -79,9 +92,9 @@ std::string plot_of(const Findings& findings) {
   return text;
 }
 
-std::vector<std::string> reasons_of(const Findings& findings) {
+std::vector<std::string> doubts_of_safety(const Findings& findings) {
   const Accusations& accused = findings.accusations;
-  const bool fails = findings.verdict() == Findings::kFails;
+  const bool fails = findings.safety() == Findings::kFails;
   std::vector<std::string> reasons;
   if (is_surely_over_budget(accused)) {
     reasons.emplace_back("too many of its vehicles are accused");
@@ -94,14 +107,41 @@ std::vector<std::string> reasons_of(const Findings& findings) {
   }
   if (!fails && rests_on_set_aside(accused))
     reasons.emplace_back("too many are accused if those with held flags are honest");
+  const Findings::Verdict teeth = verdict_on_teeth(findings.catches);
+  if (teeth == Findings::kFails) reasons.emplace_back("it errs so much that few of its liars are caught");
+  if (!fails && teeth == Findings::kNotShown) reasons.emplace_back("too few lies could be planted");
+  return reasons;
+}
+
+std::vector<std::string> doubts_of_timeliness(const Findings& findings) {
+  const bool fails = findings.timeliness() == Findings::kFails;
+  std::vector<std::string> reasons;
   for (std::size_t lie = 0; lie < findings.catches.size(); ++lie) {
-    const Findings::Verdict verdict = verdict_on(findings.catches, lie);
+    const Findings::Verdict verdict = verdict_on(findings.catches[lie], demand_on(lie));
     if (verdict == Findings::kFails)
       reasons.push_back(fmt::format("{} is too seldom caught in time", kPromisedLies[lie].name));
     if (!fails && verdict == Findings::kNotShown)
       reasons.push_back(fmt::format("the traffic gave too few chances to plant {}", kPromisedLies[lie].name));
   }
   return reasons;
+}
+
+std::vector<std::string> reasons_of(const Findings& findings) {
+  std::vector<std::string> reasons;
+  if (findings.safety() == findings.verdict()) reasons = doubts_of_safety(findings);
+  if (findings.timeliness() == findings.verdict())
+    std::ranges::move(doubts_of_timeliness(findings), std::back_inserter(reasons));
+  return reasons;
+}
+
+std::string grades_of(const Findings& findings) {
+  constexpr std::array kWords{"yes", "not yet shown", "NO"};
+  const bool is_overshadowed =
+      findings.safety() == Findings::kNotShown && findings.verdict() == Findings::kFails;
+  return fmt::format(
+      "Safe as a witness: {}{}.\nIts lies are caught in time: {}.\n", kWords[findings.safety()],
+      is_overshadowed ? fmt::format(", since {}", fmt::join(doubts_of_safety(findings), "; ")) : "",
+      kWords[findings.timeliness()]);
 }
 
 }  // namespace
@@ -119,10 +159,16 @@ double Findings::hours_wanted() const {
   }
 }
 
-Findings::Verdict Findings::verdict() const {
+Findings::Verdict Findings::safety() const {
   if (is_surely_over_budget(accusations)) return kFails;
-  Verdict worst = hours_wanted() == 0 && !rests_on_set_aside(accusations) ? kHolds : kNotShown;
-  for (std::size_t lie = 0; lie < catches.size(); ++lie) worst = std::max(worst, verdict_on(catches, lie));
+  return std::max(hours_wanted() == 0 && !rests_on_set_aside(accusations) ? kHolds : kNotShown,
+                  verdict_on_teeth(catches));
+}
+
+Findings::Verdict Findings::timeliness() const {
+  Verdict worst = kHolds;
+  for (std::size_t lie = 0; lie < catches.size(); ++lie)
+    worst = std::max(worst, verdict_on(catches[lie], demand_on(lie)));
   return worst;
 }
 
@@ -135,6 +181,7 @@ std::string text_of(const Findings& findings) {
                         counted(aside.size(), "vehicle"), aside.size() == 1 ? "is" : "are",
                         fmt::join(aside, ", "));
   }
+  text += grades_of(findings);
   if (findings.verdict() == Findings::kHolds) return text + "Promise 5 holds for this make.\n";
   return text + fmt::format("Promise 5 {} for this make: {}.\n",
                             findings.verdict() == Findings::kFails ? "FAILS" : "is not yet shown",

@@ -1,6 +1,7 @@
-// What the check of one make's model found, and whether that shows promise 5.
+// What the check of one make's model found, and the two grades that follow from it.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <vector>
@@ -35,7 +36,12 @@ struct Findings {
   Accusations accusations;
   PromisedCatches catches;
 
-  Verdict verdict() const;
+  // Whether the make is safe as a witness, which admits it: few of its honest vehicles are accused, and it
+  // does not err so much that hardly any liar is caught.
+  Verdict safety() const;
+  // Whether its lies are caught in time, as promise 5 demands besides.
+  Verdict timeliness() const;
+  Verdict verdict() const { return std::max(safety(), timeliness()); }  // On the whole promise.
   // Of further driving, with accusations at the rate so far, until that is surely under the promised 2%.
   double hours_wanted() const;
 };

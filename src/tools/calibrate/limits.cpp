@@ -1,12 +1,12 @@
 #include "calibrate/limits.h"
 
 #include "calibrate/tail.h"
-#include "trust/scales.h"
+#include "judge/scales.h"
 
 namespace harborline::calibrate {
 namespace {
 
-using trust::Lie;
+using judge::Lie;
 
 constexpr float kDriveS = 600;
 // A make's limits grow only once its long runs are this much commoner than in its recording.
@@ -98,9 +98,9 @@ float bar_within_budget(std::span<const Reached> fleet, Family family, double pl
 
 }  // namespace
 
-trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sight::Forest& forest) {
-  trust::ByFamily<std::vector<std::pair<float, float>>> open;
-  trust::ByFamily<double> weights{};
+sight::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sight::Forest& forest) {
+  sight::ByFamily<std::vector<std::pair<float, float>>> open;
+  sight::ByFamily<double> weights{};
   for (const Sample& sample : samples) {
     const sight::View& view = sample.view;
     const auto family = static_cast<std::size_t>(view[sight::kFamily]);
@@ -108,12 +108,12 @@ trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sig
     if (view[sight::kFlatWide] < 0.9F || view[sight::kRound] < 0.9F || view[sight::kExpectedCentre] < 0.9F ||
         view[sight::kExpected] < 0.9F || view[sight::kRangeM] > near_m || view[sight::kInsideListM] < 2)
       continue;
-    const float seeing_nats = std::min(sight::odds_nats(forest, view), trust::kMostNats);
+    const float seeing_nats = std::min(sight::odds_nats(forest, view), sight::kMostNats);
     open[family].emplace_back(seeing_nats, sample.weight);
     weights[family] += sample.weight;
   }
-  trust::ByFamily<float> reached;
-  reached.fill(trust::kClearNats);
+  sight::ByFamily<float> reached;
+  reached.fill(judge::kClearNats);
   for (std::size_t family = 0; family < kFamilyCount; ++family) {
     std::ranges::sort(open[family]);
     double below = 0;
@@ -126,10 +126,10 @@ trust::ByFamily<float> open_view_nats(std::span<const Sample> samples, const sig
   return reached;
 }
 
-void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model, bool spares_trucks) {
-  const trust::Scales before{0, trust::built_in_model(), rates};
-  const float promised_stretch = before.dim_stretch() >= trust::kMostDimStretch ? kVeryDimStretch : 1;
-  for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
+void suit_to_rates(const sight::Rates& rates, judge::MakeModel& model, bool spares_trucks) {
+  const judge::Scales before{0, judge::built_in_model(), rates};
+  const float promised_stretch = before.dim_stretch() >= judge::kMostDimStretch ? kVeryDimStretch : 1;
+  for (std::size_t lie = 0; lie < judge::kLieCount; ++lie) {
     for (std::size_t family = 0; family < kFamilyCount; ++family) {
       float& limit_s = model.limits_s[lie][family];
       limit_s =
@@ -142,21 +142,21 @@ void suit_to_rates(const trust::Rates& rates, trust::MakeModel& model, bool spar
   float& ghost_s = model.limits_s[raw(Lie::kPhantom)][raw(Family::kPedestrian)];
   ghost_s =
       std::max(ghost_s, to_hundredths(kGhostShare * model.limits_s[raw(Lie::kPhantom)][raw(Family::kCar)]));
-  for (std::size_t rate = 0; rate < trust::kRateCount; ++rate) {
+  for (std::size_t rate = 0; rate < sight::kFirstHabit; ++rate) {
     const bool of_runs =
-        rate == trust::kLongGhosts || rate == trust::kLongErrors || rate == trust::kLongLapses;
+        rate == sight::kLongGhosts || rate == sight::kLongErrors || rate == sight::kLongLapses;
     // Lapses come in bursts, and any family's would slow the catch of a hidden truck.
-    const float leeway = rate == trust::kLongLapses ? square(kLongRunsLeeway) : kLongRunsLeeway;
-    if (rates[rate] > model.least[rate] || rate == trust::kLongLapses)
+    const float leeway = rate == sight::kLongLapses ? square(kLongRunsLeeway) : kLongRunsLeeway;
+    if (rates[rate] > model.least[rate] || rate == sight::kLongLapses)
       model.least[rate] = rates[rate] * (of_runs ? leeway : 1);
     // Misses above the usual mean fog, and a good make's mere noise must not pass for it.
-    const bool tells_fog = rate < trust::kMissOverLower;
+    const bool tells_fog = rate < sight::kMissOverLower;
     model.usual[rate] = std::max(model.least[rate], tells_fog ? model.usual[rate] : 0);
   }
 }
 
-void fit_thresholds(std::span<const Reached> fleet, trust::MakeModel& model, bool spares_trucks) {
-  for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
+void fit_thresholds(std::span<const Reached> fleet, judge::MakeModel& model, bool spares_trucks) {
+  for (std::size_t lie = 0; lie < judge::kLieCount; ++lie) {
     for (std::size_t index = 0; index < kFamilyCount; ++index) {
       const auto family = static_cast<Family>(index);
       float& limit_s = model.limits_s[lie][index];
@@ -174,7 +174,7 @@ void fit_thresholds(std::span<const Reached> fleet, trust::MakeModel& model, boo
   if (!model.truck_forest.empty()) bar_nats = std::max(bar_nats, kLeastBarNats);
 }
 
-bool is_slow_on_trucks(const trust::MakeModel& model) {
+bool is_slow_on_trucks(const judge::MakeModel& model) {
   return model.limits_s[raw(Lie::kHidden)][raw(Family::kLarge)] > kPromisedLimitS;
 }
 

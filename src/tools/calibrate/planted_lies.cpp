@@ -7,7 +7,7 @@
 namespace harborline::calibrate {
 namespace {
 
-using trust::Lie;
+using judge::Lie;
 
 constexpr Duration kPromised = 3s;
 // A lie that has not been witnessed for long enough by then is given up, and not counted.
@@ -230,7 +230,7 @@ void Planter::tell(RecordedReport& recorded) {
 
 }  // namespace
 
-std::map<MakeId, PromisedCatches> plant_lies(const City& city, const trust::SensorModel& model,
+std::map<MakeId, PromisedCatches> plant_lies(const City& city, const judge::SensorModel& model,
                                              const Source& source, replay::WorkerPool* pool) {
   Planter planter(city);
   replay::Replay replay(city, model, {}, pool);

@@ -5,21 +5,21 @@
 
 #include <deque>
 
+#include "judge/scales.h"
 #include "replay/replay.h"
-#include "trust/scales.h"
 
 namespace harborline::calibrate {
 namespace {
 
-using trust::Listing;
-using trust::Look;
+using sight::Listing;
+using sight::Look;
 
 constexpr float kBlindS = 1;
 // A longer wait between two reports is a stop or an outage, and no driving.
 constexpr float kLongestIntervalS = 6;
 constexpr double kSlowShare = 0.1;
 // A sighting this near an object is of that object, whichever track it went to.
-constexpr float kSameObjectM = 2 * trust::kCrowdM;
+constexpr float kSameObjectM = 2 * sight::kCrowdM;
 // One in this many is kept of the samples that the model gives these odds.
 constexpr std::uint32_t kThinning = 8;
 constexpr float kUnsurprisingNats = 2;
@@ -34,12 +34,12 @@ Pace median_of(const Paces& paces, std::size_t reports) {
   return {};
 }
 
-class Recorder : public trust::Observer {
+class Recorder : public judge::Observer {
  public:
-  Recorder(const trust::SensorModel& model, std::map<MakeId, MakeRecord>& makes)
+  Recorder(const judge::SensorModel& model, std::map<MakeId, MakeRecord>& makes)
       : model_(model), makes_(makes) {}
 
-  void sample(const trust::Examination& examination, const Look& look, const sight::View& view,
+  void sample(const sight::Examination& examination, const Look& look, const sight::View& view,
               const sight::CloseView* close) override {
     Sample sample{view, examination.sender.vehicle};
     if (close != nullptr) sample.close.assign(close->begin(), close->end());
@@ -50,8 +50,8 @@ class Recorder : public trust::Observer {
     }
   }
 
-  void judged(const trust::Examination& examination, const trust::Scales& scales,
-              const trust::Dossier& /*dossier*/) override {
+  void judged(const sight::Examination& examination, const judge::Scales& scales,
+              const judge::Dossier& /*dossier*/) override {
     const Identity& sender = examination.sender;
     std::erase_if(waiting_[sender.vehicle], [&](Waiting& waiting) { return settle(examination, waiting); });
     MakeRecord& make = makes_[sender.make];
@@ -62,7 +62,7 @@ class Recorder : public trust::Observer {
                   [{std::lround(examination.elapsed_s * 100), std::lround(scales.step_s * 100)}];
     if (std::ranges::any_of(examination.looks, [](const Look& look) { return look.others.seen >= 2; }))
       make.witnessed_s += is_driving ? examination.elapsed_s : scales.step_s;
-    for (std::size_t rate = 0; rate < trust::kRateCount; ++rate)
+    for (std::size_t rate = 0; rate < sight::kRateCount; ++rate)
       make.rate_seconds[rate] += scales.rates[rate] * scales.step_s;
   }
 
@@ -74,7 +74,7 @@ class Recorder : public trust::Observer {
   };
 
   // Whether the sample needs no more waiting.
-  bool settle(const trust::Examination& examination, Waiting& waiting) {
+  bool settle(const sight::Examination& examination, Waiting& waiting) {
     const auto look = std::ranges::find(examination.looks, waiting.object, &Look::object);
     if (look == examination.looks.end() || look->others.seen == 0 || examination.elapsed_s > 2 * kBlindS)
       return true;
@@ -101,20 +101,20 @@ class Recorder : public trust::Observer {
     if (samples.size() >= kMostSamples) thin_out(samples, kMostSamples / 2);
   }
 
-  const trust::SensorModel& model_;
+  const judge::SensorModel& model_;
   std::map<MakeId, MakeRecord>& makes_;
   absl::flat_hash_map<VehicleId, std::vector<Waiting>> waiting_;
   std::uint32_t unsurprising_ = 0;
 };
 
-class Sweeper : public trust::Observer {
+class Sweeper : public judge::Observer {
  public:
   explicit Sweeper(Sweep& sweep) : sweep_(sweep) {}
 
-  void sample(const trust::Examination& /*examination*/, const Look& /*look*/, const sight::View& /*view*/,
+  void sample(const sight::Examination& /*examination*/, const Look& /*look*/, const sight::View& /*view*/,
               const sight::CloseView* /*close*/) override {}
-  void judged(const trust::Examination& examination, const trust::Scales& scales,
-              const trust::Dossier& dossier) override {
+  void judged(const sight::Examination& examination, const judge::Scales& scales,
+              const judge::Dossier& dossier) override {
     sweep_.note(examination.sender, scales, dossier);
   }
 
@@ -138,7 +138,7 @@ void add(MakeRecord&& part, MakeRecord& whole) {
   whole.witnessed_s += part.witnessed_s;
   whole.samples.insert(whole.samples.end(), part.samples.begin(), part.samples.end());
   part.samples = {};
-  for (std::size_t rate = 0; rate < trust::kRateCount; ++rate)
+  for (std::size_t rate = 0; rate < sight::kRateCount; ++rate)
     whole.rate_seconds[rate] += part.rate_seconds[rate];
 }
 
@@ -176,7 +176,7 @@ void thin_out(std::vector<Sample>& samples, std::size_t most) {
   }
 }
 
-std::map<MakeId, MakeRecord> record_makes(const City& city, const trust::SensorModel& model,
+std::map<MakeId, MakeRecord> record_makes(const City& city, const judge::SensorModel& model,
                                           const Source& source, replay::WorkerPool* pool) {
   std::deque<std::map<MakeId, MakeRecord>> regions;
   std::map<MakeId, MakeRecord> makes;
@@ -196,7 +196,7 @@ std::map<MakeId, MakeRecord> record_makes(const City& city, const trust::SensorM
   return makes;
 }
 
-void sweep_thresholds(const City& city, const trust::SensorModel& model, const Source& source,
+void sweep_thresholds(const City& city, const judge::SensorModel& model, const Source& source,
                       replay::WorkerPool* pool, Sweep& sweep) {
   play(source, {city, model, [&] { return std::make_unique<Sweeper>(sweep); }, pool});
 }

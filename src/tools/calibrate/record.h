@@ -6,9 +6,9 @@
 
 #include "calibrate/sweep.h"
 #include "city/city.h"
+#include "judge/observer.h"
+#include "judge/sensor_model.h"
 #include "replay/worker_pool.h"
-#include "trust/observer.h"
-#include "trust/sensor_model.h"
 
 namespace harborline::calibrate {
 
@@ -38,7 +38,7 @@ struct MakeRecord {
   double judged_s = 0;     // That its reports stood for.
   double witnessed_s = 0;  // Driven with an object in range that two other groups saw.
   std::vector<Sample> samples;
-  std::array<double, trust::kRateCount> rate_seconds{};  // Each live rate, summed over `judged_s`.
+  std::array<double, sight::kRateCount> rate_seconds{};  // Each live rate, summed over `judged_s`.
   std::map<VehicleId, Paces> paces;
 };
 
@@ -46,11 +46,11 @@ struct MakeRecord {
 Pace slow_pace_of(const MakeRecord& record);
 
 // Replays the recording with nobody blamed. The pool may be null.
-std::map<MakeId, MakeRecord> record_makes(const City& city, const trust::SensorModel& model,
+std::map<MakeId, MakeRecord> record_makes(const City& city, const judge::SensorModel& model,
                                           const Source& source, replay::WorkerPool* pool);
 
 // The same, to judge each vehicle at every threshold.
-void sweep_thresholds(const City& city, const trust::SensorModel& model, const Source& source,
+void sweep_thresholds(const City& city, const judge::SensorModel& model, const Source& source,
                       replay::WorkerPool* pool, Sweep& sweep);
 
 // Keeps at most about this many, and weights them to stand for the rest.

@@ -27,12 +27,12 @@ class Halves {
       for (const bool half : {false, true})
         spared_halves.insert(make_id(name_of(whole.model.of(make).name, half)));
     }
-    const trust::SensorModel fitted = calibrate(city_, dealt(), pool_, spared_halves).model;
+    const judge::SensorModel fitted = calibrate(city_, dealt(), pool_, spared_halves).model;
     crossed_ = {};
     wholes_.clear();
     for (const auto& [make, model] : whole.model.makes) {
       for (const bool half : {false, true}) {
-        trust::MakeModel others = fitted.of(make_id(name_of(model.name, !half)));
+        judge::MakeModel others = fitted.of(make_id(name_of(model.name, !half)));
         if (others.name.empty()) continue;
         others.name = name_of(model.name, half);
         wholes_[make_id(others.name)] = make;
@@ -75,13 +75,13 @@ class Halves {
   const Source& source_;
   replay::WorkerPool* pool_;
   std::map<MakeId, std::map<GroupId, bool>> halves_;
-  trust::SensorModel crossed_;
+  judge::SensorModel crossed_;
   std::map<MakeId, MakeId> wholes_;  // Of the halves that have a model to be judged by.
 };
 
 }  // namespace
 
-void lower_truck_bars(trust::SensorModel& model, std::map<MakeId, Accusations>& accusations,
+void lower_truck_bars(judge::SensorModel& model, std::map<MakeId, Accusations>& accusations,
                       const BarTrial& trial) {
   std::set<MakeId> settled;
   for (int step = 0; step < kMostBarSteps; ++step) {
@@ -135,7 +135,7 @@ Checked calibrate_and_check(const City& city, const Source& source, replay::Work
   }
   for (auto& [make, model] : whole.model.makes) {
     const Findings& findings = checked.findings[make] = {accusations[make], catches[make]};
-    model.has_passed = findings.verdict() == Findings::kHolds;
+    model.has_passed = findings.safety() == Findings::kHolds;
   }
   return checked;
 }

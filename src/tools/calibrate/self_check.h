@@ -15,7 +15,7 @@ struct Checked {
 using BarTrial = std::function<std::map<MakeId, Accusations>(const std::map<MakeId, float>& bars_nats)>;
 
 // Spends on hidden trucks some of what each make's `accusations` leave of its budget, and updates them.
-void lower_truck_bars(trust::SensorModel& model, std::map<MakeId, Accusations>& accusations,
+void lower_truck_bars(judge::SensorModel& model, std::map<MakeId, Accusations>& accusations,
                       const BarTrial& trial);
 
 // It reads the source up to fourteen times, and throws as calibrate() does.

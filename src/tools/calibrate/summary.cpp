@@ -3,12 +3,12 @@
 #include <fmt/format.h>
 
 #include "calibrate/limits.h"
-#include "trust/pairs.h"
+#include "judge/pairs.h"
 
 namespace harborline::calibrate {
 namespace {
 
-using trust::Lie;
+using judge::Lie;
 
 constexpr float kPromisedS = 3;
 constexpr float kSeldomS = 0.4F;  // Longer between reports adds much to the time of a catch.
@@ -30,9 +30,9 @@ float time_to_catch_s(const Calibration& calibration, const std::string& make, L
 std::string table_of(const Calibration& calibration, const std::string& make) {
   std::string text =
       fmt::format("At {:.1f} Hz, in the open, before two witnesses, a lie is caught after:\n  {:<14}{:>12}\n",
-                  1 / pace_of(calibration, make).interval_s, "", fmt::join(trust::kFamilyNames, ""));
-  for (std::size_t lie = 0; lie < trust::kLieCount; ++lie) {
-    text += fmt::format("  {:<14}", trust::kLieNames[lie]);
+                  1 / pace_of(calibration, make).interval_s, "", fmt::join(sight::kFamilyNames, ""));
+  for (std::size_t lie = 0; lie < judge::kLieCount; ++lie) {
+    text += fmt::format("  {:<14}", judge::kLieNames[lie]);
     for (std::size_t family = 0; family < kFamilyCount; ++family) {
       const float time_s =
           time_to_catch_s(calibration, make, static_cast<Lie>(lie), static_cast<Family>(family));
@@ -63,20 +63,20 @@ std::string warning_of(const Calibration& calibration, const std::string& make) 
 std::string label_of(const std::string& make) { return make.empty() ? "the default make" : make; }
 
 // The lie is told to the judge's own pairs, so that the figure can't drift from what they do.
-float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float>& open_nats, Lie lie,
+float time_to_catch_s(const judge::MakeModel& model, const sight::ByFamily<float>& open_nats, Lie lie,
                       Family family, Pace pace) {
   if ((lie == Lie::kResized || lie == Lie::kTurned) && is_small(family)) return kNever;
-  const trust::Cues cues =
-      lie == Lie::kHidden ? trust::open_view(open_nats[raw(family)]) : trust::Cues{trust::kStrongestError};
-  const trust::Findings findings{{{.lie = lie, .family = family, .cues = cues, .sudden = true}}};
+  const judge::Cues cues =
+      lie == Lie::kHidden ? judge::open_view(open_nats[raw(family)]) : judge::Cues{judge::kStrongestError};
+  const judge::Findings findings{{{.lie = lie, .family = family, .cues = cues, .sudden = true}}};
   const Identity sender;
   const Report report;
-  trust::Dossier dossier;
+  judge::Dossier dossier;
   // Nothing is denied until the witnesses, who are taken to be as slow, have reported again.
   const float undenied_s = lie == Lie::kPhantom ? std::max(pace.interval_s - kReportS, 0.0F) : 0;
   for (int earlier = 0; static_cast<float>(earlier) * pace.interval_s < kLongestLieS; ++earlier) {
     const auto charges =
-        trust::update_pairs({.sender = sender, .report = report, .elapsed_s = pace.interval_s}, findings,
+        judge::update_pairs({.sender = sender, .report = report, .elapsed_s = pace.interval_s}, {}, findings,
                             {pace.step_s, model, model.usual}, dossier);
     // With the round that judges the last report, and the one that commits the flag.
     if (!charges.empty())

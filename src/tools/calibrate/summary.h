@@ -10,7 +10,7 @@ std::string label_of(const std::string& make);
 
 // From a plain lie's first report to its flag, in the open and before two witnesses. Infinite if it is never
 // caught. `open_nats` are the make's odds of seeing in such a view.
-float time_to_catch_s(const trust::MakeModel& model, const trust::ByFamily<float>& open_nats, trust::Lie lie,
+float time_to_catch_s(const judge::MakeModel& model, const sight::ByFamily<float>& open_nats, judge::Lie lie,
                       Family family, Pace pace = {});
 
 // A table of those times for each make, with a warning where a promised lie takes too long, and what its

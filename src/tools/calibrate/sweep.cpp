@@ -24,26 +24,23 @@ float bar_at(double step, float model_bar_nats) {
   return model_bar_nats + static_cast<float>(kNatsPerStep * (step - kModelsStep));
 }
 
-void Sweep::note(const Identity& sender, const trust::Scales& scales, const trust::Dossier& dossier) {
+void Sweep::note(const Identity& sender, const judge::Scales& scales, const judge::Dossier& dossier) {
   Reached& reached = [&]() -> Reached& {
     const std::scoped_lock lock(finding_);
     return vehicles_[sender.vehicle];
   }();
   reached.make = sender.make;
   reached.driven_s += scales.step_s;
-  for (const trust::Pair& pair : dossier.pairs) {
+  for (const judge::Pair& pair : dossier.pairs) {
     if (pair.quiet_s > 0 || pair.strength == 0) continue;
-    const bool hidden = pair.lie == trust::Lie::kHidden;
+    const bool hidden = pair.lie == judge::Lie::kHidden;
     if (const float strength = hidden ? scales.plain_strength(pair) : pair.strength; strength >= 1)
-      reach(step_of_limit(pair.limits() * std::min(strength / trust::kHorizon, 1.0F), 1),
+      reach(step_of_limit(pair.limits() * std::min(strength / judge::kHorizon, 1.0F), 1),
             reached.limit[raw(pair.lie)][raw(pair.family)]);
     if (!hidden || pair.limits() < 1) continue;
-    const float fitted = scales.fitted_strength(pair);
-    for (int step = 0; step < kSteps && fitted > 0 && limit_at(step, 1) <= pair.limits(); ++step) {
-      const float weight = fitted * std::min(pair.limits() / limit_at(step, 1) / trust::kHorizon, 1.0F);
-      reach(kModelsStep + trust::kNatsPerStrength * std::log(weight) / kNatsPerStep,
+    for (int step = 0; step < kSteps && pair.run.odds > 0 && limit_at(step, 1) <= pair.limits(); ++step)
+      reach(kModelsStep + judge::kNatsPerStrength * std::log(pair.run.odds) / kNatsPerStep,
             reached.bar[raw(pair.family)][step]);
-    }
   }
 }
 

@@ -4,8 +4,8 @@
 #include <map>
 #include <mutex>
 
-#include "trust/dossier.h"
-#include "trust/scales.h"
+#include "judge/dossier.h"
+#include "judge/scales.h"
 
 namespace harborline::calibrate {
 
@@ -21,16 +21,16 @@ struct Reached {
   MakeId make{};
   float driven_s = 0;
   // A miss counts here only in plain view.
-  std::array<trust::ByFamily<std::uint8_t>, trust::kLieCount> limit{};
-  // By the trees' odds on a run of misses, for each step of its limit.
-  trust::ByFamily<std::array<std::uint8_t, kSteps>> bar{};
+  std::array<sight::ByFamily<std::uint8_t>, judge::kLieCount> limit{};
+  // By the ratio on a run of misses, for each step of its limit.
+  sight::ByFamily<std::array<std::uint8_t, kSteps>> bar{};
 };
 
 class Sweep {
  public:
   // Takes a dossier as a report has left it. Regions may call it at once, each for the vehicles that it
   // holds.
-  void note(const Identity& sender, const trust::Scales& scales, const trust::Dossier& dossier);
+  void note(const Identity& sender, const judge::Scales& scales, const judge::Dossier& dossier);
   std::vector<Reached> reached_by(MakeId make) const;
 
  private:

@@ -1,6 +1,6 @@
 set(HARBORLINE_LEAFLET_DIR /usr/share/javascript/leaflet CACHE PATH "Where the console finds Leaflet when it runs")
 
-harborline_library(console hl_admin hl_http hl_incidents hl_records)
+harborline_library(console hl_admin hl_diagnosis hl_http hl_incidents hl_records)
 target_compile_definitions(hl_console PRIVATE HARBORLINE_LEAFLET_DIR="${HARBORLINE_LEAFLET_DIR}")
 
 # The page is part of the program, so it works wherever that is installed.

@@ -37,13 +37,21 @@ http::Response refusal(int status, std::string_view cause) {
   return {status, kJson, text_of({{"error", cause}})};
 }
 
-Api::Api(const cluster::Directory& directory, std::filesystem::path archive)
-    : watch_(directory), desk_(watch_.desk()), archive_(std::move(archive)) {
+Api::Api(const cluster::Directory& directory, Offer offer)
+    : watch_(directory),
+      desk_(watch_.desk()),
+      archive_(std::move(offer.archive)),
+      owners_{{{"group", offer.owner}}} {
+  if (!owners_.is_empty()) owners_.require_known(desk_);
   if (!archive_.empty()) kept_in(archive_);
 }
 
 http::Response Api::answer(const http::Request& request) try {
   if (watch_.is_shut_out()) return refusal(403, link::kShutOut);
+  if (request.method == "GET" && request.path == "/api/standings")
+    return {200, kJson, text_of(watch_.vehicles(owners_))};
+  if (!owners_.is_empty())
+    return refusal(403, "this address shows an owner's own vehicles, and nothing else");
   if (request.method == "GET" && request.path == "/api/audit") return audit();
   auto json = json_for(request);
   return json ? http::Response{200, kJson, std::move(*json)} : refusal(404, "there is no such request");
@@ -61,10 +69,12 @@ std::optional<std::string> Api::json_for(const http::Request& request) {
   if (route == "GET /api/scenes") return scenes(regions_in(given("regions")));
   if (route == "GET /api/archive") return text_of(archive_.empty() ? Json() : kept_in(archive_));
   if (route == "GET /api/past" && !archive_.empty())
-    return moment_in(archive_, regions_in(given("regions")), admin::time_in(given("time"), "time"));
+    return moment_in(archive_, regions_in(given("regions")), admin::time_in(given("time"), "time"),
+                     watch_.erasures());
+  if (route == "GET /api/erased") return text_of(watch_.erasures().is_named_in(given("text")));
   if (route == "GET /api/flags") return text_of(flags());
   if (route == "GET /api/vehicles") return text_of(vehicles(given("search")));
-  if (route == "GET /api/dossier") return text_of(Presenter(desk_).dossier(desk_.dossier(given("vehicle"))));
+  if (route == "GET /api/dossier") return text_of(dossier(given("vehicle")));
   if (route == "POST /api/decide") return text_of(decide(request.body));
   if (route != "GET /api/evidence") return std::nullopt;
   const auto [flag, clip] = desk_.evidence(given("flag"), *watch_.ledger());
@@ -106,9 +116,16 @@ Json Api::flags() {
   return answer;
 }
 
+Json Api::dossier(const std::string& name) {
+  if (watch_.erasures().covers(vehicle_id(name))) throw Error("that vehicle is erased");
+  return Presenter(desk_).dossier(desk_.dossier(name));
+}
+
 Json Api::vehicles(const std::string& search) {
   const auto ledger = watch_.ledger();
-  if (contains(ledger->flags, vehicle_id(search), [](const LedgerFlag& flag) { return flag.record.vehicle; }))
+  const auto vehicle_of = [](const LedgerFlag& flag) { return flag.record.vehicle; };
+  if (contains(ledger->flags, vehicle_id(search), vehicle_of) &&
+      !watch_.erasures().covers(vehicle_id(search)))
     desk_.learn_name(search);
   const std::string sought = folded(search);
   // The shortest are the nearest to what was typed.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "console/server.h"
 #include "console/watch.h"
 #include "http/server.h"
 
@@ -10,8 +11,7 @@ http::Response refusal(int status, std::string_view cause);
 // What the page may ask, under /api/. Safe across threads.
 class Api {
  public:
-  // The archive may be empty, for none.
-  Api(const cluster::Directory& directory, std::filesystem::path archive);
+  Api(const cluster::Directory& directory, Offer offer);
 
   // An operator whose key the cluster refuses gets nothing, not even what was learnt before.
   http::Response answer(const http::Request& request);
@@ -21,6 +21,7 @@ class Api {
   std::set<RegionId> regions_in(const std::string& list);
   std::string scenes(const std::set<RegionId>& regions);
   Json flags();
+  Json dossier(const std::string& name);
   Json vehicles(const std::string& search);
   Json decide(const std::string& body);
   http::Response audit();
@@ -28,6 +29,7 @@ class Api {
   Watch watch_;
   Desk& desk_;
   std::filesystem::path archive_;
+  FlagFilter owners_;  // Empty for an operator.
 };
 
 }  // namespace harborline::console

@@ -5,6 +5,7 @@
 #include <future>
 #include <thread>
 
+#include "base/one_instant.h"
 #include "console/desk.h"
 #include "console/enrolled_names.h"
 #include "console/hole_finder.h"
@@ -91,7 +92,7 @@ class Intake {
       gathered_.holes.push_back({kNoRegion, {watched.from, clock_.at(read_clocks().mono)}, kNewMap});
     city_ = *cluster->city;
     gathered_.cluster = cluster;
-    const Now now = read_clocks();
+    const Now now = read_one_instant();
     gathered_.keepers_lead = now.wall - clock_.at(now.mono);
     HoleFinder::Findings found = finder_.take();
     std::ranges::move(found.holes, std::back_inserter(gathered_.holes));
@@ -123,7 +124,7 @@ class Intake {
   std::uint32_t map_generation_;
   Gathered gathered_;
   HoleFinder finder_;
-  NodesClock clock_{read_clocks()};
+  NodesClock clock_{read_one_instant()};
 };
 
 incidents::Block block_of(RegionId region, Gathered::OfRegion gathered, cluster::Registry& registry) {

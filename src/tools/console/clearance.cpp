@@ -2,18 +2,18 @@
 
 #include "base/error.h"
 #include "console/flag_id.h"
-#include "trust/decisions.h"
+#include "judge/decisions.h"
 
 namespace harborline::console {
 namespace {
 
-using trust::Firmness;
+using judge::Firmness;
 
 // The dossier and the ledger each know things that the other may not. A confirmation may be only an
 // event, and merging two copies of a dossier holds a flag with no event, which no operator can then have
 // seen.
-Firmness firmness_to_accept(const trust::OpenFlag& flag, const LedgerFlag* listed, bool ledger_is_whole) {
-  const Firmness own = trust::firmness_of(flag);
+Firmness firmness_to_accept(const judge::OpenFlag& flag, const LedgerFlag* listed, bool ledger_is_whole) {
+  const Firmness own = judge::firmness_of(flag);
   if (listed != nullptr && listed->state == FlagState::kConfirmed) return Firmness::kConfirmed;
   if (listed == nullptr || !ledger_is_whole || own == Firmness::kConfirmed) return own;
   if (listed->state != FlagState::kOpen) return std::min(own, Firmness::kHeld);
@@ -30,9 +30,9 @@ std::string_view words_for(Firmness firmness, const Ledger& ledger) {
 
 }  // namespace
 
-trust::Seen terms_of(const Clearance& clearance, const trust::Dossier& dossier, const Ledger& ledger) {
-  trust::Seen seen{dossier.decisions.count};
-  for (const trust::OpenFlag& flag : dossier.open_flags) {
+judge::Seen terms_of(const Clearance& clearance, const judge::Dossier& dossier, const Ledger& ledger) {
+  judge::Seen seen{dossier.decisions.count};
+  for (const judge::OpenFlag& flag : dossier.open_flags) {
     const Firmness firmness =
         firmness_to_accept(flag, ledger.find(clearance.vehicle, flag.key()), ledger.silent.empty());
     const std::string id =
@@ -52,7 +52,7 @@ trust::Seen terms_of(const Clearance& clearance, const trust::Dossier& dossier, 
       throw Error("{} is not as it was listed: {}. Look at it again, or clear it by its id", id,
                   words_for(firmness, ledger));
     }
-    seen.flags.push_back({flag.key(), std::max(accepted, trust::firmness_of(flag))});
+    seen.flags.push_back({flag.key(), std::max(accepted, judge::firmness_of(flag))});
   }
   // A silent region may have the closing.
   if (!ledger.silent.empty()) return seen;

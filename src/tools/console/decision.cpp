@@ -4,15 +4,13 @@
 #include <set>
 #include <thread>
 
-#include "admin/columns.h"
 #include "base/contains.h"
 #include "base/error.h"
 #include "base/utc.h"
 #include "console/clearance.h"
 #include "console/flag_id.h"
-#include "console/lost_flags.h"
-#include "custody/limits.h"
-#include "trust/decisions.h"
+#include "host/unconfirmed.h"
+#include "judge/decisions.h"
 
 namespace harborline::console {
 namespace {
@@ -24,22 +22,21 @@ constexpr std::size_t kOrdersAtOnce = 32;
 struct Order {
   struct Cover {
     FlagId id;
-    trust::Firmness seen{};
+    judge::Firmness seen{};
     Outcome* outcome = nullptr;
     std::optional<FlagKey> flag;  // Once it is known which the id means.
   };
 
   VehicleId vehicle{};
   std::vector<Cover> covers;  // It decides these.
-  std::map<FlagKey, trust::Firmness> chosen;
-  trust::Dossier dossier;           // As it was before.
+  std::map<FlagKey, judge::Firmness> chosen;
+  judge::Dossier dossier;           // As it was before.
   std::vector<FlagKey> unrecorded;  // Open in the ledger alone.
-  bool has_dossier = false;
   std::string failure;
 
   FlagKey latest() const { return chosen.rbegin()->first; }
   bool was_open(FlagKey flag) const {
-    return contains(dossier.open_flags, flag, &trust::OpenFlag::key) || contains(unrecorded, flag);
+    return contains(dossier.open_flags, flag, &judge::OpenFlag::key) || contains(unrecorded, flag);
   }
   // A clear may be given by the vehicle's latest id alone, even if that flag is closed.
   bool may_have_decided(FlagKey flag) const {
@@ -67,18 +64,7 @@ void step_each(std::vector<Order>& orders, const std::function<void(Order&)>& st
 }
 
 void read_dossiers(Desk& desk, std::vector<Order>& orders) {
-  step_each(orders, [&](Order& order) {
-    auto held = desk.find_dossier(order.vehicle);
-    order.has_dossier = held.has_value();
-    if (held) order.dossier = std::move(held->dossier);
-  });
-}
-
-void put_back_lost(Desk& desk, const Ledger& ledger, std::vector<Order>& orders) {
-  step_each(orders, [&](Order& order) {
-    order.dossier = with_lost_flags(desk, ledger, order.vehicle, std::move(order.dossier));
-    if (!order.has_dossier && order.dossier.open_flags.empty()) throw Error("there is no such flag");
-  });
+  step_each(orders, [&](Order& order) { order.dossier = desk.flagged(order.vehicle).dossier; });
 }
 
 void choose_flags(const Ledger& ledger, std::vector<Order>& orders) {
@@ -90,32 +76,30 @@ void choose_flags(const Ledger& ledger, std::vector<Order>& orders) {
   });
 }
 
-// Whether only the ledger can say which flag a hold means, or give it back.
+// Whether only the ledger can say which flag a hold means.
 bool needs_ledger(const Order& order) {
   return order.failure.empty() &&
-         (order.dossier.behind ||
-          flags_fitting(order.covers.front().id, order.vehicle, {}, order.dossier).empty());
+         flags_fitting(order.covers.front().id, order.vehicle, {}, order.dossier).empty();
 }
 
 void clear(Desk& desk, const Decision& decision, const Ledger& ledger, Order& order) {
-  require_all_lost_flags(ledger, order.dossier);
   const Clearance clearance{order.vehicle, desk.registry().name_of(order.vehicle), order.chosen,
                             decision.clears_earlier};
-  const trust::Seen seen = terms_of(clearance, order.dossier, ledger);
+  const judge::Seen seen = terms_of(clearance, order.dossier, ledger);
   order.unrecorded = seen.unrecorded;
   desk.order(order.vehicle, host::ClearFlags{order.vehicle, order.latest().serial, decision.reason, seen});
 }
 
 void hold(Desk& desk, const Decision& decision, Order& order) {
   for (;;) {
-    const trust::Seen seen{order.dossier.decisions.count, {{order.latest()}}};
+    const judge::Seen seen{order.dossier.decisions.count, {{order.latest()}}};
     try {
       desk.order(order.vehicle, host::HoldFlag{order.vehicle, order.latest().serial, decision.reason,
                                                decision.kind == FlagEventKind::kConfirmed, seen});
       return;
     } catch (const Desk::Refused&) {
       order.dossier = desk.flagged(order.vehicle).dossier;
-      if (trust::remembers_since(seen, order.dossier)) throw;
+      if (judge::remembers_since(seen, order.dossier)) throw;
     }
   }
 }
@@ -165,33 +149,9 @@ std::vector<Order> orders_for(Desk& desk, const Decision& decision, std::vector<
 
 }  // namespace
 
-std::vector<std::string> put_back_lost_flags(Desk& desk) {
-  const Ledger ledger = desk.ledger();
-  std::set<VehicleId> vehicles;
-  for (const LedgerFlag& flag : ledger.flags) {
-    if (!flag.is_closed()) vehicles.insert(flag.record.vehicle);
-  }
-  if (!ledger.silent.empty()) return {region_name(ledger.silent.front()) + " did not answer"};
-  // Holders first remind the homes of the dossiers that are in use.
-  if (!vehicles.empty()) std::this_thread::sleep_for(custody::kRemindEvery + 1s);
-  std::vector<Order> orders;
-  orders.reserve(vehicles.size());
-  for (const VehicleId vehicle : vehicles) orders.push_back({vehicle});
-  read_dossiers(desk, orders);
-  put_back_lost(desk, ledger, orders);
-
-  std::vector<std::string> doubts;
-  for (const Order& order : orders) {
-    if (!order.failure.empty())
-      doubts.push_back(
-          fmt::format("{}: {}", admin::printable(desk.registry().name_of(order.vehicle)), order.failure));
-  }
-  return doubts;
-}
-
-trust::Firmness firmness_named(std::string_view state) {
-  if (state == "confirmed") return trust::Firmness::kConfirmed;
-  return state == "held" ? trust::Firmness::kHeld : trust::Firmness::kOpen;
+judge::Firmness firmness_named(std::string_view state) {
+  if (state == "confirmed") return judge::Firmness::kConfirmed;
+  return state == "held" ? judge::Firmness::kHeld : judge::Firmness::kOpen;
 }
 
 std::vector<Outcome> decide(Desk& desk, const Decision& decision) {
@@ -205,10 +165,6 @@ std::vector<Outcome> decide(Desk& desk, const Decision& decision) {
   const bool reads_ledger = clears || std::ranges::any_of(orders, needs_ledger);
   const Ledger ledger = reads_ledger ? desk.ledger(Desk::Wait::kOneRound) : Ledger{};
   choose_flags(ledger, orders);
-  const auto is_unknown = [](const Order& order) {
-    return order.failure.empty() && !order.dossier.knows_of(order.latest());
-  };
-  if (clears || std::ranges::any_of(orders, is_unknown)) put_back_lost(desk, ledger, orders);
   step_each(orders, [&](Order& order) {
     clears ? clear(desk, decision, ledger, order) : hold(desk, decision, order);
   });
@@ -218,6 +174,7 @@ std::vector<Outcome> decide(Desk& desk, const Decision& decision) {
     for (const auto& [id, seen, outcome, meant] : order.covers) {
       if (meant && order.may_have_decided(*meant)) continue;
       outcome->failure = order.failure.empty() ? "it was not open" : order.failure;
+      if (order.failure.starts_with(host::kUnconfirmed)) continue;
       if (!after) after = desk.ledger(Desk::Wait::kOneRound);
       const std::set<FlagKey> fitting = flags_fitting(id, order.vehicle, *after, order.dossier);
       if (const LedgerFlag* flag =

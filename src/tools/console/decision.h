@@ -8,7 +8,7 @@ namespace harborline::console {
 struct Choice {
   std::string flag;  // An id, such as "v17-2".
   // The state in which the operator chose it. A clear is refused if the flag has grown firmer than this.
-  trust::Firmness seen = trust::Firmness::kHeld;
+  judge::Firmness seen = judge::Firmness::kHeld;
 };
 
 struct Decision {
@@ -21,7 +21,7 @@ struct Decision {
 };
 
 // Of a flag that was listed in this state.
-trust::Firmness firmness_named(std::string_view state);
+judge::Firmness firmness_named(std::string_view state);
 
 struct Outcome {
   std::string flag;
@@ -30,9 +30,5 @@ struct Outcome {
 
 // One outcome for each flag. A failure stops no other vehicle's flags. Throws Error for a bad reason.
 std::vector<Outcome> decide(Desk& desk, const Decision& decision);
-
-// A region that was rolled back may have forgotten any vehicle's flags, with no sign of that. This gives them
-// back, and returns why it may have missed some.
-std::vector<std::string> put_back_lost_flags(Desk& desk);
 
 }  // namespace harborline::console

@@ -12,7 +12,6 @@
 #include "cluster/revocations.h"
 #include "console/flag_id.h"
 #include "region/archive.h"
-#include "replica/receipt.h"
 
 namespace harborline::console {
 namespace {
@@ -22,6 +21,8 @@ constexpr Duration kAttempt = 1500ms;
 // Between rounds, so that a refused link is not hammered.
 constexpr Duration kPause = 100ms;
 constexpr std::size_t kRegionsAtOnce = 16;
+// Of the rows and the ledger, while nodes start. More wait out more starts, and hold a list up for longer.
+constexpr int kReadings = 3;
 
 // Calls `attempt` until it returns true, or the time is up.
 bool persist(Duration patience, auto&& attempt) {
@@ -45,10 +46,11 @@ Desk::Desk(const cluster::Directory& directory, Duration patience, Duration to_s
 }
 
 cluster::Registry& Desk::registry() {
-  const auto cluster = client_.cluster();
   const std::scoped_lock lock(mutex_);
-  if (adopted_version_ < cluster->version) registry_.adopt(*cluster);
-  adopted_version_ = std::max(adopted_version_, cluster->version);
+  const auto cluster = client_.cluster();
+  if (std::exchange(adopted_, cluster) == cluster) return registry_;
+  registry_.adopt(*cluster);
+  for (const VehicleId erased : cluster::erased_in(*cluster)) learnt_names_.erase(erased);
   return registry_;
 }
 
@@ -71,7 +73,7 @@ VehicleId Desk::vehicle_named(std::string_view name) {
 }
 
 void Desk::learn_name(std::string_view name) {
-  if (registry_.find(vehicle_id(name))) return;
+  if (registry().find(vehicle_id(name))) return;
   const std::scoped_lock lock(mutex_);
   learnt_names_.emplace(vehicle_id(name), name);
 }
@@ -108,7 +110,7 @@ bool Desk::fill_in(host::RegionFlags& flags) const {
   return false;
 }
 
-Desk::Answered Desk::ask_for_flags(Instant deadline, std::set<RegionId>& lost) {
+Desk::Answered Desk::ask_for_flags(Instant deadline) {
   // A short question first tells a node that is silent from one whose long answer is on its way.
   const auto ask = [&](NodeId node) {
     if (flag_client().ask(node, host::AskStatus{}, kAttempt).empty()) return std::vector<link::Reply>{};
@@ -123,33 +125,35 @@ Desk::Answered Desk::ask_for_flags(Instant deadline, std::set<RegionId>& lost) {
   }
   Answered answered;
   std::set<RegionId> sure;
+  std::set<NodeId> answering;
   for (auto& [node, replies] : asked) {
     for (link::Reply& reply : replies.get()) {
       auto* lane = std::get_if<host::FlagsReply>(&reply);
       if (lane == nullptr) continue;
+      answering.insert(node);
       const std::scoped_lock lock(mutex_);
       for (host::RegionFlags& flags : lane->regions) {
         if (flags.unchanged && !fill_in(flags)) continue;
         const RegionId region = flags.region;
         if (!flags.lacks_quorum || !sure.contains(region)) leaders_[region] = node;
         if (!flags.lacks_quorum) sure.insert(region);
-        if (!flags.lacks_quorum && replica::owns_to_loss(lane->receipts[region])) lost.insert(region);
         answered.emplace(region, std::move(flags));
       }
     }
   }
+  const std::scoped_lock lock(mutex_);
+  last_answering_ = std::move(answering);
   return answered;
 }
 
 Ledger Desk::ledger(Wait wait) {
   Answered answered;
-  std::set<RegionId> lost;
   std::vector<RegionId> silent;
   for (std::size_t region = 0; region < city().region_count(); ++region)
     silent.push_back(static_cast<RegionId>(region));
   const Instant deadline = read_clocks().mono + patience_;
   persist(wait == Wait::kOneRound ? 0s : patience_, [&] {
-    Answered latest = ask_for_flags(deadline, lost);
+    Answered latest = ask_for_flags(deadline);
     // A deposed leader goes on answering, so what is in doubt never replaces what was sure.
     for (const auto& [region, flags] : latest) {
       auto [earlier, end] = answered.equal_range(region);
@@ -174,10 +178,24 @@ Ledger Desk::ledger(Wait wait) {
   }
   const auto cluster = flag_client().cluster();
   Ledger ledger = join(answered, std::move(silent), cluster->hold_all_flags);
-  ledger.lost = std::move(lost);
   // What a silent region last said may be from before an erasure.
   if (!ledger.silent.empty()) leave_out(cluster::erased_in(*cluster), ledger);
   return ledger;
+}
+
+// The rows come first, or a flag that is raised between the two would seem to have no record.
+std::pair<link::LevelRows, Ledger> Desk::rows_and_ledger() {
+  for (int tries = 1;; ++tries) {
+    link::LevelRows level = flag_client().level_rows(flag_client().statuses(kAttempt), to_send_flags_);
+    Ledger listed = ledger();
+    // Only the ledger waits for nodes to start, so their rows may still be unread.
+    const std::scoped_lock lock(mutex_);
+    if (tries < kReadings && !std::ranges::includes(level.read, last_answering_)) continue;
+    for (const auto& [region, leader] : leaders_) {
+      if (!level.read.contains(leader) && !contains(listed.silent, region)) listed.silent.push_back(region);
+    }
+    return {std::move(level), std::move(listed)};
+  }
 }
 
 std::pair<LedgerFlag, FlagEvidence> Desk::evidence(std::string_view flag_id, const Ledger& ledger) {
@@ -198,13 +216,12 @@ std::optional<Answer> Desk::ask_leader(RegionId region, const link::Question& qu
     return leaders_.at(region);
   };
   std::optional<Answer> answer;
-  std::set<RegionId> lost;
   const Instant deadline = read_clocks().mono + patience_;
   persist(patience_, [&] {
     for (link::Reply& reply : client_.ask(leader(), question, kAttempt)) {
       if (auto* found = std::get_if<Answer>(&reply)) answer = std::move(*found);
     }
-    if (!answer) ask_for_flags(deadline, lost);  // The region may have a new leader.
+    if (!answer) ask_for_flags(deadline);  // The region may have a new leader.
     return answer.has_value();
   });
   return answer;
@@ -265,7 +282,7 @@ std::optional<FetchedDossier> Desk::inquire(VehicleId vehicle, const link::Quest
     throw Error("the vehicle's home or holder region did not answer{}. See `harborline status`",
                 if_unanswered);
   if (held->dossier.empty()) return std::nullopt;
-  auto dossier = trust::read_dossier(held->dossier);
+  auto dossier = judge::read_dossier(held->dossier);
   if (!dossier) throw Error("the dossier is in a form that this version can't read");
   return FetchedDossier{vehicle, held->holder, std::move(*dossier)};
 }
@@ -288,8 +305,10 @@ FetchedDossier Desk::flagged(VehicleId vehicle) {
 }
 
 FetchedDossier Desk::order(VehicleId vehicle, const link::Question& order) {
-  // A node that is paused would keep the order, and might pass it on once the role has been given back.
+  // A node that is paused would keep the order, and might pass it on once the cause of its refusal is over.
   client_.require_allowed(order);
+  if (cluster::erased_in(*client_.cluster()).contains(vehicle))
+    throw Error("the vehicle is erased, so no record could name this decision. `rekey` it first");
   auto held = inquire(vehicle, order, ", so this may or may not be on the record. It is safe to try again");
   if (!held) throw Error("there is no such flag");
   return std::move(*held);

@@ -5,16 +5,16 @@
 #include "base/error.h"
 #include "cluster/registry.h"
 #include "console/ledger.h"
+#include "judge/dossier.h"
 #include "link/operator_client.h"
 #include "model/original.h"
-#include "trust/dossier.h"
 
 namespace harborline::console {
 
 struct FetchedDossier {
   VehicleId vehicle{};
   RegionId holder{};
-  trust::Dossier dossier;
+  judge::Dossier dossier;
 };
 
 // An operator's questions and orders to a cluster. Requests can be lost, so each is repeated until it is
@@ -50,6 +50,9 @@ class Desk {
   enum class Wait : std::uint8_t { kForEveryRegion, kOneRound };
   // A silent region keeps what it last told this desk.
   Ledger ledger(Wait wait = Wait::kForEveryRegion);
+  // The rows are those of this directory, and of the nodes that answer. A region whose leader's could not be
+  // read counts as silent.
+  std::pair<link::LevelRows, Ledger> rows_and_ledger();
   // For an export of the audit, which the regions note. One that does not answer joins the silent.
   void add_accesses(Ledger& ledger);
   std::pair<LedgerFlag, FlagEvidence> evidence(std::string_view flag_id, const Ledger& ledger);
@@ -68,7 +71,7 @@ class Desk {
   link::OperatorClient& flag_client() { return own_flag_client_ ? *own_flag_client_ : client_; }
   host::AskFlags question_for(NodeId node);
   bool fill_in(host::RegionFlags& flags) const;
-  Answered ask_for_flags(Instant deadline, std::set<RegionId>& lost);
+  Answered ask_for_flags(Instant deadline);
   template <class Answer>
   std::optional<Answer> ask_leader(RegionId region, const link::Question& question);
   std::optional<FetchedDossier> inquire(VehicleId vehicle, const link::Question& question,
@@ -81,10 +84,11 @@ class Desk {
   link::OperatorClient client_;
   std::optional<link::OperatorClient> own_flag_client_;
   std::mutex mutex_;
-  std::uint64_t adopted_version_ = 0;
+  std::shared_ptr<const cluster::Cluster> adopted_;  // By the registry.
   std::map<VehicleId, std::string> learnt_names_;
   Answered last_sure_;  // Or the last in doubt, of a region that has given no other.
   std::map<RegionId, NodeId> leaders_;
+  std::set<NodeId> last_answering_;  // The question for flags.
 };
 
 }  // namespace harborline::console

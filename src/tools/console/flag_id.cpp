@@ -27,19 +27,19 @@ std::string id_of(std::string_view name, FlagKey flag, bool shares_serial) {
                        : fmt::format("{}-{}", name, flag.serial);
 }
 
-std::vector<std::string> ids_of_open_flags(std::string_view name, const trust::Dossier& dossier) {
+std::vector<std::string> ids_of_open_flags(std::string_view name, const judge::Dossier& dossier) {
   std::vector<std::string> ids;
   ids.reserve(dossier.open_flags.size());
-  for (const trust::OpenFlag& flag : dossier.open_flags)
+  for (const judge::OpenFlag& flag : dossier.open_flags)
     ids.push_back(
         id_of(name, flag.key(), flags_fitting({.serial = flag.serial}, {}, {}, dossier).size() > 1));
   return ids;
 }
 
 std::set<FlagKey> flags_fitting(const FlagId& id, VehicleId vehicle, const Ledger& ledger,
-                                const trust::Dossier& dossier) {
-  std::set<FlagKey> flags(dossier.latest_flags.begin(), dossier.latest_flags.end());
-  for (const trust::OpenFlag& flag : dossier.open_flags) flags.insert(flag.key());
+                                const judge::Dossier& dossier) {
+  const std::vector<FlagKey> latest = dossier.latest_flags();
+  std::set<FlagKey> flags(latest.begin(), latest.end());
   for (const LedgerFlag& flag : ledger.flags) {
     if (flag.record.vehicle == vehicle) flags.insert(flag.record.key());
   }
@@ -47,7 +47,7 @@ std::set<FlagKey> flags_fitting(const FlagId& id, VehicleId vehicle, const Ledge
   return flags;
 }
 
-FlagKey flag_meant(const FlagId& id, VehicleId vehicle, const Ledger& ledger, const trust::Dossier& dossier) {
+FlagKey flag_meant(const FlagId& id, VehicleId vehicle, const Ledger& ledger, const judge::Dossier& dossier) {
   const std::set<FlagKey> flags = flags_fitting(id, vehicle, ledger, dossier);
   if (id.tag && flags.empty()) throw Error("there is no such flag");
   if (flags.size() <= 1) return flags.empty() ? FlagKey{id.serial} : *flags.begin();

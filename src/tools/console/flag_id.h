@@ -5,7 +5,7 @@
 #include <set>
 
 #include "console/ledger.h"
-#include "trust/dossier.h"
+#include "judge/dossier.h"
 
 namespace harborline::console {
 
@@ -19,12 +19,12 @@ struct FlagId {
 std::optional<FlagId> parse_flag_id(std::string_view text);
 std::string id_of(std::string_view name, FlagKey flag, bool shares_serial);
 // The dossier has these even if the region that raised them has lost its record.
-std::vector<std::string> ids_of_open_flags(std::string_view name, const trust::Dossier& dossier);
+std::vector<std::string> ids_of_open_flags(std::string_view name, const judge::Dossier& dossier);
 
 // The flags of the vehicle, in the ledger or the dossier, that the id may mean.
 std::set<FlagKey> flags_fitting(const FlagId& id, VehicleId vehicle, const Ledger& ledger,
-                                const trust::Dossier& dossier);
+                                const judge::Dossier& dossier);
 // The one of those that the id means. Throws Error if there are several, or none has its mark.
-FlagKey flag_meant(const FlagId& id, VehicleId vehicle, const Ledger& ledger, const trust::Dossier& dossier);
+FlagKey flag_meant(const FlagId& id, VehicleId vehicle, const Ledger& ledger, const judge::Dossier& dossier);
 
 }  // namespace harborline::console

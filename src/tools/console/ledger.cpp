@@ -64,6 +64,56 @@ void add_subjects(const FlagEvent& event, std::map<std::pair<VehicleId, FlagKey>
     flags.try_emplace({event.vehicle, key}, without_record(event.vehicle, key));
 }
 
+bool waits_for_operator(const LedgerFlag& flag) {
+  return (flag.state == FlagState::kHeld && flag.hold != HoldCause::kSetting) ||
+         flag.state == FlagState::kConfirmed;
+}
+
+record::Firmness firmness_of(const LedgerFlag& flag) {
+  const auto confirmed = flag.state == FlagState::kConfirmed ? judge::Confirmed::kYes : judge::Confirmed::kNo;
+  return judge::OpenFlag{.hold = flag.hold, .confirmed = confirmed}.entry().firmness;
+}
+
+// A flag in a write that may never have been committed is none.
+const record::Entry* entry_of(const LedgerFlag& flag, const record::Rows& rows) {
+  const auto row = rows.find(flag.record.vehicle);
+  const record::Entry* entry = row != rows.end() ? row->second.find(flag.record.key()) : nullptr;
+  return entry != nullptr && entry->firmness != record::Firmness::kProposed ? entry : nullptr;
+}
+
+void take_entry(const record::Entry& entry, bool is_whole, LedgerFlag& flag) {
+  const record::Firmness listed = firmness_of(flag);
+  if (!entry.is_open()) {
+    if (flag.is_closed() || entry.firmness < listed) return;
+    // A row doesn't say how a flag was closed, but a held one has only one way.
+    flag.state = listed > record::Firmness::kOpen ? FlagState::kCleared : FlagState::kClosed;
+    flag.is_sure = is_whole || flag.state == FlagState::kCleared;
+    return;
+  }
+  if (flag.is_closed()) {
+    flag.state = FlagState::kOpen;
+    flag.is_sure = false;
+  }
+  if (entry.hold != HoldCause::kNone && !waits_for_operator(flag)) {
+    flag.state = FlagState::kHeld;
+    flag.hold = entry.hold;
+  }
+  if (entry.firmness == record::Firmness::kConfirmed) flag.state = FlagState::kConfirmed;
+}
+
+void mark_shared_serials(std::vector<LedgerFlag>& flags) {
+  std::map<std::pair<VehicleId, std::uint32_t>, int> counts;
+  for (const LedgerFlag& flag : flags) ++counts[{flag.record.vehicle, flag.record.serial}];
+  for (LedgerFlag& flag : flags) flag.shares_serial = counts[{flag.record.vehicle, flag.record.serial}] > 1;
+}
+
+// The setting holds a flag only while it is on.
+void apply_setting(bool holds_all_flags, LedgerFlag& flag) {
+  if (flag.state != FlagState::kOpen) return;
+  flag.state = holds_all_flags ? FlagState::kHeld : FlagState::kOpen;
+  flag.hold = holds_all_flags ? HoldCause::kSetting : HoldCause::kNone;
+}
+
 }  // namespace
 
 const LedgerFlag* Ledger::find(VehicleId vehicle, FlagKey key) const {
@@ -82,10 +132,10 @@ std::size_t Ledger::open_count() const {
   return count(FlagState::kOpen) + count(FlagState::kHeld) + count(FlagState::kConfirmed);
 }
 
-void take_state_from(const trust::Dossier& dossier, LedgerFlag& flag) {
-  if (flag.is_sure || dossier.behind) return;
-  const bool waited_for_operator = flag.state != FlagState::kOpen && flag.hold != HoldCause::kSetting;
-  const auto open = std::ranges::find(dossier.open_flags, flag.record.key(), &trust::OpenFlag::key);
+void take_state_from(const judge::Dossier& dossier, LedgerFlag& flag) {
+  if (flag.is_sure) return;
+  const bool waited_for_operator = waits_for_operator(flag);
+  const auto open = std::ranges::find(dossier.open_flags, flag.record.key(), &judge::OpenFlag::key);
   if (open == dossier.open_flags.end()) {
     // A dossier doesn't say how a flag was closed, but a held one has only one way.
     flag.is_sure = waited_for_operator && dossier.has_closed(flag.record.key());
@@ -96,30 +146,36 @@ void take_state_from(const trust::Dossier& dossier, LedgerFlag& flag) {
     flag.state = FlagState::kHeld;
     flag.hold = open->hold;
   }
-  if (open->confirmed == trust::Confirmed::kYes) flag.state = FlagState::kConfirmed;
-  flag.is_sure = open->confirmed != trust::Confirmed::kPerhaps || flag.state == FlagState::kConfirmed;
+  if (open->confirmed == judge::Confirmed::kYes) flag.state = FlagState::kConfirmed;
+  flag.is_sure = open->confirmed != judge::Confirmed::kPerhaps || flag.state == FlagState::kConfirmed;
 }
 
-void add_unrecorded(VehicleId vehicle, const trust::Dossier& dossier, Ledger& ledger) {
-  // In an erasure, a leader of 0.6.0 deletes a clear, though another keeps the flag's other outcomes.
-  std::erase_if(ledger.flags, [&](const LedgerFlag& flag) {
-    return flag.record.vehicle == vehicle && !flag.has_record && flag.history.empty() && !dossier.behind &&
-           dossier.has_closed(flag.record.key());
-  });
-  for (const trust::OpenFlag& open : dossier.open_flags) {
-    const LedgerFlag* listed = ledger.find(vehicle, open.key());
-    if (listed != nullptr && listed->has_record) continue;
-    LedgerFlag flag = listed != nullptr ? *listed : without_record(vehicle, open.key());
-    if (listed != nullptr) ledger.flags.erase(ledger.flags.begin() + (listed - ledger.flags.data()));
-    flag.hold = open.hold;
-    if (open.held()) flag.state = FlagState::kHeld;
-    if (open.confirmed == trust::Confirmed::kYes) flag.state = FlagState::kConfirmed;
-    for (LedgerFlag& other : ledger.flags) {
-      if (other.record.vehicle == vehicle && other.record.serial == open.serial)
-        other.shares_serial = flag.shares_serial = true;
-    }
-    ledger.flags.push_back(std::move(flag));
+std::vector<VehicleId> disputed_by(const record::Rows& rows, const Ledger& ledger) {
+  std::set<VehicleId> vehicles;
+  for (const LedgerFlag& flag : ledger.flags) {
+    const record::Entry* entry = flag.is_closed() ? entry_of(flag, rows) : nullptr;
+    if (entry != nullptr && entry->is_open()) vehicles.insert(flag.record.vehicle);
   }
+  return {vehicles.begin(), vehicles.end()};
+}
+
+void take_rows(const record::Rows& rows, bool holds_all_flags, Ledger& ledger) {
+  std::set<std::pair<VehicleId, FlagKey>> listed;
+  for (const LedgerFlag& flag : ledger.flags) listed.emplace(flag.record.vehicle, flag.record.key());
+  for (const auto& [vehicle, row] : rows) {
+    for (const record::Entry& entry : row.entries()) {
+      if (!entry.is_open() || entry.firmness == record::Firmness::kProposed ||
+          listed.contains({vehicle, entry.key}))
+        continue;
+      ledger.flags.emplace_back(without_record(vehicle, entry.key)).is_sure = ledger.silent.empty();
+    }
+  }
+  for (LedgerFlag& flag : ledger.flags) {
+    if (const record::Entry* entry = entry_of(flag, rows)) take_entry(*entry, ledger.silent.empty(), flag);
+    apply_setting(holds_all_flags, flag);
+  }
+  std::erase_if(ledger.flags, [](const LedgerFlag& flag) { return !flag.has_record && flag.is_closed(); });
+  mark_shared_serials(ledger.flags);
 }
 
 void leave_out(const std::set<VehicleId>& vehicles, Ledger& ledger) {
@@ -150,8 +206,6 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
   }
 
   Ledger ledger{.silent = std::move(silent)};
-  for (const auto& [region, stored] : regions)
-    ledger.in_force.insert(stored.in_force.begin(), stored.in_force.end());
   for (const auto& [region, bytes] : vouches) {
     if (auto vouch = replica::read_vouch(bytes)) ledger.vouches.emplace_back(region, std::move(*vouch));
   }
@@ -173,17 +227,11 @@ Ledger join(const std::multimap<RegionId, host::RegionFlags>& regions, std::vect
   }
   for (auto& [id, flag] : flags) {
     if (!flag.has_record && flag.is_closed()) continue;
-    if (LedgerFlag* before = ledger.flags.empty() ? nullptr : &ledger.flags.back();
-        before != nullptr && before->record.vehicle == id.first && before->record.serial == id.second.serial)
-      before->shares_serial = flag.shares_serial = true;
-    // The setting holds a flag only while it is on.
-    if (flag.state == FlagState::kOpen) {
-      flag.state = holds_all_flags ? FlagState::kHeld : FlagState::kOpen;
-      flag.hold = holds_all_flags ? HoldCause::kSetting : HoldCause::kNone;
-    }
+    apply_setting(holds_all_flags, flag);
     flag.is_sure = flag.is_closed() || ledger.silent.empty();
     ledger.flags.push_back(std::move(flag));
   }
+  mark_shared_serials(ledger.flags);
   std::ranges::stable_sort(ledger.flags, std::greater{},
                            [](const LedgerFlag& flag) { return flag.record.time; });
   return ledger;

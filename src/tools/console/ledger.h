@@ -5,14 +5,15 @@
 #include <set>
 
 #include "host/operator_messages.h"
+#include "judge/dossier.h"
+#include "record/rows.h"
 #include "replica/vouch.h"
-#include "trust/dossier.h"
 
 namespace harborline::console {
 
-// In the order in which they need an operator.
-enum class FlagState : std::uint8_t { kHeld, kOpen, kConfirmed, kWorkedOff, kCleared };
-inline constexpr std::array kFlagStateNames{"held", "open", "confirmed", "worked_off", "cleared"};
+// In the order in which they need an operator. The last is either of the two before it, if only a row tells.
+enum class FlagState : std::uint8_t { kHeld, kOpen, kConfirmed, kWorkedOff, kCleared, kClosed };
+inline constexpr std::array kFlagStateNames{"held", "open", "confirmed", "worked_off", "cleared", "closed"};
 inline constexpr const char* kUnknownState = "unknown";
 
 struct LedgerFlag {
@@ -25,6 +26,7 @@ struct LedgerFlag {
   bool is_sure = true;  // If not, a silent region may have decided it, and `state` is only the last known.
   // If not, that was lost or erased, and `record` has only its vehicle and its key.
   bool has_record = true;
+  bool is_spread = true;  // If not, the loss of a few nodes could lose it, or its latest decision.
 
   bool is_closed() const { return state >= FlagState::kWorkedOff; }
   // Null if it is open, or the event is no longer kept.
@@ -38,9 +40,7 @@ struct Ledger {
   std::vector<std::pair<RegionId, FlagEvent>> events;  // Oldest first, with the region that held the dossier.
   std::vector<std::pair<RegionId, replica::VouchRecord>> vouches;
   std::vector<std::pair<RegionId, host::Access>> accesses;  // Only once Desk::add_accesses has asked.
-  std::vector<RegionId> silent;                 // These did not answer, so flags or events may be missing.
-  std::map<VehicleId, std::uint32_t> in_force;  // As the holders count the flags of vehicles that drive.
-  std::set<RegionId> lost;  // These have lost records, and no operator has accepted that yet.
+  std::vector<RegionId> silent;  // These did not answer, so flags or events may be missing.
 
   const LedgerFlag* find(VehicleId vehicle, FlagKey key) const;
   // Of the flags whose state is sure.
@@ -49,10 +49,15 @@ struct Ledger {
 };
 
 // Makes a flag's state sure, if its vehicle's dossier shows what that is.
-void take_state_from(const trust::Dossier& dossier, LedgerFlag& flag);
+void take_state_from(const judge::Dossier& dossier, LedgerFlag& flag);
 
-// Lists the dossier's open flags that have no record, each in the state that the dossier gives it.
-void add_unrecorded(VehicleId vehicle, const trust::Dossier& dossier, Ledger& ledger);
+// The vehicles with a flag that is closed on record and open in its row. Either may be the older.
+std::vector<VehicleId> disputed_by(const record::Rows& rows, const Ledger& ledger);
+
+// Rows outlast records, so they add the open flags that have none, and the decisions that have none. They
+// must have been read before the ledger, or a new flag would seem to have lost its record. A flag that they
+// open again is in doubt.
+void take_rows(const record::Rows& rows, bool holds_all_flags, Ledger& ledger);
 
 void leave_out(const std::set<VehicleId>& vehicles, Ledger& ledger);
 

@@ -18,7 +18,8 @@ Json json_of(std::span<const incidents::Hole> holes) {
   return list;
 }
 
-std::string moment_in(const std::filesystem::path& path, const std::set<RegionId>& regions, WallTime time) {
+std::string moment_in(const std::filesystem::path& path, const std::set<RegionId>& regions, WallTime time,
+                      const Erasures& erasures) {
   incidents::Archive archive(path, incidents::Archive::kRead);
   const std::vector wanted(regions.begin(), regions.end());
   records::VehicleNames names;
@@ -29,6 +30,7 @@ std::string moment_in(const std::filesystem::path& path, const std::set<RegionId
   std::string scenes;
   for (auto& [segment, record] : latest) {
     if (raw(segment) >= format.city.segments().size()) continue;
+    erasures.mask(record);
     keep_to_its_segment(record, format.city);
     scenes += scenes.empty() ? R"({"age":0,"scene":)" : R"(,{"age":0,"scene":)";
     format.append(record, scenes);

@@ -11,6 +11,11 @@ namespace {
 using admin::columns;
 using admin::Row;
 
+constexpr const char* kNoProof =
+    "\nA flag says that the vehicle disagreed with its witnesses. A faulty sensor or a blocked view can "
+    "cause\n"
+    "that, as can a lie.\n";
+
 std::string plain(const Json& value) {
   if (value.is_string()) return value.get<std::string>();
   if (!value.is_array()) return value.is_null() ? "" : text_of(value);
@@ -21,13 +26,10 @@ std::string plain(const Json& value) {
 
 std::string utc(const Json& time_s) {
   if (time_s.is_null()) return "no record";
-  const auto time = std::chrono::floor<std::chrono::milliseconds>(from_unix_seconds(time_s.get<double>()));
-  const auto second = std::chrono::floor<std::chrono::seconds>(time);
-  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(second.time_since_epoch().count()),
-                     (time - second).count());
+  return iso_time(from_unix_seconds(time_s.get<double>()));
 }
 
-std::string state_of(const Json& flag) {
+std::string standing_of(const Json& flag) {
   if (flag["state"] == kUnknownState) return "unknown, since a silent region may have decided it";
   const std::string state = absl::StrReplaceAll(plain(flag["state"]), {{"_", " "}});
   const auto last = std::find_if(flag["history"].rbegin(), flag["history"].rend(),
@@ -37,14 +39,14 @@ std::string state_of(const Json& flag) {
   return state == "held" ? "held: " + plain(flag["held_because"]) : state;
 }
 
+std::string state_of(const Json& flag) {
+  return standing_of(flag) + (flag.value("spread", true) ? "" : " (not yet spread)");
+}
+
 // It goes with the table, so that a copy in a file is not taken for whole.
 std::string note_on_gaps(const Json& answer) {
   const std::string silent = plain(answer.value("silent_regions", Json()));
-  const std::string lost = plain(answer.value("lost_records", Json()));
-  return (silent.empty() ? "" : fmt::format("Incomplete: no answer from {}.\n", silent)) +
-         (lost.empty()
-              ? ""
-              : fmt::format("Incomplete: records were lost in {}. See `harborline status`.\n", lost));
+  return silent.empty() ? "" : fmt::format("Incomplete: no answer from {}.\n", silent);
 }
 
 // The objects' values, under their keys.
@@ -83,6 +85,14 @@ Row row_of_sample(const Json& sample) {
           number("trust")};
 }
 
+}  // namespace
+
+std::string iso_time(WallTime time) {
+  const auto second = std::chrono::floor<std::chrono::seconds>(time);
+  return fmt::format("{:%FT%T}.{:03}Z", fmt::gmtime(second.time_since_epoch().count()),
+                     (time - second) / 1ms);
+}
+
 // A spreadsheet would run a cell that starts like a formula.
 std::string csv_cell(const Json& value) {
   std::string text = plain(value);
@@ -90,8 +100,6 @@ std::string csv_cell(const Json& value) {
   if (std::string_view("=+-@\t\r").find(text.front()) != std::string_view::npos) text.insert(0, "'");
   return '"' + absl::StrReplaceAll(text, {{"\"", "\"\""}}) + '"';
 }
-
-}  // namespace
 
 std::string flags_table(const Json& flags) {
   std::vector<Row> rows{{"flag", "time", "kind", "object", "make", "segment", "region", "state"}};
@@ -103,6 +111,24 @@ std::string flags_table(const Json& flags) {
     }
   }
   return (rows.size() > 1 ? columns(std::move(rows)) : "No flags.\n") + note_on_gaps(flags);
+}
+
+std::string vehicles_table(const Json& vehicles) {
+  Json rows = Json::array();
+  for (const Json& vehicle : vehicles["vehicles"]) {
+    Json& row = rows.emplace_back();
+    for (const char* key : {"vehicle", "trust", "cause", "make", "group", "segment", "fault", "finding"})
+      row[key] = vehicle[key];
+  }
+  return (rows.empty() ? "" : table_of(rows) + '\n') +
+         fmt::format("Vehicles heard: {}. With no weight{}: {}.\n", plain(vehicles["heard"]),
+                     vehicles["examined"] == true ? " or a likely fault" : "", rows.size()) +
+         note_on_gaps(vehicles);
+}
+
+std::string event_line(const Json& event) {
+  return admin::printable(
+      fmt::format("{}  {}  {}", utc(event["t"]), plain(event["id"]), plain(event["text"])));
 }
 
 std::string groups_table(const Json& groups) {
@@ -123,22 +149,26 @@ std::string outcomes_table(const Json& outcomes) {
 }
 
 std::string evidence_report(const Json& evidence) {
-  const std::string head = columns(
-      {{"flag",
-        fmt::format("{}: {} {}", plain(evidence["id"]), plain(evidence["kind"]), plain(evidence["class"]))},
-       {"time", utc(evidence["t"])},
-       {"place", evidence["lat"].is_null()
-                     ? "no record"
-                     : fmt::format("{}, {} on {} in {}", plain(evidence["lat"]), plain(evidence["lon"]),
-                                   plain(evidence["segment"]), plain(evidence["region"]))},
-       {"make", plain(evidence["make"])},
-       {"witnesses", plain(evidence["witnessed_by"])},
-       {"state", state_of(evidence)}});
+  const std::string head =
+      columns(
+          {{"flag", fmt::format("{}: {} {}", plain(evidence["id"]), plain(evidence["kind"]),
+                                plain(evidence["class"]))},
+           {"time", utc(evidence["t"])},
+           {"place", evidence["lat"].is_null()
+                         ? "no record"
+                         : fmt::format("{}, {} on {} in {}", plain(evidence["lat"]), plain(evidence["lon"]),
+                                       plain(evidence["segment"]), plain(evidence["region"]))},
+           {"make", plain(evidence["make"])},
+           {"witnesses", plain(evidence["witnessed_by"])},
+           {"state", state_of(evidence)}}) +
+      (evidence["state"] == "confirmed" ? "" : kNoProof);
   if (evidence["evidence"].empty()) return head + "\nNo evidence is kept for this flag.\n";
   std::vector<Row> rows{
       {"s before", "it claimed", "witnesses saw", "seen by", "boxes near", "sum", "pair score", "trust"}};
   for (const Json& sample : evidence["evidence"]) rows.push_back(row_of_sample(sample));
-  return head + '\n' + columns(std::move(rows)) +
+  const std::string factors =
+      evidence.contains("factors") ? "\nWhat weighed most:\n" + table_of(evidence["factors"]) : "";
+  return head + '\n' + columns(std::move(rows)) + factors +
          "\nEach look that disagrees with the witnesses adds evidence to the sum, which only screens. The "
          "pair is\n"
          "flagged when its score, the mean of its Beta, falls to a half. \"Boxes near\" counts the traffic "

@@ -6,8 +6,13 @@
 
 namespace harborline::console {
 
+std::string iso_time(WallTime time);
+std::string csv_cell(const Json& value);
+
 // Held flags come first.
 std::string flags_table(const Json& flags);
+std::string vehicles_table(const Json& vehicles);
+std::string event_line(const Json& event);
 std::string groups_table(const Json& groups);
 std::string outcomes_table(const Json& outcomes);
 std::string evidence_report(const Json& evidence);

@@ -6,7 +6,7 @@
 #include "cluster/cluster_codec.h"
 #include "cluster/makes.h"
 #include "console/flag_id.h"
-#include "trust/sensor_model_file.h"
+#include "judge/sensor_model_file.h"
 
 namespace harborline::console {
 namespace {
@@ -18,7 +18,7 @@ Json text_or_null(const std::string& text) { return text.empty() ? Json() : Json
 
 Json explanation_of(HoldCause cause) {
   constexpr std::array kExplanations{"",
-                                     "the lie adds up to ten witnessed seconds",
+                                     "it has disagreed with its witnesses for ten seconds in all",
                                      "a fault cut the episode short",
                                      "the vehicle's history is unlike an honest one's of its make",
                                      "an operator said so",
@@ -46,16 +46,16 @@ Json clearance_of(const LedgerFlag& flag) {
 
 // The witnessed agreement that its last flag still needs. Null if it has none, or one that is held.
 // The dossier learns that the setting has changed only when its vehicle is next judged.
-bool is_held(const trust::Dossier& dossier, bool holds_all) {
-  return std::ranges::any_of(dossier.open_flags, [&](const trust::OpenFlag& flag) {
+bool is_held(const judge::Dossier& dossier, bool holds_all) {
+  return std::ranges::any_of(dossier.open_flags, [&](const judge::OpenFlag& flag) {
     return holds_all || flag.held_until_cleared();
   });
 }
 
-Json time_to_work_off(const trust::Dossier& dossier, bool holds_all) {
+Json time_to_work_off(const judge::Dossier& dossier, bool holds_all) {
   if (dossier.open_flags.empty() || is_held(dossier, holds_all)) return nullptr;
-  return std::round(trust::kWorkOffS -
-                    std::ranges::min(dossier.open_flags, {}, &trust::OpenFlag::agreed_s).agreed_s);
+  return std::round(judge::kWorkOffS -
+                    std::ranges::min(dossier.open_flags, {}, &judge::OpenFlag::agreed_s).agreed_s);
 }
 
 // One for each operator, kind and minute, however many regions have noted it.
@@ -139,6 +139,7 @@ Json Presenter::flag(const LedgerFlag& flag) {
                {"held", if_sure(!flag.is_closed() && flag.state != FlagState::kOpen)},
                {"hold", flag.hold == HoldCause::kNone ? Json() : Json(name_of(flag.hold))},
                {"held_because", explanation_of(flag.hold)},
+               {"spread", flag.is_spread},
                {"cleared", clearance_of(flag)},
                {"history", history}});
   if (!flag.has_record) {
@@ -211,10 +212,13 @@ Json Presenter::evidence(const LedgerFlag& entry, const FlagEvidence& clip) {
   for (const EvidenceSample& moment : clip.samples) samples.push_back(sample(moment));
   Json json = flag(entry);
   json["evidence"] = std::move(samples);
+  for (const Factor& factor : clip.factors)
+    json["factors"].push_back(
+        {{"name", factor.name}, {"value", rounded(factor.value)}, {"nats", rounded(factor.nats)}});
   return json;
 }
 
-Json Presenter::pair(const trust::Pair& disagreement) const {
+Json Presenter::pair(const judge::Pair& disagreement) const {
   Json json{{"tier", disagreement.serial != 0     ? "flagged"
                      : disagreement.second_tier() ? "second"
                                                   : "screened"},
@@ -226,13 +230,30 @@ Json Presenter::pair(const trust::Pair& disagreement) const {
   return json;
 }
 
+Json Presenter::standing(const Standing& standing) {
+  // Rounding must not carry it across the threshold.
+  const double most = standing.cause ? kDownWeightedBelow - 1e-4 : 1;
+  Json json{{"vehicle", desk_.name_of(standing.vehicle)},
+            {"trust", standing.trust ? Json(rounded(std::min<double>(*standing.trust, most))) : Json()},
+            {"cause", standing.cause ? Json(name_of(*standing.cause)) : Json()},
+            {"t", unix_seconds(standing.time)},
+            {"segment", nullptr},
+            {"region", nullptr}};
+  if (const auto id = format_.city.segment_at(standing.position)) {
+    json["segment"] = format_.city.segment(*id).name;
+    json["region"] = region_name(format_.city.segment(*id).region);
+  }
+  json.update(make_and_group(standing.vehicle, {}, {}));
+  return json;
+}
+
 Json Presenter::dossier(const FetchedDossier& held) {
   const Stamp stamp = held.dossier.stamp();
   const auto enrolment = registry_.find(held.vehicle);
   const auto sole_key = cluster_->sole_keys.find(held.vehicle);
-  const trust::Bearings& bearings = held.dossier.bearings;
+  const judge::Bearings& bearings = held.dossier.bearings;
   Json pairs = Json::array();
-  for (const trust::Pair& each : held.dossier.pairs) pairs.push_back(pair(each));
+  for (const judge::Pair& each : held.dossier.pairs) pairs.push_back(pair(each));
   return {{"vehicle", desk_.name_of(held.vehicle)},
           {"group", enrolment && !enrolment->group.empty() ? Json(enrolment->group) : Json()},
           {"make", make_and_group(held.vehicle, {}, {})["make"]},
@@ -242,6 +263,7 @@ Json Presenter::dossier(const FetchedDossier& held) {
                                                             : cluster_->shown_revoked.contains(held.vehicle)},
           {"held", is_held(held.dossier, cluster_->hold_all_flags)},
           {"behind", held.dossier.behind},
+          {"on_probation", held.dossier.on_probation},
           {"holder", region_name(held.holder)},
           {"trust", rounded(stamp.trust)},
           {"down_weighted", stamp.down_weighted()},
@@ -313,7 +335,7 @@ Json Presenter::bundle(const Ledger& ledger, const LedgerFlag& entry, const Flag
   });
   json.update({{"exported_by", desk_.operator_name()},
                {"cluster_version", cluster_->version},
-               {"sensor_model", Json::parse(trust::to_json(cluster_->sensor_model))},
+               {"sensor_model", Json::parse(judge::to_json(cluster_->sensor_model))},
                {"signed_messages", nullptr}});
   if (const auto originals = desk_.originals_of(entry)) {
     const auto hex = [](const Bytes& bytes) { return fmt::format("{:02x}", fmt::join(bytes, "")); };

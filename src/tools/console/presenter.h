@@ -5,6 +5,7 @@
 
 #include "console/decision.h"
 #include "console/enrolled_names.h"
+#include "console/weight_book.h"
 #include "records/log_writer.h"
 
 namespace harborline::console {
@@ -29,6 +30,7 @@ class Presenter {
   // Those of the ledger's flags that `wanted` accepts, and its silent regions.
   Json flags(const Ledger& ledger, const std::function<bool(const LedgerFlag&)>& wanted);
   Json evidence(const LedgerFlag& flag, const FlagEvidence& clip);
+  Json standing(const Standing& standing);
   Json dossier(const FetchedDossier& held);
   // Every flag, its later events and every act of an operator, oldest first, and the silent regions.
   Json audit(const Ledger& ledger);
@@ -43,7 +45,7 @@ class Presenter {
   Json place(Vec2 position) const;
   Json heading(std::optional<float> on_plane_deg, Vec2 position) const;
   Json sighting(const std::optional<Sighting>& seen) const;
-  Json pair(const trust::Pair& disagreement) const;
+  Json pair(const judge::Pair& disagreement) const;
   Json sample(const EvidenceSample& moment);
 
   Desk& desk_;

@@ -39,7 +39,8 @@ http::Response page_file(const Files& files, const http::Request& request) {
   static const std::map<std::filesystem::path, const char*> kTypes{{".html", "text/html; charset=utf-8"},
                                                                    {".css", "text/css; charset=utf-8"},
                                                                    {".js", "text/javascript; charset=utf-8"},
-                                                                   {".svg", "image/svg+xml"}};
+                                                                   {".svg", "image/svg+xml"},
+                                                                   {".yaml", "text/plain; charset=utf-8"}};
   const auto file = files.find(request.path.size() <= 1 ? "index.html" : request.path.substr(1));
   if (file == files.end() || request.method != "GET") return {.status = 404};
   return {200, kTypes.at(std::filesystem::path(file->first).extension()), file->second};
@@ -60,11 +61,12 @@ bool bears(const http::Request& request, const std::string& secret) {
 
 }  // namespace
 
-void serve(const cluster::Directory& directory, const std::filesystem::path& archive,
-           const Listening& listening, const std::function<void(const std::string& url)>& on_ready) {
-  const Files files = page_files();
+void serve(const cluster::Directory& directory, const Offer& offer, const Listening& listening,
+           const std::function<void(const std::string& url)>& on_ready) {
+  Files files = page_files();
+  if (!offer.owner.empty()) files["index.html"] = files.at("owner.html");
   const std::string secret = fresh_secret();
-  Api api(directory, archive);
+  Api api(directory, offer);
   const auto answer = [&](const http::Request& request) {
     http::Response response = !request.path.starts_with("/api/") ? page_file(files, request)
                               : bears(request, secret)

@@ -1,11 +1,10 @@
 #include "console/watch.h"
 
-#include <condition_variable>
-
+#include "admin/flag_rates.h"
 #include "base/error.h"
-#include "cluster/revocations.h"
+#include "console/checked_ledger.h"
 #include "console/overview.h"
-#include "console/sure_states.h"
+#include "console/repeat.h"
 
 namespace harborline::console {
 namespace {
@@ -26,6 +25,8 @@ constexpr Duration kLoadLife = 2500ms;
 constexpr Duration kSceneLife = 1s;
 // A region stays followed this long after a browser last asked.
 constexpr Duration kInterestLife = 3s;
+// The same for the list of vehicles. Longer lets an operator look away, and keeps all reports coming.
+constexpr Duration kLookoutLife = 120s;
 
 // Flags and events never change, and only the newest are added. Dossiers may settle states without them.
 std::string revision_of(const Ledger& ledger, std::uint64_t cluster_version) {
@@ -33,22 +34,11 @@ std::string revision_of(const Ledger& ledger, std::uint64_t cluster_version) {
                                  ledger.flags.empty() ? 0 : unix_seconds(ledger.flags.front().record.time),
                                  ledger.events.empty() ? 0 : unix_seconds(ledger.events.back().second.time));
   for (const FlagState state :
-       {FlagState::kHeld, FlagState::kOpen, FlagState::kConfirmed, FlagState::kCleared})
+       {FlagState::kHeld, FlagState::kOpen, FlagState::kConfirmed, FlagState::kCleared, FlagState::kClosed})
     text += fmt::format(" {}", ledger.count(state));
+  text += fmt::format(" {}", std::ranges::count(ledger.flags, false, &LedgerFlag::is_spread));
   for (const RegionId region : ledger.silent) text += ' ' + region_name(region);
   return text;
-}
-
-std::jthread repeat(Duration gap, std::function<void()> task) {
-  return std::jthread([gap, task = std::move(task)](const std::stop_token& stop) {
-    std::mutex unshared;
-    std::unique_lock lock(unshared);
-    std::condition_variable_any sleeper;
-    while (!stop.stop_requested()) {
-      task();
-      sleeper.wait_for(lock, stop, gap, [] { return false; });
-    }
-  });
 }
 
 }  // namespace
@@ -62,13 +52,17 @@ void keep_to_its_segment(SceneRecord& record, const City& city) {
 }
 
 Watch::Watch(const cluster::Directory& directory)
-    : desk_(directory, kPatience, kToSendFlags), scene_feed_(directory) {
+    : directory_(directory), desk_(directory, kPatience, kToSendFlags), scene_feed_(directory) {
   desk_.client().subscribe({.scenes = false}, [this](NodeId, Record&& record) { hear(std::move(record)); });
   refresh_overview();
   refresh_ledger();
   threads_.push_back(repeat(kStatusGap, [this] { refresh_overview(); }));
   threads_.push_back(repeat(kLedgerPause, [this] { refresh_ledger_if_due(); }));
   threads_.push_back(repeat(kFollowGap, [this] { follow_wanted_regions(); }));
+  threads_.push_back(repeat(kStatusGap, [this] {
+    const std::scoped_lock turn(lookout_turn_);
+    if (read_clocks().mono > lookout_wanted_until_) lookout_.reset();
+  }));
 }
 
 void Watch::hear(Record&& record) {
@@ -87,7 +81,11 @@ void Watch::hear(Record&& record) {
 }
 
 void Watch::refresh_overview() {
-  const admin::Survey survey = admin::take_survey(desk_.client());
+  admin::Survey survey = admin::take_survey(desk_.client());
+  survey.unpublished = desk_.registry().unlisted();
+  for (const auto known = ledger(); const LedgerFlag& flag : known->flags) {
+    if (survey.taken - flag.record.time <= admin::kRecentFlags) survey.flags.push_back(flag.record);
+  }
   shut_out_ = survey.shut_out;
   std::map<RegionId, LoadRecord> loads;
   std::unique_lock lock(mutex_);
@@ -104,16 +102,25 @@ void Watch::refresh_overview() {
 
 Json Watch::overview() {
   const std::size_t names = desk_.names_learnt();
+  const std::uint64_t erased = erasures().revision();
+  const auto flags = ledger();
   const std::scoped_lock lock(mutex_);
   Json overview = overview_;
-  overview["open_flags"] = ledger_->open_count();
-  overview["held_flags"] = ledger_->count(FlagState::kHeld);
+  overview["erasures"] = erased;
+  overview["open_flags"] = flags->open_count();
+  overview["held_flags"] = flags->count(FlagState::kHeld);
   overview["flags_revision"] = fmt::format("{} {}", ledger_revision_, names);
   return overview;
 }
 
-std::shared_ptr<const Ledger> Watch::ledger() const {
+std::shared_ptr<const Ledger> Watch::ledger() {
+  const Erasures now = erasures();
   const std::scoped_lock lock(mutex_);
+  if (std::exchange(masked_through_, now.revision()) != now.revision()) {
+    auto masked = std::make_shared<Ledger>(*ledger_);
+    now.mask(*masked);
+    ledger_ = std::move(masked);
+  }
   return ledger_;
 }
 
@@ -133,17 +140,18 @@ void Watch::refresh_ledger_if_due() {
 void Watch::refresh_ledger() {
   const std::scoped_lock turn(ledger_turn_);
   auto ledger = std::make_shared<Ledger>(checked_ledger(desk_));
-  // Only an answer from every region shows that a flag has no record.
-  if (const auto before = this->ledger(); !ledger->silent.empty()) {
-    for (const LedgerFlag& flag : before->flags) {
-      if (!flag.has_record && ledger->find(flag.record.vehicle, flag.record.key()) == nullptr)
-        ledger->flags.emplace_back(flag).is_sure = false;
-    }
-    leave_out(cluster::erased_in(*desk_.client().cluster()), *ledger);
-  }
   const std::scoped_lock lock(mutex_);
   ledger_revision_ = revision_of(*ledger, desk_.client().cluster()->version);
   ledger_ = std::move(ledger);
+  masked_through_ = 0;
+}
+
+Json Watch::vehicles(const FlagFilter& filter) {
+  const auto reports = desk_.is_reviewer() ? Lookout::Reports::kExamined : Lookout::Reports::kLeft;
+  const std::scoped_lock turn(lookout_turn_);
+  if (!lookout_ || lookout_->reports() != reports) lookout_.emplace(directory_, desk_, reports);
+  lookout_wanted_until_ = read_clocks().mono + kLookoutLife;
+  return lookout_->list(filter);
 }
 
 void Watch::follow_wanted_regions() {
@@ -159,7 +167,7 @@ void Watch::follow_wanted_regions() {
   followed_ = wanted;
   if (wanted.empty()) wanted = {kNoRegion};  // An empty list would mean all.
   scene_feed_.subscribe(
-      {.regions = std::move(wanted)},
+      {.regions = std::move(wanted), .ground = true},
       [this](NodeId, Record&& record) {
         if (std::holds_alternative<SceneRecord>(record)) hear(std::move(record));
       },
@@ -182,7 +190,11 @@ std::vector<Watch::LiveScene> Watch::scenes(const std::set<RegionId>& regions) {
       }
     }
   }
-  for (LiveScene& live : found) keep_to_its_segment(live.record, city);
+  const Erasures erased = erasures();
+  for (LiveScene& live : found) {
+    erased.mask(live.record);
+    keep_to_its_segment(live.record, city);
+  }
   return found;
 }
 

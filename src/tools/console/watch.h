@@ -4,7 +4,8 @@
 #include <set>
 #include <thread>
 
-#include "console/presenter.h"
+#include "console/erasures.h"
+#include "console/lookout.h"
 
 namespace harborline::console {
 
@@ -24,8 +25,12 @@ class Watch {
 
   bool is_shut_out() const { return shut_out_; }
   Json overview();
-  std::shared_ptr<const Ledger> ledger() const;
+  Erasures erasures() { return Erasures(*desk_.client().cluster()); }
+  // This and the scenes are masked by the erasures of the moment.
+  std::shared_ptr<const Ledger> ledger();
   void refresh_ledger();
+  // Those with no weight or a likely fault. Asking keeps the lookout going for a while.
+  Json vehicles(const FlagFilter& filter);
 
   struct LiveScene {
     SceneRecord record;
@@ -51,7 +56,8 @@ class Watch {
   mutable std::mutex mutex_;
   Json overview_;
   std::shared_ptr<const Ledger> ledger_ = std::make_shared<Ledger>();
-  std::string ledger_revision_;  // It changes with the ledger, and with the names in it.
+  std::string ledger_revision_;       // It changes with the ledger, and with the names in it.
+  std::uint64_t masked_through_ = 0;  // The revision of the erasures that it is known to lack.
   Instant ledger_due_;
   std::map<RegionId, Heard<LoadRecord>> loads_;
   std::map<SegmentId, Heard<SceneRecord>> scenes_;
@@ -59,7 +65,11 @@ class Watch {
   std::vector<RegionId> followed_;
 
   std::mutex ledger_turn_;  // An older answer must not replace a newer one.
+  cluster::Directory directory_;
   Desk desk_;
+  std::mutex lookout_turn_;
+  std::optional<Lookout> lookout_;
+  Instant lookout_wanted_until_;
   link::OperatorClient scene_feed_;
   std::vector<std::jthread> threads_;
 };

@@ -5,6 +5,7 @@
 #include "admin/columns.h"
 #include "base/counted.h"
 #include "base/names.h"
+#include "model/unbound.h"
 #include "records/json_fields.h"
 #include "records/report_reader.h"
 #include "records/report_writer.h"
@@ -50,6 +51,14 @@ SenderFaults faults_of(const Losses& losses, const v2x::SenderTranslator& transl
   return {lost, losses.omissions.phrases(translator)};
 }
 
+// That objects were left out so far from the sender. A longer range in its own line would be held against it.
+RecordedReport word_of_lack(const RecordedReport& cut_short, float within_m) {
+  const Report& list = cut_short.report;
+  return unbound_report(
+      listener_id(static_cast<std::uint32_t>(vehicle_id(cut_short.vehicle))), cut_short.arrives,
+      {.measured = list.measured, .position = list.position, .range_m = within_m, .is_cut_short = true});
+}
+
 void print_losses(std::span<const Sender> senders, std::span<const SenderFaults> faults) {
   std::size_t troubled = 0;
   for (std::size_t index = 0; index < senders.size(); ++index) {
@@ -79,6 +88,8 @@ CaptureSummary read_capture(std::span<const Sender> senders, records::LineReader
     recorded.report = std::move(result.report);
     on_report(recorded);
     ++reports;
+    if (result.left_out > 0 && result.farthest_m > recorded.report.range_m)
+      on_report(word_of_lack(recorded, result.farthest_m));
   };
   const auto pass_on_overdue = [&](WallTime now) {
     while (auto overdue = translator.take_overdue(now)) pass_on(overdue->first, overdue->second);

@@ -19,6 +19,7 @@ struct CaptureSummary {
   std::vector<SenderFaults> senders;  // In their order.
 };
 
+// A report whose objects were left out beyond its range is followed by an unbound one that says how far.
 CaptureSummary read_capture(std::span<const Sender> senders, records::LineReader& lines,
                             const std::function<void(const RecordedReport&)>& on_report);
 

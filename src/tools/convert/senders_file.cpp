@@ -15,6 +15,17 @@
 namespace harborline::convert {
 namespace {
 
+constexpr auto kColumns = std::to_array<admin::FurtherColumn>({{"format"},
+                                                               {"ids"},
+                                                               {"topic"},
+                                                               {"address"},
+                                                               {"length", "m"},
+                                                               {"width", "m"},
+                                                               {"height", "m"},
+                                                               {"range", "m"},
+                                                               {"fov", "deg"},
+                                                               {"heading", "deg"}});
+
 // One sender's further cells.
 class Row {
  public:
@@ -64,9 +75,8 @@ class Row {
     return addresses;
   }
 
-  // Its heading may end in its unit, as "Length (m)" does.
-  std::optional<float> figure(const std::string& name, const std::string& unit, float most) const {
-    const auto cell = cells_.find(cells_.contains(name) ? name : name + unit);
+  std::optional<float> figure(const std::string& name, float most) const {
+    const auto cell = cells_.find(name);
     if (cell == cells_.end()) return std::nullopt;
     const float value = admin::number_in(cell->second, name, origin_);
     if (!(value >= 0 && value <= most))
@@ -93,12 +103,12 @@ class Row {
 
 Sender sender_of(admin::Application application, const Row& row, Ids ids) {
   const cluster::Enrolment enrolled = application.applied_to({});
-  const auto side = [&](const char* name) { return row.figure(name, "m", kMaxDimensionM).value_or(0); };
+  const auto side = [&](const char* name) { return row.figure(name, kMaxDimensionM).value_or(0); };
   v2x::Outfit outfit{row.format(), enrolled.station, {side("length"), side("width"), side("height")}};
-  outfit.range_m = row.figure("range", "m", kMaxOffsetM).value_or(outfit.range_m);
-  outfit.fov_deg = row.figure("fov", "deg", 360).value_or(outfit.fov_deg);
-  outfit.heading_deg = row.figure("heading", "deg", 360);
-  application.thinned = application.thinned.value_or(outfit.format != v2x::Format::kSdsm);
+  outfit.range_m = row.figure("range", kMaxOffsetM).value_or(outfit.range_m);
+  outfit.fov_deg = row.figure("fov", 360).value_or(outfit.fov_deg);
+  outfit.heading_deg = row.figure("heading", 360);
+  application.thinned = application.thinned.value_or(is_cpm(outfit.format));
   return {{.vehicle = enrolled.name,
            .group = enrolled.group,
            .make = enrolled.make,
@@ -115,7 +125,7 @@ Sender sender_of(admin::Application application, const Row& row, Ids ids) {
 }  // namespace
 
 std::vector<Sender> read_senders(const std::filesystem::path& path, Ids ids) {
-  const admin::FleetList list = admin::read_fleet_list(path);
+  const admin::FleetList list = admin::read_fleet_list(path, kColumns);
   std::vector<Sender> senders;
   absl::flat_hash_map<std::uint32_t, std::size_t> owners;
   for (std::size_t index = 0; index < list.vehicles.size(); ++index) {

@@ -67,7 +67,7 @@ Verdict AxesCheck::verdict() const {
         "objects are turned {:.0f} degrees {} about the vehicle, as by a sensor mounted at an angle",
         std::abs(turn.value), turn.value < 0 ? "clockwise" : "counter-clockwise"));
   }
-  return Verdict::faulty(fmt::to_string(fmt::join(names, ", or ")));
+  return Verdict::faulty(fmt::to_string(fmt::join(names, ", or ")), Fault::kTurned);
 }
 
 }  // namespace harborline::diagnosis

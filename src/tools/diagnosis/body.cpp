@@ -34,6 +34,7 @@ void BodyCheck::add(const Sender& sender, std::span<const Reference> references,
   const Vec2 forward = direction_of(sender.course_deg.value_or(0));
   int near_neighbours = 0;
   bool is_seen = false;
+  bool is_misplaced = false;
   for (const Reference& reference : references) {
     const Detection& seen = reference.object;
     near_neighbours +=
@@ -55,20 +56,24 @@ void BodyCheck::add(const Sender& sender, std::span<const Reference> references,
       if (std::abs(ahead_m) >= length_m_) continue;
       ahead_m_.add_if_in_range(ahead_m);
       if (std::abs(ahead_m) < kLeastErrorM) continue;
+      is_misplaced = true;
       ++large_errors_;
       error_directions_ += forward * std::copysign(1.0F, ahead_m);
     }
   }
+  looks_misplaced_ += is_misplaced ? 1 : 0;
+  if (speed_mps >= kMovingMps) clock.add_look(speed_mps, sigma_m_);
   if (near_neighbours < 2) return;
   ++looks_;
   unseen_ += !is_seen && speed_mps < kAtRestMps ? 1 : 0;
 }
 
+// A drift keeps its direction over the ground, and a wrong reference point turns with the vehicle.
+float BodyCheck::steadiness() const { return norm(error_directions_) / std::max(large_errors_, 1.0F); }
+
 std::optional<float> BodyCheck::misplaced_by_m() const {
   const std::optional<float> ahead_m = ahead_m_.agreed(kToleranceSteps, kLeastVotes);
-  // A drift keeps its direction over the ground, and a wrong reference point turns with the vehicle.
-  const float steadiness = norm(error_directions_) / std::max(large_errors_, 1.0F);
-  const float sigmas = std::max(kLeastTurningSigmas, kLeastSigmas * steadiness);
+  const float sigmas = std::max(kLeastTurningSigmas, kLeastSigmas * steadiness());
   const bool is_large = ahead_m && std::abs(*ahead_m) >= std::max(kLeastErrorM, sigmas * sigma_m_);
   return is_large && ahead_m_.near(0, kToleranceSteps) < ahead_m_.total() / 8 ? ahead_m : std::nullopt;
 }
@@ -80,10 +85,14 @@ bool BodyCheck::is_at_a_bumper() const {
 Verdict BodyCheck::reference_point() const {
   const std::optional<float> ahead_m = misplaced_by_m();
   if (!ahead_m) return ahead_m_.total() < kLeastVotes ? Verdict::unknown() : Verdict::sound();
+  if (steadiness() > kLeastTurningSigmas / kLeastSigmas &&
+      may_be_a_drift(*ahead_m, sigma_m_, looks_misplaced_))
+    return Verdict::doubtful();
   const char* bumper = *ahead_m > 0 ? ", at its front bumper" : ", at its rear bumper";
   return Verdict::faulty(
       fmt::format("its position is {:.1f} m {} where others see its centre{}. Send the centre",
-                  std::abs(*ahead_m), *ahead_m > 0 ? "ahead of" : "behind", is_at_a_bumper() ? bumper : ""));
+                  std::abs(*ahead_m), *ahead_m > 0 ? "ahead of" : "behind", is_at_a_bumper() ? bumper : ""),
+      Fault::kOutOfPlace);
 }
 
 Verdict BodyCheck::heading_at_rest() const {

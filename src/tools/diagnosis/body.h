@@ -19,12 +19,14 @@ class BodyCheck {
 
  private:
   std::optional<float> misplaced_by_m() const;
+  float steadiness() const;
 
   Votes ahead_m_{0.1F};  // Its stated position, from the centre of what they see on its line.
   Votes turns_deg_;      // Twice its stated heading less that of the box they see, which has no front.
   // Of those votes, the ones that are far from zero, and the sum of their directions over the ground.
   float large_errors_ = 0;
   Vec2 error_directions_;
+  float looks_misplaced_ = 0;  // The reports that gave those.
   float length_m_ = 0;
   float sigma_m_ = 0;
   float looks_ = 0;   // Reports in which it listed two near neighbours.

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "diagnosis/sender.h"
+
 namespace harborline::diagnosis {
 namespace {
 
@@ -18,6 +20,8 @@ constexpr std::size_t kMostDelays = 512;
 constexpr float kLongestLeadS = 2;
 constexpr int kToleranceSteps = 6;
 constexpr float kLeastVotes = 20;
+// For a few seconds, others may see only the vehicle before or behind it.
+constexpr float kLeastLooks = 16;
 // At walking pace, an honest error of position looks like a lead of up to this.
 constexpr float kLeastLeadS = 0.3F;
 
@@ -29,7 +33,8 @@ Verdict offset_of(double ahead_s, const char* of_what) {
                      : size_s > 900 && is_near(std::round(size_s / 1800) * 1800) ? ": local time, perhaps"
                                                                                  : "";
   return Verdict::faulty(fmt::format("its times are {:.2f} s {} {}{}", size_s,
-                                     ahead_s > 0 ? "ahead of" : "behind", of_what, hint));
+                                     ahead_s > 0 ? "ahead of" : "behind", of_what, hint),
+                         Fault::kLate);
 }
 
 }  // namespace
@@ -59,6 +64,11 @@ void ClockCheck::add_sighting(float lead_s) {
   if (std::abs(lead_s) <= kLongestLeadS) leads_s_.add(lead_s);
 }
 
+void ClockCheck::add_look(float speed_mps, float sigma_m) {
+  speed_mps_ += (speed_mps - speed_mps_) / ++looks_;
+  sigma_m_ = sigma_m;
+}
+
 void ClockCheck::add_step(WallTime from, WallTime to) {
   ++steps_;
   steps_within_a_whole_second_ += from == to && to.time_since_epoch() % 1s == 0s ? 1 : 0;
@@ -77,6 +87,8 @@ Verdict ClockCheck::by_sightings() const {
   if (peak.votes < kLeastVotes) return Verdict::unknown();
   if (std::abs(peak.value) < kLeastLeadS || leads_s_.near(0, kToleranceSteps) >= peak.votes / 4)
     return Verdict::sound();
+  if (looks_ < kLeastLooks || may_be_a_drift(peak.value * speed_mps_, sigma_m_, looks_))
+    return Verdict::doubtful();
   return offset_of(peak.value, "the other vehicles'");
 }
 

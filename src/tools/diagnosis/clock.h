@@ -14,6 +14,8 @@ class ClockCheck {
   void add_delay(Duration arrival_less_measured, bool is_given = true);
   // Another vehicle reported something at the place that this one says it will reach in `lead_s`.
   void add_sighting(float lead_s);
+  // Once for each report that could give such sightings.
+  void add_look(float speed_mps, float sigma_m);
   // The dates of two of its reports in a row.
   void add_step(WallTime from, WallTime to);
 
@@ -33,6 +35,9 @@ class ClockCheck {
     std::uint64_t seen = 0;
   };
 
+  float looks_ = 0;
+  float speed_mps_ = 0;  // The mean of those.
+  float sigma_m_ = 0;
   float steps_ = 0;
   float steps_within_a_whole_second_ = 0;
   Delays given_;

@@ -86,6 +86,7 @@ void CoverageCheck::add(const Sender& sender, std::span<const Reference> referen
       farthest_m_ = std::max(farthest_m_, norm(object.offset));
     }
   }
+  if (!listed.empty()) near_senders_ = 0;
   const std::uint32_t in_sight = neighbours_in_sight(references, listed);
   const std::uint32_t seeing = report.size.length > kLongestCarM ? 0 : neighbours_that_see_it(references);
   const float own_half_m = size_or_typical(report.size, ObjectClass::kCar).length / 2 + kSamePlaceM;
@@ -152,7 +153,7 @@ CoverageCheck::Tally CoverageCheck::outside(Arc arc, bool is_of_all_classes) con
 // object that it misses, one class or a short reach doesn't make a blind arc.
 CoverageCheck::Arc CoverageCheck::blind_arc() const {
   Arc blind;
-  if (farthest_m_ < kNearM - kRangeStepM && reach().is_fault()) return blind;
+  if (is_dead() || (farthest_m_ < kNearM - kRangeStepM && reach().is_fault())) return blind;
   float most_misses = kLeastLooks;
   for (std::size_t first = 0; first < near_.size(); ++first) {
     float misses = 0;
@@ -186,11 +187,13 @@ Verdict CoverageCheck::sectors() const {
   for (std::size_t sector = 0; sector < kSectors; ++sector)
     telling += arc.has(sector) ? telling_misses_[sector] : 0;
   if (telling < kLeastLooks / 2) return Verdict::unknown();
-  return Verdict::faulty(fmt::format(
-      "it lists nothing from {:.0f} to {:.0f} degrees clockwise of its heading, where others see objects. "
-      "Clear the sensor, or declare a narrower fov",
-      static_cast<float>(arc.first) * kSectorDeg,
-      static_cast<float>((arc.first + arc.count - 1) % kSectors + 1) * kSectorDeg));
+  return Verdict::faulty(
+      fmt::format("it lists nothing from {:.0f} to {:.0f} degrees clockwise of its heading, where others see "
+                  "objects. "
+                  "Clear the sensor, or declare a narrower fov",
+                  static_cast<float>(arc.first) * kSectorDeg,
+                  static_cast<float>((arc.first + arc.count - 1) % kSectors + 1) * kSectorDeg),
+      Fault::kPartlyBlind);
 }
 
 Verdict CoverageCheck::classes() const {
@@ -214,18 +217,23 @@ Verdict CoverageCheck::classes() const {
   return {true, fmt::to_string(fmt::join(faults, ", and "))};
 }
 
+bool CoverageCheck::is_dead() const { return near_senders_ >= kLeastLooks; }
+
 Verdict CoverageCheck::reach() const {
   const auto looks_beyond = [&](float range_m) {
     const auto first =
         std::min(static_cast<std::ptrdiff_t>(range_m / kRangeStepM) + 1, std::ssize(looks_by_range_));
     return std::accumulate(looks_by_range_.begin() + first, looks_by_range_.end(), 0.0F);
   };
-  if (farthest_m_ == 0 && near_senders_ >= kLeastLooks)
-    return Verdict::faulty(fmt::format("it lists nothing at all, with other senders within {} m", kNearM));
+  if (is_dead())
+    return Verdict::faulty(fmt::format("it {} nothing at all, with other senders within {} m",
+                                       farthest_m_ == 0 ? "lists" : "has come to list", kNearM),
+                           Fault::kDead);
   if (looks_beyond(0) < kLeastLooks) return Verdict::unknown();
   if (looks_beyond(farthest_m_ + kRangeStepM) < kLeastLooks) return Verdict::sound();
   return Verdict::faulty(fmt::format("it lists nothing beyond {:.0f} m, and declares a range of {:.0f} m",
-                                     farthest_m_, declared_range_m_));
+                                     farthest_m_, declared_range_m_),
+                         Fault::kPartlyBlind);
 }
 
 Verdict CoverageCheck::thinning() const {

@@ -37,6 +37,7 @@ class CoverageCheck {
   Tally outside(Arc arc, bool is_of_all_classes) const;
   Tally outside(Arc arc) const;
   Arc blind_arc() const;
+  bool is_dead() const;
 
   // Looks, and those that it answered, by sector and class. They stop when one is full.
   std::vector<std::array<std::array<std::uint16_t, 2>, kObjectClassCount>> near_;
@@ -46,7 +47,8 @@ class CoverageCheck {
   std::array<float, kObjectClassCount> listed_as_{};
   std::array<float, 12> looks_by_range_{};  // At vehicles, in steps of 5 m.
   float farthest_m_ = 0;
-  float near_senders_ = 0;  // Looks at neighbours that say they are near and in its view.
+  // Looks at neighbours that say they are near and in its view, since it last listed anything.
+  float near_senders_ = 0;
   float declared_range_m_ = 0;
   Tally in_latest_;  // Of the objects that it has listed lately, those in its latest report.
 };

@@ -1,5 +1,7 @@
 #include "diagnosis/examination.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 
 namespace harborline::diagnosis {
@@ -13,9 +15,10 @@ constexpr float kFarthestM = 60;
 constexpr float kAtRestMps = 1;
 constexpr std::size_t kLeastObjectsAtRest = 6;
 
-// The first fault, or else the first that was checked.
+// The first fault, or else the first doubt, or else the first that was checked.
 Verdict first_of(std::initializer_list<Verdict> verdicts) {
   const auto* found = std::ranges::find_if(verdicts, &Verdict::is_fault);
+  if (found == verdicts.end()) found = std::ranges::find_if(verdicts, &Verdict::is_doubtful);
   if (found == verdicts.end()) found = std::ranges::find_if(verdicts, &Verdict::checked);
   return found == verdicts.end() ? Verdict::unknown() : *found;
 }
@@ -25,6 +28,15 @@ Verdict unless(bool is_spoilt, Verdict verdict) {
 }
 
 }  // namespace
+
+std::optional<Verdict> likeliest_fault(std::span<const Check> checks) {
+  std::optional<Verdict> likeliest;
+  for (const auto& [name, verdict] : checks) {
+    if (!verdict.is_fault() || (likeliest && likeliest->kind <= verdict.kind)) continue;
+    likeliest = Verdict::faulty(fmt::format("{}: {}", name, verdict.fault), verdict.kind);
+  }
+  return likeliest;
+}
 
 bool Examination::add(Fix fix, WallTime arrives, bool is_arrival_given) {
   const Report& report = fix.report;
@@ -50,11 +62,14 @@ bool Examination::forget_if_silent(WallTime now) {
 }
 
 void Examination::compare_with(std::span<const Sender* const> neighbours) {
+  // What a frozen sensor lists says nothing of its mounting or its clock.
+  if (freezing_.add(sender_)) return;
   const std::vector<Reference> references = surroundings_of(sender_, neighbours);
   body_.add(sender_, references, clock_);
   placement_.add(sender_, references);
   ranges_.add(sender_, neighbours);
   coverage_.add(sender_, references);
+  sizes_.add(sender_, references);
   // At a standstill, a few chance matches would be counted again at every report.
   if (norm(sender_.velocity) < kAtRestMps && sender_.latest().report.objects.size() < kLeastObjectsAtRest)
     return;
@@ -102,7 +117,8 @@ std::vector<Check> Examination::checks(std::optional<float> shared_scale) const 
   const bool is_misplaced = is_distorted || axes.is_fault();
   const Verdict sectors = unless(is_misplaced || heading.is_fault(), coverage_.sectors());
   const Verdict classes = unless(is_misplaced, coverage_.classes());
-  return {
+  const Verdict frozen = freezing_.verdict();
+  std::vector<Check> checks{
       {"axes", axes},
       {"heading", heading},
       {"clock", clock},
@@ -111,6 +127,7 @@ std::vector<Check> Examination::checks(std::optional<float> shared_scale) const 
       {"ranges", placement.ranges},
       {"blind sector", sectors},
       {"classes", classes},
+      {"sizes", unless(is_misplaced || classes.is_fault(), first_of({sizes_.objects(), sizes_.own()}))},
       {"reach", unless(is_misplaced || sectors.is_fault() || classes.is_fault(), coverage_.reach())},
       {"enrolment",
        unless(is_misplaced || reference_point.is_fault(), first_of({body_.station(), coverage_.thinning()}))},
@@ -118,6 +135,9 @@ std::vector<Check> Examination::checks(std::optional<float> shared_scale) const 
       {"object velocities",
        unless(shared_scale || placement.ranges.is_fault(),
               first_of({motion_.object_velocities(), unless(axes.is_fault(), motion_.object_speeds())}))}};
+  for (Check& check : checks) check.verdict = unless(frozen.is_fault(), check.verdict);
+  checks.push_back({"frozen", frozen});
+  return checks;
 }
 
 }  // namespace harborline::diagnosis

@@ -2,9 +2,11 @@
 
 #include "diagnosis/body.h"
 #include "diagnosis/coverage.h"
+#include "diagnosis/freezing.h"
 #include "diagnosis/motion.h"
 #include "diagnosis/placement.h"
 #include "diagnosis/ranges.h"
+#include "diagnosis/sizes.h"
 
 namespace harborline::diagnosis {
 
@@ -12,6 +14,9 @@ struct Check {
   const char* name;
   Verdict verdict;
 };
+
+// The fault that best explains the others. Nothing if there is none.
+std::optional<Verdict> likeliest_fault(std::span<const Check> checks);
 
 // Everything learnt of one sender, in bounded memory.
 class Examination {
@@ -32,12 +37,14 @@ class Examination {
  private:
   Sender sender_;
   MotionCheck motion_;
+  FreezeCheck freezing_;
   AxesCheck axes_;
   ClockCheck clock_;
   BodyCheck body_;
   PlacementCheck placement_;
   RangeCheck ranges_;
   CoverageCheck coverage_;
+  SizeCheck sizes_;
 };
 
 }  // namespace harborline::diagnosis

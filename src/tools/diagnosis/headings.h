@@ -16,7 +16,15 @@ class HeadingCheck {
   Verdict verdict() const;
 
  private:
+  // Of the headings that a convention would turn far, those that it puts right, and those that are right as
+  // they are.
+  struct Contest {
+    float won = 0;
+    float lost = 0;
+  };
+
   std::array<float, kConventions> fits_{};
+  std::array<Contest, kConventions> contests_{};
   Votes errors_deg_;
 };
 

@@ -195,8 +195,12 @@ PlacementCheck::Verdicts PlacementCheck::verdicts() const {
     const Votes::Peak x = first.peak(8);
     const Votes::Peak y = second.peak(8);
     const float least_m = &first == &forward_m_ && std::abs(y.value) < kMatchM ? kLeastShiftM : kLeastDriftM;
-    propose(verdicts.shift, std::min(x.votes, y.votes),
-            norm({x.value, y.value}) >= std::max(least_m, kLeastSigmas * sigma_m_),
+    const float shift_m = norm({x.value, y.value});
+    const bool is_large = shift_m >= std::max(least_m, kLeastSigmas * sigma_m_);
+    const bool is_doubtful =
+        is_large && std::min(x.votes, y.votes) >= most && may_be_a_drift(shift_m, sigma_m_, matched_);
+    if (is_doubtful) verdicts.shift = Verdict::doubtful();
+    propose(verdicts.shift, std::min(x.votes, y.votes), is_large && !is_doubtful,
             two_ways({x.value, y.value}, words) + cure);
   };
   const Votes::Peak scale = scales_.peak(2);
@@ -212,7 +216,8 @@ PlacementCheck::Verdicts PlacementCheck::verdicts() const {
   propose(verdicts.lag, lag.votes, std::abs(lag.value) >= kLeastLagS,
           fmt::format("its times are {:.2f} s {} the other vehicles', by where it puts moving objects",
                       std::abs(lag.value), lag.value > 0 ? "ahead of" : "behind"));
-  if (chosen != nullptr) *chosen = Verdict::faulty(fault);
+  if (chosen != nullptr)
+    *chosen = Verdict::faulty(fault, chosen == &verdicts.lag ? Fault::kLate : Fault::kOutOfPlace);
   return verdicts;
 }
 

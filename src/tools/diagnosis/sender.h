@@ -11,6 +11,14 @@ inline constexpr Duration kMemory = 1250ms;
 // A position drifts slowly, so a short drive is one sample of it. One vehicle in 5,000 is this far out.
 inline constexpr float kLeastSigmas = 3.75F;
 
+// Among thousands of vehicles some are that far out, for a while. So an error that a drift could give is no
+// fault until it has outlasted one, over about 20 s of looks, or has turned with the vehicle.
+inline bool may_be_a_drift(float error_m, float sigma_m, float looks) {
+  constexpr float kMostSigmas = 6;
+  constexpr float kLongestLooks = 40;
+  return std::abs(error_m) < kMostSigmas * sigma_m && looks < kLongestLooks;
+}
+
 // One report, placed on a plane.
 struct Fix {
   Report report;

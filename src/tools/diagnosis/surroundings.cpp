@@ -31,6 +31,8 @@ void merge(const Reference& next, std::vector<Reference>& references) {
                                               (1 / static_cast<float>(same->support() + 1));
   if (same->listed_by == 0) same->object = next.object;
   same->object.offset = mean;
+  if ((next.listed_by & ~same->listed_by) != 0 && same->sizes.size() < kSizesKept)
+    same->sizes.push_back(next.object.size);
   same->listed_by |= next.listed_by;
   same->body_of |= next.body_of;
 }
@@ -74,7 +76,7 @@ std::vector<Reference> surroundings_of(const Sender& sender, std::span<const Sen
     for (const Fix& earlier :
          std::span(neighbour.recent).last(neighbour.thinned ? neighbour.recent.size() : 1))
       append_as_seen_from(now, earlier, listed);
-    for (const Detection& object : listed) merge({object, 1U << index}, references);
+    for (const Detection& object : listed) merge({object, 1U << index, 0, {object.size}}, references);
   }
   return references;
 }

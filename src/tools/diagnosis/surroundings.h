@@ -1,6 +1,8 @@
 // What a sender's neighbours say is around it. Places are from its own position, by true north.
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <bit>
 #include <span>
 
@@ -13,11 +15,15 @@ inline constexpr std::size_t kMostNeighbours = 8;
 // Two honest vehicles place one object within this.
 inline constexpr float kSamePlaceM = 1.2F;
 
+// Two of them outvote a faulty one.
+inline constexpr std::size_t kSizesKept = 3;
+
 // An object that neighbours list, or a neighbour itself, at the time of the sender's latest report.
 struct Reference {
   Detection object;             // As the nearest of them lists it, at the mean of their places.
   std::uint32_t listed_by = 0;  // A bit for each neighbour.
   std::uint32_t body_of = 0;    // The same, for one that says it is here itself.
+  absl::InlinedVector<Size, kSizesKept> sizes{};  // As the nearest few of its listers give it.
 
   int support() const { return std::popcount(listed_by | body_of); }
 };

@@ -1,1 +1,1 @@
-harborline_library(drive hl_admin hl_client hl_link hl_records)
+harborline_library(drive hl_admin hl_binding hl_client hl_link hl_records)

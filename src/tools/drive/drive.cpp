@@ -8,10 +8,12 @@
 #include <utility>
 
 #include "base/counted.h"
+#include "base/one_instant.h"
 #include "base/progress.h"
 #include "drive/feed_log.h"
 #include "drive/garage.h"
 #include "link/operator_client.h"
+#include "records/radio_gaps.h"
 #include "records/report_reader.h"
 
 namespace harborline::drive {
@@ -46,6 +48,40 @@ void on_interruption(void (*handler)(int)) {
   }
 }
 
+bool mentions_a_gateways_field(const std::filesystem::path& recording) {
+  records::LineReader lines(recording);
+  while (const std::optional<records::Line> line = lines.next()) {
+    for (const std::string_view key : {"\"partial_sector\"", "\"cut_short\"", "\"follows_loss\""}) {
+      if (line->text.find(key) != std::string_view::npos) return true;
+    }
+  }
+  return false;
+}
+
+// The first report of each vehicle that will need a gateway, as far as a look ahead shows that. It spares the
+// cluster a publication for each of them while reports are being timed.
+std::vector<RecordedReport> firsts_of_the_carried(const Options& options) {
+  if (options.reports == "-" || !is_regular_file(options.reports) ||
+      !mentions_a_gateways_field(options.reports))
+    return {};
+  std::map<std::string, RecordedReport> firsts;
+  std::set<std::string> carried;
+  records::ReportReader reader(options.reports, options.arrivals);
+  for (RecordedReport recorded;;) {
+    try {
+      if (!reader.next(recorded)) break;
+      if (needs_a_gateway(recorded.report)) carried.insert(recorded.vehicle);
+      firsts.try_emplace(recorded.vehicle, recorded);
+    } catch (const records::BrokenLine&) {
+      continue;  // It is named when it is played.
+    }
+  }
+  std::vector<RecordedReport> found;
+  found.reserve(carried.size());
+  for (const std::string& vehicle : carried) found.push_back(firsts.at(vehicle));
+  return found;
+}
+
 struct Tally {
   std::uint64_t deliveries = 0;
   std::uint64_t fresh = 0;
@@ -66,6 +102,7 @@ class Run {
         garage_(directory_, cluster_, registry_, fleet_) {}
 
   bool play() {
+    garage_.carry(firsts_of_the_carried(options_));
     std::vector<RecordedReport> opening = read_opening();
     if (opening.empty() && broken_lines_.count() > 0)
       throw Error("{}: no line is a report", options_.reports.string());
@@ -82,11 +119,6 @@ class Run {
     if (reader_.unbound_lines() > 0)
       fmt::print(stderr, "It passed over {} of unbound senders, which only a gateway can carry.\n",
                  counted(reader_.unbound_lines(), "line"));
-    if (partial_sectors_ > 0)
-      fmt::print(stderr,
-                 "It sent {} without their \"partial_sector\", which only a gateway can pass on. So a sender "
-                 "may be flagged for what lies off its declared ground. `replay` goes by that ground.\n",
-                 counted(partial_sectors_, "line"));
     return log_.is_whole() && left_out_ == 0;
   }
 
@@ -116,11 +148,11 @@ class Run {
     link::OperatorClient operators(directory_);
     operators.require_any_node();
     garage_.publish();
-    operators.subscribe({.stored_since = read_clocks().wall},
+    operators.subscribe({.stored_since = read_clocks().wall, .ground = options_.fleet.wants_ground},
                         [this](NodeId, Record&& record) { log_.on_feed(record); });
     fleet_.wait();
 
-    const Now now = read_clocks();
+    const Now now = read_one_instant();
     start_ = now.mono + kCountdown;
     first_arrival_ = opening.front().arrives;
     shift_ = now.wall + kCountdown - first_arrival_;
@@ -146,9 +178,9 @@ class Run {
       std::this_thread::sleep_until(due - kReadAhead + kLogEvery);
     }
     const VehicleId vehicle = garage_.enrol(recorded);
+    const bool skips_a_number = gaps_[vehicle].is_after_gap(recorded.report.measured);
     recorded.report.measured += shift_;
-    partial_sectors_ += recorded.report.sector_is_partial ? 1 : 0;
-    fleet_.submit(vehicle, std::move(recorded.report), due);
+    fleet_.submit(vehicle, std::move(recorded.report), due, skips_a_number);
   }
 
   void log_deliveries(const std::stop_token& stop) {
@@ -193,7 +225,7 @@ class Run {
   Duration shift_{};  // From the recording's time of day to this machine's.
   records::BrokenLines broken_lines_;
   std::uint64_t left_out_ = 0;  // Sound lines, for their vehicles' names or enrolments.
-  std::uint64_t partial_sectors_ = 0;
+  absl::flat_hash_map<VehicleId, records::RadioGaps> gaps_;
   Tally tally_;
 };
 

@@ -38,20 +38,37 @@ std::string_view Garage::field_against(const cluster::Enrolment& enrolled, const
   return report.profile && *report.profile != enrolled.profile ? "enrolled_profile" : "";
 }
 
-VehicleId Garage::enrol(const RecordedReport& report) {
-  if (const auto known = vehicles_.find(report.vehicle); known != vehicles_.end()) return known->second;
+cluster::Enrolment Garage::enrolment_of(const RecordedReport& first) {
+  return registry_.enrol({registry_.name_as_enrolled(first.vehicle), first.group, first.make, first.station,
+                          first.thinned, first.profile.value_or(SensorProfile{})});
+}
+
+void Garage::carry(std::span<const RecordedReport> firsts) {
+  std::vector<VehicleId> vehicles;
+  for (const RecordedReport& first : firsts) {
+    if (!fault_in(first)) vehicles.push_back(vehicle_id(enrolment_of(first).name));
+  }
+  carrier_.take_on(vehicles);
+}
+
+VehicleId Garage::enrol(const RecordedReport& report, bool declines_objects) {
+  const auto known = vehicles_.find(report.vehicle);
+  const bool is_known = known != vehicles_.end();
+  if (is_known && (!needs_a_gateway(report.report) || carrier_.carries(known->second))) return known->second;
+  const cluster::Enrolment enrolment =
+      is_known ? registry_.find(known->second).value() : enrolment_of(report);
+  const VehicleId vehicle = vehicle_id(enrolment.name);
+  if (needs_a_gateway(report.report) && !carrier_.carries(vehicle)) carrier_.take_on({&vehicle, 1});
+
   const City& city = *cluster_->city;
   std::optional<wire::Steering> steering;
   if (const auto segment = city.segment_at(city.plane().to_plane(report.report.position))) {
     const RegionId region = city.segment(*segment).region;
     steering = {.region = region, .contacts = cluster_->contacts_of(region)};
   }
-  const cluster::Enrolment enrolment =
-      registry_.enrol({registry_.name_as_enrolled(report.vehicle), report.group, report.make, report.station,
-                       report.thinned, report.profile.value_or(SensorProfile{})});
   const wire::Credentials credentials = issuer_.credentials_of(enrolment);
-  fleet_.enrol(credentials, std::move(steering));
-  const VehicleId vehicle = vehicle_id(enrolment.name);
+  fleet_.enrol(carrier_.carries(vehicle) ? carrier_.credentials_of(vehicle) : credentials,
+               std::move(steering), declines_objects);
   if (cluster_->is_revoked(vehicle, credentials.certificate.key))
     fmt::print(stderr, "{} is revoked. Its reports are sent and logged, and no node should answer them.\n",
                enrolment.name);

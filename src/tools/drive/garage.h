@@ -4,6 +4,7 @@
 
 #include "client/fleet.h"
 #include "cluster/registry.h"
+#include "drive/carrier.h"
 
 namespace harborline::drive {
 
@@ -15,14 +16,18 @@ class Garage {
 
   // Why the report's vehicle can't be enrolled as it says, if it can't.
   std::optional<std::string> fault_in(const RecordedReport& report);
+  // Has a gateway carry the vehicles of these first reports from the start. Throws Error.
+  void carry(std::span<const RecordedReport> firsts);
   // A new vehicle is pointed at the nodes of the region where it stands, as if it had driven there.
-  VehicleId enrol(const RecordedReport& report);
+  // One that turns out to need a gateway gets it now, which takes a publication.
+  VehicleId enrol(const RecordedReport& report, bool declines_objects = false);
   // Tells the cluster the names of the vehicles that are new to it. Every node then reads a new cluster file,
   // so don't call it while reports are being timed.
   void publish();
   std::size_t size() const { return vehicles_.size(); }
 
  private:
+  cluster::Enrolment enrolment_of(const RecordedReport& first);
   std::string_view field_against(const cluster::Enrolment& enrolled, const RecordedReport& report);
 
   const cluster::Directory& directory_;
@@ -30,6 +35,7 @@ class Garage {
   cluster::Registry& registry_;
   cluster::Issuer issuer_;
   client::Fleet& fleet_;
+  Carrier carrier_{directory_};
   absl::flat_hash_map<std::string, VehicleId> vehicles_;
   bool any_unlisted_ = false;
 };

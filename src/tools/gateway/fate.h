@@ -10,6 +10,7 @@ namespace harborline::gateway {
 enum class Fate : std::uint8_t {
   kReported,
   kSegment,
+  kMerged,
   kRepeated,
   kOtherService,
   kWarmingUp,
@@ -31,23 +32,15 @@ enum class Fate : std::uint8_t {
 };
 
 inline constexpr std::array<std::string_view, static_cast<std::size_t>(Fate::kLast) + 1> kFateNames{
-    "reported",
-    "segment",
-    "repeated",
-    "other_service",
-    "warming_up",
-    "malformed",
-    "wrong_format",
-    "unusable",
-    "late",
-    "early",
-    "unbound",
-    "overloaded",
-    "certificate_not_seen",
-    "unknown_issuer",
-    "certificate_out_of_date",
-    "not_permitted",
-    "bad_signature"};
+    "reported",       "segment",
+    "merged",         "repeated",
+    "other_service",  "warming_up",
+    "malformed",      "wrong_format",
+    "unusable",       "late",
+    "early",          "unbound",
+    "overloaded",     "certificate_not_seen",
+    "unknown_issuer", "certificate_out_of_date",
+    "not_permitted",  "bad_signature"};
 
 // Its sender is then only a claim.
 constexpr bool is_unverified(Fate fate) { return fate >= Fate::kCertificateNotSeen; }

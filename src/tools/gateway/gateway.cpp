@@ -6,6 +6,7 @@
 #include <nlohmann/json.hpp>
 #include <shared_mutex>
 
+#include "base/one_instant.h"
 #include "gateway/config.h"
 #include "gateway/key_files.h"
 #include "gateway/pages.h"
@@ -146,7 +147,7 @@ class Gateway {
   }
 
   void take(ByteView message, Origin origin, std::size_t input, Pulse& pulse) {
-    Parcel parcel = term_->sorter.sort(message, std::move(origin), read_clocks());
+    Parcel parcel = term_->sorter.sort(message, std::move(origin), read_one_instant());
     parcel.input = input;
     if (parcel.sender.is_bound() && pulse.follows_silence(parcel.sender.number, parcel.arrived))
       commons_.losses.note_on_input(input, parcel.arrived);

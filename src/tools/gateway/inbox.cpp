@@ -7,6 +7,8 @@ namespace {
 constexpr Duration kSuspectFor = 5s;
 // A topic may name a tile, so a fleet goes through many. More holds more memory.
 constexpr std::size_t kMostKnownOrigins = 1 << 16;
+// Senders whose shed messages wait to be placed. Any more mark every road.
+constexpr std::size_t kMostShed = 1 << 14;
 
 // A port is too easily changed to count.
 std::size_t hash_of(const Origin& origin) {
@@ -77,6 +79,11 @@ void Inbox::take(std::size_t most, Instant now, std::vector<Parcel>& out) {
   }
 }
 
+absl::flat_hash_set<SenderKey> Inbox::take_shed() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(shed_, {});
+}
+
 bool Inbox::is_empty() const {
   const std::lock_guard lock(mutex_);
   return bound_.parcels.empty() && suspect_.parcels.empty() && unbound_.parcels.empty();
@@ -84,7 +91,11 @@ bool Inbox::is_empty() const {
 
 void Inbox::shed(const Parcel& parcel, Instant now) {
   ++overloaded_;
-  losses_.note_drop(now);
+  if (shed_.size() < kMostShed) {
+    shed_.insert(parcel.sender);
+  } else {
+    losses_.note_drop(now);
+  }
   if (parcel.sender.is_bound()) losses_.note(parcel.sender.number, now);
 }
 

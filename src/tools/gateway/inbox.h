@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 
 #include "gateway/losses.h"
@@ -25,6 +27,8 @@ class Inbox {
   void add(Parcel parcel);
   // Replaces `out` with the oldest.
   void take(std::size_t most, Instant now, std::vector<Parcel>& out);
+  // The senders of those that it has had no time or room for, since the last call.
+  absl::flat_hash_set<SenderKey> take_shed();
   bool is_empty() const;
   // A forgery came from there.
   void suspect(const Origin& origin, Instant now);
@@ -56,6 +60,7 @@ class Inbox {
   absl::flat_hash_map<std::size_t, Instant> known_origins_;
   std::array<Instant, 64> other_origins_{};
   absl::flat_hash_map<SenderKey, int> waiting_;  // In bound_.
+  absl::flat_hash_set<SenderKey> shed_;
   std::atomic<std::uint64_t> overloaded_ = 0;
 };
 

@@ -33,11 +33,18 @@ void Lacks::note(LatLon place, float within_m, Instant now) {
   }
   if (nearest_m == kOffMapM) return;
   for (const auto& [apart_m, road] : near) {
-    if (apart_m > reach_m()) continue;
-    Lack& lack = lacks_.try_emplace(road, Lack{now}).first->second;
-    lack.times = 2;
-    next_due_ = std::min(next_due_, lack.tell_at);
+    if (apart_m <= reach_m()) note_on(road, now);
   }
+}
+
+void Lacks::note_anywhere(Instant now) {
+  for (std::size_t road = 0; road < lines_.size(); ++road) note_on(road, now);
+}
+
+void Lacks::note_on(std::size_t road, Instant now) {
+  Lack& lack = lacks_.try_emplace(road, Lack{now}).first->second;
+  lack.times = 2;
+  next_due_ = std::min(next_due_, lack.tell_at);
 }
 
 std::vector<std::size_t> Lacks::take_due(Instant now) {

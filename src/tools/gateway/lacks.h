@@ -19,6 +19,8 @@ class Lacks {
 
   // They were within so far of this place.
   void note(LatLon place, float within_m, Instant now);
+  // Nothing says where they were.
+  void note_anywhere(Instant now);
   // The roads whose regions are now to be told. Each lack is told twice.
   std::vector<std::size_t> take_due(Instant now);
   Instant next_due() const { return next_due_; }
@@ -33,6 +35,8 @@ class Lacks {
     Instant tell_at;
     int times = 0;
   };
+
+  void note_on(std::size_t road, Instant now);
 
   Plane plane_;
   std::vector<Line> lines_;

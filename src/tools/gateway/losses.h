@@ -35,7 +35,7 @@ class Losses {
   }
   Instant last(std::size_t member) const { return std::max(last_.load(), of_members_[member].load()); }
 
-  // The gateway itself had no time or room for a message, whoever sent it.
+  // The gateway itself had no room for a message, and can't tell whose it was.
   void note_drop(Instant now) { last_drop_ = now; }
   Instant last_drop() const { return last_drop_; }
 

@@ -3,6 +3,7 @@
 #include "base/contains.h"
 #include "base/socket_address.h"
 #include "base/text_hash.h"
+#include "gateway/recent_signers.h"
 #include "v2x/omissions.h"
 
 namespace harborline::gateway {
@@ -84,7 +85,7 @@ struct Shard::Sender final : client::Driver {
 
   // Of the list that it has just given. Only time in which it is heard uses up a warm-up.
   bool may_pass_on_hearsay() {
-    if (member == nullptr || member->outfit.format == v2x::Format::kSdsm) return false;
+    if (member == nullptr || !is_cpm(member->outfit.format)) return false;
     const Duration gap = shard.now_.mono - std::exchange(listed, shard.now_.mono).value_or(shard.now_.mono);
     const Duration step = gap < kBreak ? gap : kWarmUp / 10;
     if (translator.knows_sensors() && !std::exchange(knew_sensors, true)) {
@@ -173,8 +174,9 @@ struct Shard::Sender final : client::Driver {
   v2x::Omissions omissions;
   Trail trail;
   std::size_t incomplete_lists = 0;
-  std::unique_ptr<client::Core> core;     // From its first report.
-  std::uint64_t withdrawal = 0;           // That its core tells the nodes of.
+  std::unique_ptr<client::Core> core;  // From its first report.
+  std::uint64_t withdrawal = 0;        // That its core tells the nodes of.
+  RecentSigners signers;
   Instant alarm = Instant::max();         // Its earliest entry in alarms_.
   std::array<std::size_t, 16> digests{};  // Of its last messages, so that copies cost no check of a seal.
   std::size_t messages = 0;
@@ -259,7 +261,7 @@ Shard::Outcome Shard::receive(const Parcel& parcel) {
   if (const auto& seal = parcel.envelope.seal) {
     if (parcel.sender.is_bound() && parcel.bytes->size() > Trail::kMostBytes)
       return {Fate::kUnusable, "it is signed and over 64 KiB, which could not be kept as evidence"};
-    if (const auto refusal = check_seal(*seal)) {
+    if (const auto refusal = check_seal(*seal, service_of(parcel.envelope.syntax))) {
       // A certificate comes only once a second. Until then its messages are worth as much as unsigned ones.
       if (refusal->fate == Fate::kCertificateNotSeen && commons_.takes_unbound)
         receive_as({SenderKey::kUnproven, raw(seal->signer)}, parcel, digest);
@@ -275,6 +277,7 @@ Shard::Outcome Shard::receive_as(SenderKey key, const Parcel& parcel, std::size_
   Sender& sender = newcomer ? *newcomer : *known->second;
   if (key.is_bound() && std::exchange(sender.withdrawal, parcel.withdrawal) != parcel.withdrawal)
     end_run(sender);
+  if (key.is_bound() && parcel.signers) sender.signers.note(*parcel.signers, now_.mono);
   sender.inputs |= Losses::Inputs{1} << parcel.input % Losses::kInputs;
   Outcome outcome = translate(parcel, sender);
   if (newcomer && (sender.member != nullptr || sender.has_room)) {
@@ -286,8 +289,8 @@ Shard::Outcome Shard::receive_as(SenderKey key, const Parcel& parcel, std::size_
   return outcome;
 }
 
-std::optional<Shard::Outcome> Shard::check_seal(const geonet::Seal& seal) {
-  const geonet::Verdict verdict = verifier_.verify(seal, time_.time_at(now_));
+std::optional<Shard::Outcome> Shard::check_seal(const geonet::Seal& seal, geonet::Service purpose) {
+  const geonet::Verdict verdict = verifier_.verify(seal, time_.time_at(now_), purpose);
   if (verdict == geonet::Verdict::kValid) return std::nullopt;
   return Outcome{
       static_cast<Fate>(raw(Fate::kCertificateNotSeen) + raw(verdict) -
@@ -304,13 +307,14 @@ Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
       sender.translator.translate(parcel.envelope, time_.time_at(now_), [&](WallTime date) {
         dated = date;
         untimely = check_date(date, sender);
-        // An SDSM may give only its seconds, which come round again.
+        // A message may give only its seconds, which come round again.
         if (!untimely && seal && seal->made + kMostMisdating < date)
           untimely = check_date(seal->made, sender);
         if (!untimely && seal && sender.member != nullptr)
           sender.trail.add(date, *parcel.bytes, verifier_.signer_of(*seal).bytes, now_.mono);
         return !untimely;
       });
+  if (translation.outcome == Translation::kOtherService) return {Fate::kOtherService};
   // Noise must not take a sender's room.
   const bool is_noise =
       translation.outcome == Translation::kRefused && translation.flaw == Translation::kMalformed;
@@ -335,6 +339,7 @@ Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
     sender.trail.keep(std::min(dated, translation.report.measured));
     return report(translation, parcel.arrived, sender);
   }
+  if (translation.outcome == Translation::kMerged) return {Fate::kMerged};
   return {translation.outcome == Translation::kSegment ? Fate::kSegment : Fate::kRepeated};
 }
 
@@ -369,21 +374,19 @@ std::optional<Shard::Outcome> Shard::check_date(WallTime date, Sender& sender) {
 Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sender& sender) {
   Report& report = translation.report;
   // Its objects must show meanwhile, so it goes as a stranger, who is a vehicle just if it has a size.
-  const bool is_doubted = sender.may_pass_on_hearsay();
+  const bool is_doubted = translation.is_list && sender.may_pass_on_hearsay();
   if (is_doubted && !commons_.takes_unbound) return {Fate::kWarmingUp};
   if (sender.member != nullptr) {
     if (is_doubted != is_unbound(sender.id)) {
       end_run(sender);
       sender.id = is_doubted ? sender.id_as_a_stranger() : sender.member->id();
     }
-    if (is_doubted)
-      report.size = sender.member->outfit.station == Station::kVehicle
-                        ? size_or_typical(report.size, ObjectClass::kCar)
-                        : Size{};
+    if (is_doubted && sender.member->outfit.station == Station::kVehicle) v2x::give_a_length(report);
+    if (is_doubted && sender.member->outfit.station == Station::kRoadside) report.size = {};
     if (is_doubted && translation.farthest_m > kFarthestRumourM)
       lacks_.note(report.position, translation.farthest_m + kStrayM, now_.mono);
     sender.omissions.note(translation);
-    report.follows_loss = sender.member->thinned && follows_loss(sender);
+    report.follows_loss |= sender.member->thinned && follows_loss(sender);
   }
   if (const auto fault = submit(report, arrived, sender)) return {Fate::kUnusable, std::string(*fault)};
   tally_.unbound_reports += sender.member == nullptr ? 1 : 0;
@@ -409,14 +412,10 @@ void Shard::end_waits() {
   }
 }
 
-Instant Shard::last_loss(const Sender& sender) const {
-  const Losses& losses = commons_.losses;
-  return sender.member == nullptr ? losses.last_drop()
-                                  : std::max(losses.last(sender.key.number), losses.last_on(sender.inputs));
-}
-
 bool Shard::follows_loss(const Sender& sender) const {
-  return sender.reported <= last_loss(sender) + kLossIsToldFor ||
+  const Losses& losses = commons_.losses;
+  return sender.reported <=
+             std::max(losses.last(sender.key.number), losses.last_on(sender.inputs)) + kLossIsToldFor ||
          (sender.came_late && commons_.losses.was_stalled(sender.core->steering().region, *sender.came_late));
 }
 
@@ -433,6 +432,7 @@ std::optional<std::string_view> Shard::submit(const Report& report, Instant due,
   }
   sender.core->set_clock_is_seconded(time_.offset() == 0s &&
                                      commons_.nodes.seconders().are_enough(now_.mono));
+  sender.core->set_signers(sender.signers.at(now_.mono));
   const auto fault = sender.core->submit(report, due, corrected_now());
   if (!fault) sender.unsettled.push_back(report.position);
   set_alarm(sender);
@@ -447,19 +447,27 @@ void Shard::end_run(Sender& sender) {
   sender.came_late.reset();
 }
 
-// A dropped message was never read, so it is taken for that of any sender that is overdue.
+// It lay within reach of its sender's last place. With none, it may have been on any road.
+void Shard::note_shed(SenderKey key, Instant now) {
+  if (!key.is_bound() && !commons_.takes_unbound) return;
+  const auto known = senders_.find(key);
+  if (known == senders_.end() || !known->second->core) {
+    unplaced_ = now;
+  } else if (const Sender& sender = *known->second; !sender.is_refused) {
+    const auto silent_s = static_cast<float>(seconds(now - sender.reported));
+    lacks_.note(sender.position, sender.farthest_m + kStrayM * std::max(silent_s, 1.0F), now);
+  }
+}
+
 void Shard::find_lacks() {
   find_lacks_at_ = now_.mono + kFindLacksEvery;
-  const Instant dropped = commons_.losses.last_drop();
-  const bool is_dropping = now_.mono - dropped < Lacks::kTellEvery;
-  if (!is_dropping && tally_.unbound_senders == 0) return;
+  if (now_.mono - std::max(unplaced_, commons_.losses.last_drop()) < Lacks::kTellEvery)
+    lacks_.note_anywhere(now_.mono);
+  if (tally_.unbound_senders == 0) return;
   for (const auto& [key, sender] : senders_) {
-    if ((key.is_bound() && !is_dropping) || !sender->core) continue;
-    const Duration silent = now_.mono - sender->reported;
-    const bool is_unheard = is_dropping && silent > kDeadline && silent < kUnboundAreKeptFor &&
-                            std::min(dropped, last_loss(*sender)) > sender->reported;
-    const bool is_unanswered = is_stranger(sender->id) && now_.mono - kDeadline > sender->awaited_since;
-    if ((is_unheard || is_unanswered) && !sender->is_refused) sender->note_lack();
+    if (!key.is_bound() && sender->core && now_.mono - kDeadline > sender->awaited_since &&
+        !sender->is_refused)
+      sender->note_lack();
   }
 }
 

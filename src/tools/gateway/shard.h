@@ -34,6 +34,8 @@ class Shard {
   Fate take(const Parcel& parcel, Now now);
   void on_datagram(ByteView datagram, Now now);
   // Call it by next_deadline.
+  // A message of that sender was dropped unread.
+  void note_shed(SenderKey key, Instant now);
   void tick(Now now);
   Instant next_deadline() const;
 
@@ -59,12 +61,11 @@ class Shard {
   Outcome receive(const Parcel& parcel);
   Outcome receive_as(SenderKey key, const Parcel& parcel, std::size_t digest);
   void complain(const Parcel& parcel, Fate fate, std::string cause);
-  std::optional<Outcome> check_seal(const geonet::Seal& seal);
+  std::optional<Outcome> check_seal(const geonet::Seal& seal, geonet::Service purpose);
   Outcome translate(const Parcel& parcel, Sender& sender);
   std::optional<Outcome> check_date(WallTime date, Sender& sender);
   Outcome report(v2x::Translation& translation, Instant arrived, Sender& sender);
   void end_waits();
-  Instant last_loss(const Sender& sender) const;
   bool follows_loss(const Sender& sender) const;
   std::optional<std::string_view> submit(const Report& report, Instant due, Sender& sender);
   void end_run(Sender& sender);
@@ -94,6 +95,7 @@ class Shard {
   absl::flat_hash_map<SenderKey, std::unique_ptr<Sender>> senders_;
   Lacks lacks_{key_->roads};
   Instant find_lacks_at_;
+  Instant unplaced_{-1h};  // When it last shed a message that could have come from anywhere.
   absl::flat_hash_map<std::size_t, std::unique_ptr<Sender>> at_roads_;  // Listeners that tell of those.
   absl::flat_hash_map<wire::RunId, Sender*> by_run_;
   std::priority_queue<Alarm, std::vector<Alarm>, std::greater<>> alarms_;

@@ -1,6 +1,14 @@
 #include "gateway/sorter.h"
 
 namespace harborline::gateway {
+namespace {
+
+std::optional<std::size_t> signer_of(const geonet::Seal& seal, const roster::Bindings& pseudonyms,
+                                     WallTime now) {
+  return pseudonyms.by_pseudonym(seal.signer, std::max(now, seal.made));
+}
+
+}  // namespace
 
 Sorter::Sorter(const roster::GatewayKey& key, bool checks_seals)
     : key_(key), channels_(key.members), checks_seals_(checks_seals) {}
@@ -30,15 +38,16 @@ Parcel Sorter::sort(ByteView bytes, Origin origin, Now now) const {
                            : envelope.seal ? SenderKey{SenderKey::kPseudonym, raw(envelope.seal->signer)}
                                            : SenderKey{SenderKey::kStation, envelope.station_id};
   const std::uint64_t withdrawal = sender.is_bound() ? pseudonyms->withdrawal_of(sender.number) : 0;
-  return {std::move(kept), std::move(envelope), sender, std::move(origin), now.mono, withdrawal};
+  const bool is_by_pseudonym =
+      sender.is_bound() && envelope.seal && signer_of(*envelope.seal, *pseudonyms, now.wall);
+  const auto signers = is_by_pseudonym ? pseudonyms->signers_of(envelope.seal->signer) : std::nullopt;
+  return {std::move(kept), std::move(envelope), sender, std::move(origin), now.mono, withdrawal, signers};
 }
 
 std::optional<std::size_t> Sorter::member_of(const v2x::Envelope& envelope, const Origin& origin,
                                              const roster::Bindings& pseudonyms, WallTime now) const {
   if (envelope.seal && checks_seals_) {
-    if (const auto member =
-            pseudonyms.by_pseudonym(envelope.seal->signer, std::max(now, envelope.seal->made)))
-      return member;
+    if (const auto member = signer_of(*envelope.seal, pseudonyms, now)) return member;
   }
   const auto* topic = std::get_if<std::string>(&origin);
   return topic != nullptr ? channels_.by_topic(*topic, envelope.station_id)

@@ -34,7 +34,9 @@ struct Parcel {
   SenderKey sender;  // With a seal, only a claim until that is verified.
   Origin origin;
   Instant arrived;
-  std::uint64_t withdrawal = 0;  // Its sender's latest, by the bindings that it was sorted by.
+  // These two are by the bindings that it was sorted by.
+  std::uint64_t withdrawal = 0;
+  std::optional<wire::Signers> signers{};
   std::size_t input = 0;
 };
 

@@ -1,5 +1,7 @@
 #include "gateway/worker.h"
 
+#include "base/one_instant.h"
+
 namespace harborline::gateway {
 namespace {
 
@@ -55,11 +57,11 @@ void Worker::run(const std::stop_token& stop, std::deque<UdpIntake>& ports) {
 
 bool Worker::turn(Instant began, std::deque<UdpIntake>& ports) {
   if (began - last_turn_.exchange(began) > kStall) losses_.note(began);
-  const auto on_datagram = [this](ByteView datagram) { shard_.on_datagram(datagram, read_clocks()); };
+  const auto on_datagram = [this](ByteView datagram) { shard_.on_datagram(datagram, read_one_instant()); };
   bool has_answers = true;
   for (int batch = 0; batch < kBatchesPerTurn && has_answers; ++batch)
     has_answers = socket_.receive(on_datagram);
-  shard_.tick(read_clocks());
+  shard_.tick(read_one_instant());
   bool has_input = false;
   for (UdpIntake& port : ports) has_input |= port.read();
   take_parcels(kMessagesPerTurn, began);
@@ -70,11 +72,12 @@ bool Worker::turn(Instant began, std::deque<UdpIntake>& ports) {
 void Worker::take_parcels(std::size_t most, Instant now) {
   inbox_.take(most, now, parcels_);
   for (const Parcel& parcel : parcels_) {
-    const Fate fate = shard_.take(parcel, read_clocks());
+    const Fate fate = shard_.take(parcel, read_one_instant());
     if (fate == Fate::kBadSignature) inbox_.suspect(parcel.origin, now);
     if (fate == Fate::kReported && parcel.sender.is_bound() && parcel.envelope.seal)
       inbox_.vouch_for(parcel.origin);
   }
+  for (const SenderKey sender : inbox_.take_shed()) shard_.note_shed(sender, now);
   socket_.flush();
 }
 

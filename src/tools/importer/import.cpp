@@ -13,8 +13,6 @@ constexpr std::size_t kHeadBytes = 200;
 
 void refuse_unconverted(const SourceText& source) {
   const std::string head = source.text.substr(0, kHeadBytes);
-  if (head.starts_with("\x1f\x8b"))
-    throw Error("{0}: it is compressed. Unpack it first: gunzip -k {0}", source.name);
   if (absl::StrContains(head, "<osm") || absl::StrContains(head, "OSMHeader")) {
     throw Error("{0}: make it GeoJSON first: osmium export --add-unique-id type_id {0} -o export.geojson",
                 source.name);
@@ -23,15 +21,15 @@ void refuse_unconverted(const SourceText& source) {
 
 }  // namespace
 
-City import_city(const SourceText& source, const Options& options) {
+City import_city(const SourceText& source, const Options& options, Account& account) {
   refuse_unconverted(source);
   const bool is_xml = source.text.find('<') < source.text.find('{');
   if (!is_xml && (options.sumo_polygons || options.sumo_origin)) {
     throw Error("{}: --polygons and --origin are only for a SUMO network", source.name);
   }
-  StreetMap map = is_xml ? read_sumo(source, options.sumo_polygons, options.sumo_origin)
-                         : read_open_street_map(source.text, source.name);
-  map.plan.segments = segments_from(std::move(map.streets), options.longest_segment_m);
+  StreetMap map = is_xml ? read_sumo(source, options.sumo_polygons, options.sumo_origin, account)
+                         : read_open_street_map(source.text, source.name, account);
+  map.plan.segments = segments_from(std::move(map.streets), options.longest_segment_m, account);
   if (map.plan.segments.empty()) {
     throw Error("{}: it has no roads for motor traffic{}", source.name,
                 is_xml ? "" : " (lines with a \"highway\" tag)");

@@ -11,7 +11,8 @@ struct Options {
   std::optional<LatLon> sumo_origin;
 };
 
-// XML is a SUMO network, and anything else an OpenStreetMap export. Throws Error, naming the source.
-City import_city(const SourceText& source, const Options& options = {});
+// XML is a SUMO network, and anything else an OpenStreetMap export. It notes what it leaves out or guesses.
+// Throws Error, naming the source.
+City import_city(const SourceText& source, const Options& options, Account& account);
 
 }  // namespace harborline::importer

@@ -86,11 +86,17 @@ class Chains {
     for (const auto& [a, b] : joins) join_if_short(a, b, longest_m);
   }
 
-  std::vector<Segment> segments() const {
+  std::vector<Segment> segments(Account& account) const {
     std::vector<Segment> found;
     for (std::size_t end = 0; end < far_end_.size(); ++end) {
-      if (joined_to_[end] == kNone && end < far_end_[end] && chain_m_[end] >= kShortestSegmentM)
+      if (joined_to_[end] != kNone || end >= far_end_[end]) continue;
+      if (chain_m_[end] >= kShortestSegmentM) {
         found.push_back(follow(end));
+      } else {
+        account.note(
+            fmt::format("scraps of under {} m that continue no street are left out", kShortestSegmentM),
+            streets_[end / 2].id);
+      }
     }
     return found;
   }
@@ -172,10 +178,10 @@ class Chains {
 
 }  // namespace
 
-std::vector<Segment> segments_from(std::vector<Street> streets, float longest_m) {
+std::vector<Segment> segments_from(std::vector<Street> streets, float longest_m, Account& account) {
   sort_by_id(streets);
   drop_opposite_directions(streets);
-  std::vector<Segment> segments = Chains(cut_long_ones(streets, longest_m), longest_m).segments();
+  std::vector<Segment> segments = Chains(cut_long_ones(streets, longest_m), longest_m).segments(account);
   for (Segment& segment : segments) {
     // Leaves room for the number of a repeated name, and cuts between characters.
     if (segment.name.size() + 10 > kMaxSegmentNameBytes) segment.name = fmt::format("{:.40}", segment.name);

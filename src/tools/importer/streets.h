@@ -1,6 +1,7 @@
 // Turns a source map's streets, of any length, into segments of a useful one.
 #pragma once
 
+#include "base/account.h"
 #include "city/plan.h"
 
 namespace harborline::importer {
@@ -25,6 +26,6 @@ struct StreetMap {
 // Keeps one direction of each two-way street, cuts long streets into equal parts ("id/1", "id/2"), and joins
 // short ones that continue each other. A segment takes the id of its longest part, so the order of the source
 // doesn't matter, and an edit renames only segments near it.
-std::vector<Segment> segments_from(std::vector<Street> streets, float longest_m);
+std::vector<Segment> segments_from(std::vector<Street> streets, float longest_m, Account& account);
 
 }  // namespace harborline::importer

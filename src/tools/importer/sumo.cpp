@@ -12,9 +12,10 @@
 #include "base/error.h"
 #include "base/wgs84.h"
 #include "city/levels.h"
-#include "city/tags.h"
+#include "city/structures.h"
 #include "importer/heights.h"
 #include "importer/lanes.h"
+#include "importer/utm.h"
 
 namespace harborline::importer {
 namespace {
@@ -80,22 +81,6 @@ class XmlFile {
   pugi::xml_document document_;
 };
 
-// Whether a word of a projection leaves it in metres, on WGS84 or a datum within two metres of it.
-bool fits_wgs84(const std::string& word) {
-  const std::pair<std::string, std::string> part = absl::StrSplit(word, '=');
-  const auto& [key, value] = part;
-  if (key == "+ellps" || key == "+datum") return value == "WGS84" || value == "GRS80" || value == "NAD83";
-  if (key == "+units" || key == "+vunits") return value == "m";
-  if (key == "+proj") return value == "utm";
-  if (key != "+towgs84")
-    return contains(std::array{"+zone", "+north", "+south", "+no_defs", "+type", "+wktext"}, key);
-  const std::vector<std::string> shifts = absl::StrSplit(value, ',');
-  return std::ranges::all_of(shifts, [](const std::string& text) {
-    double shift = 0;
-    return absl::SimpleAtod(text, &shift) && std::abs(shift) < 2;
-  });
-}
-
 bool is_projected(const XmlFile& file) {
   const std::string_view projection = file.root().child("location").attribute("projParameter").value();
   return !projection.empty() && projection != "!";
@@ -143,29 +128,25 @@ class Location {
   Location(const XmlFile& file, std::string_view remedy) {
     const pugi::xml_node node = file.root().child("location");
     const char* projection = node.attribute("projParameter").value();
-    const std::vector<std::string> words = words_of(projection);
-    const auto zone =
-        std::ranges::find_if(words, [](const std::string& word) { return word.starts_with("+zone="); });
-    if (!contains(words, "+proj=utm") || !std::ranges::all_of(words, fits_wgs84) || zone == words.end() ||
-        !absl::SimpleAtoi(zone->substr(zone->find('=') + 1), &zone_)) {
+    const std::optional<UtmZone> zone = utm_zone_of(projection);
+    if (!zone) {
       throw file.fault(node, fmt::format("its projection, '{:.200}', is not UTM in metres on WGS84. {}",
                                          projection, remedy));
     }
-    north_ = !contains(words, "+south");
+    zone_ = *zone;
     offset_ = file.point(node, node.attribute("netOffset").value());
   }
 
   LatLon on_earth(Point point) const {
     if (plane_) return plane_->to_lat_lon({static_cast<float>(point.x), static_cast<float>(point.y)});
     LatLon place;
-    GeographicLib::UTMUPS::Reverse(zone_, north_, point.x - offset_.x, point.y - offset_.y, place.lat,
-                                   place.lon);
+    GeographicLib::UTMUPS::Reverse(zone_.number, zone_.is_north, point.x - offset_.x, point.y - offset_.y,
+                                   place.lat, place.lon);
     return place;
   }
 
   std::optional<Plane> plane_;
-  int zone_ = 0;
-  bool north_ = true;
+  UtmZone zone_;
   Point offset_;
 };
 
@@ -181,9 +162,13 @@ bool carries(pugi::xml_node edge, std::initializer_list<const char*> kinds) {
   return std::any_of(lanes.begin(), lanes.end(), allows);
 }
 
+// Edges with a function are the insides of junctions, crossings and the like.
+bool is_normal(pugi::xml_node edge) {
+  return std::string_view(edge.attribute("function").as_string("normal")) == "normal";
+}
+
 Use use_of(pugi::xml_node edge) {
-  // Edges with a function are the insides of junctions, crossings and the like.
-  if (std::string_view(edge.attribute("function").as_string("normal")) != "normal") return Use::kNone;
+  if (!is_normal(edge)) return Use::kNone;
   if (carries(edge, {"passenger", "bus", "taxi", "truck", "delivery"})) return Use::kRoad;
   if (carries(edge, {"tram", "coach", "trailer", "motorcycle", "private", "emergency", "authority", "army",
                      "vip", "hov", "evehicle"}))
@@ -212,9 +197,15 @@ std::vector<Point> line_of(pugi::xml_node edge, const Junctions& junctions, cons
 
 // netconvert and polyconvert keep OpenStreetMap's tags as parameters.
 Feature with_tags_of(pugi::xml_node node) {
-  Feature feature;
-  for (const pugi::xml_node parameter : node.children("param"))
-    feature.properties[parameter.attribute("key").value()] = parameter.attribute("value").value();
+  Feature feature{.label = node.attribute("id").value()};
+  for (const pugi::xml_node parameter : node.children("param")) {
+    const std::string_view key = parameter.attribute("key").value();
+    std::string value = parameter.attribute("value").value();
+    // netconvert puts a space between the values of edges that it joins.
+    if (contains(std::array{"layer", "lanes", "highway", "bridge", "tunnel"}, key))
+      std::ranges::replace(value, ' ', ';');
+    feature.tags.add(key, value);
+  }
   return feature;
 }
 
@@ -225,13 +216,16 @@ struct Edge {
   std::vector<float> heights_m;
 };
 
-std::vector<Edge> edges_of(const XmlFile& file, const Location& location) {
+std::vector<Edge> edges_of(const XmlFile& file, const Location& location, Account& account) {
   Junctions junctions;
   for (const pugi::xml_node junction : file.root().children("junction"))
     junctions.emplace(junction.attribute("id").value(), junction);
   std::vector<Edge> edges;
   for (const pugi::xml_node node : file.root().children("edge")) {
     const Use use = use_of(node);
+    if (use != Use::kRoad && is_normal(node))
+      account.note("edges that are no roads for motor traffic make no segments",
+                   node.attribute("type").as_string("no type"));
     if (use == Use::kNone) continue;
     Edge& edge = edges.emplace_back(Edge{node, use, with_tags_of(node)});
     const std::vector<Point> line = line_of(node, junctions, file);
@@ -241,11 +235,17 @@ std::vector<Edge> edges_of(const XmlFile& file, const Location& location) {
   return edges;
 }
 
-std::vector<Way> ways_of(std::span<const Edge> edges, const XmlFile& file, const Location& location,
-                         const Plane& plane) {
+struct Ways {
+  std::vector<Way> kept;
+  std::vector<Way> streets;  // The roads among them, before short bridges are grounded.
+};
+
+Ways ways_of(std::span<const Edge> edges, const XmlFile& file, const Location& location, const Plane& plane,
+             Account& account) {
   std::vector<Way> ways;
   std::vector<std::vector<float>> heights_m;
   std::vector<Use> uses;
+  std::vector<const Edge*> sources;
   for (const Edge& edge : edges) {
     std::vector<Lane> lanes;
     for (const pugi::xml_node lane : edge.node.children("lane")) {
@@ -253,35 +253,47 @@ std::vector<Way> ways_of(std::span<const Edge> edges, const XmlFile& file, const
       lanes.push_back({on_plane(location.on_earth(file.shape(lane), file, lane), plane),
                        width_m > 0 ? std::min(width_m, kWidestWayM) : kUsualLaneM});
     }
-    append_ways(edge.feature, plane, ways);
-    lay_over(lanes, ways.back());
-    heights_m.push_back(edge.heights_m);
-    uses.push_back(edge.use);
+    append_ways(edge.feature, plane, ways, account);
+    while (sources.size() < ways.size()) {
+      lay_over(lanes, ways[sources.size()]);
+      heights_m.push_back(edge.heights_m);
+      uses.push_back(edge.use);
+      sources.push_back(&edge);
+    }
   }
   level_by_heights(ways, heights_m, uses);
 
   // As in OpenStreetMap, a path counts only as a footbridge. The edges' own lines show which ways join.
-  std::vector<Way> kept;
+  Ways found;
   std::vector<Way> joined;
-  for (std::size_t index = 0; index < edges.size(); ++index) {
+  for (std::size_t index = 0; index < ways.size(); ++index) {
     if (uses[index] == Use::kPath && ways[index].level <= 0) continue;
     joined.push_back(
-        {.line = on_plane(edges[index].feature.lines.front(), plane), .level = ways[index].level});
-    kept.push_back(std::move(ways[index]));
+        {.line = on_plane(sources[index]->feature.lines.front(), plane), .level = ways[index].level});
+    if (uses[index] == Use::kRoad) found.streets.push_back(ways[index]);
+    found.kept.push_back(std::move(ways[index]));
   }
   ground_short_bridges(joined);
-  for (std::size_t index = 0; index < kept.size(); ++index) kept[index].level = joined[index].level;
-  return kept;
+  for (std::size_t index = 0; index < joined.size(); ++index) found.kept[index].level = joined[index].level;
+  return found;
 }
 
 // A polygon's type is a tag too, as in "building" or "barrier.wall".
-void append_polygons(const XmlFile& file, const Location& networks, CityPlan& plan) {
+void append_polygons(const XmlFile& file, const Location& networks, std::span<const Way> streets,
+                     CityPlan& plan, Account& account) {
+  std::vector<Feature> buildings;
   std::optional<Location> location;  // Shapes in longitude and latitude need none.
   const Plane plane(plan.origin);
   for (const pugi::xml_node polygon : file.root().children("poly")) {
     const std::pair<std::string, std::string> type = absl::StrSplit(polygon.attribute("type").value(), '.');
-    const bool is_building = type.first.starts_with("building");
-    if (!is_building && type.first != "barrier") continue;
+    Feature feature = with_tags_of(polygon);
+    feature.tags.add(type.first.starts_with("building") ? "building" : type.first,
+                     type.second.empty() ? "yes" : type.second);
+    if (!is_building(feature) && !is_barrier(feature)) {
+      account.note("polygons that are no buildings or barriers are left out",
+                   polygon.attribute("type").as_string("no type"));
+      continue;
+    }
     GeoLine outline;
     if (polygon.attribute("geo").as_bool()) {
       for (const Point point : file.shape(polygon)) outline.push_back({point.y, point.x});
@@ -291,24 +303,26 @@ void append_polygons(const XmlFile& file, const Location& networks, CityPlan& pl
     }
     if (!std::ranges::all_of(outline, is_wgs84))
       throw file.fault(polygon, "its shape is not in longitude and latitude");
-    Feature feature = with_tags_of(polygon);
-    feature.properties.insert(type);
     feature.polygons.push_back({outline});
-    is_building ? append_buildings(feature, plane, plan.buildings)
-                : append_barriers(feature, plane, plan.barriers);
+    if (is_building(feature)) {
+      buildings.push_back(std::move(feature));
+    } else {
+      append_barriers(feature, plane, plan.barriers, account);
+    }
   }
+  plan.buildings = buildings_of(buildings, streets, plane, account);
 }
 
 }  // namespace
 
 StreetMap read_sumo(const SourceText& network, const std::optional<SourceText>& polygons,
-                    std::optional<LatLon> origin) {
+                    std::optional<LatLon> origin, Account& account) {
   const XmlFile file(network);
   if (std::string_view(file.root().name()) != "net") {
     throw file.fault(file.root(), "not a SUMO network");
   }
   const Location location = Location::of_network(file, origin);
-  const std::vector<Edge> edges = edges_of(file, location);
+  const std::vector<Edge> edges = edges_of(file, location, account);
   std::vector<Feature> roads;
   for (const Edge& edge : edges) {
     if (edge.use == Use::kRoad) roads.push_back(edge.feature);
@@ -320,8 +334,9 @@ StreetMap read_sumo(const SourceText& network, const std::optional<SourceText>& 
     map.streets.push_back({edge.node.attribute("id").value(), on_plane(edge.feature.lines.front(), plane),
                            edge.node.attribute("from").value(), edge.node.attribute("to").value()});
   }
-  map.plan.ways = ways_of(edges, file, location, plane);
-  if (polygons) append_polygons(XmlFile(*polygons), location, map.plan);
+  Ways ways = ways_of(edges, file, location, plane, account);
+  map.plan.ways = std::move(ways.kept);
+  if (polygons) append_polygons(XmlFile(*polygons), location, ways.streets, map.plan, account);
   return map;
 }
 

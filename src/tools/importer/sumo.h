@@ -15,6 +15,6 @@ struct SourceText {
 // The roads for motor traffic in a SUMO network, and the buildings in its polygon file. The network is in
 // UTM, or has no projection and `origin` says where its point (0, 0) is. Throws Error.
 StreetMap read_sumo(const SourceText& network, const std::optional<SourceText>& polygons,
-                    std::optional<LatLon> origin);
+                    std::optional<LatLon> origin, Account& account);
 
 }  // namespace harborline::importer

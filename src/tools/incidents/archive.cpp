@@ -23,6 +23,8 @@ using schema::time_of;
 constexpr int kFormat = 1;
 // No watch is this long. It only spares a search for old ones the rest of the table.
 constexpr Duration kMostTrimmed = 1h;
+// A keeper stores a watch this often. One that seems longer may have had a leap of the date.
+constexpr Duration kMostCounted = 5s;
 constexpr int kKindOfFile = 0x48424152;
 
 // `watch` is when the archive began to gather that block or hole, by its own clock. Blocks leave by that, so
@@ -40,10 +42,11 @@ constexpr const char* kTables = R"(
   CREATE INDEX blocks_by_place ON blocks (region, to_us, from_us);)";
 
 // Only a keeper reads it, and one of 0.6.0 writes none. A watch begins later than the `watch` of its blocks
-// once the start of its time has been dropped. `stored_us` is by the keeper's own clock.
+// once the start of its time has been dropped. `stored_us` is by the keeper's own clock. A total is
+// the length of all watches up to that one.
 constexpr const char* kNotes =
     "CREATE TABLE IF NOT EXISTS notes (row INTEGER PRIMARY KEY, to_us INTEGER, filed_under INTEGER, "
-    "stored_us INTEGER)";
+    "stored_us INTEGER); CREATE TABLE IF NOT EXISTS totals (row INTEGER PRIMARY KEY, watched_us INTEGER)";
 constexpr const char* kNotedWatches =
     "SELECT watches.rowid, coalesce(filed_under, watch) FROM watches "
     "LEFT JOIN notes ON row = watches.rowid AND notes.to_us = watches.to_us";
@@ -188,6 +191,17 @@ void Archive::add(Span watched, std::span<const Block> blocks, std::span<const H
       microseconds_of(watched.from - limits.age), stored - limits.age.count());
   while (drop_first(is_old, watched.from)) {
   }
+  // Whatever its dates, a watch is at least as old as those that were stored after it are long.
+  const std::int64_t total = number("SELECT watched_us FROM totals ORDER BY row DESC");
+  Statement(database_, "REPLACE INTO totals VALUES (?, ?)")
+      .run(row, total + std::clamp<Duration>(watched.to - watched.from, 0s, kMostCounted).count());
+  const std::string is_outlasted = fmt::format(
+      "WHERE watches.rowid = (SELECT min(rowid) FROM watches) AND watches.rowid < {} AND (SELECT watched_us "
+      "FROM totals WHERE totals.row >= watches.rowid ORDER BY totals.row) <= {}",
+      row, total - limits.age.count());
+  while (drop_first(is_outlasted, watched.from)) {
+  }
+  database_.execute("DELETE FROM totals WHERE row < (SELECT min(rowid) FROM watches)");
   std::uint64_t coming = 0;
   for (const Block& block : blocks) coming += block.reports.size() + block.scenes.size();
   const auto used = [this] {

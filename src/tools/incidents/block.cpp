@@ -189,18 +189,28 @@ Bytes pack_scenes(std::span<const SceneRecord> scenes, const std::function<std::
       if (named.insert(contributor.vehicle).second) packed.names.push_back(name_of(contributor.vehicle));
     }
   }
-  for (auto& [segment, entry] : by_segment) packed.by_segment.push_back(std::move(entry.second));
-  return squeezed(packed);
+  std::string withheld;
+  for (auto& [segment, entry] : by_segment) {
+    for (const PackedScene& one : entry.second) withheld += withheld_in(one.vehicles);
+    packed.by_segment.push_back(std::move(entry.second));
+  }
+  Bytes block = squeezed(packed);
+  if (!withheld.empty()) append_annex(squeezed(withheld), block);
+  return block;
 }
 
 void unpack_scenes(ByteView block, records::VehicleNames& names, std::vector<SceneRecord>& out) {
   auto packed = unsqueezed<PackedScenes>(block);
   for (const std::string& name : packed.names) names.add(name);
+  const ByteView annex = annex_of(block);
+  const std::string causes = annex.empty() ? "" : unsqueezed<std::string>(annex);
+  std::string_view withheld = causes;
   for (std::vector<PackedScene>& own : packed.by_segment) {
     std::optional<wire::DecodedFrame> held;
     for (PackedScene& one : own) {
       held = wire::decode_scene(one.frame, held ? &*held : nullptr);
       if (!held) return require(false);
+      take_withheld(withheld, one.vehicles);
       out.push_back({wire::scene_of(held->frame), one.stale, std::move(one.vehicles)});
     }
   }

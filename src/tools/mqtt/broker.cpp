@@ -17,13 +17,17 @@ bool is_text(const std::string& text) {
          mosquitto_validate_utf8(text.data(), static_cast<int>(text.size())) == MOSQ_ERR_SUCCESS;
 }
 
+}  // namespace
+
 std::string first_line_of(const std::filesystem::path& path) {
   const std::string text = InputFile(path).read_all(UINT16_MAX);
   const absl::string_view rest = absl::StripPrefix(text, "\xEF\xBB\xBF");
   return std::string(rest.substr(0, rest.find_first_of("\r\n")));
 }
 
-}  // namespace
+std::string Broker::client_id(std::uint64_t hash) const {
+  return fmt::format("{}{:012x}", client_id_prefix, hash >> 16);
+}
 
 Broker read_broker(TomlSection& section) {
   Broker broker;
@@ -33,6 +37,8 @@ Broker read_broker(TomlSection& section) {
   section.file("key_file", broker.key_file);
   section.text("username", broker.username);
   section.file("password_file", password_file);
+  section.text("client_id_prefix", broker.client_id_prefix);
+  section.require(is_text(broker.client_id(0)), "client_id_prefix has a letter that MQTT forbids");
   const bool has_tls_files = !broker.ca_file.empty() || !broker.certificate_file.empty();
   broker.uses_tls = has_tls_files;
   section.flag("tls", broker.uses_tls);

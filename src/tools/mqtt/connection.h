@@ -1,12 +1,11 @@
-// One attempt to reach a broker, for as long as it lasts. It blocks only while it is made.
+// One attempt to reach a broker, for as long as it lasts. It never blocks.
 #pragma once
-
-#include <mosquitto.h>
 
 #include <map>
 #include <optional>
 #include <set>
 
+#include "mqtt/dial.h"
 #include "mqtt/session.h"
 
 namespace harborline::mqtt {
@@ -14,13 +13,12 @@ namespace harborline::mqtt {
 // Any call may throw Error, with its cause, and that ends the connection.
 class Connection {
  public:
-  // `turn` chooses among the broker's addresses.
-  Connection(const Broker& broker, const SessionOptions& options, std::size_t turn);
+  Connection(std::unique_ptr<Client> dialled, const SessionOptions& options);
   Connection(const Connection&) = delete;
   Connection& operator=(const Connection&) = delete;
 
-  int descriptor() const { return mosquitto_socket(client_.get()); }
-  bool wants_to_write() const { return mosquitto_want_write(client_.get()); }
+  int descriptor() const { return mosquitto_socket(handle()); }
+  bool wants_to_write() const { return mosquitto_want_write(handle()); }
   // Reads and writes what it can. Returns how many messages came.
   int exchange();
   bool is_up() const { return is_up_; }
@@ -31,9 +29,8 @@ class Connection {
   void publish(const std::string& topic, ByteView message, Instant now);
 
  private:
-  void check_name_apart();
-  void secure(const Broker& broker);
-  void set_handlers();
+  mosquitto* handle() const { return client_->handle.get(); }
+  void probe(Instant now);
   void on_connect(int reason);
   void on_subscribe(std::span<const int> reasons);
   void on_message(const mosquitto_message& message);
@@ -43,19 +40,18 @@ class Connection {
   void check(int result) const;
 
   const SessionOptions& options_;
-  std::string host_;
   bool is_up_ = false;
   int messages_ = 0;
   int slow_answers_ = 0;
   std::optional<Instant> unanswered_since_ = BootClock::now();
+  Instant heard_;
   Instant probe_at_;
   Instant sample_at_;
   std::map<int, std::string> samples_;  // The topics of those that are unanswered, by id.
   std::set<std::string> sampled_;       // In this round of the topics.
   bool has_warned_ = false;
   std::string refusal_;
-  std::string detail_;  // The library's own account of a failure.
-  std::unique_ptr<mosquitto, void (*)(mosquitto*)> client_;
+  std::unique_ptr<Client> client_;
 };
 
 }  // namespace harborline::mqtt

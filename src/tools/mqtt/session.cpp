@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <mutex>
+#include <random>
 #include <thread>
 #include <utility>
 
@@ -65,6 +66,7 @@ class Session::Loop {
         if (was_connected) retry = kFirstRetry;
         // An address that has worked is tried again first.
         if (!was_connected) ++turn_;
+        if (stop.stop_requested()) break;
         if (std::exchange(last_fault, fault.what()) != fault.what() || was_connected)
           spdlog::warn("the broker {}: {}", broker_.address.text(), fault.what());
       }
@@ -76,7 +78,7 @@ class Session::Loop {
   }
 
   void serve(const std::stop_token& stop) {
-    Connection connection(broker_, options_, turn_);
+    Connection connection(dial(broker_, options_.client_id, turn_, stop), options_);
     while (!stop.stop_requested()) {
       bell_.await(kLongestSleep, connection.descriptor(),
                   connection.wants_to_write() ? POLLIN | POLLOUT : POLLIN);
@@ -118,6 +120,10 @@ class Session::Loop {
 Session::Session(Broker broker, SessionOptions options) {
   static const int kStarted = mosquitto_lib_init();
   if (kStarted != MOSQ_ERR_SUCCESS) throw Error("libmosquitto could not start");
+  if (options.client_id.empty()) {
+    std::random_device source;
+    options.client_id = broker.client_id(std::uniform_int_distribution<std::uint64_t>()(source));
+  }
   loop_ = std::make_unique<Loop>(std::move(broker), std::move(options));
 }
 

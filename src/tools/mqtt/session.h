@@ -14,7 +14,7 @@ namespace harborline::mqtt {
 
 // The handlers run on the session's thread, and any may be empty.
 struct SessionOptions {
-  std::string client_id;            // Empty lets the broker choose.
+  std::string client_id;            // If empty, one is drawn at random.
   std::vector<std::string> topics;  // To subscribe to. It hears neither itself nor what was retained.
   bool reconnects = true;
   std::function<void(std::string_view topic, ByteView message)> on_message;

@@ -1,6 +1,7 @@
 #include "proving/prove.h"
 
 #include "base/cores.h"
+#include "base/progress.h"
 #include "console/recorder.h"
 #include "diagnosis/diagnosis.h"
 #include "proving/sample.h"
@@ -43,6 +44,7 @@ std::vector<std::string> busiest_regions(const cluster::Directory& directory, co
 bool sample_until(Duration driven, Instant end, const cluster::Directory& directory, const City& city,
                   const Plan& plan, Sample& sample) {
   const auto is_full = [&] { return sample.bytes() >= plan.max_bytes; };
+  Progress progress;
   while (sample.driven() < driven) {
     if (is_full() || read_clocks().mono >= end) return false;
     const console::RecordingPlan spell{
@@ -53,8 +55,13 @@ bool sample_until(Duration driven, Instant end, const cluster::Directory& direct
         .take = [&](const RecordedReport& recorded) { sample.add(recorded); },
         .needs_a_node = false};
     if (spell.regions.empty()) continue;
+    const auto has_enough = [&] {
+      progress.show_share("sampling", static_cast<std::uint64_t>(seconds(sample.driven())),
+                          static_cast<std::uint64_t>(seconds(driven)));
+      return is_full() || sample.driven() >= driven;
+    };
     const console::Recorded recorded = console::record(
-        directory, spell, [] {}, [&] { return is_full() || sample.driven() >= driven; });
+        directory, spell, [] {}, has_enough);
     fmt::print(stderr,
                "sampled {:.1f} of {:.1f} hours of driving, in {} MB; {} reports were lost on the way\n",
                hours_in(sample.driven()), hours_in(driven), sample.bytes() / 1'000'000, recorded.lost);
@@ -86,27 +93,59 @@ std::string faults_in(Sample& sample, MakeId make) {
   return text;
 }
 
+std::string advice_to_drive_on(const Plan& plan) {
+  return plan.sample.empty() ? "Run `prove` for longer, among vehicles of two other groups. With --sample "
+                               "FILE, each run adds to the last."
+                             : "Keep the fleet driving among vehicles of two other groups, and run this "
+                               "again: it adds to the sample.";
+}
+
+std::string advice_to_mend(const Plan& plan) {
+  return fmt::format(
+      "Run `harborline diagnose --reports {}`, and read `harborline flags list`. Mend or revoke the vehicles "
+      "that they name, "
+      "and then prove the make on a new sample.",
+      plan.sample.empty() ? "FILE` on a recording from `harborline record" : plan.sample.string());
+}
+
+std::string advice_on_passing(const calibrate::Findings& findings) {
+  return fmt::format("Review the flags of its trial, which stay.{}",
+                     findings.timeliness() == calibrate::Findings::kHolds
+                         ? ""
+                         : " Some of its liars may be flagged late, though what they hide stays in scenes.");
+}
+
 }  // namespace
 
 Proof prove(const cluster::Directory& directory, const City& city, const Plan& plan) {
   link::OperatorClient(directory).require_any_node();  // A later outage must not cost hours of sampling.
   const Instant end = read_clocks().mono + plan.longest;
   const MakeId make = make_id(plan.make);
-  Sample sample(city.plane(), make);
+  Sample sample(city.plane(), make, plan.sample);
   replay::WorkerPool pool(available_cores(), [] { return false; });
   for (Duration wanted = kLeastDriving;;) {
     const bool can_go_on = sample_until(wanted, end, directory, city, plan, sample);
-    if (!sample.has_heard_the_make()) return {.text = "None of its vehicles reported.\n"};
-    if (std::string faults = faults_in(sample, make); !faults.empty()) return {.text = std::move(faults)};
-    if (seconds(sample.driven()) < calibrate::kLeastDrivenS) return {.text = calibrate::text_of({})};
+    if (!sample.has_heard_the_make())
+      return {.text = "None of its vehicles reported.\n",
+              .next = "Send the fleet out, and see in `harborline status` that the make is judged."};
+    fmt::print(stderr, "diagnosing the sample\n");
+    if (std::string faults = faults_in(sample, make); !faults.empty())
+      return {.text = std::move(faults), .next = advice_to_mend(plan)};
+    if (seconds(sample.driven()) < calibrate::kLeastDrivenS)
+      return {.text = calibrate::text_of({}), .next = advice_to_drive_on(plan)};
+    fmt::print(stderr, "fitting and checking its model, in up to fourteen passes\n");
     const auto [calibration, findings] = calibrate::calibrate_and_check(
         city, [&](const auto& take) { sample.read(take); }, &pool);
     const auto found = findings.find(make);
     if (found == findings.end())
-      return {.text = "It drove too little among witnesses of two other groups.\n"};
+      return {.text = "It drove too little among witnesses of two other groups.\n",
+              .next = advice_to_drive_on(plan)};
     const calibrate::Findings& own = found->second;
-    if (own.verdict() == calibrate::Findings::kHolds) return {calibration.model.of(make), text_of(own)};
-    if (own.verdict() == calibrate::Findings::kFails || !can_go_on) return {.text = text_of(own)};
+    if (own.safety() == calibrate::Findings::kHolds)
+      return {calibration.model.of(make), text_of(own), advice_on_passing(own)};
+    if (own.safety() == calibrate::Findings::kFails)
+      return {.text = text_of(own), .next = advice_to_mend(plan)};
+    if (!can_go_on) return {.text = text_of(own), .next = advice_to_drive_on(plan)};
     fmt::print(stderr, "{}", text_of(own));
     // Each further look is another chance to pass by luck, so they are few.
     wanted = sample.driven() +

@@ -14,10 +14,12 @@ namespace harborline::proving {
 
 class Sample {
  public:
-  Sample(Plane plane, MakeId make);
+  // If `recording` is given, the sample begins with what that file has, and adds to it all that it keeps.
+  Sample(Plane plane, MakeId make, const std::filesystem::path& recording = {});
 
   // In order of arrival. It drops another make's report from where none of this one has just been.
   void add(const RecordedReport& recorded);
+  // It shows its progress on standard error.
   void read(const std::function<void(RecordedReport)>& take);
 
   bool has_heard_the_make() const { return !senders_.empty(); }
@@ -25,6 +27,8 @@ class Sample {
   std::uint64_t bytes() const { return bytes_; }
 
  private:
+  bool keep(const RecordedReport& recorded);
+
   using Cell = std::pair<int, int>;
   struct Sender {
     WallTime last;
@@ -34,10 +38,12 @@ class Sample {
   Plane plane_;
   MakeId make_;
   FileHandle file_;
+  FileHandle recording_{nullptr, std::fclose};
   absl::flat_hash_map<Cell, WallTime> visited_;
   absl::flat_hash_map<std::string, Sender> senders_;
   Duration driven_{};
   std::uint64_t bytes_ = 0;
+  int passes_ = 0;
 };
 
 }  // namespace harborline::proving

@@ -2,22 +2,36 @@
 
 #include "base/overloaded.h"
 #include "base/prefetch.h"
+#include "region/keys.h"
 
 namespace harborline::replay {
 
-RegionRunner::RegionRunner(const City& city, const trust::SensorModel& model, RegionId id, WallTime start,
-                           const trust::ObserverMaker& make_observer)
+RegionRunner::RegionRunner(const City& city, const judge::SensorModel& model, RegionId id, WallTime start,
+                           const judge::ObserverMaker& make_observer, Term term)
     : id_(id),
       start_(start),
       now_(at(start)),
-      region_({.city = city,
-               .model = model,
-               .id = id,
-               .epoch = Epoch{1},
-               .durable = false,
-               .make_observer = make_observer},
-              {}, now_.mono, *this, counters_, now_),
-      due_(now_.mono) {}
+      setup_{.city = city,
+             .model = model,
+             .id = id,
+             .durable = term.has_value(),
+             .make_observer = make_observer},
+      term_(term) {
+  take_over();
+}
+
+void RegionRunner::take_over() {
+  setup_.epoch = Epoch{raw(setup_.epoch) + 1};
+  region::Outlet& outlet = *this;
+  region_ = std::make_unique<region::Region>(setup_, committed_, now_.mono, outlet, counters_, now_);
+  due_ = led_from_ = now_.mono;
+  has_had_input_ = false;
+}
+
+custody::Shelf RegionRunner::shelf() {
+  if (!term_) return {};
+  return [this](const Key& key) { return std::optional(region::value_of(committed_, key)); };
+}
 
 Now RegionRunner::at(WallTime time) const { return {Instant{1h + (time - start_)}, time}; }
 
@@ -26,6 +40,7 @@ bool RegionRunner::has_work_by(WallTime time) const {
 }
 
 void RegionRunner::run(WallTime until) {
+  has_had_input_ |= backlog() > 0;
   // Another thread parsed them.
   if (!arrivals.empty()) hint_items(arrivals.front().report.objects);
   for (Arrival& arrival : arrivals) {
@@ -40,11 +55,11 @@ void RegionRunner::run(WallTime until) {
                    },
                    [](Refusal /*counted*/) {},
                },
-               region_.accept(arrival.sender, arrival.report, std::nullopt, now_));
+               region_->accept(arrival.sender, arrival.report, std::nullopt, now_));
   }
   arrivals.clear();
   now_ = at(until);
-  for (const Mail& mail : inbox) region_.receive(mail.peer, mail.message, now_);
+  for (const Mail& mail : inbox) region_->receive(mail.peer, mail.message, now_);
   inbox.clear();
   work();
 }
@@ -55,11 +70,17 @@ void RegionRunner::skip_to(WallTime time) {
 }
 
 void RegionRunner::work() {
-  if (now_.mono >= region_.commit_due()) {
-    region_.prepare_commit(now_);
-    region_.committed(now_);
+  if (now_.mono >= region_->commit_due()) {
+    Changes changes = region_->prepare_commit(now_);
+    if (term_) apply_changes(std::move(changes), committed_);
+    region_->committed(now_);
+    if (term_ && has_had_input_ && now_.mono >= led_from_ + *term_) {
+      region_->work(now_);
+      region_->stop_leading(true, now_);
+      take_over();
+    }
   }
-  due_ = std::min(region_.work(now_), region_.commit_due());
+  due_ = std::min(region_->work(now_), region_->commit_due());
 }
 
 }  // namespace harborline::replay

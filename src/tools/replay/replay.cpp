@@ -20,6 +20,8 @@ constexpr std::size_t kMostQueued = 1 << 15;
 constexpr std::size_t kLeastThreads = 3;
 constexpr std::size_t kRegionsPerThread = 4;
 constexpr std::size_t kMostThreads = 16;
+// So far may an object go before it is listed again.
+constexpr float kStrayM = 30;
 
 }  // namespace
 
@@ -27,9 +29,9 @@ std::size_t threads_for(const City& city) {
   return std::min({kLeastThreads + city.region_count() / kRegionsPerThread, kMostThreads, available_cores()});
 }
 
-Replay::Replay(const City& city, const trust::SensorModel& model, trust::ObserverMaker make_observer,
-               WorkerPool* pool)
-    : city_(city), model_(model), make_observer_(std::move(make_observer)), pool_(pool) {}
+Replay::Replay(const City& city, const judge::SensorModel& model, judge::ObserverMaker make_observer,
+               WorkerPool* pool, Term term)
+    : city_(city), model_(model), make_observer_(std::move(make_observer)), pool_(pool), term_(term) {}
 
 void Replay::count_malformed() { ++malformed_; }
 
@@ -49,8 +51,9 @@ void Replay::start(WallTime time) {
   for_each(city_.region_count(), true,
            [&](std::size_t id) { city_.tracked_area(static_cast<RegionId>(id)); });
   for (std::size_t id = 0; id < city_.region_count(); ++id)
-    runners_.push_back(
-        std::make_unique<RegionRunner>(city_, model_, static_cast<RegionId>(id), time, make_observer_));
+    runners_.push_back(std::make_unique<RegionRunner>(city_, model_, static_cast<RegionId>(id), time,
+                                                      make_observer_, term_));
+  for (const auto& runner : runners_) runner->with_ground = with_ground_;
 }
 
 void Replay::feed(RecordedReport report) {
@@ -73,7 +76,23 @@ void Replay::feed(RecordedReport report) {
   }
   RegionRunner& runner = *runners_[raw(steering_[sender.vehicle])];
   for (; malformed_ > 0; --malformed_) runner.region().count_refusal(Refusal::kMalformed);
+  if (report.report.is_cut_short) mark_reach_of(report.report);
   runner.arrivals.push_back({last_arrival_, sender, std::move(report.report)});
+}
+
+// A cluster is told of these roads by its gateway.
+void Replay::mark_reach_of(const Report& cut_short) {
+  float reach_m = cut_short.range_m;
+  for (const Detection& object : cut_short.objects) reach_m = std::max(reach_m, norm(object.offset));
+  // That is such a word, as it was recorded, and concerns one road.
+  if (reach_m == 0) return;
+  const Vec2 place = city_.plane().to_plane(cut_short.position);
+  for (const auto& runner : runners_) {
+    for (const SegmentId segment : city_.segments_of(runner->id())) {
+      if (city_.scene_area(segment).comes_within(reach_m + kStrayM, place))
+        runner->note_cut_list(segment, last_arrival_);
+    }
+  }
 }
 
 void Replay::advance_to(WallTime time) {

@@ -18,9 +18,11 @@ class Replay {
  public:
   // The city, the model and the pool must outlive it. With no pool, all runs on the caller's thread.
   // Observers are made there, in order of region.
-  Replay(const City& city, const trust::SensorModel& model, trust::ObserverMaker make_observer = {},
-         WorkerPool* pool = nullptr);
+  Replay(const City& city, const judge::SensorModel& model, judge::ObserverMaker make_observer = {},
+         WorkerPool* pool = nullptr, Term term = {});
 
+  // Before the first report: each scene is to have its ground.
+  void ask_for_ground() { with_ground_ = true; }
   // In order of arrival, as records::RecordingLines gives it. A vehicle is enrolled as its first report says.
   void feed(RecordedReport report);
   // A line that was no report, for the count of refusals.
@@ -35,15 +37,18 @@ class Replay {
 
  private:
   void start(WallTime time);
+  void mark_reach_of(const Report& cut_short);
   void advance_to(WallTime time);
   void step(WallTime until);
   void for_each(std::size_t count, bool is_worth_sharing, absl::FunctionRef<void(std::size_t)> work);
   void collect(RegionRunner& runner);
 
   const City& city_;
-  const trust::SensorModel& model_;
-  trust::ObserverMaker make_observer_;
+  const judge::SensorModel& model_;
+  judge::ObserverMaker make_observer_;
   WorkerPool* pool_;
+  Term term_;
+  bool with_ground_ = false;
   std::vector<std::unique_ptr<RegionRunner>> runners_;
   absl::flat_hash_map<std::string, Identity> enrolled_;
   absl::flat_hash_map<VehicleId, RegionId> steering_;

@@ -10,14 +10,15 @@ namespace {
 
 class Run {
  public:
-  Run(const City& city, const trust::SensorModel& model, const std::filesystem::path& reports,
-      records::Arrivals arrivals, const std::filesystem::path& log)
+  Run(const City& city, const judge::SensorModel& model, const std::filesystem::path& reports,
+      records::Arrivals arrivals, const std::filesystem::path& log, Term term, bool with_ground)
       : input_(records::RecordingLines(reports, arrivals), names_),
         writer_(log, {city, names_}),
         output_(writer_),
         pool_(threads_for(city),
               [this] { return output_.write_some() || input_.parse_some() || output_.format_some(); }),
-        replay_(city, model, {}, &pool_) {
+        replay_(city, model, {}, &pool_, term) {
+    if (with_ground) replay_.ask_for_ground();
     // A model is found by its own spelling. Of two for one make the last counts, as in a cluster.
     for (auto make = model.makes.rbegin(); make != model.makes.rend(); ++make)
       input_.spell_make(make->second.name);
@@ -81,9 +82,9 @@ class Run {
 
 }  // namespace
 
-void replay_file(const City& city, const trust::SensorModel& model, const std::filesystem::path& reports,
-                 records::Arrivals arrivals, const std::filesystem::path& log) {
-  Run run(city, model, reports, arrivals, log);
+void replay_file(const City& city, const judge::SensorModel& model, const std::filesystem::path& reports,
+                 records::Arrivals arrivals, const std::filesystem::path& log, Term term, bool with_ground) {
+  Run run(city, model, reports, arrivals, log, term, with_ground);
   run.play();
   run.sum_up();
 }

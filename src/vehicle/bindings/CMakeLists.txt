@@ -26,7 +26,8 @@ set(common ${PROJECT_SOURCE_DIR}/src/common)
 install(FILES ${common}/base/geometry.h ${common}/base/ids.h ${common}/base/time.h DESTINATION ${cxx_headers}/base)
 install(FILES ../client/client.h ../client/freshness.h DESTINATION ${cxx_headers}/client)
 install(FILES ${common}/model/object_class.h ${common}/model/refusal.h ${common}/model/report.h
-              ${common}/model/ground.h ${common}/model/scene.h DESTINATION ${cxx_headers}/model)
+              ${common}/model/ground.h ${common}/model/scene.h ${common}/model/scene_ground.h
+              DESTINATION ${cxx_headers}/model)
 
 set(package ${CMAKE_INSTALL_LIBDIR}/cmake/harborline)
 install(TARGETS harborline-client client_cxx EXPORT harborline)

@@ -110,18 +110,23 @@ hl_client* hl_open_with(const char* credentials, const hl_options* options) {
 
 hl_client* hl_open_asking(const char* credentials, const hl_options* options, std::uint32_t asks) {
   return guarded([&] {
-    if ((asks & ~std::uint32_t{HL_ASK_BORNE_OUT}) != 0) throw Error("asks has a bit that is no hl_ask");
+    if ((asks & ~std::uint32_t{HL_ASK_BORNE_OUT | HL_ASK_GROUND}) != 0)
+      throw Error("asks has a bit that is no hl_ask");
     const hl_options given = options != nullptr ? *options : hl_options{};
     return new hl_client(credentials, {given.uncertainty, given.frame_file != nullptr ? given.frame_file : "",
-                                       (asks & HL_ASK_BORNE_OUT) != 0});
+                                       (asks & HL_ASK_BORNE_OUT) != 0, (asks & HL_ASK_GROUND) != 0});
   });
 }
 
 void hl_close(hl_client* client) { delete client; }
 
 bool hl_submit(hl_client* client, const hl_report* report) {
+  return hl_submit_as(client, report, HL_UNKNOWN);
+}
+
+bool hl_submit_as(hl_client* client, const hl_report* report, std::uint32_t kind) {
   return guarded([&] {
-    client->submit(report_of(*report));
+    client->submit(report_of(*report), static_cast<ObjectClass>(std::min<std::uint32_t>(kind, UINT8_MAX)));
     return true;
   });
 }
@@ -160,6 +165,19 @@ float hl_sigma(const hl_scene* scene, std::size_t index) {
 
 std::uint32_t hl_borne_out(const hl_scene* scene, std::size_t index) {
   return index < scene->object_count ? owner_of(scene)->placed.objects[index].borne_out.bits() : 0;
+}
+
+bool hl_is_clear(const hl_scene* scene, const hl_place* corners, std::size_t corner_count) {
+  return guarded([&] {
+    std::vector<LatLon> polygon;
+    for (const hl_place& corner : std::span(corners, corner_count))
+      polygon.push_back({corner.lat, corner.lon});
+    return owner_of(scene)->placed.is_clear(polygon);
+  });
+}
+
+std::uint32_t hl_witnesses_at(const hl_scene* scene, double lat, double lon) {
+  return owner_of(scene)->placed.witnesses_at({lat, lon});
 }
 
 double hl_age(const hl_scene* scene) { return seconds(owner_of(scene)->placed.age()); }

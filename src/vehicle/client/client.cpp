@@ -34,6 +34,24 @@ std::filesystem::path contacts_beside(const FrameFile& frames) {
   return companion_of(frames.path(), ".contacts");
 }
 
+}  // namespace
+
+struct layout_5::PlacedGround {
+  SceneGround cells;
+  Plane plane;
+
+  // What is no place on earth is on no cell.
+  Vec2 place_of(LatLon place) const {
+    return std::abs(place.lat) <= 90 && std::abs(place.lon) <= 180 ? plane.to_plane(place) : Vec2{NAN, NAN};
+  }
+};
+
+namespace {
+
+bool has_sound_ground(const PlacedScene& scene) {
+  return scene.ground != nullptr && !scene.degraded && !scene.truncated && !scene.stale();
+}
+
 PlacedObject place_object(const SceneObject& object, const Plane& plane, const LocalChart& chart) {
   const float north_heading_deg = plane.north_heading_deg(object.position);
   return {.id = object.id,
@@ -59,6 +77,7 @@ PlacedScene place_scene(const Delivered& delivered, const Plane& plane) {
                      .degraded = scene.degraded,
                      .truncated = scene.truncated,
                      .freshness = delivered.freshness};
+  if (scene.ground) placed.ground = std::make_shared<const PlacedGround>(PlacedGround{*scene.ground, plane});
   if (scene.objects.empty()) return placed;
   const LocalChart chart(plane, scene.objects.front().position);
   placed.objects.reserve(scene.objects.size());
@@ -69,10 +88,21 @@ PlacedScene place_scene(const Delivered& delivered, const Plane& plane) {
 
 }  // namespace
 
-const int layout_4::kLayout = 0;
+const int layout_5::kLayout = 0;
 
 Duration PlacedScene::age() const { return BootClock::now() - freshness.due; }
 bool PlacedScene::stale() const { return freshness.stale(BootClock::now()); }
+
+bool PlacedScene::is_clear(std::span<const LatLon> polygon) const {
+  if (!has_sound_ground(*this)) return false;
+  std::vector<Vec2> corners;
+  for (const LatLon corner : polygon) corners.push_back(ground->place_of(corner));
+  return ground->cells.is_clear(corners);
+}
+
+int PlacedScene::witnesses_at(LatLon place) const {
+  return has_sound_ground(*this) ? ground->cells.witnesses_at(ground->place_of(place)) : 0;
+}
 
 class Client::Connection final : Driver, FrameMemory {
  public:
@@ -95,11 +125,12 @@ class Client::Connection final : Driver, FrameMemory {
   // A forked child has none of the threads, and its copies of their locks may be held for good.
   bool is_inherited() const { return getpid() != owner_; }
 
-  void submit(const Report& report) {
+  void submit(const Report& report, ObjectClass own) {
     require_owner();
+    if (own > ObjectClass::kLast) throw Error("the report is refused: its sender's kind is no class");
     const Instant now = BootClock::now();
     const std::lock_guard lock(mutex_);
-    if (const auto fault = core_.submit(report, now, {now, read_clocks().wall}))
+    if (const auto fault = core_.submit_as(own, report, now, {now, read_clocks().wall}))
       throw Error("the report is refused: {}", *fault);
     socket_.flush();
     set_alarm(now);
@@ -278,13 +309,15 @@ Client::Client(const std::filesystem::path& credentials, const Options& options)
   if (!frames || frames->has_gaps()) std::this_thread::sleep_for(kLongestLease);
   const KnownNodes known = frames ? read_contacts(contacts_beside(*frames), read.certificate) : KnownNodes{};
   connection_ = std::make_unique<Connection>(read, std::move(frames), known, options);
+  connection_->change([&](Core& core) { core.set_wants_ground(options.ground); });
 }
 
 Client::~Client() {
   if (connection_->is_inherited()) std::ignore = connection_.release();
 }
 
-void Client::submit(const Report& report) { connection_->submit(report); }
+void Client::submit(const Report& report) { submit(report, ObjectClass::kUnknown); }
+void Client::submit(const Report& report, ObjectClass own) { connection_->submit(report, own); }
 std::optional<PlacedScene> Client::read(Duration timeout) { return connection_->read(timeout); }
 
 void Client::crop(double radius_m) {

@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <memory>
+#include <span>
 #include <stdexcept>
 
 #include "client/freshness.h"
@@ -30,10 +31,12 @@ struct PlacedObject {
 
 // Its name changes with the layout of any type here. Functions are bound at their first call, but this is
 // bound as a program loads, so one that was built against another layout does not start.
-inline namespace layout_4 {
+inline namespace layout_5 {
 
 extern const int kLayout;
 [[gnu::used]] inline const int* const kRequiredLayout = &kLayout;
+
+struct PlacedGround;
 
 struct PlacedScene {
   std::string segment;
@@ -43,10 +46,19 @@ struct PlacedScene {
   bool truncated = false;  // Overload or a fault may have left objects out.
   std::vector<PlacedObject> objects;
   Freshness freshness;
+  std::shared_ptr<const PlacedGround>
+      ground;  // Null unless Options::ground asks for it, and the node gives it.
 
   // Both are judged at the call, on this machine's monotonic clock, so ask just before acting on the scene.
   Duration age() const;  // Since the report that it answers was submitted.
   bool stale() const;
+
+  // Whether two or more independent witnesses could see a person on all of the polygon, and list nothing
+  // there. One corner is a point, and two are a line. Nothing is clear in a scene that is now stale, or is
+  // degraded or truncated, or has no ground.
+  bool is_clear(std::span<const LatLon> polygon) const;
+  // At least how many could at that place, up to three. It is zero in such a scene.
+  int witnesses_at(LatLon place) const;
 };
 
 struct Options {
@@ -55,6 +67,7 @@ struct Options {
   // is beside the credentials or, if that can't be written, under ~/.local/state/harborline.
   std::filesystem::path frame_file;
   bool borne_out = true;  // Ask which of each object's fields witnesses bear out.
+  bool ground = false;    // Ask which ground is clear, which adds up to 150 bytes to each scene.
 };
 
 // A thread of its own resends, and receives while nobody waits in `read`. Safe across threads. It belongs to
@@ -68,6 +81,8 @@ class Client {
 
   // Sends at once. Throws std::runtime_error, naming the fault, for a report that no node would accept.
   void submit(const Report& report);
+  // The same, and says what the sender itself is. Neither reads `report.kind`, which older programs lack.
+  void submit(const Report& report, ObjectClass own);
   // The newest scene that hasn't been read, waiting up to `timeout` for one.
   std::optional<PlacedScene> read(Duration timeout);
   // From the next report on, scenes have only the objects that may reach to within this of the vehicle, at
@@ -87,5 +102,5 @@ class Client {
   std::unique_ptr<Connection> connection_;
 };
 
-}  // namespace layout_4
+}  // namespace layout_5
 }  // namespace harborline::client

@@ -72,7 +72,8 @@ void Core::prepare(std::optional<wire::Steering> steering, Instant now) {
   }
 }
 
-std::optional<std::string_view> Core::submit(const Report& report, Instant due, Now clocks) {
+std::optional<std::string_view> Core::submit_as(ObjectClass own, const Report& report, Instant due,
+                                                Now clocks) {
   if (const auto fault = fault_in(report)) return fault;
   clocks_ = clocks;
   const Instant now = clocks.mono;
@@ -86,8 +87,13 @@ std::optional<std::string_view> Core::submit(const Report& report, Instant due, 
   pending.record.delay = clocks.wall + (due - now) - report.measured;
   pending.sector_is_partial = sealer_.certificate().is_gateways && report.sector_is_partial;
   pending.is_cut_short = sealer_.certificate().is_gateways && report.is_cut_short;
-  wire::write_report(report, pending.report);
-  if (pending.sector_is_partial && nodes_read_ground_) wire::write_report(report, pending.with_ground, true);
+  wire::write_report_as(own, report, pending.report);
+  if (pending.sector_is_partial && nodes_read_ground_)
+    wire::write_report_as(own, report, pending.with_ground, true);
+  if (sealer_.certificate().withdrawal == wire::kNamesSigners) {
+    wire::append_signers(signers_, pending.report);
+    if (!pending.with_ground.empty()) wire::append_signers(signers_, pending.with_ground);
+  }
 
   if (options_.revoked_keys && now >= ask_seeds_for_dismissals_at_) ask_seeds_for_dismissals(now);
   budget_.note_report();
@@ -220,6 +226,7 @@ wire::Request Core::head_of(const Pending& pending, Instant now) const {
                      .reads_rice = true,
                      .crop_m = options_.crop_m,
                      .originals = options_.originals};
+  head.wants_ground = wants_ground_ && !head.declines_objects;
   head.report.sector_is_partial = pending.sector_is_partial;
   head.report.is_cut_short = pending.is_cut_short;
   // A whole scene can't build on a cropped one, but a head builds on nothing.
@@ -347,6 +354,7 @@ void Core::note_answer(Pending& pending, const Sealer::Opened& opened, Instant n
   if (opened.cover.is_base && !options_.sends_whole)
     sealer_.keep_base(opened.node, std::exchange(attempt.request, {}), attempt.sent);
   const Duration taken = now - attempt.sent;
+  radio_.note_answer();
   if (opened.cover.at_node_ms < UINT8_MAX) radio_.note_flight(taken - opened.cover.at_node_ms * 1ms, now);
   if (opened.answer.refusal) return;
   const bool only_slow = &attempt == pending.attempts.data() && opened.node == contacts_.first().node &&

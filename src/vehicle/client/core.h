@@ -86,14 +86,20 @@ class Core {
   // Optional: introduces the vehicle ahead of its first report, to the nodes of its region if it knows them.
   void prepare(std::optional<wire::Steering> steering, Instant now);
   // Freshness and latency count from `due`. A report with a fault is not sent, and the fault is returned.
-  std::optional<std::string_view> submit(const Report& report, Instant due, Now clocks);
+  std::optional<std::string_view> submit_as(ObjectClass own, const Report& report, Instant due, Now clocks);
+  std::optional<std::string_view> submit(const Report& report, Instant due, Now clocks) {
+    return submit_as(report.kind, report, due, clocks);
+  }
+  void skip_number() { ++next_sequence_; }  // Stands for reports that were lost.
   void on_datagram(ByteView datagram, Instant now);
   // Call it by next_deadline, which is Instant::max() when every report is settled and sent.
   void tick(Instant now);
   Instant next_deadline() const;
 
   void set_wants_held(bool wants) { options_.wants_held = wants; }
-  void set_clock_is_seconded(bool is_seconded) { clock_is_seconded_ = is_seconded; }  // For a gateway.
+  void set_clock_is_seconded(bool is_seconded) { clock_is_seconded_ = is_seconded; }     // For a gateway.
+  void set_signers(const std::optional<wire::Signers>& signers) { signers_ = signers; }  // Likewise.
+  void set_wants_ground(bool wants) { wants_ground_ = wants; }
   void set_crop(std::uint16_t radius_m) { options_.crop_m = radius_m; }
   void set_scene_interval(Duration interval) { options_.scene_interval = interval; }
 
@@ -183,7 +189,9 @@ class Core {
   wire::Postponed spares_;
   CopyBudget budget_;
   std::optional<NodeId> answered_by_;  // Since the last report.
+  std::optional<wire::Signers> signers_;
   bool clock_is_seconded_ = false;
+  bool wants_ground_ = false;
   bool nodes_read_ground_ = false;  // The last scene said so, and nothing has been resent since.
   std::uint32_t next_sequence_;
   std::vector<Pending> pending_;  // Oldest first.

@@ -43,13 +43,14 @@ Fleet::Fleet(const FleetOptions& options, const std::filesystem::path& frame_fil
 
 Fleet::~Fleet() = default;
 
-void Fleet::enrol(wire::Credentials credentials, std::optional<wire::Steering> steering) {
+void Fleet::enrol(wire::Credentials credentials, std::optional<wire::Steering> steering,
+                  bool declines_objects) {
   FleetWorker& worker = worker_of(credentials.certificate.identity.vehicle);
-  worker.enrol({std::move(credentials), std::move(steering)});
+  worker.enrol({std::move(credentials), std::move(steering), declines_objects});
 }
 
-void Fleet::submit(VehicleId vehicle, Report report, Instant due) {
-  worker_of(vehicle).submit({due, vehicle, std::move(report)});
+void Fleet::submit(VehicleId vehicle, Report report, Instant due, bool skips_a_number) {
+  worker_of(vehicle).submit({due, vehicle, std::move(report), skips_a_number});
 }
 
 std::vector<DeliveryRecord> Fleet::take_deliveries() {

@@ -15,6 +15,7 @@ struct FleetOptions {
   Radio radio;
   std::uint16_t crop_m = 0;  // As a Core's, and the next too.
   Duration scene_interval{};
+  bool wants_ground = false;
 };
 
 // Bytes are UDP payload, and include what the emulated radio then lost.
@@ -49,11 +50,13 @@ class Fleet {
   ~Fleet();
 
   // Introduces the vehicle to the nodes. With `steering`, its first report goes straight to its region, and
-  // else through a seed. Enrol each once, and all with seeds of one IP version.
-  void enrol(wire::Credentials credentials, std::optional<wire::Steering> steering = std::nullopt);
+  // else through a seed. Enrol all with seeds of one IP version, and one again only to change its key.
+  void enrol(wire::Credentials credentials, std::optional<wire::Steering> steering = std::nullopt,
+             bool declines_objects = false);
   // Sends the report at `due`, on read_clocks().mono. Submit at least 20 ms ahead. It blocks while
-  // kMaxWaitingReports are waiting on the vehicle's thread.
-  void submit(VehicleId vehicle, Report report, Instant due);
+  // kMaxWaitingReports are waiting on the vehicle's thread. A skipped number stands for reports that were
+  // lost.
+  void submit(VehicleId vehicle, Report report, Instant due, bool skips_a_number = false);
 
   // One for each report, a faulty one too. Call it often: they are kept until then.
   std::vector<DeliveryRecord> take_deliveries();

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "base/error.h"
+#include "base/one_instant.h"
 #include "base/prefetch.h"
 
 namespace harborline::client {
@@ -195,7 +196,7 @@ void FleetWorker::set_alarm(std::size_t index) {
 }
 
 void FleetWorker::send_due_reports() {
-  const Now clocks = read_clocks();
+  const Now clocks = read_one_instant();
   now_ = clocks.mono;
   for (int count = 0; count < kReportsPerTurn && !submissions_.empty() && submissions_.front().due <= now_;
        ++count) {
@@ -205,6 +206,7 @@ void FleetWorker::send_due_reports() {
     ++counters_.reports;
     counters_.late_sends += now_ - next.due > FleetCounters::kLateSend ? 1 : 0;
     counters_.latest_send = std::max(counters_.latest_send, now_ - next.due);
+    if (next.skips_a_number) vehicles_[index].core->skip_number();
     if (vehicles_[index].core->submit(next.report, next.due, clocks))
       settle({next.vehicle, next.report.measured});
     set_alarm(index);
@@ -216,12 +218,14 @@ void FleetWorker::enrol_next() {
   invariant(!enrolments_.empty(), "a vehicle is enrolled before it submits");
   Enrolment& enrolment = enrolments_.front();
   Driver& driver = *this;
-  const CoreOptions options{.memory = frames_.get(),
+  const CoreOptions options{.declines_objects = enrolment.declines_objects,
+                            .memory = frames_.get(),
                             .crop_m = options_.crop_m,
                             .scene_interval = options_.scene_interval,
                             .scenes = &scenes_};
   Core& core =
       *vehicles_.emplace_back(Vehicle{std::make_unique<Core>(enrolment.credentials, driver, options)}).core;
+  core.set_wants_ground(options_.wants_ground);
   by_id_[enrolment.credentials.certificate.identity.vehicle] = by_run_[core.run()] = current_ =
       vehicles_.size() - 1;
   core.prepare(std::move(enrolment.steering), now_);

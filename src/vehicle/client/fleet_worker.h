@@ -19,11 +19,13 @@ class FleetWorker final : Driver {
   struct Enrolment {
     wire::Credentials credentials;
     std::optional<wire::Steering> steering;
+    bool declines_objects = false;
   };
   struct Submission {
     Instant due;
     VehicleId vehicle{};
     Report report;
+    bool skips_a_number = false;
   };
 
   FleetWorker(const FleetOptions& options, const std::filesystem::path& frame_file, ScenePool& scenes);

@@ -30,6 +30,9 @@ constexpr Duration kLongestPause = 128s;
 // With so many reports unanswered, little is measured, and spares are evidently no cure. Each answer makes up
 // for its own report and one more.
 constexpr std::uint32_t kMostUnanswered = 5;
+// Longer protects the answers of a node that is further overloaded, and adds for longer to a jam that lets
+// none by.
+constexpr Duration kLongestTurn = 3s;
 
 // On a congested radio, a node that has been silent for longer is doubted all the same. Shorter finds a dead
 // one sooner, and sends more whole reports into a full cell.
@@ -81,8 +84,9 @@ bool RadioGauge::shows_congestion(const LossMeter& meter) const {
   return meter.is_bursty() || sorted_flights()[flights_.size() / 2] - kSomeQueue > shortest_flight();
 }
 
+void RadioGauge::note_answer() { unanswered_ = std::clamp(unanswered_, 2U, 3 * kMostUnanswered) - 2; }
+
 void RadioGauge::note_flight(Duration flight, Instant now) {
-  unanswered_ = std::clamp(unanswered_, 2U, 3 * kMostUnanswered) - 2;
   if (now >= period_ends_) {
     period_ends_ = now + kPeriod;
     shortest_ = {Duration::max(), shortest_[0]};
@@ -174,7 +178,10 @@ bool RadioGauge::is_choked(Instant now) const {
 
 Sealer::Protections RadioGauge::protections(const RoundTrip& round_trip, Instant now) {
   const Duration slack = kDeadline - round_trip.slow();
-  if (flight_count_ == 0 || now < paused_until_ || unanswered_ > kMostUnanswered ||
+  const bool goes_unanswered = unanswered_ > kMostUnanswered;
+  // A node that has its vehicles take turns sends few answers, and the loss of one costs a whole turn.
+  const bool has_turns = now - heard_ < kLongestTurn && down_.recent_loss() <= kCongestedLoss;
+  if (flight_count_ == 0 || now < paused_until_ || (goes_unanswered && !has_turns) ||
       shortest_flight() > kDeadline)
     return given_ = {};
   const auto protection = [&](const LossMeter& meter) -> wire::Protection {
@@ -184,7 +191,7 @@ Sealer::Protections RadioGauge::protections(const RoundTrip& round_trip, Instant
     const Duration spread = meter.is_bursty() ? std::clamp(slack / 4, kShortestSpread, kLongestSpread) : 0ms;
     return {steps, round_trip.patience() + kRelayTakes > slack, static_cast<std::uint8_t>(spread / 1ms)};
   };
-  return given_ = {protection(up_), protection(down_)};
+  return given_ = {goes_unanswered ? wire::Protection{} : protection(up_), protection(down_)};
 }
 
 }  // namespace harborline::client

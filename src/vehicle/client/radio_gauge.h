@@ -13,6 +13,7 @@ class RadioGauge {
   explicit RadioGauge(wire::Random random) : random_(std::move(random)) {}
 
   void note_report() { ++unanswered_; }
+  void note_answer();
   // What has come from a node, and if this completes an answer, what has come to it.
   void note_datagram(NodeId node, const wire::Receipt& down, const std::optional<wire::Receipt>& up,
                      Instant now);

@@ -2,7 +2,8 @@
 import {Refused, get, repeat} from "./api.js";
 import {CityMap} from "./city_map.js";
 import {nodesView, regionView, regionsView} from "./cluster_views.js";
-import {button, capitalised, choices, count, html, update, when} from "./dom.js";
+import {button, capitalised, choices, count, html, link, update, when} from "./dom.js";
+import {forgetAtErasure, isAboutToForget, leaveErasedAddress} from "./erasures.js";
 import {evidenceView} from "./evidence_view.js";
 import {figures} from "./figures.js";
 import {FlagList} from "./flag_list.js";
@@ -11,6 +12,7 @@ import {legend} from "./legend.js";
 import {MEASURES} from "./measures.js";
 import {addressOf, currentRoute, go} from "./routes.js";
 import {SceneLayer} from "./scene_layer.js";
+import {standingsView} from "./standings_view.js";
 import {STATUS_TONES} from "./symbols.js";
 import {TimeSlider} from "./time_slider.js";
 import {troubles} from "./troubles.js";
@@ -39,12 +41,14 @@ const ROUTES = {
   flags: ["Flags", () => flagList],
   flag: ["Flags", ({id = ""}) => evidenceView(id, {queue, map, reload: refresh})],
   vehicle: ["Flags", ({name = ""}) => vehicleView(name, addressOf("flags", queue.query))],
+  vehicles: ["Vehicles", () => standingsView((name) => link(name, addressOf("vehicle", {name})))],
   regions: ["Regions", regionsView],
   region: ["Regions", ({name = ""}) => regionView(name, map)],
   nodes: ["Nodes", nodesView],
 };
 const TABS = {
   Flags: () => go("flags", queue.query),
+  Vehicles: () => go("vehicles"),
   Regions: () => go("regions"),
   Nodes: () => go("nodes")
 };
@@ -61,6 +65,7 @@ function followAddress() {
   byId("panel").replaceChildren(view.element);
   view.enter?.(route.query);
   if (state.overview) view.refresh(state);
+  leaveErasedAddress();
 }
 
 function onKey(event) {
@@ -91,6 +96,7 @@ function showAlert(error) {
 
 async function refresh() {
   const overview = await get("overview");
+  forgetAtErasure(overview);
   const changed = (field) => overview[field] !== state.overview?.[field];
   if (changed("map_generation")) map.setCity(await get("city"));
   map.paint(overview.regions, state.measure);
@@ -165,6 +171,7 @@ map.leaflet.on("click", ({containerPoint}) => {
 });
 addEventListener("hashchange", followAddress);
 addEventListener("pagehide", () => {
+  if (isAboutToForget()) return;
   view.leave?.();
   queue.save();
 });

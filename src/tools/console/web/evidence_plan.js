@@ -64,6 +64,7 @@ export class EvidencePlan {
   draw(sample) {
     const context = freshContext(this.#canvas);
     const size = [this.#canvas.clientWidth, this.#canvas.clientHeight];
+    if (Math.min(...size) <= 2 * BORDER_PX) return;  // As in a page that is hidden.
     const scale = Math.min(...size.map((pixels, axis) => (pixels - 2 * BORDER_PX) /
         Math.max(LEAST_SPAN_M, this.#high[axis] - this.#low[axis])));
     const fromMiddle = (offset, axis) => (offset[axis] - (this.#low[axis] + this.#high[axis]) / 2) * scale;

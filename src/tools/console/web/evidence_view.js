@@ -3,7 +3,7 @@ import {get} from "./api.js";
 import {DecisionForm, offerFor} from "./decision_form.js";
 import {backButton, button, capitalised, count, html, link, problem, update, when} from "./dom.js";
 import {showClip} from "./evidence_clip.js";
-import {STATES, mayBeOpen, statePill, titleOf} from "./flag_words.js";
+import {NO_PROOF, STATES, mayBeOpen, statePill, titleOf} from "./flag_words.js";
 import {addressOf, go} from "./routes.js";
 
 const RETRY_MS = 2000;
@@ -15,8 +15,10 @@ const receipt = ({event, by, t, reason}) => html("div", {class: "receipt"},
   html("h3", {}, `${STATES[event].label}${by ? ` by ${by}` : ""} at ${when(t)}`),
   reason && html("p", {}, by ? reason : `${capitalised(reason)}.`));
 
-const standing = (flag) => html("p", {class: "muted"},
-  flag.open && flag.held_because ? `Held because ${flag.held_because}. ` : "", STATES[flag.state].meaning);
+const standing = (flag) =>
+  html("p", {class: "muted"}, flag.open && flag.held_because ? `Held because ${flag.held_because}. ` : "",
+    STATES[flag.state].meaning, flag.state === "confirmed" ? "" : ` ${NO_PROOF}`,
+    flag.spread ? "" : " It has yet to spread to every zone.");
 
 function heading(flag) {
   const matching = (text) => link(text, addressOf("flags", {search: text, show: "All"}));
@@ -80,7 +82,7 @@ export function evidenceView(id, {queue, map, reload}) {
   let isOnMap = false;
   queue.current = id;
 
-  // Any new cluster file may erase its vehicle, or a witness.
+  // A new cluster file may name its witnesses.
   const circumstances = ({overview}) =>
     `${overview.cluster_version} ${queue.flags.has(id) || overview.flags_revision}`;
 
@@ -94,7 +96,7 @@ export function evidenceView(id, {queue, map, reload}) {
       fetchAt = performance.now() + RETRY_MS;
       if (!fetched || queue.flags.has(id))
         return update(clip, problem(`${capitalised(error.message)}. Trying again`));
-      // Even its address has the name of a vehicle that may have been erased.
+      // Its region no longer keeps it.
       return clip.isConnected && location.replace(listAddress);
     }
     if (!clip.isConnected) return;

@@ -1,4 +1,5 @@
 import {capitalised, freshContext, html} from "./dom.js";
+import {GROUNDS, paintGround} from "./ground_layer.js";
 import {MEASURES} from "./measures.js";
 import {STATUS_TONES, drawObject, drawVehicle} from "./symbols.js";
 
@@ -27,5 +28,11 @@ export function legend(measure, showsScenes) {
   const vehicles = [["Trusted", 1], ["No weight yet", null], ["Down-weighted", 0]].map(
     ([label, trust]) => sample(label, (context) => drawVehicle(context, MIDDLE, {trust}, 2)));
   const flag = html("li", {}, html("span", {class: "pin"}), "Flag raised here");
-  return [roads, group("Objects", [...objects, flag]), group("Reporting vehicles", vehicles)];
+  const patch = new Path2D("M3 3h20v14H3z");
+  const grounds =
+    GROUNDS.map((ground) => sample(ground.label, (context) => paintGround(context, patch, ground)));
+  return [
+    roads, group("Objects", [...objects, flag]), group("Reporting vehicles", vehicles),
+    group("Empty ground", grounds)
+  ];
 }

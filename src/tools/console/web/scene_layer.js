@@ -1,5 +1,6 @@
 // The live scenes, on one canvas over the map. Between answers, objects move on at their own velocity.
 import {freshContext, html} from "./dom.js";
+import {GroundLayer} from "./ground_layer.js";
 import {drawLabel, drawObject, drawVehicle, isDownWeighted, offsetOf, ringRadius} from "./symbols.js";
 
 // Past this, an object stands still, since a guess would look like knowledge.
@@ -18,6 +19,7 @@ export class SceneLayer {
   #canvas = html("canvas", {class: "scene-canvas"});
   #objects = [];
   #vehicles = [];
+  #ground = new GroundLayer([]);
   #received = 0;
   #longestGuess = 0;
   #project = () => ({x: NaN, y: NaN});
@@ -39,6 +41,7 @@ export class SceneLayer {
   show(answers, isLive = true) {
     this.#longestGuess = isLive ? LONGEST_GUESS_S : 0;
     this.#received = performance.now();
+    this.#ground = new GroundLayer(answers.map(({scene}) => scene));
     this.#objects =
       answers.flatMap(({age, scene}) => scene.objects.map((object) => ({...object, waited: age})));
     this.#vehicles = answers.flatMap(({age, scene}) => scene.vehicles.map((vehicle) => {
@@ -90,6 +93,7 @@ export class SceneLayer {
     });
 
     const context = freshContext(this.#canvas, size.x, size.y);
+    this.#ground.draw(context, this.#project, scale);
     const ring = ringRadius(scale);
     eachInView(this.#objects, (at, object) => drawObject(context, at, object, scale));
     eachInView(this.#vehicles, (at, vehicle) => drawVehicle(context, at, vehicle, scale));

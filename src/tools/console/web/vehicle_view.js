@@ -4,11 +4,12 @@ import {backButton, facts, html, link, pill, problem, update} from "./dom.js";
 import {flagRow, titleOf} from "./flag_words.js";
 import {addressOf} from "./routes.js";
 
-const standingOf = (dossier) => (dossier.revoked ? pill("Revoked", "bad")
-    : dossier.behind                             ? pill("No weight: its record was rolled back", "bad")
-    : dossier.down_weighted                      ? pill("Down-weighted", "suspect")
-    : dossier.on_trial                           ? pill("On trial", "caution")
-                                                 : pill("Trusted", "good"));
+const standingOf = (dossier) => (dossier.revoked  ? pill("Revoked", "bad")
+    : dossier.behind                              ? pill("No weight: its record was rolled back", "bad")
+    : dossier.on_probation && dossier.flags === 0 ? pill("On probation after a fault", "caution")
+    : dossier.down_weighted                       ? pill("Down-weighted", "suspect")
+    : dossier.on_trial                            ? pill("On trial", "caution")
+                                                  : pill("Trusted", "good"));
 
 const verdictOf = (pair) => (pair.tier === "flagged" ? "flagged" : `score ${pair.pair_score.toFixed(2)}`);
 

@@ -16,7 +16,7 @@ enum hl_status { HL_UNVERIFIED, HL_VERIFIED, HL_REFUTED };
 /* The bits of hl_borne_out. */
 enum hl_field { HL_FIELD_CLASS = 1, HL_FIELD_SIZE = 2, HL_FIELD_HEADING = 4, HL_FIELD_VELOCITY = 8 };
 /* The bits of what hl_open_asking asks for. */
-enum hl_ask { HL_ASK_BORNE_OUT = 1 };
+enum hl_ask { HL_ASK_BORNE_OUT = 1, HL_ASK_GROUND = 2 };
 
 /* For a vehicle that doesn't know its own. Any heading outside -360 to 360 means the same. */
 #define HL_UNKNOWN_HEADING 3601.0F
@@ -76,6 +76,10 @@ struct hl_scene {
   size_t object_count;
 };
 
+struct hl_place {
+  double lat, lon;
+};
+
 struct hl_client;
 
 struct hl_detection hl_default_detection(void);
@@ -91,6 +95,9 @@ void hl_close(struct hl_client* client);
 
 /* Sends at once, and keeps no pointer. False for a report that no node would accept. */
 bool hl_submit(struct hl_client* client, const struct hl_report* report);
+/* The same, and says what the sender itself is. `kind` is an hl_class, and HL_UNKNOWN leaves it to its size.
+ */
+bool hl_submit_as(struct hl_client* client, const struct hl_report* report, uint32_t kind);
 /* The newest scene that hasn't been read, or NULL if none comes within `timeout`. Free it with hl_free. */
 const struct hl_scene* hl_read(struct hl_client* client, double timeout);
 /* From the next report on, scenes have only the objects that may reach to within `radius` of the vehicle.
@@ -108,6 +115,13 @@ float hl_sigma(const struct hl_scene* scene, size_t index);
 /* The hl_field bits of those of an object's fields that witnesses bear out. The rest may be guesses. Zero
  * if hl_open_asking did not ask for it. */
 uint32_t hl_borne_out(const struct hl_scene* scene, size_t index);
+
+/* Whether two or more independent witnesses could see a person on all of the polygon, and list nothing there.
+ * One corner is a point, and two are a line. Nothing is clear in a scene that is now stale, or is degraded or
+ * truncated, or unless hl_open_asking asked for HL_ASK_GROUND. */
+bool hl_is_clear(const struct hl_scene* scene, const struct hl_place* corners, size_t corner_count);
+/* At least how many could at that place, up to 3. It is 0 in such a scene. */
+uint32_t hl_witnesses_at(const struct hl_scene* scene, double lat, double lon);
 
 /* Both are judged at the call, so ask just before acting on the scene. */
 double hl_age(const struct hl_scene* scene); /* Since the report that it answers was submitted. */

@@ -89,6 +89,7 @@ class Report:
     height: float | None = None
     range: float | None = None
     fov: float | None = None
+    kind: Kind | None = None  # What the sender itself is. By default its size says.
 
 
 @dataclass(frozen=True)
@@ -157,19 +158,33 @@ class Scene:
         """Whether it is too old to act on, as of now."""
         return bool(library.hl_stale(self._handle.pointer))
 
+    def is_clear(self, polygon: Sequence[tuple[float, float]]) -> bool:
+        """Whether two or more independent witnesses could see a person on all of it, and list nothing there.
+
+        Each corner is a latitude and a longitude. One is a point, and two are a line. Nothing is clear in a
+        scene that is now stale, or is degraded or truncated, or unless the client asked for `ground`.
+        """
+        corners = (_c.Place * len(polygon))(*(_c.Place(lat, lon) for lat, lon in polygon))
+        return bool(library.hl_is_clear(self._handle.pointer, corners, len(polygon)))
+
+    def witnesses_at(self, lat: float, lon: float) -> int:
+        """At least how many could see a person there and list nothing, up to 3. It is 0 in such a scene."""
+        return int(library.hl_witnesses_at(self._handle.pointer, lat, lon))
+
 
 class Client:
     """One vehicle's connection. Threads may share it, but none may be using it when it closes.
 
     With `uncertainty`, scenes give each object's, and with `borne_out`, which of its fields are no guesses.
-    `frame_file` keeps frames rising across restarts, and is beside the credentials by default. A forked child
-    may only close its parent's client.
+    With `ground`, they say which ground is clear. `frame_file` keeps frames rising across restarts, and is
+    beside the credentials by default. A forked child may only close its parent's client.
     """
 
     def __init__(self, credentials: str | os.PathLike[str], *, uncertainty: bool = False,
-                 borne_out: bool = True, frame_file: str | os.PathLike[str] | None = None) -> None:
+                 borne_out: bool = True, ground: bool = False,
+                 frame_file: str | os.PathLike[str] | None = None) -> None:
         options = _c.Options(uncertainty, os.fsencode(frame_file or ""))
-        asks = _c.ASK_BORNE_OUT if borne_out else 0
+        asks = (_c.ASK_BORNE_OUT if borne_out else 0) | (_c.ASK_GROUND if ground else 0)
         pointer = _checked(library.hl_open_asking(os.fsencode(credentials), options, asks))
         self._handle = _Handle(pointer, library.hl_close)
         self._owner = os.getpid()
@@ -182,7 +197,7 @@ class Client:
         _filled(struct, report)
         struct.objects = (_c.Detection * len(report.objects))(*map(_struct_of, report.objects))
         struct.object_count = len(report.objects)
-        _checked(library.hl_submit(self._pointer(), struct))
+        _checked(library.hl_submit_as(self._pointer(), struct, report.kind or Kind.UNKNOWN))
 
     def read(self, timeout: float = 0) -> Scene | None:
         """The newest scene that hasn't been read, waiting up to `timeout` for one."""
@@ -229,7 +244,7 @@ class Client:
 
 
 _DETECTION_FIELDS = [field.name for field in fields(Detection)]
-_REPORT_FIELDS = [field.name for field in fields(Report) if field.name != "objects"]
+_REPORT_FIELDS = [field.name for field in fields(Report) if field.name not in ("objects", "kind")]
 _OBJECT_FIELDS = [field.name for field in fields(SceneObject)]
 _KINDS, _STATUSES, _BORNE_OUT = list(Kind), list(Status), [Field(bits) for bits in range(16)]
 _LONGEST_WAIT = 0.1  # Python handles a signal, such as Ctrl-C, only between two calls of the library.

@@ -14,6 +14,7 @@ def _each(kind: Any, names: str) -> list[tuple[str, Any]]:
 UNKNOWN_HEADING = 3601
 UNKNOWN_SPEED = 16383
 ASK_BORNE_OUT = 1
+ASK_GROUND = 2
 
 
 class Options(ctypes.Structure):
@@ -39,6 +40,10 @@ class Object(ctypes.Structure):
 OBJECT_LAYOUT = struct.Struct("4I2d8f")  # The same, for reading a whole scene's at once.
 
 
+class Place(ctypes.Structure):
+    _fields_ = _each(c_double, "lat lon")
+
+
 class Scene(ctypes.Structure):
     _fields_ = [("segment", c_char_p), ("frame", c_uint64), ("time", c_double), ("degraded", c_bool),
                 ("truncated", c_bool), ("objects", POINTER(Object)), ("object_count", c_size_t)]
@@ -51,7 +56,7 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "hl_default_report": (Report, []),
     "hl_open_asking": (c_void_p, [c_char_p, POINTER(Options), c_uint32]),
     "hl_close": (None, [c_void_p]),
-    "hl_submit": (c_bool, [c_void_p, POINTER(Report)]),
+    "hl_submit_as": (c_bool, [c_void_p, POINTER(Report), c_uint32]),
     "hl_read": (POINTER(Scene), [c_void_p, c_double]),
     "hl_crop": (c_bool, [c_void_p, c_double]),
     "hl_limit_rate": (c_bool, [c_void_p, c_double]),
@@ -59,6 +64,8 @@ _SIGNATURES: dict[str, tuple[Any, list[Any]]] = {
     "hl_held": (c_bool, [c_void_p]),
     "hl_sigma": (c_float, [POINTER(Scene), c_size_t]),
     "hl_borne_out": (c_uint32, [POINTER(Scene), c_size_t]),
+    "hl_is_clear": (c_bool, [POINTER(Scene), POINTER(Place), c_size_t]),
+    "hl_witnesses_at": (c_uint32, [POINTER(Scene), c_double, c_double]),
     "hl_age": (c_double, [POINTER(Scene)]),
     "hl_stale": (c_bool, [POINTER(Scene)]),
     "hl_free": (None, [POINTER(Scene)]),

@@ -1,0 +1,1 @@
+harborline_library(clearance hl_fusion)

@@ -1,0 +1,31 @@
+// The objects and walls round one witness, as they were when it looked.
+#pragma once
+
+#include "clearance/gaze.h"
+#include "clearance/keenness.h"
+
+namespace harborline::clearance {
+
+// Until then, a sensor's own tracker may still be confirming an object.
+inline constexpr int kRoundsToConfirm = 5;
+
+class Surroundings {
+ public:
+  // The witness is surely on that level.
+  void gather(const City& city, const Lattice& lattice, const tracker::Voter& voter,
+              const tracker::Tracks& tracks, Levels level, Instant now);
+  // From a sensor at that offset from the witness, as east and north.
+  Rays rays_from(Vec2 sensor, const Gaze& gaze, Heading ahead);
+  // What it lists and lacks of the things that others see where those rays reach.
+  Keenness evidence_in(const Rays& rays, float seconds) const;
+
+ private:
+  // The boxes that cast shadows, in columns, with room for more.
+  std::size_t count_ = 0;
+  std::vector<float> x_, y_, axis_x_, axis_y_, length_m_, width_m_, height_m_;
+  std::vector<Keenness::Sample> samples_;  // Of each. One with no weight says nothing of the witness.
+  std::vector<Wall> walls_;
+  Screens screens_;
+};
+
+}  // namespace harborline::clearance

@@ -1,0 +1,1 @@
+harborline_library(intake hl_tracker hl_sight absl::inlined_vector)

@@ -1,0 +1,1 @@
+harborline_library(record hl_schema absl::btree)

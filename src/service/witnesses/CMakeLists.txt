@@ -1,0 +1,1 @@
+harborline_library(witnesses hl_intake)

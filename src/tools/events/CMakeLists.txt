@@ -1,0 +1,3 @@
+find_package(OpenSSL REQUIRED)
+
+harborline_library(events hl_console hl_mqtt OpenSSL::SSL)

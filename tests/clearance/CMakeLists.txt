@@ -1,0 +1,1 @@
+harborline_test(clearance hl_clearance)

@@ -1,0 +1,1 @@
+harborline_test(corpus hl_corpus)

@@ -1,0 +1,1 @@
+harborline_test(events hl_events)

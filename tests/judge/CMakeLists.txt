@@ -1,0 +1,1 @@
+harborline_test(judge hl_judge hl_intake)

@@ -1,0 +1,1 @@
+harborline_test(ratio hl_ratio)

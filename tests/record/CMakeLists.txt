@@ -1,0 +1,1 @@
+harborline_test(record hl_record)

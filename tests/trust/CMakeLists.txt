@@ -1,1 +1,0 @@
-harborline_test(trust hl_trust)
