@@ -1,8 +1,11 @@
 import shutil
 
+import bulk
 import convoy
 import lateness
 import open_bug
+import postmortem
+import precedence
 import pytest
 import schedule
 import stalls
@@ -13,6 +16,8 @@ from rig import Cluster
 def pytest_configure(config):
     config.pluginmanager.register(lateness.Limit())
     config.pluginmanager.register(open_bug.OnlyVerdicts())
+    config.pluginmanager.register(postmortem.Postmortem())
+    config.pluginmanager.register(precedence.Precedence())
     config.pluginmanager.register(schedule.Schedule())
     config.pluginmanager.register(stalls.Watch())
     config.pluginmanager.register(weight.bound)
@@ -23,8 +28,16 @@ def tmp_path(tmp_path, request):
     """It is kept only if the test fails, since the whole suite writes tens of gigabytes."""
     failed_before = request.session.testsfailed
     yield tmp_path
-    if request.session.testsfailed == failed_before:
+    has_failed = request.session.testsfailed > failed_before
+    bulk.release(tmp_path, keep=has_failed)
+    if not has_failed:
         shutil.rmtree(tmp_path, ignore_errors=True)
+
+
+@pytest.fixture(scope="session", autouse=True)
+def bulk_of_wider_fixtures(tmp_path_factory, request):
+    yield
+    bulk.release(tmp_path_factory.getbasetemp(), keep=request.session.testsfailed > 0)
 
 
 @pytest.fixture

@@ -4,8 +4,8 @@ import contextlib
 import json
 import os
 import socket
-import subprocess
 
+from precedence import start_urgently
 from rig import BASE_PORT, DIRECT, eventually
 
 BROKER_PORT = BASE_PORT + 59
@@ -33,7 +33,7 @@ class Exchange(contextlib.ExitStack):
 
     def start(self, *command, **options):
         path = {"PATH": os.environ["PATH"] + ":/usr/sbin"}
-        process = subprocess.Popen(list(map(str, command)), env=path, start_new_session=True, **options)
+        process = start_urgently(list(map(str, command)), env=path, **options)
         self.callback(process.wait)
         self.callback(process.kill)
         return process

@@ -6,6 +6,7 @@ import os
 import socket
 from contextlib import suppress
 
+import precedence
 from network import VEHICLES, WiredCluster, shell
 
 NODE_PORT = 7400
@@ -54,7 +55,8 @@ class FarCluster(WiredCluster):
                 shell(f"nft '{rules}'")
 
     def _relay(self, listener, host):
-        os.setsid()  # As rig.ON_ITS_OWN says.
+        os.setsid()
+        precedence.set_for_session(os.getpid(), precedence.URGENT)
         asyncio.run(relay(listener, host, self._delay_s))
 
     def _stop_nodes(self):

@@ -10,7 +10,8 @@ import time
 from pathlib import Path
 
 import convoy
-from rig import ON_ITS_OWN, ROOT, Cluster
+from precedence import start_urgently
+from rig import ROOT, Cluster
 
 # Every sync waits for as long as the file that HANG names exists.
 HANGING_SYNCS = """
@@ -62,7 +63,7 @@ class Machines(Cluster):
         for node in nodes:
             with open(self.machine(node) / "log", "a") as log:
                 command = [self.program, "node", "--dir", self.machine(node)]
-                self.processes[node] = subprocess.Popen(command, stderr=log, env=environment, **ON_ITS_OWN)
+                self.processes[node] = start_urgently(command, stderr=log, env=environment)
 
     def stop(self, *nodes, how=signal.SIGKILL):
         for node in nodes:

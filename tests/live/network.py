@@ -7,7 +7,8 @@ import time
 from contextlib import ExitStack, contextmanager
 
 import pytest
-from rig import ON_ITS_OWN, PROGRAM, Cluster
+from precedence import start_urgently
+from rig import PROGRAM, Cluster
 
 CLONE_NEWNET = 0x40000000
 VEHICLES = "vehicles"  # With the operator: all that the test itself starts.
@@ -92,7 +93,7 @@ class WiredCluster(Cluster):
                 continue
             with self._spaces[name].entered(), open(self.folder(name) / "log", "a") as log:
                 command = [PROGRAM, "node", "--dir", self.dir, "--name", name, "--threads", "2"]
-                self._processes[name] = subprocess.Popen(command, stderr=log, **ON_ITS_OWN)
+                self._processes[name] = start_urgently(command, stderr=log)
 
     def beside(self, name):
         """Sockets that are opened within this block are on that machine."""

@@ -6,8 +6,11 @@ import signal
 import subprocess
 import time
 import urllib.request
+from contextlib import suppress
 from pathlib import Path
 
+import bulk
+import precedence
 import stalls
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -16,15 +19,21 @@ PROGRAM = ROOT / "build" / "harborline"
 WORKER = int(os.environ.get("PYTEST_XDIST_WORKER", "gw0").removeprefix("gw"))
 # The kept clusters of earlier formats have those from 10900.
 BASE_PORT = int(os.environ.get("HARBORLINE_TEST_PORT", "10000")) + 100 * WORKER + (2000 if WORKER >= 9 else 0)
-# The kernel may share processors by session, so what stands for a machine does not share the tests'.
-ON_ITS_OWN = {"start_new_session": True}
+# These commands may take every core and have no deadline, so they leave the test's urgent session.
+UNHURRIED = {"calibrate", "check", "convert", "diagnose", "replay", "simulate"}
 # Opens a page whatever proxy the environment names.
 DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def harborline(*arguments, check=True, timeout=120, stdin=None, program=PROGRAM):
+    words = list(map(str, arguments))
     result = subprocess.run(
-        [program, *map(str, arguments)], capture_output=True, text=True, timeout=timeout, input=stdin
+        [program, *words],
+        capture_output=True,
+        text=True,
+        timeout=timeout,
+        input=stdin,
+        start_new_session=precedence.has_own_session() and not UNHURRIED.isdisjoint(words),
     )
     assert not check or result.returncode == 0, result.stdout + result.stderr
     return result
@@ -75,7 +84,15 @@ class Cluster:
         assert not [log for log in logs if log.is_file() and b"this node has crashed" in log.read_bytes()]
 
     def run(self, command, *arguments, **options):
-        return harborline(*command.split(), "--dir", self.dir, *arguments, program=self.program, **options)
+        result = harborline(*command.split(), "--dir", self.dir, *arguments, program=self.program, **options)
+        if command == "up":
+            self._urge_nodes()
+        return result
+
+    def _urge_nodes(self):
+        for file in self.dir.glob("nodes/*/pid"):
+            with suppress(OSError, ValueError):  # Its node has ended.
+                precedence.set_for_session(int(file.read_text()), precedence.URGENT)
 
     def status(self):
         return json.loads(self.run("status", "--json").stdout)
@@ -120,12 +137,11 @@ class Drive:
     """A recording being played, from the moment that its first report leaves."""
 
     def __init__(self, program, folder, reports, log, *options):
-        self.log = log
-        self.process = subprocess.Popen(
+        self.log = bulk.in_memory(log)
+        self.process = precedence.start_urgently(
             [program, "drive", "--dir", folder, "--reports", reports, "--out", log, *options],
             stderr=subprocess.PIPE,
             text=True,
-            **ON_ITS_OWN,
         )
         said = []
         for line in self.process.stderr:

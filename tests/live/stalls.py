@@ -13,6 +13,8 @@ from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from itertools import cycle
 
+from precedence import start_urgently
+
 # It names the file that has each stall's beginning and end, by the monotonic clock.
 LOG = "HARBORLINE_STALLS"
 LEAST_WAIT_S, LEAST_SYNC_S = 0.03, 0.05
@@ -84,7 +86,7 @@ def sleep(seconds: float) -> None:
 
 
 class Watch:
-    """A plug-in that watches for the whole run, and says what it saw during each test that fails."""
+    """A plug-in that watches for the whole run."""
 
     def pytest_configure(self, config) -> None:
         if LOG in os.environ or config.getoption("markexpr") == "offline":
@@ -93,15 +95,8 @@ class Watch:
         config.add_cleanup(closer.close)
         log = closer.enter_context(tempfile.NamedTemporaryFile(prefix="harborline-stalls-"))
         # It ends when its input does.
-        closer.enter_context(subprocess.Popen([sys.executable, __file__], stdin=subprocess.PIPE, stdout=log))
+        closer.enter_context(start_urgently([sys.executable, __file__], stdin=subprocess.PIPE, stdout=log))
         os.environ[LOG] = log.name
-
-    def pytest_runtest_makereport(self, item, call) -> None:
-        if call.excinfo:
-            began = time.monotonic() - call.duration
-            longest = sorted(((last - first, first - began) for first, last in logged(began)), reverse=True)
-            lines = [f"{seconds:.2f} s at {at:.1f} s" for seconds, at in longest[:8]]
-            item.add_report_section(call.when, "stalls", f"{len(longest)} in all. " + ", ".join(lines))
 
 
 def time_each(step: Callable[[], object], rest_s: float, least_s: float) -> None:

@@ -1,12 +1,12 @@
 """Machines whose nodes are started again as the packaged systemd unit says."""
 
 import configparser
-import subprocess
 import threading
 import time
 
 from machines import Machines
-from rig import ON_ITS_OWN, ROOT
+from precedence import start_urgently
+from rig import ROOT
 
 UNIT = configparser.ConfigParser(interpolation=None)
 UNIT.read(ROOT / "packaging" / "harborline.service")
@@ -41,9 +41,7 @@ class Supervised(Machines):
                 if self._is_over:
                     return
                 command = [self.installed[node], "node", "--dir", self.machine(node)]
-                process = subprocess.Popen(
-                    command, stderr=log, env=environment, cwd=self.machine(node), **ON_ITS_OWN
-                )
+                process = start_urgently(command, stderr=log, env=environment, cwd=self.machine(node))
                 self.processes[node] = process
             threading.Thread(target=self._supervise, args=(node, process, environment), daemon=True).start()
 

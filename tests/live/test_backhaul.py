@@ -4,7 +4,6 @@ HARBORLINE_SLOW adds a larger city and a long outage.
 """
 
 import os
-import subprocess
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 from types import SimpleNamespace
@@ -12,7 +11,8 @@ from types import SimpleNamespace
 import pytest
 from network import Namespace, shell
 from promises import is_fresh
-from rig import ON_ITS_OWN, PROGRAM, ROOT, Cluster, harborline
+from precedence import start_urgently
+from rig import PROGRAM, ROOT, Cluster, harborline
 from trial import Trial
 
 HEADROOM = 1.5
@@ -63,7 +63,7 @@ def cluster_behind_a_backhaul(folder, city, nodes):
             for name in cluster.names:
                 log = closer.enter_context(open(cluster.folder(name) / "log", "w"))
                 command = [PROGRAM, "node", "--dir", cluster.dir, "--name", name]
-                node = closer.enter_context(subprocess.Popen(command, stderr=log, **ON_ITS_OWN))
+                node = closer.enter_context(start_urgently(command, stderr=log))
                 closer.callback(node.kill)
         cluster.settle()
         yield cluster, Backhaul(cabinets)

@@ -12,8 +12,9 @@ from pathlib import Path
 from types import SimpleNamespace
 
 import promises
+from bulk import in_memory
 from platoons import SPARE_S, THIN_SEGMENT
-from rig import PROGRAM, ROOT, eventually, harborline, read_log
+from rig import ROOT, eventually, harborline, read_log
 
 # So much of each recording follows the last fault, to show that the cluster healed.
 CALM_S = 2
@@ -113,7 +114,7 @@ class Trial:
         found = promises.breaches(record, lies)
         assert not found, "\n".join(f"{name} ({len(lines)}): {lines[:3]}" for name, lines in found.items())
         files = ["--city", self.traffic.city, "--reports", self.traffic.reports, "--log", self.log]
-        in_the_background("check", *files)
+        harborline("check", *files)
 
     def assert_promises_kept(self):
         """Of the platoons, whose truth is known. It also proves that the checks had something to check."""
@@ -155,15 +156,11 @@ class Trial:
         assert 2 * len(caught) >= len(lies), caught
 
 
-def in_the_background(*arguments):
-    """For a command that takes every core, beside other tests' nodes."""
-    harborline("-n", 19, PROGRAM, *arguments, program="nice")
-
-
 def simulated(folder, scenario, seconds, seed, connected, truth=None, spare_s=SPARE_S):
     """Traffic with the simulator's sensors, whose errors make promise 5 a matter of rates."""
-    traffic = SimpleNamespace(city=folder / "city.geojson", reports=folder / "reports.jsonl", seconds=seconds)
-    in_the_background(
+    reports = in_memory(folder / "reports.jsonl")
+    traffic = SimpleNamespace(city=folder / "city.geojson", reports=reports, seconds=seconds)
+    harborline(
         "simulate",
         *(("--truth", truth) if truth else ()),
         *("--scenario", ROOT / "scenarios" / f"{scenario}.toml", "--set", f"traffic.connected={connected}"),
