@@ -113,6 +113,27 @@ TEST(Healing, ADiskThatStaysSlowLosesItsSeatAndIsNotInvitedBack) {
   EXPECT_EQ(rig.run_until([&] { return rig.members().contains(1); }, 15s), 15s);
 }
 
+TEST(Healing, OneSlowSyncLeavesEveryMemberWorking) {
+  for (const Duration sync : {120ms, 200ms}) {
+    Rig rig(5);
+    rig.run(5s);
+    const auto lacks_one = [&] { return !rig.status(0).waiting_on.empty(); };
+    for (const int node : {1, 2, 3, 4}) rig.set_sync_time(node, sync);
+    rig.run(100ms);
+    for (const int node : {1, 2, 3, 4}) rig.set_sync_time(node, 1ms);
+    EXPECT_EQ(rig.run_until(lacks_one, 8s), 8s) << sync.count();
+  }
+}
+
+TEST(Healing, AMemberWhoseDiskStaysSlowIsNotWorkingUntilItIsMended) {
+  Rig rig(3);
+  rig.set_sync_time(1, 150ms);
+  rig.run(3s);
+  EXPECT_EQ(rig.run_until([&] { return rig.status(0).waiting_on != std::vector{NodeId{1}}; }, 10s), 10s);
+  rig.set_sync_time(1, 1ms);
+  EXPECT_LT(rig.run_until([&] { return rig.status(0).waiting_on.empty(); }, 3s), 3s);
+}
+
 TEST(Healing, ARegionMovesWholeToOtherNodesWithoutAGap) {
   Rig rig(6, 1, 3);
   rig.prefer({5, 4, 3});

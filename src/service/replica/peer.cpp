@@ -31,6 +31,9 @@ void Peer::answered(std::optional<Version> held, Instant now) {
   if (is_late(now)) late_until = now + kLateMemory;
   if (now >= slow_at) slow_until = now + kLateMemory;
   if (fitness != Fitness::kSlowDisk) last_well = now;
+  slow_disk_since =
+      fitness == Fitness::kSlowDisk ? std::optional(slow_disk_since.value_or(now)) : std::nullopt;
+  disk_stays_slow = slow_disk_since && now - *slow_disk_since > kSlowDiskMemory + kStall;
   reached_at = std::max(reached_at, *asked_at);
   if (offered) answered_in = now - *asked_at;
   asked_at.reset();

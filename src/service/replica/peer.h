@@ -49,6 +49,8 @@ struct Peer {
   bool is_revoked = false;
   Fitness fitness{};
   Instant last_well;                       // When it last answered with a sound disk.
+  std::optional<Instant> slow_disk_since;  // Every answer since then told of a slow disk.
+  bool disk_stays_slow = false;            // They did for longer than one stall accounts for.
   std::optional<Instant> steady_since;     // Every answer since then was prompt and fit.
   std::optional<Instant> unsettled_since;  // It has not been steady for kSettling on end since.
   std::optional<std::uint64_t> life;

@@ -128,8 +128,7 @@ void Replica::describe(const Leading& leading, Instant now, ReplicaStatus& statu
     if (peer.is_downloading(now)) downloading.push_back(peer.node);
     const bool is_absent = peer.asked_at && now - std::max(*peer.asked_at, peer.last_well) >= kServed / 2;
     const bool is_changing = !membership_.may_lead(peer.node);
-    if (!peer.version || peer.vote() != Vote{peer.node} || peer.fitness == Fitness::kSlowDisk || is_absent ||
-        is_changing) {
+    if (!peer.version || peer.vote() != Vote{peer.node} || peer.disk_stays_slow || is_absent || is_changing) {
       status.waiting_on.push_back(peer.node);
     }
   }
