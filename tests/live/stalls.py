@@ -12,6 +12,7 @@ import time
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
 from itertools import cycle
+from typing import BinaryIO, TypeVar
 
 from precedence import start_urgently
 
@@ -25,6 +26,8 @@ ECHO, LONGEST_ECHO_S = 10, 1
 # The longest stalls are counted, as far as they leave the rest of a recording to be judged in full.
 MOST_EXCUSED = 0.5
 MOST_LOST_S = 3
+
+Seen = TypeVar("Seen")
 
 
 class Stalls:
@@ -85,6 +88,26 @@ def sleep(seconds: float) -> None:
         time.sleep(max(0.02, began + seconds - time.monotonic()))
 
 
+def between_stalls(look: Callable[[], Seen]) -> Seen:
+    """What one look shows of a machine that runs. What it shows has no part in whether it is taken again."""
+    first = time.monotonic()
+    while True:
+        began = time.monotonic()
+        seen = look()
+        ended = time.monotonic()
+        # The watch logs a stall once it is over.
+        with tempfile.TemporaryFile(buffering=0) as file:
+            sync(file)
+        time.sleep(LEAST_SYNC_S)
+        if not Stalls(logged(began)).within(began, ended) or ended - first > MOST_LOST_S:
+            return seen
+
+
+def sync(file: BinaryIO) -> None:
+    file.write(b".")
+    os.fdatasync(file)
+
+
 class Watch:
     """A plug-in that watches for the whole run."""
 
@@ -113,7 +136,7 @@ def watch() -> None:
     cores, file = cycle(os.sched_getaffinity(0)), tempfile.TemporaryFile(buffering=0)
     for task in (
         (lambda: os.sched_setaffinity(0, {next(cores)}), 0.0005, LEAST_WAIT_S),
-        (lambda: (file.write(b"."), os.fdatasync(file)), 0.02, LEAST_SYNC_S),
+        (lambda: sync(file), 0.02, LEAST_SYNC_S),
     ):
         threading.Thread(target=time_each, args=task, daemon=True).start()
     sys.stdin.read()

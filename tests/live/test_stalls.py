@@ -51,6 +51,20 @@ def test_a_stall_does_not_excuse_a_service_that_is_always_bad():
         share(lambda _: False, (2, 10))
 
 
+@pytest.mark.parametrize("stalled, taken", [(0, 1), (1, 2)])
+def test_a_look_is_taken_again_only_if_a_stall_met_it(tmp_path, monkeypatch, stalled, taken):
+    def look():
+        looks.append(now := time.monotonic())
+        if len(looks) <= stalled:
+            log.write_text(f"{now} {now + 0.001}\n")
+        return len(looks)
+
+    looks, log = [], tmp_path / "stalls"
+    log.touch()
+    monkeypatch.setenv(stalls.LOG, str(log))
+    assert stalls.between_stalls(look) == taken
+
+
 def test_the_watch_notices_that_it_was_held_up(tmp_path, monkeypatch):
     def notices_a_pause():
         watch.send_signal(signal.SIGSTOP)

@@ -66,7 +66,7 @@ def test_a_killed_zones_replicas_are_rebuilt_and_move_back_when_it_returns(tmp_p
             zone = zone_that_leads(trial, "hider1")
             end(cluster, *zone)
             stalls.sleep(38 - trial.drive.elapsed())
-            status = cluster.status()
+            status = stalls.between_stalls(cluster.status)
         assert {(len(region["replicas"]), region["working"]) for region in status["regions"]} == {(5, 5)}
         assert most_in_a_zone(status) == 3
         assert_no_worse_than_one_fault(trial)
