@@ -1,6 +1,6 @@
 # The open bugs
 
-This is every known fault, one to a line. [The known issues](../../docs/known-issues.md) group them by cause, for users.
+This is every known fault, one to a line. [The known issues](../../README.md#known-issues) group them by cause, for users.
 
 An id such as RS3 begins the name of the bug's entry in this folder, which also has the entries of bugs that are fixed. `git grep NAME` finds a test.
 Most of these tests are expected to fail, so a fix shows itself. *No test* means that none shows the fault itself. Those in files named `identical` or `same_inputs` show instead that two different cases give the same input.
