@@ -5,11 +5,14 @@ import subprocess
 
 from rig import PROGRAM
 from selenium import webdriver
-from selenium.common.exceptions import StaleElementReferenceException
+from selenium.common.exceptions import StaleElementReferenceException, WebDriverException
 from selenium.webdriver import ActionChains
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
 from selenium.webdriver.support.ui import WebDriverWait
+
+# What the driver says, in place of a stale element, when the page is replaced in the middle of a command.
+RELOADING = ("does not belong to the document", "aborted by navigation", "document unloaded")
 
 
 @contextlib.contextmanager
@@ -28,8 +31,15 @@ class Page:
         self.browser = browser
 
     def until(self, condition):
+        def unless_reloading(browser):
+            try:
+                return condition(browser)
+            except WebDriverException as error:
+                if not any(sign in (error.msg or "") for sign in RELOADING):
+                    raise
+
         patient = WebDriverWait(self.browser, 30, 0.1, [StaleElementReferenceException])
-        return patient.until(condition)
+        return patient.until(unless_reloading)
 
     def find(self, selector):
         return self.until(lambda browser: browser.find_element(By.CSS_SELECTOR, selector))

@@ -41,9 +41,12 @@ def test_a_leader_is_killed_and_a_follower_restarts_ten_seconds_later(tmp_path, 
             end(cluster, follower)
             restarted = start(cluster, follower)
             began = trial.drive.elapsed()
+            # The dead leader is replaced after 30 s, and a node that takes its seat is recovering again.
+            trial.at(traffic.seconds)
+            state = stalls.between_stalls(lambda: cluster.node(follower)["state"])
         trial.assert_safe()
         assert_trusted(trial, began + SERVED_WITHIN_S - 1, began + SERVED_WITHIN_S)
-        assert cluster.node(follower)["state"] == "up"
+        assert state == "up"
     restarted[0].wait()
 
 

@@ -3,6 +3,8 @@
 import json
 import shutil
 import time
+from contextlib import suppress
+from pathlib import Path
 
 import convoy
 from client_kit import enrol
@@ -22,7 +24,10 @@ def witnesses_against_the_inventor(cluster):
 
 
 def files_that_name(name, folder):
-    return [path for path in folder.rglob("*") if path.is_file() and name.encode() in path.read_bytes()]
+    while True:
+        with suppress(FileNotFoundError):  # A draft has just taken its file's place, so both are read again.
+            files = filter(Path.is_file, folder.rglob("*"))
+            return [path for path in files if name.encode() in path.read_bytes()]
 
 
 def pages_of_logs(cluster):

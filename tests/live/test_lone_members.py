@@ -48,10 +48,11 @@ def test_vehicles_that_reached_only_a_cut_off_follower_take_the_leaders_frames_a
             with cluster.split([follower, VEHICLES], cluster.others(follower)):
                 began = trial.drive.elapsed()
                 time.sleep(2.5)
-            cuts.append((began, trial.drive.elapsed()))
+                healing = trial.drive.elapsed()
+            cuts.append((began, healing, trial.drive.elapsed()))
     trial.assert_promises_kept()
-    for (began, healed), next_cut in zip(cuts, (cuts[1][0], math.inf)):
-        assert_unanswered(trial, began + 1, healed - 0.3)
+    for (began, healing, healed), next_cut in zip(cuts, (cuts[1][0], math.inf)):
+        assert_unanswered(trial, began + 1, min(healed - 0.3, healing - stalls.IN_FLIGHT_S))
         assert_trusted_again(trial, healed + 1, healed + 3, next_cut)
 
 

@@ -15,6 +15,7 @@ from trial import Trial, flagged_vehicles
 def give_zones(cluster, count):
     cluster.run("nodes zone", *(f"{node}=z{index % count}" for index, node in enumerate(cluster.names)))
     cluster.settle()
+    cluster.await_preferred_leaders()
 
 
 def on_next(cluster):
@@ -28,6 +29,7 @@ def stored_anew(cluster):
 
 def restart_with_a_crash(cluster):
     """The victim shares a region with a node that is down just then, and restarts last itself."""
+    cluster.await_preferred_leaders()
     first, status = cluster.names[0], cluster.status()
     last_zone = status["zones"][-1]["nodes"]
     peers = [region["replicas"] for region in status["regions"] if first in region["replicas"]]

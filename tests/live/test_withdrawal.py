@@ -4,6 +4,7 @@ import csv
 import time
 
 import pytest
+import stalls
 import test_later_acts
 from client_kit import enrol
 from releases import released
@@ -105,7 +106,7 @@ def test_a_late_erasure_takes_the_name_with_no_publication(trio, tmp_path, trigg
     restore_afresh(trio, backup, *([] if trigger else ["--cluster", maria / "cluster"]))
     harborline("status", "--dir", maria, "--wait", 30)
     eventually(lambda: harborline("status", "--dir", maria) and "mayors" not in trio.run("audit").stdout)
-    time.sleep(2)
+    stalls.sleep(2)
     assert files_that_name("the-mayors-car", trio.dir) == []
     trio.run("down")
     trio.run("up")
