@@ -97,6 +97,16 @@ TEST_F(AGateway, MarksEachRoadThatAnOverlongListReaches) {
   EXPECT_EQ(marked_in(10ms), (Roads{0, 400}));
 }
 
+TEST_F(AGateway, MarksBothRoadsOfTwoStrangersWhoShareAnIdAndAreTooFarApartForOneList) {
+  hear("other");
+  EXPECT_EQ(marked_in(10ms), Roads{});
+  now_.wall = report_.measured;
+  report_.position = key_.roads[1].post;
+  hear("other");
+  EXPECT_EQ(rumours_, 6);
+  EXPECT_EQ(marked_in(10ms), (Roads{0, 400}));
+}
+
 TEST_F(AGateway, MarksTheRoadOfASenderWhoseMessageItShedsAndNoOther) {
   hear("a");
   report_.position = key_.roads.back().post;

@@ -4,6 +4,8 @@
 #include <tuple>
 #include <utility>
 
+#include "v2x/places.h"
+
 namespace harborline::v2x {
 namespace {
 
@@ -19,6 +21,8 @@ constexpr float kNoiseMps = 20;
 constexpr float kMostNoiseM = 2;
 // Two objects of one id and date are surely two if they are this far apart.
 constexpr float kSurelyTwoM = 15;
+// Less takes a wandering fix for a second pole, and more has a sender answer for ground that it can't see.
+constexpr float kSamePlaceM = 2;
 
 }  // namespace
 
@@ -26,6 +30,20 @@ void deny_nothing(Report& list) {
   list.range_m = list.fov_deg = 0;
   list.sector_is_partial = true;
   list.ground = {};
+}
+
+bool are_apart(LatLon one, LatLon other) { return norm(step_between(one, other)) > kSamePlaceM; }
+
+bool Parts::is_scattered_with(const Report& part) const {
+  return part.measured == date_ && (is_scattered_ || are_apart(position_, part.position));
+}
+
+std::vector<Detection> Parts::objects_from(LatLon position) const {
+  std::vector<Detection> objects = objects_;
+  if (objects.empty()) return objects;
+  const Vec2 step = step_between(position, position_);
+  for (Detection& object : objects) object.offset += step;
+  return objects;
 }
 
 // A sender that dates its lists by its last fix gives several whole ones a date. An id alone does not show
@@ -53,7 +71,7 @@ bool Parts::is_given_again(const Detection& known, const Detection& object, Wall
 // One object can't show whether it is a neighbour or is listed again, but a message can. Parts have no object
 // in common, so a sender that gives most of them anew sends whole lists, whose objects pair off.
 std::vector<Detection> Parts::new_in(const Report& part, WallTime came) {
-  std::vector<Detection> unpaired = objects_;
+  std::vector<Detection> unpaired = objects_from(part.position);
   std::size_t measured_anew = 0;
   const auto pairs_off = [&](const Detection& one, float noise_m) {
     const auto known = std::ranges::find_if(
@@ -106,6 +124,7 @@ bool Parts::join(Report& part, WallTime came, bool has_regions) {
     if (split_parts_ > 1) deny_nothing(part);
     return true;
   }
+  is_scattered_ = is_scattered_with(part);
   std::optional<Report> earlier;
   if (std::exchange(date_, part.measured) != part.measured) {
     earlier = stop_waiting();
@@ -118,6 +137,8 @@ bool Parts::join(Report& part, WallTime came, bool has_regions) {
   }
   if (!waiting_) waiting_since_ = came;
   last_came_ = came;
+  objects_ = objects_from(part.position);
+  position_ = part.position;
   if (reuses_an_id(part)) reused_id_at_ = date_;
   part.objects = new_in(part, came);
   objects_.insert(objects_.end(), part.objects.begin(), part.objects.end());

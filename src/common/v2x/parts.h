@@ -7,10 +7,14 @@ namespace harborline::v2x {
 // For a list that may lack objects, or regions.
 void deny_nothing(Report& list);
 
+// Whether sensors' shapes that count from one place would be harmfully wrong at the other.
+bool are_apart(LatLon one, LatLon other);
+
 // Joins the unnumbered messages of one date. None says that another will follow. So a list that has fewer
 // parts than its sender's have lately had waits a moment for the rest. If that does not come, and the list
 // has shrunk or lacks the regions that its sender gives apart, a part may have been lost. It then has
-// `follows_loss`, however often that happens.
+// `follows_loss`, however often that happens. Each part's offsets count from its own position, and the
+// list's from its last part's.
 class Parts {
  public:
   // Longer joins parts that come further apart, and delays a list that has no more.
@@ -22,6 +26,8 @@ class Parts {
   WallTime date() const { return date_; }
   // Whether it is of the latest date, and has an object that no earlier part had.
   bool is_continued_by(const Report& part, WallTime came);
+  // Whether its list would have parts whose positions are apart.
+  bool is_scattered_with(const Report& part) const;
   // True if the part has become a list to pass on, which may be the one before. One that adds to a list that
   // has already gone is dated 1 ms later, since a node takes one report of each date.
   bool join(Report& part, WallTime came, bool has_regions = false);
@@ -34,6 +40,7 @@ class Parts {
   std::optional<Report> stop_waiting();
   bool is_given_again(const Detection& known, const Detection& object, WallTime came, float noise_m) const;
   std::vector<Detection> new_in(const Report& part, WallTime came);
+  std::vector<Detection> objects_from(LatLon position) const;
   bool reuses_an_id(const Report& part) const;
 
   WallTime date_;
@@ -42,6 +49,8 @@ class Parts {
   WallTime reused_id_at_;  // When it last gave one id to two objects of a date.
   WallTime relisted_at_;   // When it last gave most of a date's objects anew.
   std::vector<Detection> objects_;
+  LatLon position_;  // That their offsets count from.
+  bool is_scattered_ = false;
   int parts_ = 0;
   int passed_on_ = 0;                 // Of this date.
   bool has_regions_ = false;          // Likewise.

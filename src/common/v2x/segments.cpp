@@ -3,6 +3,8 @@
 #include <numeric>
 
 #include "v2x/bits.h"
+#include "v2x/parts.h"
+#include "v2x/places.h"
 
 namespace harborline::v2x {
 namespace {
@@ -10,11 +12,33 @@ namespace {
 // At 10 Hz, an older list would be too late to use.
 constexpr std::size_t kMostWaiting = 4;
 
+// Returns whether the two positions are apart.
+bool count_from(const cpm::ReferencePosition& reference, cpm::Payload& part) {
+  const cpm::ReferencePosition& own = part.management.position;
+  if (own.lat.value == reference.lat.value && own.lon.value == reference.lon.value) return false;
+  const LatLon origin = place_at(reference.lat, reference.lon);
+  const LatLon place = place_at(own.lat, own.lon);
+  const Vec2 step = step_between(origin, place);
+  const auto shift = [](cpm::Coordinate& coordinate, float metres) {
+    coordinate.value = rounded(static_cast<float>(coordinate.value) + 100 * metres, -131072, 131071);
+  };
+  for (cpm::Container& container : part.containers) {
+    auto* objects = std::get_if<cpm::Objects>(&container.content);
+    if (objects == nullptr) continue;
+    for (cpm::Object& object : objects->listed) {
+      shift(object.position.x, step.x);
+      shift(object.position.y, step.y);
+    }
+  }
+  return are_apart(origin, place);
+}
+
 }  // namespace
 
 std::optional<cpm::Payload> Segments::join(cpm::Payload part, std::size_t bytes) {
   const auto [count, number] = part.management.segment.value_or(cpm::Segmentation{});
   if (number > count) refuse("its segment's number is over the count");
+  was_scattered_ = false;
   if (count == 1) return part;
 
   auto list = std::ranges::find(waiting_, part.management.time.value, &Waiting::time);
@@ -30,9 +54,13 @@ std::optional<cpm::Payload> Segments::join(cpm::Payload part, std::size_t bytes)
     return std::nullopt;
   }
 
-  cpm::Payload whole{list->parts.front()->management};
-  for (auto& each : list->parts) std::ranges::move(each->containers, std::back_inserter(whole.containers));
+  auto parts = std::move(list->parts);
   waiting_.erase(list);
+  cpm::Payload whole{parts.front()->management};
+  for (auto& each : parts) {
+    was_scattered_ |= count_from(whole.management.position, *each);
+    std::ranges::move(each->containers, std::back_inserter(whole.containers));
+  }
   return whole;
 }
 

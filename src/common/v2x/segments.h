@@ -13,8 +13,11 @@ class Segments {
   // The parts that wait may have had this many bytes in all. Past that, the oldest list is given up.
   explicit Segments(std::size_t most_bytes) : most_bytes_(most_bytes) {}
 
-  // The whole list, once this completes it. Throws Error if the numbering is wrong.
+  // The whole list, once this completes it. Its objects count from its first part's position. Throws Error if
+  // the numbering is wrong.
   std::optional<cpm::Payload> join(cpm::Payload part, std::size_t bytes);
+  // Whether that list had parts whose positions are apart.
+  bool was_scattered() const { return was_scattered_; }
   // How many have been given up for want of bytes.
   std::size_t too_long() const { return too_long_; }
   // How many lists have lacked a part, with those that still wait.
@@ -33,6 +36,7 @@ class Segments {
   std::deque<Waiting> waiting_;
   std::size_t abandoned_ = 0;
   std::size_t too_long_ = 0;
+  bool was_scattered_ = false;
 };
 
 }  // namespace harborline::v2x

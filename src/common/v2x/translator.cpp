@@ -98,6 +98,16 @@ bool adds_regions(const cpm::Payload& part, const cpm::Containers& heads) {
          });
 }
 
+// Nodes cast a list's sector and shadows from one position, so a unit that looks from several answers only
+// for its enrolled range. With no field either it would be excused from that too. A vehicle has one place,
+// and can't shed its sector by giving two.
+void allow_for_several_poles(const Outfit& outfit, Report& list) {
+  if (outfit.station != Station::kRoadside) return;
+  const float fov_deg = std::max(list.fov_deg, 1.0F);
+  deny_nothing(list);
+  list.fov_deg = fov_deg;
+}
+
 // A roadside unit that wraps a message anew gives its own fix.
 StatedMotion motion_in(const geonet::Fix& fix, const Report& report) {
   // An antenna is on its vehicle, and a fix may be a few tenths of a second old.
@@ -272,6 +282,7 @@ void SenderTranslator::translate_cpm(const Envelope& envelope, WallTime arrives,
     if (!admits(report.measured, is_timely, result)) return;
   }
   note_passed_on(report.measured);
+  if (segments_.was_scattered() || parts_.is_scattered_with(report)) allow_for_several_poles(outfit_, report);
   const bool joins = parts_.join(report, arrives, has<cpm::Regions>(*whole));
   if (time_of(*whole) == parts_.date()) heads_ = latest_heads(std::move(whole->containers));
   if (joins) finish(std::move(report), result);
@@ -291,6 +302,7 @@ void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives
   if (!admits(report.measured, is_timely, result)) return;
   note_passed_on(report.measured);
   add_motion(envelope, report);
+  if (parts_.is_scattered_with(report)) allow_for_several_poles(outfit_, report);
   if (parts_.join(report, arrives)) finish(std::move(report), result);
 }
 

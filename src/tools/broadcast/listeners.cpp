@@ -62,7 +62,7 @@ Instant Listeners::tick(Now now) {
     for (std::size_t index = slot_++ % kSlots; index < listeners_.size(); index += kSlots) {
       auto& [road, core, has_duty, able_until] = listeners_[index];
       core->set_wants_held(has_duty && now.mono < able_until);
-      core->set_clock_is_seconded(time_.lead() == 0s && nodes_.seconders().are_enough(now.mono));
+      core->set_clock_is_seconded(time_.lead() == 0s && nodes_.seconders().bear_out(now));
       core->submit({.measured = now.wall, .position = road.post, .range_m = 0}, now.mono, now);
     }
   }

@@ -12,19 +12,32 @@ namespace harborline::broadcast {
 class Seconders {
  public:
   void hear(std::size_t member, WallTime date, Now now) {
-    std::atomic<Instant>& until = until_[member % until_.size()];
-    if (std::chrono::abs(now.wall - date) <= kDeadline && until.load() < now.mono + kLasts - kNoteEvery)
-      until = now.mono + kLasts;
+    Say& say = says_[member % says_.size()];
+    if (std::chrono::abs(now.wall - date) > kDeadline || say.until.load() >= now.mono + kLasts - kNoteEvery)
+      return;
+    say.origin = date - now.mono.time_since_epoch();
+    say.until = now.mono + kLasts;
   }
-  bool are_enough(Instant now) const {
-    return std::ranges::count_if(until_, [=](const auto& until) { return now < until.load(); }) >= 3;
+  // For the very time of day that a request will give. The clock may have been set since they were heard, and
+  // a correction of it may be out of date.
+  bool bear_out(Now stamp) const {
+    const WallTime origin = stamp.wall - stamp.mono.time_since_epoch();
+    return std::ranges::count_if(says_, [=](const Say& say) {
+             return stamp.mono < say.until.load() &&
+                    std::chrono::abs(origin - say.origin.load()) <= kDeadline;
+           }) >= 3;
   }
 
  private:
   static constexpr Duration kLasts = 1500ms;  // A thinned sender may be silent for a second.
   static constexpr Duration kNoteEvery = 250ms;
 
-  std::array<std::atomic<Instant>, 31> until_{};  // Any more share them.
+  struct Say {
+    std::atomic<WallTime> origin;  // The sender's time of day when the monotonic clock read zero.
+    std::atomic<Instant> until;
+  };
+
+  std::array<Say, 31> says_{};  // Any more share them.
 };
 
 }  // namespace harborline::broadcast

@@ -323,7 +323,7 @@ Shard::Outcome Shard::translate(const Parcel& parcel, Sender& sender) {
   if (untimely) return *untimely;
   if (translation.outcome == Translation::kRefused) return {kFateOfFlaw[translation.flaw], translation.cause};
   const bool lacks_room = sender.member == nullptr && !sender.has_room;
-  if (lacks_room ? commons_.takes_unbound : translation.left_out > 0)
+  if (lacks_room && commons_.takes_unbound)
     lacks_.note(translation.report.position, translation.farthest_m + kStrayM, now_.mono);
   if (translation.is_too_long && commons_.takes_unbound && sender.member == nullptr)
     lacks_.note(translation.report.position, kFarthestRumourM + kStrayM, now_.mono);
@@ -375,6 +375,10 @@ Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sen
   Report& report = translation.report;
   // Its objects must show meanwhile, so it goes as a stranger, who is a vehicle just if it has a size.
   const bool is_doubted = translation.is_list && sender.may_pass_on_hearsay();
+  const bool is_rumour = is_doubted || sender.member == nullptr;
+  if (translation.left_out > 0 ||
+      (is_rumour && commons_.takes_unbound && translation.farthest_m > kFarthestRumourM))
+    lacks_.note(report.position, translation.farthest_m + kStrayM, now_.mono);
   if (is_doubted && !commons_.takes_unbound) return {Fate::kWarmingUp};
   if (sender.member != nullptr) {
     if (is_doubted != is_unbound(sender.id)) {
@@ -383,8 +387,6 @@ Shard::Outcome Shard::report(v2x::Translation& translation, Instant arrived, Sen
     }
     if (is_doubted && sender.member->outfit.station == Station::kVehicle) v2x::give_a_length(report);
     if (is_doubted && sender.member->outfit.station == Station::kRoadside) report.size = {};
-    if (is_doubted && translation.farthest_m > kFarthestRumourM)
-      lacks_.note(report.position, translation.farthest_m + kStrayM, now_.mono);
     sender.omissions.note(translation);
     report.follows_loss |= sender.member->thinned && follows_loss(sender);
   }
@@ -430,8 +432,7 @@ std::optional<std::string_view> Shard::submit(const Report& report, Instant due,
     sender.core = std::make_unique<client::Core>(sender.credentials(), sender, options);
     by_run_[sender.core->run()] = &sender;
   }
-  sender.core->set_clock_is_seconded(time_.offset() == 0s &&
-                                     commons_.nodes.seconders().are_enough(now_.mono));
+  sender.core->set_clock_is_seconded(time_.offset() == 0s && commons_.nodes.seconders().bear_out(now_));
   sender.core->set_signers(sender.signers.at(now_.mono));
   const auto fault = sender.core->submit(report, due, corrected_now());
   if (!fault) sender.unsettled.push_back(report.position);
