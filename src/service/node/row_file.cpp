@@ -59,6 +59,7 @@ RowFile::RowFile(const std::filesystem::path& folder, const wire::PublicKey& own
   const bool is_whole = (!exists(folder / kName, unreadable) && !unreadable) || read(found);
   rows_ = std::make_shared<record::SharedRows>(is_whole ? found : record::Rows{});
   if (!is_whole) rows_->merge(found);
+  if (database_) anchor_.emplace(folder_ / kName);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -102,12 +103,17 @@ void RowFile::run(const std::stop_token& stop) {
     const bool is_written = write_changes();
     lock.lock();
     if (!is_written) changed_.wait_for(lock, stop, kRetryAfter, [] { return false; });
-    if (stop.stop_requested()) return;
+    if (stop.stop_requested()) break;
   }
+  // A node whose data was removed starts afresh, and its memory may have the last copy of a row.
+  lock.unlock();
+  if (is_adrift()) write_changes();
 }
 
 // A file that could not be read before may have rows that a write would replace.
 bool RowFile::write_changes() try {
+  if (is_adrift()) database_.reset();
+  const bool is_reopened = !database_;
   if (!database_ && !is_damaged_) {
     record::Rows found;
     const bool is_open = read(found);
@@ -118,9 +124,12 @@ bool RowFile::write_changes() try {
   if (!database_) {
     remove_from(folder_);
     database_.emplace(open_in(folder_));
-    unstored.rows = rows_->read(std::mem_fn(&record::RowTable::all));
   }
+  const FileAnchor anchor = is_reopened ? FileAnchor(folder_ / kName) : *anchor_;
+  if (is_reopened) unstored.rows = rows_->read(std::mem_fn(&record::RowTable::all));
   write(unstored.rows, owner_, *database_);
+  anchor.require();
+  anchor_ = anchor;
   is_damaged_ = false;
   rows_->note_stored(unstored.revision);
   return true;

@@ -4,13 +4,15 @@
 #include <thread>
 
 #include "node/database.h"
+#include "node/file_anchor.h"
 #include "record/shared_rows.h"
 #include "wire/keys.h"
 
 namespace harborline::node {
 
 // A node's rows on its disk. It has a thread of its own, so that no commit waits for them. Other nodes have
-// the same rows, so what is damaged is passed over, and a write that fails is tried again.
+// the same rows, so what is damaged is passed over, and a write that fails is tried again. A file that
+// is removed or replaced gets all the rows anew.
 class RowFile {
  public:
   static constexpr const char* kName = "rows.db";
@@ -30,10 +32,12 @@ class RowFile {
   void run(const std::stop_token& stop);
   bool read(record::Rows& into);
   bool write_changes();
+  bool is_adrift() const { return anchor_ && !anchor_->holds(); }
 
   const std::filesystem::path folder_;
   const wire::PublicKey owner_;
   std::optional<Database> database_;
+  std::optional<FileAnchor> anchor_;  // Of the last file that is known to have had every stored row.
   bool is_damaged_ = false;
   std::shared_ptr<record::SharedRows> rows_;
   std::mutex mutex_;

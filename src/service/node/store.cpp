@@ -96,6 +96,7 @@ Store::Store(const std::filesystem::path& folder, const wire::PublicKey& owner, 
       log_(folder, static_cast<Format>(read_format(label_, owner).value_or(0)), last_user_of(label_)),
       shelf_(folder) {
   label_.execute("PRAGMA journal_mode = DELETE");
+  for (const char* name : {kLabelName, Shelf::kName, "log.0", "log.1"}) anchors_.emplace_back(folder / name);
   for (const auto& [region, replica] : log_.replicas()) {
     loaded_.push_back(shelf_.with_stubs(replica));
     if (replica.state.contains(region::kErasedKey)) begin_scrub();  // The last may have been cut short.
@@ -113,6 +114,7 @@ void Store::commit(std::span<const replica::DiskWrite> writes) {
   // A turn would copy a long backlog just before it is dropped.
   if (Shelf::backlog(log_.replicas()) < Shelf::kLongBacklog) log_.turn_if_full();
   log_.append(shelf_.to_log(writes, log_.replicas()));
+  for (const FileAnchor& anchor : anchors_) anchor.require();
   for (const replica::DiskWrite& write : writes) {
     if (write.changes && contains(*write.changes, region::kErasedKey, &Change::key)) begin_scrub();
   }

@@ -2,6 +2,7 @@
 
 #include "city/city.h"
 #include "node/database.h"
+#include "node/file_anchor.h"
 #include "node/record_log.h"
 #include "node/shelf.h"
 #include "wire/keys.h"
@@ -32,7 +33,8 @@ class Store {
   // What it held when it was opened, with a stub for each parked dossier.
   std::vector<replica::StoredReplica> take_replicas() { return std::move(loaded_); }
   // All or none, as a rule with one sync. After it throws, the store must be opened afresh. Copies
-  // that the writes supersede go first to a store of their own, in a new folder inside this one.
+  // that the writes supersede go first to a store of their own, in a new folder inside this one. It also
+  // throws if one of the store's files is no longer in the folder.
   void commit(std::span<const replica::DiskWrite> writes);
   Changes read(const replica::DiskRead& read) { return shelf_.read(read, log_.replicas()); }
   // Work that no commit waits for. Each call of `tidy` does a few milliseconds of it.
@@ -55,6 +57,7 @@ class Store {
   Database label_;  // It locks the store while it is open.
   RecordLog log_;
   Shelf shelf_;
+  std::vector<FileAnchor> anchors_;
   std::vector<replica::StoredReplica> loaded_;
   bool scrubs_shelf_ = false;
   std::optional<RecordLog::Scrub> log_scrub_;

@@ -1,0 +1,19 @@
+#include "node/file_anchor.h"
+
+#include <sys/stat.h>
+
+#include "base/error.h"
+
+namespace harborline::node {
+
+FileAnchor::Identity FileAnchor::identify() const {
+  struct stat named {};
+  if (stat(path_.c_str(), &named) != 0) return std::nullopt;
+  return std::pair(named.st_dev, named.st_ino);
+}
+
+void FileAnchor::require() const {
+  if (!holds()) throw Error("{} was removed or replaced while it was open", path_.filename().string());
+}
+
+}  // namespace harborline::node

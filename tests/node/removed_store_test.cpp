@@ -1,0 +1,84 @@
+// A node's files are removed or replaced while it has them open.
+#include <gtest/gtest.h>
+
+#include "node/row_file.h"
+#include "node/store.h"
+#include "tests/base/scratch_folder.h"
+
+namespace harborline::node {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr wire::PublicKey kOwner{1};
+
+std::vector<replica::DiskWrite> header_write(std::uint8_t header) { return {{.header = {header}}}; }
+
+record::Rows flagged(std::uint64_t vehicle) {
+  return {{VehicleId{vehicle}, record::Row({{.key = {1}, .firmness = record::Firmness::kConfirmed}})}};
+}
+
+void store_row(RowFile& file, std::uint64_t vehicle) {
+  file.rows()->merge(flagged(vehicle));
+  file.store();
+  for (Duration left = 30s; left > 0s && !file.rows()->has_stored(file.rows()->revision()); left -= 5ms)
+    std::this_thread::sleep_for(5ms);
+  ASSERT_TRUE(file.rows()->has_stored(file.rows()->revision()));
+}
+
+class RemovedData : public testing::Test {
+ protected:
+  void empty_the_folder() const {
+    fs::remove_all(folder);
+    fs::create_directory(folder);
+  }
+  std::size_t rows_in(const fs::path& data) const {
+    return RowFile(data, kOwner).rows()->read(std::mem_fn(&record::RowTable::all)).size();
+  }
+
+  ScratchFolder scratch;
+  fs::path folder = scratch.path() / "data";
+  fs::path copy = scratch.path() / "copy";
+};
+
+TEST_F(RemovedData, AStoreThatLacksAnyOfItsFilesConfirmsNoWrite) {
+  for (const char* name : {"", "log.0", "log.1", "parked.db", "replicas.db"}) {
+    empty_the_folder();
+    Store store(folder, kOwner);
+    store.commit(header_write(1));
+    ASSERT_GT(fs::remove_all(folder / name), 0);
+    EXPECT_THROW(store.commit(header_write(2)), Error) << name;
+  }
+}
+
+TEST_F(RemovedData, NorDoesOneThatIsSwappedForAnOlderCopy) {
+  Store store(folder, kOwner);
+  fs::copy(folder, copy);
+  store.commit(header_write(1));
+  fs::rename(folder, scratch.path() / "aside");
+  fs::rename(copy, folder);
+  EXPECT_THROW(store.commit(header_write(2)), Error);
+}
+
+TEST_F(RemovedData, ARowCountsAsStoredOnlyOnceAllAreInTheFolderAgain) {
+  empty_the_folder();
+  RowFile file(folder, kOwner);
+  store_row(file, 1);
+  empty_the_folder();
+  store_row(file, 2);
+  fs::copy(folder, copy);
+  EXPECT_EQ(rows_in(copy), 2);
+}
+
+TEST_F(RemovedData, RowsThatOnlyMemoryHasAreWrittenBeforeAFreshStart) {
+  empty_the_folder();
+  {
+    RowFile file(folder, kOwner);
+    store_row(file, 1);
+    empty_the_folder();
+  }
+  EXPECT_EQ(rows_in(folder), 1);
+}
+
+}  // namespace
+}  // namespace harborline::node
