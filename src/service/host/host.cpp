@@ -294,6 +294,9 @@ void Host::sweep(Now now) {
       counters.second_tier_pairs = 0;
   const std::vector<replica::ReplicaStatus> replicas = registers_.status(now.mono);
   balance(replicas, now.mono);
+  has_unfenced_vouch_ = std::ranges::any_of(replicas, [this](const replica::ReplicaStatus& status) {
+    return status.vouched_in > Epoch{} && status.vouched_in > fence(status.route.region);
+  });
   for (const replica::ReplicaStatus& status : replicas) {
     if (registers_.unrest(status.route.region).backoff(now.mono) > 0s) clock_.excuse_late_bulletins();
     counters.replicas_recovering += status.role == replica::Role::kRecovering ? 1 : 0;

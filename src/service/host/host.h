@@ -54,6 +54,8 @@ class Host : private replica::Environment {
   // The process is about to stop: hands over every leadership.
   void retire(Now now);
   bool leads_any() const { return !leaderships_.empty(); }
+  // A copy here has a vouch whose fence the cluster file lacks, as when the command was interrupted.
+  bool has_unfenced_vouch() const { return has_unfenced_vouch_; }
   const Counters& counters() const { return context_.counters; }
   const replica::Registers& registers() const { return registers_; }
 
@@ -148,6 +150,7 @@ class Host : private replica::Environment {
   std::map<RegionId, std::string> unservable_;  // Why regions that were won here could not start.
   std::vector<Leadership*> deferring_;          // Within one slice of the queue.
   Duration processor_time_{};                   // At the last sweep.
+  bool has_unfenced_vouch_ = false;             // Likewise.
   Shortfall shortfall_;
   std::uint64_t sweeps_ = 0;
   Instant next_sweep_;

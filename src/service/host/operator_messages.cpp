@@ -92,6 +92,7 @@ void put(const replica::ReplicaStatus& replica, operators::Replica* out) {
   out->set_serves_nobody(replica.serves_nobody);
   out->set_copy_epoch(raw(replica.copy_epoch));
   out->set_lacks_charter(replica.lacks_charter);
+  out->set_vouched_in(raw(replica.vouched_in));
 }
 
 replica::ReplicaStatus replica_in(const operators::Replica& message) {
@@ -108,7 +109,8 @@ replica::ReplicaStatus replica_in(const operators::Replica& message) {
           .lacks_commits = message.lacks_commits(),
           .serves_nobody = message.serves_nobody(),
           .copy_epoch = Epoch{message.copy_epoch()},
-          .lacks_charter = message.lacks_charter()};
+          .lacks_charter = message.lacks_charter(),
+          .vouched_in = Epoch{message.vouched_in()}};
 }
 
 void put(const StatusReply& status, operators::Status* out) {

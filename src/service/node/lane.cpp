@@ -144,6 +144,7 @@ void Lane::flush() {
     if (other != lane_.index) to_lanes_[other].flush();
   }
   leads_any_.store(host_->leads_any(), std::memory_order_relaxed);
+  has_unfenced_vouch_.store(host_->has_unfenced_vouch(), std::memory_order_relaxed);
 }
 
 void Lane::flush_replies(Instant now) {

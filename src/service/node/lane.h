@@ -56,6 +56,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   void call_those_before(std::uint64_t version);
   std::future<LaneSnapshot> snapshot();
   bool leads_any() const { return leads_any_; }
+  bool has_unfenced_vouch() const { return has_unfenced_vouch_; }
 
  private:
   struct MessageLabel {
@@ -140,6 +141,7 @@ class Lane final : private host::Driver, private link::Mesh::Events {
   std::vector<replica::StoredReplica> replicas_;  // Until the Host takes them.
   std::optional<host::Host> host_;                // Made on the lane's thread, since it may send at once.
   std::atomic<bool> leads_any_ = false;
+  std::atomic<bool> has_unfenced_vouch_ = false;
   std::jthread thread_;
 };
 

@@ -145,7 +145,10 @@ class Node {
     every(1s, [this] { watchdog_->watch(); });
     every(kStayInTouchInterval, [this] { lanes_.front()->stay_in_touch(); });
     every(kFenceCallInterval, [this] {
-      if (fenced_in_ > 0) lanes_.front()->call_those_before(fenced_in_);
+      // A vouch is on this disk before its region serves, and its command may never publish the fence.
+      const bool is_unfenced = std::ranges::any_of(lanes_, &Lane::has_unfenced_vouch);
+      if (const std::uint64_t version = is_unfenced ? file_.cluster->version : fenced_in_; version > 0)
+        lanes_.front()->call_those_before(version);
     });
     // Counting from its own id keeps the nodes from all calling on the same peers at once.
     every(kIdleLinkInterval / kIdleLinkTurns, [this, turn = std::size_t{raw(self_.id)}]() mutable {

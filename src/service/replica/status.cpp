@@ -47,6 +47,8 @@ std::optional<ReplicaStatus> Replica::status(Instant now) const {
             : fmt::format("stands for leader, and waits for {}. If they are gone for good, vouch",
                           names(status.waiting_on));
   }
+  if (has_copy_ && status.role != Role::kCandidate && status.role != Role::kOut)
+    status.vouched_in = latest_takeover(pb::Lineage::VOUCHED, lineage_);
   if (status.trouble.empty() && context_.disk.keeps_stalling(now)) {
     status.trouble = fmt::format("its disk keeps taking over {} ms to sync", kStall / 1ms);
   }

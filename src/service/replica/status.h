@@ -23,6 +23,7 @@ struct ReplicaStatus {
       false;           // A leader's, which its host sets: vehicles report, and take none of its scenes.
   Epoch copy_epoch{};  // With the sequence, the version of its record.
   bool lacks_charter = false;  // A leader's: none that names the cluster file's panel is in force yet.
+  Epoch vouched_in{};          // That the last vouch in its copy's history began, once that is committed.
 };
 
 }  // namespace harborline::replica

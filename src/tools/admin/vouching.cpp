@@ -100,6 +100,22 @@ std::string offer(link::OperatorClient& client, const Survey& survey, const host
   return failed != nullptr ? failed->cause : "";
 }
 
+// The served regions that an earlier command has vouched for, and has not fenced.
+std::set<RegionId> left_unfenced(const Survey& survey) {
+  std::map<std::string, Epoch> fences = cluster::fences_in(*survey.cluster);
+  std::set<RegionId> regions;
+  for (const NodeView& view : survey.nodes) {
+    if (!view.status) continue;
+    for (const replica::ReplicaStatus& replica : view.status->replicas) {
+      const RegionId region = replica.route.region;
+      if (survey.regions[raw(region)].leader == view.node.id &&
+          replica.vouched_in > fences[region_name(region)])
+        regions.insert(region);
+    }
+  }
+  return regions;
+}
+
 void require_panel(const Survey& survey, const std::vector<RegionId>& regions) {
   const replica::Panel panel = replica::choose_panel(survey.cluster->layout());
   std::vector<std::string> missing;
@@ -140,9 +156,11 @@ std::optional<std::string> sign_of_a_cut(const Survey& survey, const NodeView& v
 std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions, const SignVouch& sign,
                            Risk risk) {
   const Survey survey = survey_at_rest(client);
+  const std::set<RegionId> unfenced = left_unfenced(survey);
   if (regions.empty()) {
     for (std::size_t index = 0; index < survey.regions.size(); ++index) {
-      if (!survey.regions[index].leader) regions.push_back(static_cast<RegionId>(index));
+      const auto region = static_cast<RegionId>(index);
+      if (!survey.regions[index].leader || unfenced.contains(region)) regions.push_back(region);
     }
   }
   std::vector<host::Vouch> orders;
@@ -160,7 +178,8 @@ std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> r
   outcomes.reserve(orders.size());
   for (host::Vouch& order : orders) {
     order.is_forced = risk == Risk::kAccept;
-    outcomes.push_back({.region = order.region, .refusal = offer(client, survey, order)});
+    outcomes.push_back({.region = order.region});
+    if (!unfenced.contains(order.region)) outcomes.back().refusal = offer(client, survey, order);
   }
   const Survey last = survey_until(client, kRestartTimeout, [&](const Survey& latest) {
     return std::ranges::all_of(outcomes, [&](const Vouched& each) {

@@ -18,7 +18,8 @@ using SignVouch = std::function<host::Vouch(RegionId)>;
 std::optional<std::string> sign_of_a_cut(const Survey& survey, const NodeView& vouched, const Route& route);
 
 // Merges the rows of all that answer. Then it has each region restart from the newest copy within reach, and
-// waits to see it served. With `regions` empty, that is every region that stays unserved. Throws Error,
+// waits to see it served. With `regions` empty, that is every region that stays unserved. One that is
+// served by a vouch that has no fence yet counts as restarted now, with no second vouch. Throws Error,
 // also if it refuses the risk and too few of the panel answer.
 std::vector<Vouched> vouch(link::OperatorClient& client, std::vector<RegionId> regions, const SignVouch& sign,
                            Risk risk);
