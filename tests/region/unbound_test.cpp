@@ -1,6 +1,7 @@
 // What comes through gateways: unbound senders, listeners, and one message by two ways.
 #include "model/unbound.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "base/codec.h"
@@ -171,6 +172,24 @@ TEST_F(Unbound, OneMessageThroughTwoGatewaysCountsOnceAndCostsNoWeight) {
   }
   EXPECT_EQ(sites[0].counters.reports, 50);
   EXPECT_TRUE(sites[0].stamp_of("bus"));
+}
+
+// Expected to fail: journal/bugs/CN6-a-lossy-gateway-voids-a-whole-list.md.
+TEST_F(Unbound, AWholeListCountsThoughAnotherGatewayHasSentAPartOfIt) {
+  const auto shows_person = [](bool is_part_sent) {
+    const Identity bus{.vehicle = vehicle_id("bus"), .carried = true};
+    const Thing car{ObjectClass::kCar, kPlace + Vec2{15, 0}};
+    const Thing person{ObjectClass::kPedestrian, kPlace + Vec2{-15, 6}};
+    Town town;
+    for (int step = 0; step < 20; ++step, town.wait(100ms)) {
+      if (is_part_sent) town.say(bus, kPlace, {car});
+      town.say(bus, kPlace, {car, person});
+    }
+    return town.shown_at(person.place).kind == person.kind;
+  };
+  ASSERT_TRUE(shows_person(false));
+  const bool shown = shows_person(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(shown), "shown");
 }
 
 TEST_F(Unbound, AGatewaysWordThatItDroppedSomeMarksScenesThroughATakeover) {
