@@ -314,11 +314,14 @@ class Update {
     pair.family = finding.family;
     pair.position = finding.position + finding.velocity * finding.ago_s;
     pair.velocity = finding.velocity;
-    if (begins) pair.sudden = finding.sudden;
-    pair.flooded = (pair.flooded && !begins) || is_flood();
-    if (begins && pair.lie == Lie::kMoved && finding.strength() >= 1) span_s += missed_for_s(finding);
-    if (pair.lie == Lie::kHidden && !begins && finding.pace > 0 && !resumes(pair, finding))
+    if (begins) {
+      pair.sudden = finding.sudden;
+      pair.flooded = false;
+      if (pair.lie == Lie::kMoved && finding.strength() >= 1) span_s += missed_for_s(finding);
+    } else if (pair.lie == Lie::kHidden && finding.pace > 0 && !resumes(pair, finding)) {
       pair.cues[kUncountedS] = std::min(pair.cues[kUncountedS] + pair.quiet_s, kMostUncountedS);
+    }
+    pair.flooded |= is_flood();
     // A pair that is adrift may be given a sighting from before its pause.
     return std::max(span_s, 0.0F) * finding.pace;
   }

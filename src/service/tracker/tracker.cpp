@@ -36,6 +36,10 @@ bool is_coincidence(const Claim& claim, const Track& track, Instant time) {
          family_of(claim.kind) != track.family;
 }
 
+bool is_witness(const View& view, const std::optional<Stamp>& stamp) {
+  return stamp && !stamp->down_weighted() && !view.displaced && !view.sender.on_trial;
+}
+
 }  // namespace
 
 Tracker::Tracker(RegionId region, std::size_t regions, RollCall& roll)
@@ -145,10 +149,11 @@ void Tracker::spawn_unmatched(View& view, Instant now) {
       const bool takes_up = !track.shared && associator_.last_vote(claim.slot) == nullptr;
       track.surplus = takes_up ? ++voter_->lone_tracks > kShareOfTracks : track.surplus && !track.shared;
     } else if (!is_repeat(claim, view, associator_, tracks_)) {
-      if (now < dating_until_)
+      if (now < dating_until_) {
         claim.slot = restored_places_.find(claim, view.instant(), associator_, tracks_);
-      if (now < dating_until_ && claim.slot == kNoSlot)
-        claim.slot = find_restored_track(claim, view.instant(), misdated_s, associator_, tracks_);
+        if (claim.slot == kNoSlot)
+          claim.slot = find_restored_track(claim, view.instant(), misdated_s, associator_, tracks_);
+      }
       if (claim.slot != kNoSlot) {
         note_found(claim.slot, now);
         tracks_[claim.slot].seen = view.instant();
@@ -205,7 +210,7 @@ void Tracker::take_spot(View& view, const std::optional<Stamp>& stamp, Instant n
   if (own == view.claims.end() || own->slot == kNoSlot) return;
   Track& spot = tracks_[own->slot];
   view.displaced |= spot.is_occupied_by_another(view.sender.vehicle, now);
-  if (view.displaced || !stamp || stamp->down_weighted() || view.sender.on_trial) return;
+  if (!is_witness(view, stamp)) return;
   spot.occupant = view.sender.vehicle;
   spot.occupied_until = voter_->expires + kSpotGrace;
   if (now >= spot.owned_until) spot.owner = spot.occupant;
@@ -222,9 +227,8 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
   voter.fades = std::min(voter.overdue, instant + kLongestInterval + kVoteGrace);
   voter.stands_until = now + view.next_within + kVoteGrace;
   take_spot(view, stamp, now);
-  const bool weighs = stamp && !stamp->down_weighted() && !view.displaced;
   const Casting casting{view, instant, in_seconds(instant - voter.instant), in_seconds(view.interval) / 2,
-                        weighs && !view.sender.on_trial};
+                        is_witness(view, stamp)};
   thread_local std::vector<SeenVote> room(kMaxClaims);
   voter.sightings.assign(room.data(), weigh(casting, associator_, tracks_, room.data()));
   Track* const tracks = tracks_.data();
