@@ -257,6 +257,69 @@ TEST_F(TrackerTest, ARestoredTrackIsShieldedFromRefutationOnlyIfItWasBelieved) {
   EXPECT_EQ(tracks[tracks.in_id_order()[1]].rounds_unrefutable, 0);
 }
 
+// A person stands before some vehicles that list her, and some that miss her in clear view.
+class Takeover : public TrackerTest {
+ protected:
+  // Returns in how many of these rounds she was refuted.
+  int play(int rounds, int listers, int deniers) {
+    int refuted = 0;
+    for (int round = 0; round < rounds; ++round) {
+      for (int lister = 1; lister <= listers; ++lister) send(lister, {person({20, 0})});
+      const Miss miss{{20, 0}, tracks[tracks.in_id_order().front()].id, 5, kNoSlot, true};
+      for (int denier = 0; denier < deniers; ++denier) send(4 - denier, {}, {miss});
+      end_round();
+      refuted += status() == Status::kRefuted;
+    }
+    return refuted;
+  }
+  void change_leader() {
+    Bytes saved;
+    save_tracks(tracks, now, saved);
+    ASSERT_TRUE(tracker.restore(saved, 0ms, now));
+  }
+  // Whether the leader changes or not, each case starts in an empty street.
+  void clear_street() { ASSERT_TRUE(tracker.restore(without_tracks({}), 0ms, now)); }
+};
+
+TEST_F(Takeover, RefutesNobodyWhoHasJustAppearedAndThenRefutesAPhantomOnTime) {
+  for (int age = 1; age < kRoundsToConfirm; ++age) {
+    clear_street();
+    ASSERT_EQ(play(age, 1, 3), 0);
+    change_leader();
+    EXPECT_EQ(play(kRoundsToConfirm - age, 1, 3), 0) << age;
+    EXPECT_EQ(play(1, 1, 3), 1) << age;
+  }
+}
+
+TEST_F(Takeover, GivesAnOldPhantomNoNewTimeToBeConfirmed) {
+  play(20, 1, 3);
+  for (int takeover = 0; takeover < 3; ++takeover) {
+    change_leader();
+    EXPECT_EQ(play(2, 1, 3), 2);
+  }
+}
+
+TEST_F(Takeover, RefutesNobodyWithinFourSecondsOfBeingSeenByAMajorityOfTwo) {
+  for (const int since : {5, 10, 35}) {
+    clear_street();
+    play(15, 2, 1);
+    ASSERT_EQ(play(since, 1, 3), 0);
+    change_leader();
+    EXPECT_EQ(play(40 - since, 1, 3), 0) << since;
+    EXPECT_GT(play(3, 1, 3), 0) << since;
+  }
+}
+
+TEST_F(Takeover, LetsTwoWhoGoOnSeeingHerShieldHerFromTheirLastSighting) {
+  for (const int age : {6, 15}) {
+    clear_street();
+    play(age, 2, 1);
+    change_leader();
+    play(4, 2, 1);
+    EXPECT_EQ(play(40, 1, 3), 0) << age;
+  }
+}
+
 TEST_F(TrackerTest, AVeryLargeBoxIsRestoredWhole) {
   Claim crane = car({60, 0});
   crane.size = {56, 20, 3.4F};

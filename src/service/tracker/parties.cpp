@@ -189,8 +189,10 @@ void Parties::settle(const Accounts& accounts, const Voters& voters, Tracks& tra
     track.shown_by_several &= track.rounds_backed > 0 && track.rounds_split == 0;
     // In a queue few can see a car at all, so two sensors that lose it together are a majority. Two that have
     // seen it for long enough to be denied shield it as three do.
-    if (parties[0].heads >= 2 && parties[0].heads > track.tally.ballot.covered &&
-        track.rounds >= kRoundsToConfirm)
+    // A new leader's deniers need that long again, but meanwhile two keep up a shield that it inherited.
+    const bool is_heard =
+        track.rounds >= kRoundsToConfirm || (track.confirmable && track.rounds_unrefutable > 0);
+    if (parties[0].heads >= 2 && parties[0].heads > track.tally.ballot.covered && is_heard)
       track.rounds_unrefutable = kCorroboration / kShortestInterval + 1;
     if (split == &none) {
       if (parties[1].heads == 0) continue;

@@ -25,6 +25,7 @@ constexpr float kNextTakeoverS = 0.7F;
 // After a takeover. The last leader had all the votes, and a few first sightings may draw one track onto
 // another.
 constexpr std::uint8_t kRoundsToMergeNone = kRoundsToBeHeard + 1;
+constexpr std::uint8_t kRoundsShielded = kCorroboration / kShortestInterval + 1;
 constexpr float kClearlyMore = 1.05F;
 // The work is the product of these. A time that is judged by only one end of a queue may be a whole car out.
 constexpr std::size_t kMostTimesTried = 192;
@@ -74,7 +75,7 @@ void restore(const Row& row, Vec2 position, bool misdated, bool guessed, Duratio
   track.restored = track.shared = track.unsettled = true;
   track.misdated = misdated || !plausible;
   track.rounds = kRoundsToBeHeard;
-  track.inherited = true;
+  track.inherited = track.confirmable = true;
   // Votes kept it in the scenes however late its sightings came, and they are not saved.
   if (plausible && age <= kTimeToReturn && row.age * kAgeStep <= kBelievedLinger)
     track.rounds_to_show = kRoundsToShow;
@@ -91,9 +92,36 @@ void restore(const Row& row, Vec2 position, bool misdated, bool guessed, Duratio
                   .witnesses = row.witnesses > 0 ? row.witnesses : std::uint8_t{UINT8_MAX}};
   track.belief.commit();
   // Its witnesses may have shielded it, and two that lose it just now can't show that they did.
-  if (existence.mean() > kVerifiedAbove) track.rounds_unrefutable = kCorroboration / kShortestInterval + 1;
+  if (existence.mean() > kVerifiedAbove) track.rounds_unrefutable = kRoundsShielded;
   tracks.update_shape(slot, now);
 }
+
+// The rounds for which a track may not be refuted. An outage uses up none, since nobody is heard in it.
+struct Reprieve {
+  static constexpr int kConfirmBits = 4;
+  static constexpr int kBits = 10;
+
+  std::uint32_t shielded = 0;
+  std::uint32_t to_confirm = 0;
+
+  static Reprieve of(const Track& track, bool believed) {
+    return {believed ? 0U : std::min(track.rounds_unrefutable, kRoundsShielded),
+            track.confirmable ? 0U : std::uint32_t{kRoundsToConfirm} - track.rounds};
+  }
+  static Reprieve of(std::uint32_t packed) {
+    return {packed % (1 << kBits) >> kConfirmBits, packed % (1 << kConfirmBits)};
+  }
+  std::uint32_t packed() const { return shielded << kConfirmBits | to_confirm; }
+
+  void give_to(Track& track) const {
+    track.rounds_unrefutable = std::max<std::uint8_t>(track.rounds_unrefutable, shielded);
+    track.confirmable = to_confirm == 0;
+    if (!track.confirmable) track.rounds = std::max(kRoundsToConfirm - static_cast<int>(to_confirm), 0);
+  }
+};
+
+static_assert(kRoundsToConfirm < 1 << Reprieve::kConfirmBits);
+static_assert(kRoundsShielded < 1 << (Reprieve::kBits - Reprieve::kConfirmBits));
 
 // One claim's word on how much longer the tracks should have been carried.
 struct Estimate {
@@ -163,6 +191,7 @@ void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
   Writer writer(rows);
   Row last;
   std::uint32_t last_guessed = 0;
+  std::uint32_t rows_since_spared = 0;
   for (const Slot slot : tracks.in_id_order()) {
     const Track& track = tracks[slot];
     const Existence::Packed existence = track.belief.working.packed();
@@ -188,6 +217,9 @@ void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
     if (track.rests_on_outvoted) saved.add_outvoted(row.id);
     if (track.covariance.velocity > square(kUnknownVelocityMps) && !track.tally.ballot.bears_out(kVelocity))
       saved.add_guessed(row.id - std::exchange(last_guessed, row.id));
+    if (const auto reprieve = Reprieve::of(track, Existence::of(existence).mean() > kVerifiedAbove).packed())
+      saved.add_spared(std::exchange(rows_since_spared, 0) << Reprieve::kBits | reprieve);
+    ++rows_since_spared;
     last = row;
   }
   saved.set_last_id(raw(tracks.ids().last()));
@@ -228,11 +260,19 @@ bool restore_tracks(ByteView saved, Duration age, Instant now, Tracks& tracks) {
             misdated.contains(row.id), is_guessed, age, now, tracks);
     last = row;
   }
+  std::size_t spared = 0;
+  for (const std::uint32_t packed : message->spared()) {
+    spared += packed >> Reprieve::kBits;
+    if (spared >= tracks.slots()) return false;
+    Reprieve::of(packed).give_to(tracks[spared]);
+  }
   for (const std::uint32_t id : message->outvoted()) {
     const Slot slot = tracks.find(ObjectId{id});
     if (slot == kNoSlot) continue;
     tracks[slot].rests_on_outvoted = true;
     tracks[slot].rounds_outvoted = kRoundsOutvoted;
+    // The time in which to count who lost runs from here, however old it is.
+    tracks[slot].rounds = std::min(tracks[slot].rounds, kRoundsToBeHeard);
   }
   return true;
 }

@@ -80,12 +80,13 @@ struct alignas(kCacheLineBytes) Track {
   bool restored = false;    // From the last leader, and not seen since.
   bool named = false;       // Its class is a detector's.
   bool shared : 1 = false;  // Two vehicles have listed it at once.
-  bool surplus : 1 = false;    // It is beyond its one sender's share.
-  bool group : 1 = false;      // Its box holds several people.
-  bool misdated : 1 = false;   // If it is restored: some leader carried it on by a clock that may be wrong.
-  bool withheld : 1 = false;   // If it is restored: it may be long out of date, so scenes don't show it.
-  bool inherited : 1 = false;  // The last leader knew of it.
-  bool unsettled : 1 = false;  // It was restored, and no two witnesses have seen it since.
+  bool surplus : 1 = false;      // It is beyond its one sender's share.
+  bool group : 1 = false;        // Its box holds several people.
+  bool misdated : 1 = false;     // If it is restored: some leader carried it on by a clock that may be wrong.
+  bool withheld : 1 = false;     // If it is restored: it may be long out of date, so scenes don't show it.
+  bool inherited : 1 = false;    // The last leader knew of it.
+  bool confirmable : 1 = false;  // It has had kRoundsToConfirm, under this leader and those before.
+  bool unsettled : 1 = false;    // It was restored, and no two witnesses have seen it since.
   bool axis_borne_out : 1 = false;  // By two witnesses' headings, or by the way that they saw it move.
   // These two came from vehicles without weight or that have left, and go once a witness sees the object.
   bool rumoured_box : 1 = false;

@@ -264,7 +264,7 @@ void Tracker::update(View& view, const std::optional<Stamp>& stamp, Instant now)
                 Standing::kNone,
                 false,
                 miss.covered,
-                miss.covered && !miss.inconclusive && (track.rounds >= kRoundsToConfirm || track.inherited),
+                miss.covered && !miss.inconclusive && track.confirmable,
                 quantise<std::uint8_t>(miss.nats, kStepsPerNat)};
   });
   voter.stamp = voter.weighed_by = stamp;

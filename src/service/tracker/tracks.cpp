@@ -50,6 +50,7 @@ void age(Track& track, Instant now, const auto& may_be_outvoted) {
     track.rounds_corroborated = 0;
   }
   count_up(track.rounds);
+  track.confirmable |= track.rounds >= kRoundsToConfirm;
   if (track.rounds_examined > 0 || seen >= 2 || ballot.covered >= 2) count_up(track.rounds_examined);
   count_up(track.rounds_unwitnessed);
   if (ballot.seen > 0) track.rounds_unwitnessed = 0;
