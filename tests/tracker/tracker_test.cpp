@@ -455,6 +455,20 @@ TEST_F(TrackerTest, APedestrianBesideACarIsNotThatCar) {
   EXPECT_NE(send(1, {person({20, 1.3F})})[0], slot);
 }
 
+TEST_F(TrackerTest, PeopleAtItsDoorDoNotMakeABusARepeat) {
+  for (const int people : {3, 5, 10}) {
+    const Vec2 stop{40 * static_cast<float>(people), 0};
+    std::vector<Claim> claims;
+    claims.reserve(people + 1);
+    for (int each = 0; each < people; ++each)
+      claims.push_back(person(stop + direction_of(36 * static_cast<float>(each)) * 1.9F));
+    claims.push_back(claim_of(ObjectClass::kBus, stop));
+    const Slot bus = send(people, claims).back();
+    ASSERT_NE(bus, kNoSlot) << people;
+    EXPECT_EQ(tracks[bus].kind, ObjectClass::kBus);
+  }
+}
+
 TEST_F(TrackerTest, EachSightingOfALongReportFindsItsOwnTrackHoweverFar) {
   std::vector<Claim> claims;
   std::vector<Slot> slots;

@@ -222,7 +222,8 @@ inline constexpr int kMostLongBoxes = 24;
 inline constexpr std::size_t kLongReport = 64;
 inline constexpr float kHeapCellM = 0.8F;
 inline constexpr int kMostInACell = 2;
-// A sighting with so many of its report's within the distance of a merge is a repeat, and starts no track.
+// A sighting with so many of its report and family within a merge's distance is a repeat, and starts no
+// track.
 inline constexpr int kMostOnOneSpot = 3;
 // A vehicle's second listing may be of one this near that the report lacks. More keeps more copies' tracks,
 // and less frees a liar that moves a car onto another.

@@ -37,14 +37,16 @@ bool may_be_moved(const Claim& claim, bool just_now, Instant time, const Associa
 }  // namespace
 
 bool is_repeat(const Claim& claim, const View& view, const Associator& matches, Tracks& tracks) {
-  const float spot_m = kByFamily[raw(claim.family())].merge_m;
+  const Family family = claim.family();
+  const float spot_m = kByFamily[raw(family)].merge_m;
   int tracked = 0;
   bool doubled = false;
   for (const Claim& other : view.claims) {
     const float apart_m2 = norm_squared(other.position - claim.position);
     const float reach_m = other.size.length + other.size.width + kLongestCarM;
     if ((other.slot == kNoSlot) | (apart_m2 > square(reach_m))) continue;
-    tracked += apart_m2 < square(spot_m);
+    // Only a like sighting can stand for it. People at a bus's door are not that bus.
+    tracked += other.family() == family && apart_m2 < square(spot_m);
     doubled |= are_one_vehicle(claim, other);
   }
   return tracked >= kMostOnOneSpot ||
