@@ -469,6 +469,16 @@ TEST_F(TrackerTest, PeopleAtItsDoorDoNotMakeABusARepeat) {
   }
 }
 
+TEST(LongReport, LosesAHeapOfPeopleAndKeepsTheBusThatTheyStandIn) {
+  Report report;
+  report.objects.assign(kLongReport, {.kind = ObjectClass::kPedestrian, .offset = {10, 10}});
+  report.objects.push_back({.kind = ObjectClass::kBus, .offset = {10, 10}});
+  View view;
+  place_report({VehicleId{1}, GroupId{1}}, report, {}, 0, Instant{1h}, view);
+  EXPECT_EQ(std::ranges::count(view.claims, ObjectClass::kPedestrian, &Claim::kind), kMostInACell);
+  EXPECT_EQ(std::ranges::count(view.claims, ObjectClass::kBus, &Claim::kind), 1);
+}
+
 TEST_F(TrackerTest, EachSightingOfALongReportFindsItsOwnTrackHoweverFar) {
   std::vector<Claim> claims;
   std::vector<Slot> slots;

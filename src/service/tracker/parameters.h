@@ -218,7 +218,7 @@ inline constexpr float kCrowdedM2 = 0.5F;
 // A box seeks tracks along this much of its length at most, and only so many of one report's do.
 inline constexpr float kLongestVehicleM = 26;
 inline constexpr int kMostLongBoxes = 24;
-// Of a report longer than the first, each square of this side keeps so many sightings.
+// Of a report longer than the first, each square of this side keeps so many sightings of each family.
 inline constexpr std::size_t kLongReport = 64;
 inline constexpr float kHeapCellM = 0.8F;
 inline constexpr int kMostInACell = 2;

@@ -67,13 +67,14 @@ Claim own_body(const Report& report, const SensorProfile& profile, const View& v
           .sure = true};
 }
 
-// No street has more, and every further one would be priced against all the others' tracks.
+// No street has more, and every further one would be priced against all the others' tracks. Those that
+// stay must stand for those that go, so each family is counted apart.
 void drop_heaps(std::vector<Claim>& claims, Vec2 standpoint) {
-  absl::flat_hash_map<std::pair<int, int>, int> counts(claims.size());
+  absl::flat_hash_map<std::tuple<int, int, Family>, int> counts(claims.size());
   std::erase_if(claims, [&](const Claim& claim) {
     const Vec2 cell = (claim.position - standpoint) * (1 / kHeapCellM);
-    return ++counts[{static_cast<int>(std::floor(cell.x)), static_cast<int>(std::floor(cell.y))}] >
-           kMostInACell;
+    return ++counts[{static_cast<int>(std::floor(cell.x)), static_cast<int>(std::floor(cell.y)),
+                     claim.family()}] > kMostInACell;
   });
 }
 
