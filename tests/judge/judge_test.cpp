@@ -389,6 +389,47 @@ TEST(Judge, MakesRoomForALieAmongRunsThatNeverConvict) {
   EXPECT_LE(bench.seconds_to_catch([&](int /*report*/) { return looks; }), 3);
 }
 
+// A table of pairs that is full of runs on these, each of which `spoil` makes a disagreement.
+std::vector<Look> fill_pairs(Bench& bench, ObjectClass kind, const auto& spoil) {
+  std::vector<Look> looks;
+  for (std::uint32_t turn = 0; turn < kMaxPairs; ++turn)
+    spoil(
+        looks.emplace_back(agreed(kind, direction_of(60 + 20 * static_cast<float>(turn)) * 30, 200 + turn)));
+  for (std::uint32_t turn = 0; turn < 30; ++turn)
+    looks.push_back(agreed(ObjectClass::kCar, direction_of(12 * static_cast<float>(turn)) * 53, 300 + turn));
+  bench.play(8, looks);
+  EXPECT_EQ(bench.dossier.pairs.size(), kMaxPairs);
+  EXPECT_FALSE(bench.dossier.stamp().down_weighted());
+  return looks;
+}
+
+TEST(Judge, MakesRoomForALieAmongRunsThatAreJustTooWeakToConvict) {
+  for (const Look& lie : {phantom(), hidden()}) {
+    Bench bench;
+    std::vector<Look> looks = fill_pairs(bench, ObjectClass::kCar, [](Look& look) {
+      look.claim.has_velocity = look.reference.has_velocity = true;
+      look.claim.velocity = {4.55F, 0};
+    });
+    ASSERT_GT(bench.dossier.pairs.front().strength, 0.8F);
+    looks.push_back(lie);
+    EXPECT_LE(bench.seconds_to_catch([&](int /*report*/) { return looks; }), 3);
+  }
+}
+
+TEST(Judge, MakesRoomForALieAmongRunsThatWaitForWitnesses) {
+  for (const Look& lie : {phantom(), hidden()}) {
+    Bench bench;
+    std::vector<Look> looks = fill_pairs(bench, ObjectClass::kPedestrian, [](Look& look) {
+      look.others = phantom().others;
+      look.since_witnessed_s = 100;
+      look.unheard_seen = 3;
+    });
+    ASSERT_EQ(bench.dossier.pairs.front().state(), PairState::kWaiting);
+    looks.push_back(lie);
+    EXPECT_LE(bench.seconds_to_catch([&](int /*report*/) { return looks; }), 3);
+  }
+}
+
 TEST(Judge, RaisesTrustOnlyWithWitnessedAgreement) {
   Bench bench;
   bench.play(1.8, {hidden()});

@@ -74,6 +74,14 @@ bool is_spent(const Pair& pair) {
                            : !pair.has_run() && pair.peak == 0 && pair.sum() <= 0;
 }
 
+// Of a run that goes on as it is, from the worst to the best.
+enum class Prospect : std::uint8_t { kTooWeak, kWaits, kConvicts };
+
+Prospect prospect_of(float strength, bool waits) {
+  if (strength < 1) return Prospect::kTooWeak;
+  return waits ? Prospect::kWaits : Prospect::kConvicts;
+}
+
 // Of reports that say nothing against a run, after which it ends.
 float patience_s(const Pair& pair, bool listed) {
   // A phantom that is adrift may by now have begun another run.
@@ -205,6 +213,10 @@ class Update {
     return -1;
   }
 
+  bool must_wait(const Pair& pair, const Finding& finding) const {
+    return finding.stands || finding.unproved || waiting_.must_wait(pair, finding);
+  }
+
   // The finding's own pair, or a new one, in place of the weakest if need be. Negative if it gets none.
   int pair_for(const Finding& finding) {
     int nearest = -1;
@@ -244,19 +256,23 @@ class Update {
       return (strength_of(pair.lie, pair.cues) - kDrift) * (pair.length_s + pair.provisional_s) +
              kSumWorthS * pair.sum() + (pair.is_flagged() && pair.quiet_s < kLongestPauseS ? 1e3F : 0);
     };
-    // However long it has lasted, a run that can't convict makes room for one that could.
+    // However long it has lasted, a run makes room for one with a better prospect, and never for a worse.
     Pair opened{.lie = finding.lie, .family = finding.family, .sudden = finding.sudden};
+    const bool would_wait = must_wait(opened, finding);
     if (finding.pace > 0)
       lengthen(opened, finding.cues, kHorizon * scales_.limit_s(finding.lie, finding.family), scales_);
+    const Prospect offered = prospect_of(opened.strength, would_wait);
+    const auto prospect = [](const Pair& pair) {
+      return prospect_of(pair.strength, pair.provisional_s >= pair.length_s);
+    };
     const auto gives_way = [&](const Pair& pair) {
-      return opened.strength >= 1 && pair.strength < kIdleStrength && !pair.is_flagged() &&
-             pair.length_s > pair.provisional_s;
+      return prospect(pair) < offered && pair.has_run() && !pair.is_flagged();
     };
     // Trust may rise once an open dispute has gone, so those keep half of the room.
     const bool keeps_disputes = 2 * std::ranges::count_if(pairs_, &Pair::is_open) <= std::ssize(pairs_);
     const auto stays = [&](const Pair& pair) {
       if (keeps_disputes && pair.is_open()) return true;
-      if (pair.strength >= 1 && opened.strength < kIdleStrength) return true;
+      if (prospect(pair) > offered) return true;
       return !gives_way(pair) && worth(pair) >= (finding.strength() - kDrift) * scales_.step_s * 2;
     };
     const auto weakest = std::ranges::min_element(
@@ -351,7 +367,7 @@ class Update {
     float span_s = take_up(pair, finding, own_s);
     bool& witnessed = witnessed_[index];
     witnessed = finding.pace > 0 && (pair.lie == Lie::kHidden || finding.strength() > kLoneRefusal);
-    const bool waits = finding.stands || finding.unproved || waiting_.must_wait(pair, finding);
+    const bool waits = must_wait(pair, finding);
     if (begins) pair.run = {};
     const float uncounted_s = waits ? 0 : std::max((begins ? 0 : pair.quiet_s) + own_s - span_s, 0.0F);
     if (finding.look != nullptr && scales_.weighs(pair))

@@ -38,7 +38,6 @@ inline constexpr float kFlaggedMemoryS = 30;  //
 inline constexpr float kOpenedS = 1e-3F;  // The length of a run that has begun, with nothing yet to count.
 // A pair's sum counts for so little clear disagreement that old lapses can't keep a new one out.
 inline constexpr float kSumWorthS = 0.2F;
-inline constexpr float kIdleStrength = 0.8F;  // A weaker run seldom comes to convict.
 // An object's place is unknown after a longer absence than kLongestPauseS, or one whose length is unsure by
 // this.
 inline constexpr float kUnsureAbsenceS = 0.4F;
