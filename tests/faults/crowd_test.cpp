@@ -32,6 +32,12 @@ class CrowdedRegion : public testing::Test {
     for (int car = 0; car < cars; ++car) road_.add_car(kRegion);
     road_.world.run_for(4s);
   }
+  // For the next six seconds it works as a small machine does, and stands still for half of the time.
+  void slow_the_leader() {
+    road_.costs = {.datagram = 10us, .report = 60us, .judging = 40us};
+    for (Duration wait{}; wait < 6s; wait += 40ms)
+      road_.world.after(wait, [this] { node(kLeader).stall(20ms); });
+  }
   Second next_second() {
     Second second;
     for (LongRoad::Node& each : road_.nodes) each.datagrams_received = 0;
@@ -143,6 +149,22 @@ TEST_F(CrowdedRegion, AFrontWhoseAnswersAreLostCostsNoReport) {
 
 TEST_F(CrowdedRegion, BothFrontsAnswersMayBeLost) {
   gather(300);
+  node(kFront).mute = node(kOtherFront).mute = true;
+  EXPECT_LE(next_second().missed, 300) << "one report of each vehicle";
+  for (int seconds = 0; seconds < 5; ++seconds) EXPECT_EQ(next_second().missed, 0);
+}
+
+TEST_F(CrowdedRegion, AFollowerCarriesACrowdThatHasLostItsFrontsToASlowLeader) {
+  gather(300);
+  slow_the_leader();
+  node(kFront).out_of_range = node(kOtherFront).out_of_range = true;
+  EXPECT_LE(next_second().missed, 300) << "one report of each vehicle";
+  for (int seconds = 0; seconds < 5; ++seconds) EXPECT_EQ(next_second().missed, 0);
+}
+
+TEST_F(CrowdedRegion, ASlowLeaderAnswersTheCopiesWhileBothFrontsAnswersAreLost) {
+  gather(300);
+  slow_the_leader();
   node(kFront).mute = node(kOtherFront).mute = true;
   EXPECT_LE(next_second().missed, 300) << "one report of each vehicle";
   for (int seconds = 0; seconds < 5; ++seconds) EXPECT_EQ(next_second().missed, 0);

@@ -41,6 +41,8 @@ class LongRoad {
       wakes_at_ = Duration::max();
       wake({});
     }
+    // Its input waits, and none is lost.
+    void stall(Duration time) { spend(time); }
     void receive(int car, Bytes datagram) {
       give([this, car, datagram = std::move(datagram), came = road_.now().mono](host::Host& host, Now at) {
         ++datagrams_received;

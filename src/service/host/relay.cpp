@@ -1,6 +1,7 @@
 #include "host/relay.h"
 
 #include "base/contains.h"
+#include "region/rhythm.h"
 #include "replica/timing.h"
 
 namespace harborline::host {
@@ -8,8 +9,9 @@ namespace {
 
 // Two reports from each vehicle of a crowded district, at about 3 KB each.
 constexpr std::size_t kMostKept = 2048;
-// Fewer spare a slow leader more, and fail a crowd whose datagrams don't reach it.
-constexpr std::ptrdiff_t kMostCopiesUnanswered = 48;
+// So many copies go to a leader that has yet to answer any. Fewer spare a slow one more, and are slower to
+// serve a crowd whose datagrams don't reach it.
+constexpr std::ptrdiff_t kCopiesOnTrust = 48;
 // A report that has waited this long at a front shows a leader that is behind, or gone if it has sent nothing
 // either. Less finds a dead one sooner, and deposes more that only stalled.
 constexpr Duration kOverdue = 30ms;
@@ -128,7 +130,10 @@ void Relay::on_answers(const peer::Answers& answers, Instant now) {
       const wire::Request& request = kept.report.request;
       return raw(request.sender.vehicle) == to.vehicle() && request.sequence == to.sequence();
     });
-    if (answered != kept_.end()) kept_.erase(answered);
+    if (answered == kept_.end()) continue;
+    if (answered_.size() == kMostKept) answered_.pop_front();
+    answered_.push_back({answered->report.region, now});
+    kept_.erase(answered);
   }
   if (!answers.has_shared()) return;
   if (const auto front = fronts_.find(static_cast<RegionId>(answers.shared().region()));
@@ -159,6 +164,7 @@ std::vector<PendingReport> Relay::take_unsent(RegionId region, NodeId leader, In
 
 void Relay::drop_old(Instant now) {
   while (!kept_.empty() && now - kept_.front().report.caller.arrived > kDeadline) drop_oldest();
+  while (!answered_.empty() && now - answered_.front().at > region::kRound) answered_.pop_front();
 }
 
 void Relay::drop_oldest() {
@@ -167,10 +173,13 @@ void Relay::drop_oldest() {
   kept_.pop_front();
 }
 
+// How many are on their way grows with the crowd, however well its leader keeps up. So the bound is what the
+// leader has shown that it can answer in a round, which falls to nothing when it is gone.
 bool Relay::copies_pile_up(RegionId region) const {
-  return std::ranges::count_if(kept_, [&](const Kept& kept) {
-           return kept.report.region == region && kept.report.request.resent && kept.sent;
-         }) >= kMostCopiesUnanswered;
+  const std::ptrdiff_t unanswered = std::ranges::count_if(kept_, [&](const Kept& kept) {
+    return kept.report.region == region && kept.report.request.resent && kept.sent;
+  });
+  return unanswered >= kCopiesOnTrust + std::ranges::count(answered_, region, &Answered::region);
 }
 
 std::optional<Instant> Relay::oldest_original(RegionId region, Instant now) const {

@@ -39,6 +39,10 @@ class Relay {
     std::optional<NodeId> leader;  // At the time.
     bool sent = false;
   };
+  struct Answered {
+    RegionId region{};
+    Instant at;
+  };
   struct Front {
     Instant heard;             // From its leader.
     bool both_manned = false;  // Each half has a front.
@@ -72,6 +76,7 @@ class Relay {
   Door& door_;
   Instant last_used_;
   std::deque<Kept> kept_;
+  std::deque<Answered> answered_;  // The kept reports that were, in the last round.
   std::map<RegionId, Front> fronts_;
 };
 
