@@ -22,6 +22,15 @@ TEST(ReportQueue, ALaneThatKeepsUpAnswersEveryCopy) {
   EXPECT_FALSE(queue.take(kStart + 45ms).dropped);
 }
 
+TEST(ReportQueue, AShortStallCostsNoCopyItsAnswer) {
+  ReportQueue queue;
+  queue.add(report_of(1, 0ms));
+  queue.add(report_of(1, 1ms, true));
+  const Instant now = kStart + 45ms;
+  queue.note_served(queue.take(now).report.request, now);
+  EXPECT_FALSE(queue.take(now).dropped);
+}
+
 TEST(ReportQueue, TwoFrontsBacklogsAreServedOldestFirst) {
   ReportQueue queue;
   for (const Duration arrived : {0ms, 80ms, 10ms, 90ms}) queue.add(report_of(arrived / 1ms, arrived));

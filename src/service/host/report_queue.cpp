@@ -8,6 +8,9 @@ namespace {
 
 // A report that has waited this long shows that the lane is behind, and not only busy.
 constexpr Duration kBehindAfter = 2 * region::kFrameGap;
+// A copy that has waited longer is in a backlog, such as a takeover leaves, and not only behind a short
+// stall. Less drains a backlog sooner, and fails vehicles that can hear only the answers to their copies.
+constexpr Duration kBacklogAfter = 60ms;
 // Leaves a report time to be fused, and its answer to travel.
 constexpr Duration kLongestWait = kDeadline - 20ms;
 // A lane is overloaded once no report has waited less than kShortWait for this long.
@@ -64,7 +67,7 @@ ReportQueue::Turn ReportQueue::take(Instant now) {
   const Duration queued = turn.report.caller.from_front ? now - turn.report.queued : waited;
   note_wait(queued, now);
   // A lane that keeps up answers every copy, since the way back of the original may be broken.
-  if (waited > kBehindAfter && crossed_its_answer(turn.report)) {
+  if (waited > (overloaded_ ? kBehindAfter : kBacklogAfter) && crossed_its_answer(turn.report)) {
     turn.dropped = Refusal::kRepeated;
   } else if (waited > kLongestWait ||
              (overloaded_ && queued + (request.resent ? kLostByResend : 0ms) > Turns::kLongestWait) ||
