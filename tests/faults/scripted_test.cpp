@@ -338,6 +338,9 @@ TEST_P(Scripted, ASuccessorWaitsLongerForALeaderThatWasFar) {
   settle();
   world_.run_for(GetParam() * 12ms);
   const RegionId region = region_of(testbed_.vehicles[Convoy::kLiar]);
+  // Over such links a region is now and then taken over, and may be on its way back.
+  if (testbed_.leader_of(region) == nullptr) world_.run_for(1s);
+  ASSERT_NE(testbed_.leader_of(region), nullptr);
   const Machine& leader = *members()[0];
   const Epoch epoch = leader.status(region).value_or(replica::ReplicaStatus{}).route.epoch;
   testbed_.network.weather = {};
