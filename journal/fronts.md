@@ -64,6 +64,6 @@ We had seen gaps of 300 to 580 ms, of unknown cause. There are two kinds.
 
 ## What is left
 
-- A cluster of three has no spares, and relies on followers that stop relaying copies.
+- A cluster of three has no spares, and relies on followers that [stop relaying copies](bugs/FK1-a-follower-drops-a-crowd-that-lost-its-fronts.md).
 - One node may front for two crowds, and placement still knows nothing of traffic.
 - A front's naps, and the leader's, are most of the 7 ms.
