@@ -227,6 +227,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [An independent check of 0.4.0](independent-check-0.4.md)
 - [An independent check of the gateway and the store](independent-check-of-the-gateway-and-store.md)
 - [The tests that were changed after 0.4.0](tests-changed-since-0.4.md)
+- [Three fault tests that CI failed now and then](steadying-three-fault-tests.md)
 - [Four tests that the account of sight had loosened](tests-that-the-account-of-sight-changed.md)
 - [The floors on large samples](the-floors-on-large-samples.md)
 - [The fault checks for 0.6.0](fault-checks-for-0.6.0.md)
