@@ -39,6 +39,18 @@ TEST(ReplaceFile, WritersOfOneFileTakeTurns) {
   EXPECT_EQ(files_in(folder), 1);
 }
 
+TEST(ReplaceFile, AFileInSharedMemoryIsReplacedInOneStep) {
+  const std::filesystem::path file = "/dev/shm/harborline-" + std::to_string(getpid());
+  std::ofstream(file) << "earlier";
+  std::ifstream reader(file);
+  replace_file(file, Bytes(3), Readers::kAsBefore);
+  std::string read;
+  reader >> read;
+  EXPECT_EQ(read, "earlier");
+  EXPECT_EQ(file_size(file), 3U);
+  remove(file);
+}
+
 class LinkedFile : public testing::TestWithParam<Readers> {
  protected:
   const ScratchFolder here;

@@ -89,9 +89,10 @@ void write_over(const fs::path& path, const struct stat& old, ByteView content) 
 // file even so. One that is named as /dev/stdout is open elsewhere.
 bool takes_likeness(int draft, const fs::path& path, const struct stat& old) {
   const std::string named = fs::absolute(path).lexically_normal();
-  return old.st_nlink == 1 && listxattr(path.c_str(), nullptr, 0) <= 0 && !named.starts_with("/dev/") &&
-         !named.starts_with("/proc/") && fchown(draft, old.st_uid, old.st_gid) == 0 &&
-         fchmod(draft, old.st_mode & ALLPERMS) == 0;
+  const bool is_descriptor =
+      named.starts_with("/dev/std") || named.starts_with("/dev/fd/") || named.starts_with("/proc/");
+  return old.st_nlink == 1 && listxattr(path.c_str(), nullptr, 0) <= 0 && !is_descriptor &&
+         fchown(draft, old.st_uid, old.st_gid) == 0 && fchmod(draft, old.st_mode & ALLPERMS) == 0;
 }
 
 // Waits for whoever writes the file. False if it is no longer at that path by then.
