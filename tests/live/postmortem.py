@@ -9,7 +9,9 @@ import pytest
 import stalls
 
 MOST_LINES, WIDTH = 8, 200
-ELECTION = re.compile(r"^\W?(\d{4}-\d\d-\d\d[T ][\d:.]+Z?)\S* (.*(?:stands for epoch|steps aside).*)", re.M)
+# Nodes are stopped one by one, so the logs end in elections that tell nothing.
+STOPPING_S = 0.5
+LINE = re.compile(r"^(\d{4}-\d\d-\d\dT[\d:.]+Z) (.*)", re.MULTILINE)
 
 
 def longest_stalls(began: float) -> str:
@@ -19,12 +21,14 @@ def longest_stalls(began: float) -> str:
 
 
 def last_elections(folder: Path, began: float) -> list[str]:
-    found = sorted(
+    lines = sorted(
         (datetime.fromisoformat(date).timestamp() - began, line)
         for log in folder.glob("**/log")
         if log.is_file()
-        for date, line in ELECTION.findall(log.read_text(errors="replace"))
+        for date, line in LINE.findall(log.read_text(errors="replace"))
     )
+    stopped = lines[-1][0] - STOPPING_S if lines else 0
+    found = [(at, line) for at, line in lines if "stands for epoch" in line and at < stopped]
     listed = (f"{at:.1f} s: {line}" for at, line in found[-MOST_LINES:])
     return [f"{len(found)} elections, of which the last are:", *listed]
 
@@ -35,7 +39,7 @@ class Postmortem:
     @pytest.hookimpl(hookwrapper=True)
     def pytest_runtest_makereport(self, item, call):
         report = (yield).get_result()
-        if call.excinfo:
+        if call.excinfo and not call.excinfo.errisinstance(pytest.skip.Exception):
             lines = call.excinfo.exconly().splitlines()[:MOST_LINES]
             lines += [f"at {Path(one.path).name}:{one.lineno + 1}" for one in call.excinfo.traceback[-1:]]
             lines.append(longest_stalls(time.monotonic() - (time.time() - call.start)))

@@ -1,6 +1,6 @@
 """Notices when this machine stalls: one more fault, which may cost time and marks but no right answer.
 
-A process of its own, which knows nothing of the nodes, times its wake-ups on each core and its syncs.
+Processes that know nothing of the nodes time their wake-ups on each core, and their syncs.
 """
 
 import os
@@ -11,7 +11,6 @@ import threading
 import time
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
-from itertools import cycle
 from typing import BinaryIO, TypeVar
 
 from precedence import start_urgently
@@ -133,12 +132,15 @@ def time_each(step: Callable[[], object], rest_s: float, least_s: float) -> None
 
 
 def watch() -> None:
-    cores, file = cycle(os.sched_getaffinity(0)), tempfile.TemporaryFile(buffering=0)
-    for task in (
-        (lambda: os.sched_setaffinity(0, {next(cores)}), 0.0005, LEAST_WAIT_S),
-        (lambda: sync(file), 0.02, LEAST_SYNC_S),
-    ):
-        threading.Thread(target=time_each, args=task, daemon=True).start()
+    """Each core has a process, since one that went round them would come late to a short stall."""
+    file = tempfile.TemporaryFile(buffering=0)
+    task = (lambda: sync(file), 0.02, LEAST_SYNC_S)
+    for core in os.sched_getaffinity(0):
+        if os.fork() == 0:
+            os.sched_setaffinity(0, {core})
+            task = (lambda: None, 0.004, LEAST_WAIT_S)
+            break
+    threading.Thread(target=time_each, args=task, daemon=True).start()
     sys.stdin.read()
 
 
