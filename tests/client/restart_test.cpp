@@ -29,6 +29,24 @@ TEST(ClientRestart, DeliversNoFrameAtOrBelowAnEarlierRunsLast) {
   EXPECT_EQ(rig.scenes.size(), 1);
 }
 
+// Its disks have all gone back, and it has reached the same epoch again.
+TEST(ClientRestart, DeliversNoFrameTwiceFromARegionThatUsesItsNumbersAgain) {
+  const ScratchFolder scratch;
+  const auto scenes_of_a_run = [&](std::initializer_list<std::uint64_t> frames) {
+    FrameFile file(scratch.path() / "frames");
+    Rig rig(20, {.memory = &file});
+    for (const std::uint64_t frame : frames) {
+      for (Rig::Node& node : rig.nodes) node.stuck_at = FrameNumber{frame};
+      rig.drive(3);
+    }
+    rig.core.keep_last_frames();
+    return rig.scenes.size();
+  };
+  ASSERT_EQ(scenes_of_a_run({1, 2, 260}), 3);
+  EXPECT_EQ(scenes_of_a_run({1, 2, 259, 260}), 0);
+  EXPECT_EQ(scenes_of_a_run({260, 261}), 1);
+}
+
 TEST(ClientRestart, WithNoMemoryBeginsWithASceneThatIsNotDegraded) {
   Rig rig(20, {.earlier_frames_unknown = true});
   const auto scenes_after = [&](bool degraded) {

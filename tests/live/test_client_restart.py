@@ -7,7 +7,8 @@ import time
 
 import convoy
 import pytest
-from rig import ROOT, Cluster
+from restarts import epochs
+from rig import ROOT, Cluster, eventually
 from trial import copy_disk, swap_disk
 
 PLACE = convoy.lat_lon(1250, 0)
@@ -65,20 +66,44 @@ def test_a_client_that_restarts_is_given_no_lower_frame(single, tmp_path, frames
     assert len(remembering) > 50 and remembering == sorted(set(remembering))
 
 
-def test_nor_is_a_vehicle_of_a_second_drive(single, tmp_path):
-    def frames_of(vehicle):
+@pytest.fixture
+def frames_of(single, tmp_path):
+    """Drives a vehicle for a while, and gives the frames that it got."""
+
+    def run(vehicle):
         reports = tmp_path / "reports.jsonl"
         report = {"vehicle": vehicle, "lat": PLACE[0], "lon": PLACE[1], "heading": 90, "speed": 0}
         reports.write_text("".join(json.dumps(report | {"t": 100 + tick / 10}) + "\n" for tick in range(20)))
         log = single.drive(reports, tmp_path / "log.jsonl").finish()
         return [each["frame"] for each in log["delivery"] if each["latency_ms"]]
 
+    return run
+
+
+def test_nor_is_a_vehicle_of_a_second_drive(single, frames_of):
     returning, strangers = frames_of("car"), []
     for turn in epochs_up_and_down(single):
         returning += frames_of("car")
         strangers += frames_of(f"stranger-{turn}")
     assert strangers != sorted(strangers), "no node offered a lower frame"
     assert len(returning) > 40 and returning == sorted(returning)
+
+
+@pytest.mark.parametrize("program", ["library", "drive"])
+def test_an_old_disk_that_reaches_the_same_epoch_gives_no_frame_twice(
+        single, tmp_path, frames, frames_of, program):
+    single.run("enrol", "car", "--out", tmp_path)
+    run = frames if program == "library" else lambda: frames_of("van")
+    single.run("down")
+    old = copy_disk(single, "n0")
+    single.run("up")
+    before, lost_epochs = eventually(run), epochs(single)
+    single.run("down")
+    swap_disk(single, "n0", old)
+    single.run("up")
+    assert epochs(single) == lost_epochs
+    # A drive's log also has an answer that repeats the vehicle's last frame, though no scene is delivered.
+    assert min(eventually(run)) >= max(before) + (program == "library")
 
 
 def test_frames_of_another_city_hold_back_no_scene(tmp_path, city, frames):

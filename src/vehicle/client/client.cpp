@@ -270,6 +270,11 @@ class Client::Connection final : Driver, FrameMemory {
       work(BootClock::now());
       if (unread_.held && readers_ > 0) waker_.set_scene_ready(true);
     }
+    {
+      std::unique_lock lock(mutex_);
+      core_.keep_last_frames();
+      keep_frames(lock);
+    }
     // What it learnt during the last write is still to be kept.
     if (writing_contacts_.valid()) writing_contacts_.wait();
     keep_contacts(BootClock::now());

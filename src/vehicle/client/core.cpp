@@ -463,6 +463,14 @@ void Core::deliver(const Delivered& scene, Order& order) {
   driver_.deliver(scene);
 }
 
+void Core::keep_last_frames() {
+  if (options_.memory == nullptr || !city_) return;
+  for (const auto& [segment, order] : orders_) {
+    if (order.is_of_this_run && order.last)
+      options_.memory->keep({*city_, sealer_.vehicle(), segment}, *order.last);
+  }
+}
+
 void Core::served_by(NodeId node) {
   contacts_.served_by(node);
   contacts_.note_leads({});

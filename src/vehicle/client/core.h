@@ -95,6 +95,8 @@ class Core {
   // Call it by next_deadline, which is Instant::max() when every report is settled and sent.
   void tick(Instant now);
   Instant next_deadline() const;
+  // Call it as the run ends, so that the next is given none of this one's frames again.
+  void keep_last_frames();
 
   void set_wants_held(bool wants) { options_.wants_held = wants; }
   void set_clock_is_seconded(bool is_seconded) { clock_is_seconded_ = is_seconded; }     // For a gateway.

@@ -90,6 +90,7 @@ void FleetWorker::run(const std::stop_token& stop) {
     if (const Duration idle = next_event() - read_clocks().mono; idle > Duration{})
       socket_->await_input(idle);
   }
+  for (const Vehicle& vehicle : vehicles_) vehicle.core->keep_last_frames();
 }
 
 void FleetWorker::exchange() {

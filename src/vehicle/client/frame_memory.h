@@ -14,8 +14,9 @@ struct FrameSeries {
   std::string_view segment;
 };
 
-// What outlasts a client. It is told the first frame of each source, before that is delivered. The rest need
-// no record, since one source's numbers rise by themselves.
+// What outlasts a client. It is told the first frame of each source, before that is delivered. No scene waits
+// for the rest, since one source's numbers rise by themselves. It is also told the last as a run ends, for a
+// region whose disks have all gone back may use a source's numbers again.
 class FrameMemory {
  public:
   virtual ~FrameMemory() = default;
