@@ -1,5 +1,6 @@
 """What becomes of flags and regions after an operator's vouch, setting or replacement."""
 
+import hashlib
 import json
 import shutil
 import time
@@ -38,14 +39,26 @@ def dossier(cluster, vehicle):
     return json.loads(cluster.run("dossier", vehicle, "--json").stdout)
 
 
+def home_among(regions, vehicle):
+    digest = hashlib.blake2b(f"vehicle:{vehicle}".encode(), digest_size=16).digest()
+    return f"r{int.from_bytes(digest[:8], 'little') % regions}"
+
+
+def await_parked(cluster, vehicle, seconds=14):
+    """Gives its home. A change of leader begins its 10 s of silence again, so time alone is not enough."""
+    time.sleep(seconds)
+    home = home_among(len(cluster.status()["regions"]), vehicle)
+    eventually(lambda: dossier(cluster, vehicle)["holder"] == home)
+    return home
+
+
 @pytest.mark.parametrize("trigger", [False, True])
 def test_a_flag_after_a_lost_dossier_has_an_id_of_its_own(tmp_path, city, trigger):
     with Cluster(tmp_path, city, nodes=10) as cluster:
         cluster.settle()
         convoy.catch_liars(cluster)
         cluster.run("flags clear", "hider-1", "--reason", "a false flag")
-        time.sleep(14)  # It is parked at its home, which is not where it was flagged.
-        home = dossier(cluster, "hider")["holder"]
+        home = await_parked(cluster, "hider")
         assert home != cluster.segment("road-0")["region"]
         members = next(one["replicas"] for one in cluster.status()["regions"] if one["region"] == home)
         time.sleep(4)
@@ -177,5 +190,8 @@ def test_nodes_that_return_after_a_vouch_lead_nothing_though_no_other_runs(tmp_p
         cluster.stop("n0", "x", "y", *["z"] * trigger)
         before = takeovers(cluster, lost)
         cluster.start(*lost)
-        time.sleep(4)
+        # A slow start must not pass for a mended bug.
+        deadline = time.monotonic() + (30 if trigger else 4)
+        while time.monotonic() < deadline and takeovers(cluster, lost) == before:
+            time.sleep(0.1)
         assert takeovers(cluster, lost) == before

@@ -8,8 +8,8 @@ import resource
 
 import convoy
 from liars import assert_no_weight_for, states
+from restarts import epochs, led_by_old_disks, outrun_old_disks, restart, whichever_is_ahead
 from rig import DIRECT, Cluster, eventually
-from test_vouching import started
 from trial import copy_disk, forget_rows, swap_disk
 
 
@@ -29,7 +29,7 @@ def test_a_region_whose_disks_all_go_back_gets_its_flags_from_the_other_nodes(tm
         cluster.drive(convoy.write_reports(tmp_path / "a.jsonl", (0, 2)), tmp_path / "a.log").finish()
         cluster.run("down")
         copies = {node: copy_disk(cluster, node) for node in members}
-        cluster.run("up")
+        restart(cluster)
         convoy.catch_liars(cluster)
         assert "ALARM" not in cluster.run("status").stdout
 
@@ -53,23 +53,26 @@ def assert_its_records_are_back(cluster, shown):
     assert shown["evidence"] and (again["t"], again["evidence"]) == (shown["t"], shown["evidence"])
 
 
-def test_a_member_that_returns_with_later_commits_brings_its_flags_back(tmp_path, city):
+@whichever_is_ahead
+def test_a_member_that_returns_with_later_commits_brings_its_flags_back(tmp_path, city, ahead):
     with Cluster(tmp_path, city, nodes=5) as cluster:
         members = cluster.segment("road-1")["replicas"]
         cluster.run("down")
         copies = {node: copy_disk(cluster, node) for node in members}
-        cluster.run("up")
+        restart(cluster)
+        if ahead == "member":
+            outrun_old_disks(cluster)
         convoy.catch_liars(cluster)
         convoy.assert_liars_remembered(cluster)
         shown = confirm_the_hider(cluster)
         # A restart can change the leader, and a standby may not have the decision yet.
         _, *rolled_back = cluster.segment("road-1")["replicas"]
+        members_epochs = epochs(cluster)
         cluster.run("down")
         forget_rows(cluster)
         for node in rolled_back:
             swap_disk(cluster, node, copies[node])
-        with started(cluster, rolled_back):
-            eventually(lambda: all(entry["leader"] for entry in cluster.status()["segments"]))
+        with led_by_old_disks(cluster, rolled_back, ahead, members_epochs):
             assert states(cluster) == {}
 
             cluster.run("up")

@@ -6,6 +6,7 @@ import shutil
 import convoy
 import pytest
 from liars import assert_no_weight_for, assert_nobody_on_probation, states
+from restarts import outrun_old_disks, restart
 from rig import Cluster, eventually, harborline
 from test_after_operators import dossier, is_alarmed
 from test_lost_dossiers import members_of, stand
@@ -15,8 +16,7 @@ from trial import copy_disk, end, forget_rows, swap_disk
 def copy_disks(cluster, nodes):
     end(cluster, *nodes)
     copies = {node: copy_disk(cluster, node) for node in nodes}
-    cluster.run("up")
-    cluster.settle()
+    restart(cluster)
     return copies
 
 
@@ -24,11 +24,14 @@ def put_back(cluster, copies):
     end(cluster, *copies)
     for node, copy in copies.items():
         swap_disk(cluster, node, copy)
-    cluster.run("up", "--timeout", 3, check=False)
+    cluster.run("up")
 
 
-def test_a_liar_whose_flag_went_with_every_disk_has_it_back_at_the_next_command(trio):
+@pytest.mark.parametrize("frames_go_back", [False, True])
+def test_a_liar_whose_flag_went_with_every_disk_has_it_back_at_the_next_command(trio, frames_go_back):
     copies = copy_disks(trio, trio.names)
+    if frames_go_back:  # The vehicles then take no scene, and are judged all the same.
+        outrun_old_disks(trio)
     convoy.catch_liars(trio)
     trio.run("flags list")
     put_back(trio, copies)

@@ -8,8 +8,9 @@ import convoy
 import pytest
 from liars import assert_no_weight_for, catch, states
 from recordings import write
+from restarts import restart
 from rig import Cluster, eventually
-from test_after_operators import dossier, is_alarmed
+from test_after_operators import await_parked, dossier, is_alarmed
 from trial import copy_disk, end, forget_rows, paused, swap_disk
 from zones import ZonedCluster
 
@@ -51,8 +52,7 @@ def test_a_confirmed_liar_gets_no_weight_until_its_flag_is_cleared(tmp_path, cit
         convoy.catch_liars(cluster)
         cluster.run("flags confirm", "hider-1", "--reason", "on camera")
         raised_in = cluster.segment("road-0")["region"]
-        time.sleep(14)  # It is parked.
-        region = home = dossier(cluster, "hider")["holder"]
+        region = home = await_parked(cluster, "hider")
         east = 200
         if lost == "holder":
             replicas = {one["region"]: set(one["replicas"]) for one in cluster.status()["regions"]}
@@ -78,13 +78,11 @@ def test_a_home_whose_disks_all_go_back_frees_no_liar(tmp_path, city):
     with Cluster(tmp_path, city, nodes=10) as cluster:
         cluster.settle()
         stand(cluster, 200, seconds=1)
-        time.sleep(14)  # It is parked.
-        members = members_of(cluster, dossier(cluster, "hider")["holder"])
+        members = members_of(cluster, await_parked(cluster, "hider"))
         time.sleep(14)
         end(cluster, *members)
         backups = {node: copy_disk(cluster, node) for node in members}
-        cluster.run("up")
-        cluster.settle()
+        restart(cluster)
         convoy.catch_liars(cluster)
         time.sleep(14)
         assert not is_alarmed(cluster)
@@ -105,10 +103,10 @@ def test_clearing_a_flag_that_took_a_lost_ones_number_leaves_the_lost_one(tmp_pa
         with paused(cluster, *cluster.names):
             backups = {node: copy_disk(cluster, node) for node in set(cluster.names) - set(away[:3])}
         cluster.settle()
+        cluster.await_preferred_leaders()
         catch(cluster, ["bus35"])
         cluster.run("flags confirm", "bus35-1", "--reason", "on camera")
-        time.sleep(14)  # It is parked.
-        assert dossier(cluster, "bus35")["holder"] == "r4"
+        assert await_parked(cluster, "bus35") == "r4"
         # Only three nodes, which are away, still have its row.
         with paused(cluster, *away[:3]):
             end(cluster, *backups)
@@ -116,6 +114,7 @@ def test_clearing_a_flag_that_took_a_lost_ones_number_leaves_the_lost_one(tmp_pa
             for node, backup in backups.items():
                 swap_disk(cluster, node, backup)
             cluster.run("up", "--timeout", 3, check=False)
+            eventually(lambda: cluster.segment("road-4")["leader"])
             catch(cluster, ["bus35"], east=2250, witnesses=7)
             cluster.run("flags clear", "bus35-1", "--reason", "a false flag")
         cluster.settle()

@@ -172,7 +172,8 @@ def test_a_restored_first_machine_serves_no_vehicle_that_knows_only_of_it(tmp_pa
             shutil.copy(cluster.dir / "cluster", image)
         start_only(cluster, image)
         with kit.Client(key) as client:
-            assert next_scene(client, tries=30) is None
+            # A slow start must not pass for a mended bug.
+            assert next_scene(client, tries=300 if trigger else 30) is None
 
 
 @pytest.mark.parametrize("size", [1, 2])

@@ -9,7 +9,7 @@ import pytest
 from liars import assert_no_weight_for, assert_nobody_on_probation, catch, states
 from machines import Machines
 from rig import eventually, harborline
-from test_after_operators import dossier, is_alarmed
+from test_after_operators import await_parked, dossier, is_alarmed
 from test_alarms import assert_its_records_are_back, confirm_the_hider
 from test_old_disks import grow_after_an_image, start_only
 from test_open_unheard_holders import six_nodes, vouch
@@ -48,7 +48,8 @@ def test_a_flag_that_any_command_has_seen_outlasts_a_vouch(unheard, tmp_path, lo
 
 
 def test_so_does_one_that_only_its_dossier_showed(unheard):
-    time.sleep(PARKED_AFTER_S)
+    await_parked(unheard, "hider", PARKED_AFTER_S)
+    forget_rows(unheard)
     shown = dossier(unheard, "hider")
     assert (shown["holder"], shown["open_flags"]) == ("r1", ["hider-1"])
     vouch_for_n0_alone(unheard)

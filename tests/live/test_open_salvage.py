@@ -9,7 +9,7 @@ import pytest
 from liars import states
 from machines import Machines
 from rig import eventually
-from test_after_operators import dossier
+from test_after_operators import await_parked, dossier
 from test_client_clock import preloadable
 from test_lost_dossiers import stand
 
@@ -41,6 +41,7 @@ def slow_the_followers(cluster, region, library):
         cluster.stop(node)
         cluster.start(node, environment=os.environ | {"LD_PRELOAD": str(library)})
         cluster.settle()
+    cluster.await_preferred_leaders()
     return leader
 
 
@@ -57,8 +58,7 @@ def bring_back(cluster, late):
 
 def cut_the_power_in_a_hold(cluster, library):
     """Only the leader's disk has the hold. Gives that node."""
-    time.sleep(14)  # The dossier is parked at its home.
-    leader = slow_the_followers(cluster, dossier(cluster, "hider")["holder"], library)
+    leader = slow_the_followers(cluster, await_parked(cluster, "hider"), library)
     command = [cluster.program, "flags", "hold", "hider-1", "--reason", REASON, "--dir", cluster.dir]
     with subprocess.Popen(command) as hold:
         try:

@@ -1,6 +1,5 @@
 """Vouches for old copies, one region after another."""
 
-import hashlib
 import itertools
 import signal
 import subprocess
@@ -12,14 +11,13 @@ from liars import assert_no_weight_for, catch, states
 from machines import Machines
 from recordings import write
 from rig import eventually, read_log
-from test_after_operators import dossier
+from test_after_operators import dossier, home_among
 
 REGIONS = 12
 
 
 def home_of(name):
-    digest = hashlib.blake2b(f"vehicle:{name}".encode(), digest_size=16).digest()
-    return f"r{int.from_bytes(digest[:8], 'little') % REGIONS}"
+    return home_among(REGIONS, name)
 
 
 def standing(cluster, name, east, seconds):

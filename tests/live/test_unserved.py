@@ -4,6 +4,7 @@ import convoy
 from liars import assert_no_weight_for
 from open_bug import with_control
 from promises import is_fresh
+from restarts import epochs, outrun_old_disks, restart
 from rig import Cluster
 from trial import copy_disk, forget_rows, swap_disk
 
@@ -20,15 +21,16 @@ def drive(cluster, name):
 def test_a_region_whose_frames_went_back_with_every_disk_is_not_called_served(tmp_path, city):
     with Cluster(tmp_path, city, nodes=3) as cluster:
         copies = {node: copy_disk(cluster, node) for node in cluster.names}
-        for command in ("down", "up") * 3:
-            cluster.run(command)
+        outrun_old_disks(cluster)
+        lost_epoch = min(epochs(cluster))
         text, served, fresh = drive(cluster, "before")
         assert fresh > 0 and all(served) and "Not served" not in text
         cluster.run("down")
         for node, copy in copies.items():
             swap_disk(cluster, node, copy)
-        cluster.run("up")
+        restart(cluster)
         text, served, fresh = drive(cluster, "after")
+        assert max(epochs(cluster)) < lost_epoch
         assert fresh == 0
         assert text.startswith(f"{sum(served)} of {len(served)} regions are served") and not all(served)
         assert "Not served" in text and ".frames" in text

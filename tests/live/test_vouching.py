@@ -4,24 +4,14 @@ import resource
 import shutil
 import subprocess
 import time
-from contextlib import ExitStack, contextmanager
 
 import convoy
 from liars import assert_no_weight_for, catch, states
 from network import WiredCluster
+from restarts import epochs, led_by_old_disks, outrun_old_disks, restart, started, whichever_is_ahead
 from rig import PROGRAM, Cluster, eventually
 from test_open_vouched_forks import standing
 from trial import copy_disk, end, flagged_vehicles, forget_rows, swap_disk
-
-
-@contextmanager
-def started(cluster, nodes):
-    with ExitStack() as running:
-        for node in nodes:
-            command = [PROGRAM, "node", "--dir", cluster.dir, "--name", node]
-            running.callback(running.enter_context(subprocess.Popen(command)).kill)
-        eventually(lambda: all(cluster.node(node)["state"] != "silent" for node in nodes))
-        yield
 
 
 def test_a_vouch_takes_the_newest_copy_from_a_full_disk(tmp_path, city):
@@ -65,19 +55,22 @@ def test_a_region_with_no_copy_left_begins_again_with_one_vouch_and_its_liars_fl
     catch(trio, ["newcomer"], lie=lambda truck, second: [] if second > 8 else [truck], seconds=13, east=1250)
 
 
-def test_a_vouch_waits_for_a_node_that_is_starting_with_the_only_copy_of_a_flag(tmp_path, city):
+@whichever_is_ahead
+def test_a_vouch_waits_for_a_node_that_is_starting_with_the_only_copy_of_a_flag(tmp_path, city, ahead):
     with Cluster(tmp_path, city, nodes=4) as cluster:
         late, *restored = cluster.segment("road-0")["replicas"]
         end(cluster, *cluster.names)
         copies = {node: copy_disk(cluster, node) for node in restored}
-        cluster.run("up")
+        restart(cluster)
+        if ahead == "member":
+            outrun_old_disks(cluster)
         convoy.catch_liars(cluster)
+        members_epochs = epochs(cluster)
         end(cluster, *cluster.names)
         forget_rows(cluster)
         for node in restored:
             swap_disk(cluster, node, copies[node])
-        with started(cluster, restored):
-            eventually(lambda: all(region["leader"] for region in cluster.status()["regions"]))
+        with led_by_old_disks(cluster, restored, ahead, members_epochs):
             command = [PROGRAM, "vouch", "--dir", cluster.dir, "--all-stuck", "--reason", "only copies"]
             vouch = subprocess.Popen(command)
             time.sleep(0.5)
