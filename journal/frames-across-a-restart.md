@@ -16,6 +16,7 @@ The file is the default, and the third option serves a vehicle with nowhere to w
 One source's numbers rise by themselves, so only a change of source is written, before its first frame is delivered. A thread
 syncs it, and a power cut within that one sync can still lose it. We first wrote every frame, which was too many system calls
 for `drive`'s thousands of vehicles, and so left `drive` with no memory. It now shares the mechanism, without the syncs.
+A run that ends in order also writes its last frames, since old disks can use a source's numbers again (bugs/FK5-frames-taken-twice.md).
 
 Entries must say which city they are of, or a cluster founded again would find every scene too old. The first version used the
 vehicle's key for that, and a rekey wiped the memory. The credentials can't name the authority, since 0.3.0's library would

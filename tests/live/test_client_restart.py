@@ -7,6 +7,8 @@ import time
 
 import convoy
 import pytest
+from client_kit import output_of, start_python
+from open_bug import with_control
 from restarts import epochs
 from rig import ROOT, Cluster, eventually
 from trial import copy_disk, swap_disk
@@ -89,21 +91,50 @@ def test_nor_is_a_vehicle_of_a_second_drive(single, frames_of):
     assert len(returning) > 40 and returning == sorted(returning)
 
 
-@pytest.mark.parametrize("program", ["library", "drive"])
-def test_an_old_disk_that_reaches_the_same_epoch_gives_no_frame_twice(
-        single, tmp_path, frames, frames_of, program):
+def twice_in_one_epoch(cluster, first_run, second_run):
+    """Gives each run's frames. Between them the node goes back to its old disk."""
+    cluster.run("down")
+    old = copy_disk(cluster, "n0")
+    cluster.run("up")
+    before, lost_epochs = eventually(first_run), epochs(cluster)
+    cluster.run("down")
+    swap_disk(cluster, "n0", old)
+    cluster.run("up")
+    assert epochs(cluster) == lost_epochs
+    return before, eventually(second_run)
+
+
+def test_an_old_disk_that_reaches_the_same_epoch_gives_no_frame_twice(single, tmp_path, frames):
     single.run("enrol", "car", "--out", tmp_path)
-    run = frames if program == "library" else lambda: frames_of("van")
-    single.run("down")
-    old = copy_disk(single, "n0")
-    single.run("up")
-    before, lost_epochs = eventually(run), epochs(single)
-    single.run("down")
-    swap_disk(single, "n0", old)
-    single.run("up")
-    assert epochs(single) == lost_epochs
-    # A drive's log also has an answer that repeats the vehicle's last frame, though no scene is delivered.
-    assert min(eventually(run)) >= max(before) + (program == "library")
+    before, after = twice_in_one_epoch(single, frames, frames)
+    assert min(after) > max(before)
+
+
+def test_nor_does_it_to_a_second_drive(single, frames_of):
+    before, after = twice_in_one_epoch(single, *[lambda: frames_of("car")] * 2)
+    # The log also has an answer that repeats the vehicle's last frame, though no scene is delivered for it.
+    assert min(after) >= max(before)
+
+
+SOME_SCENES = """
+import os, sys
+from client_kit import kit, next_scene
+
+with kit.Client(sys.argv[1]) as client:
+    print(*(next_scene(client).frame for _ in range(40)), flush=True)
+    if sys.argv[2] == "True":
+        os._exit(0)
+"""
+
+
+@with_control("FK5: a client that is never closed has kept only the first frame of each epoch")
+def test_nor_does_it_to_a_program_that_crashed(single, tmp_path, frames, trigger):
+    def first_run():
+        return list(map(int, output_of(start_python(SOME_SCENES, tmp_path / "car.key", trigger))))
+
+    single.run("enrol", "car", "--out", tmp_path)
+    before, after = twice_in_one_epoch(single, first_run, frames)
+    assert min(after) > max(before)
 
 
 def test_frames_of_another_city_hold_back_no_scene(tmp_path, city, frames):

@@ -24,7 +24,7 @@ def put_back(cluster, copies):
     end(cluster, *copies)
     for node, copy in copies.items():
         swap_disk(cluster, node, copy)
-    cluster.run("up")
+    cluster.run("up", check=False)
 
 
 @pytest.mark.parametrize("frames_go_back", [False, True])
