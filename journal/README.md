@@ -248,3 +248,4 @@ Each entry records one design decision: the problem, the options with their numb
 - [A fourth reading of the changed tests](a-fourth-reading-of-the-changed-tests.md)
 - [The independent check of 0.8.0](the-last-independent-check.md)
 - [What 0.8.0 promises, beside 0.7.0](what-0.8.0-promises.md)
+- [A fifth reading of the changed tests](a-fifth-reading-of-the-changed-tests.md)
