@@ -25,3 +25,9 @@ No check left CI, no seed or floor changed, no assertion of a wrong answer was d
 | The browser's and the erasure's retries | As strict | They repeat only a read that a reload or a rename broke |
 | AO5, RS3, the forced epochs, `frames_went_back`, `only_its_dossier_showed`'s rows | As strict or stricter | The controls keep their times, and cases and assertions were added |
 | CI stops at a failed stage, and the demos share the machine's network | As strict | A pass still needs every phase. Another program on the broker's port can now fail the gateway's demo |
+
+## What was done about it
+
+The inner pytest gets no options, the postmortem lets a folder change, both loops are bounded, a run that passes removes its folders, and `nice` is back.
+`await_parked` waits longer only if an epoch changed, old disks have their 3 s and the stalls, the unforced cases have a plain `up`, and the restarted follower is looked at again at the end.
+`fuzz-build` stays, since it ends before the fuzzers start. The waits for preferred leaders stay in the forced cases, the salvage and the rolling restart, and so does all that is looser only in a measured stall.

@@ -2,6 +2,7 @@
 
 import re
 import time
+from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
 
@@ -44,7 +45,9 @@ class Postmortem:
             lines += [f"at {Path(one.path).name}:{one.lineno + 1}" for one in call.excinfo.traceback[-1:]]
             lines.append(longest_stalls(time.monotonic() - (time.time() - call.start)))
             if folder := item.funcargs.get("tmp_path"):
-                lines += [*last_elections(folder, call.start), f"kept in {folder}"]
+                lines.append(f"kept in {folder}")
+                with suppress(OSError):  # Nodes may still be changing it.
+                    lines += last_elections(folder, call.start)
             report.postmortem = [line[:WIDTH] for line in lines]
 
     @pytest.hookimpl(hookwrapper=True, tryfirst=True)

@@ -47,6 +47,7 @@ def test_a_leader_is_killed_and_a_follower_restarts_ten_seconds_later(tmp_path, 
         trial.assert_safe()
         assert_trusted(trial, began + SERVED_WITHIN_S - 1, began + SERVED_WITHIN_S)
         assert state == "up"
+        eventually(lambda: cluster.node(follower)["state"] == "up", timeout=SERVED_WITHIN_S)
     restarted[0].wait()
 
 

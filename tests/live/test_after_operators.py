@@ -46,9 +46,14 @@ def home_among(regions, vehicle):
 
 def await_parked(cluster, vehicle, seconds=14):
     """Gives its home. A change of leader begins its 10 s of silence again, so time alone is not enough."""
+
+    def epochs():
+        return [region["epoch"] for region in cluster.status()["regions"]]
+
+    before = epochs()
     time.sleep(seconds)
-    home = home_among(len(cluster.status()["regions"]), vehicle)
-    eventually(lambda: dossier(cluster, vehicle)["holder"] == home)
+    home = home_among(len(before), vehicle)
+    eventually(lambda: dossier(cluster, vehicle)["holder"] == home, timeout=seconds * (epochs() != before))
     return home
 
 

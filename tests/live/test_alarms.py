@@ -59,7 +59,7 @@ def test_a_member_that_returns_with_later_commits_brings_its_flags_back(tmp_path
         members = cluster.segment("road-1")["replicas"]
         cluster.run("down")
         copies = {node: copy_disk(cluster, node) for node in members}
-        restart(cluster)
+        cluster.run("up") if ahead == "unforced" else restart(cluster)
         if ahead == "member":
             outrun_old_disks(cluster)
         convoy.catch_liars(cluster)

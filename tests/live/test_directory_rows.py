@@ -6,7 +6,7 @@ import shutil
 import convoy
 import pytest
 from liars import assert_no_weight_for, assert_nobody_on_probation, states
-from restarts import outrun_old_disks, restart
+from restarts import outrun_old_disks, restart, up_within
 from rig import Cluster, eventually, harborline
 from test_after_operators import dossier, is_alarmed
 from test_lost_dossiers import members_of, stand
@@ -24,7 +24,7 @@ def put_back(cluster, copies):
     end(cluster, *copies)
     for node, copy in copies.items():
         swap_disk(cluster, node, copy)
-    cluster.run("up", check=False)
+    up_within(cluster, 3)
 
 
 @pytest.mark.parametrize("frames_go_back", [False, True])

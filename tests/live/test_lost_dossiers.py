@@ -8,7 +8,7 @@ import convoy
 import pytest
 from liars import assert_no_weight_for, catch, states
 from recordings import write
-from restarts import restart
+from restarts import restart, up_within
 from rig import Cluster, eventually
 from test_after_operators import await_parked, dossier, is_alarmed
 from trial import copy_disk, end, forget_rows, paused, swap_disk
@@ -113,8 +113,7 @@ def test_clearing_a_flag_that_took_a_lost_ones_number_leaves_the_lost_one(tmp_pa
             forget_rows(cluster)
             for node, backup in backups.items():
                 swap_disk(cluster, node, backup)
-            cluster.run("up", "--timeout", 3, check=False)
-            eventually(lambda: cluster.segment("road-4")["leader"])
+            up_within(cluster, 3)
             catch(cluster, ["bus35"], east=2250, witnesses=7)
             cluster.run("flags clear", "bus35-1", "--reason", "a false flag")
         cluster.settle()

@@ -30,6 +30,7 @@ OPEN = "@open_bug('it is wrong')\ndef test({}):\n    "
 def passes(folder, test):
     (folder / "test_it.py").write_text(HEAD + test)
     settings = {"PYTHONPATH": str(Path(__file__).parent), "HARBORLINE_MOST_UNSTAGED": "1"}
+    settings["PYTEST_ADDOPTS"] = ""  # It would empty this run's folders, if it were given the same.
     command = [sys.executable, "-m", "pytest", "-p", "conftest", "test_it.py"]
     done = subprocess.run(command, cwd=folder, env=os.environ | settings, capture_output=True, text=True)
     assert done.returncode in (0, 1), done.stdout + done.stderr

@@ -61,7 +61,7 @@ def test_a_vouch_waits_for_a_node_that_is_starting_with_the_only_copy_of_a_flag(
         late, *restored = cluster.segment("road-0")["replicas"]
         end(cluster, *cluster.names)
         copies = {node: copy_disk(cluster, node) for node in restored}
-        restart(cluster)
+        cluster.run("up") if ahead == "unforced" else restart(cluster)
         if ahead == "member":
             outrun_old_disks(cluster)
         convoy.catch_liars(cluster)

@@ -14,7 +14,7 @@ from types import SimpleNamespace
 import promises
 from bulk import in_memory
 from platoons import SPARE_S, THIN_SEGMENT
-from rig import ROOT, eventually, harborline, read_log
+from rig import PROGRAM, ROOT, eventually, harborline, read_log
 
 # So much of each recording follows the last fault, to show that the cluster healed.
 CALM_S = 2
@@ -114,7 +114,7 @@ class Trial:
         found = promises.breaches(record, lies)
         assert not found, "\n".join(f"{name} ({len(lines)}): {lines[:3]}" for name, lines in found.items())
         files = ["--city", self.traffic.city, "--reports", self.traffic.reports, "--log", self.log]
-        harborline("check", *files)
+        in_the_background("check", *files)
 
     def assert_promises_kept(self):
         """Of the platoons, whose truth is known. It also proves that the checks had something to check."""
@@ -156,11 +156,16 @@ class Trial:
         assert 2 * len(caught) >= len(lies), caught
 
 
+def in_the_background(*arguments):
+    """For a command that takes every core, beside other tests' nodes."""
+    harborline("-n", 19, PROGRAM, *arguments, program="nice")
+
+
 def simulated(folder, scenario, seconds, seed, connected, truth=None, spare_s=SPARE_S):
     """Traffic with the simulator's sensors, whose errors make promise 5 a matter of rates."""
     reports = in_memory(folder / "reports.jsonl")
     traffic = SimpleNamespace(city=folder / "city.geojson", reports=reports, seconds=seconds)
-    harborline(
+    in_the_background(
         "simulate",
         *(("--truth", truth) if truth else ()),
         *("--scenario", ROOT / "scenarios" / f"{scenario}.toml", "--set", f"traffic.connected={connected}"),
