@@ -61,7 +61,7 @@ Viewer viewer_of(const Dossier& dossier, const Scales& scales, std::span<const W
           .spotless = scales.spotless,
           .spotless_as_learnt = is_spotless(scales.learnt, dossier.tallies),
           .exact = is_exact(scales.rates, dossier.tallies),
-          .down_weighted = dossier.stamp().down_weighted(),
+          .down_weighted = dossier.stamp().say() == 0,
           .sampled = scales.sampled,
           .keeps_views = keeps_views};
 }

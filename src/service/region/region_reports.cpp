@@ -401,7 +401,7 @@ void Region::fuse_view(RegionId from, const pb::View& view, Instant measured, In
     const bool fused = engine.fuse_view(vehicle, GroupId{same.group()}, sightings, measured, weight, now.mono,
                                         holder, late, withheld);
     if (weight) engine.expire_by(vehicle, weight_until);
-    if (fused && weight && !weight->down_weighted() && !same.sight().empty())
+    if (fused && weight.value_or(Stamp{}).say() > 0 && !same.sight().empty())
       engine.hear_of_sight(vehicle, schema::bytes_in(same.sight()));
     if (fused && may_weigh && !weight) engine.await_stamp(vehicle, newest);
   };

@@ -174,7 +174,7 @@ void list_contributors(const Voters& voters, Tracks& tracks, const Area& area, I
     if (now > std::max(voter.expires, voter.stands_until) ||
         !(area.contains(voter.standpoint) || std::ranges::any_of(voter.subjects, is_inside)))
       continue;
-    const bool on_probation = voter.stamp && voter.stamp->on_probation;
+    const bool on_probation = voter.stamp.value_or(Stamp{}).on_probation;
     if (voter.stamp && !on_probation && now <= voter.expires) {
       out.push_back({voter.sender.vehicle, voter.stamp, voter.standpoint});
     } else {

@@ -37,7 +37,7 @@ bool is_coincidence(const Claim& claim, const Track& track, Instant time) {
 }
 
 bool is_witness(const View& view, const std::optional<Stamp>& stamp) {
-  return stamp && !stamp->down_weighted() && !view.displaced && !view.sender.on_trial;
+  return !stamp.value_or(Stamp{}).down_weighted() && !view.displaced && !view.sender.on_trial;
 }
 
 }  // namespace
@@ -210,6 +210,8 @@ void Tracker::take_spot(View& view, const std::optional<Stamp>& stamp, Instant n
   if (own == view.claims.end() || own->slot == kNoSlot) return;
   Track& spot = tracks_[own->slot];
   view.displaced |= spot.is_occupied_by_another(view.sender.vehicle, now);
+  // One on probation is known by its spot, but keeps nobody from it.
+  if (stamp.value_or(Stamp{}).on_probation && now >= spot.occupied_until) spot.occupant = view.sender.vehicle;
   if (!is_witness(view, stamp)) return;
   spot.occupant = view.sender.vehicle;
   spot.occupied_until = voter_->expires + kSpotGrace;

@@ -196,8 +196,9 @@ void Voters::hear_the_groups() {
 }
 
 HARBORLINE_VECTORISED void Voters::cast(Voter& voter) {
-  voter.trust = voter.stamp ? static_cast<int>(voter.stamp->say() * kTrustSteps) : 0;
-  voter.sender.on_trial |= voter.stamp && voter.stamp->on_probation;
+  const Stamp stamp = voter.stamp.value_or(Stamp{});
+  voter.trust = static_cast<int>(stamp.say() * kTrustSteps);
+  voter.sender.on_trial |= stamp.on_probation;
   const Standing standing = standing_of(voter);
   Track* const tracks = tracks_.data();
   voter.subjects.resize(voter.sightings.size() + voter.misses.size());

@@ -43,6 +43,11 @@ const Vote* vote_on(Slot slot, const Voter& voter, const tracker::Tracks& tracks
                                         : &voter.misses[index - voter.sightings.size()];
 }
 
+bool is_sender_on_probation(Slot slot, Tracker& tracker) {
+  const Voter* sender = tracker.voters().find(tracker.tracks()[slot].occupant);
+  return sender != nullptr && sender->stamp.value_or(Stamp{}).on_probation;
+}
+
 }  // namespace
 
 std::vector<sight::Lister> Others::listers_of(const sight::Look& look) const {
@@ -90,7 +95,10 @@ std::vector<sight::Layout> Others::layouts() const {
 
 sight::Regard Others::regard_of(const sight::Look& look) const {
   const tracker::Track& track = tracker_.tracks()[look.slot];
-  if (!track.is_occupied_by_another(view_.sender.vehicle, now_)) return sight::Regard::kNone;
+  // One on probation excuses only those whom it can accuse.
+  if (!track.is_occupied_by_another(view_.sender.vehicle, now_) &&
+      !(view_.sender.on_trial && is_sender_on_probation(look.slot, tracker_)))
+    return sight::Regard::kNone;
   const auto body = std::ranges::find_if(view_.claims, &tracker::Claim::own_body);
   const Voter* other = tracker_.voters().find(track.occupant);
   // One that gives only its own place is no witness.
