@@ -75,6 +75,17 @@ void mark_stacked(const LevelIndex& map, tracker::View& view) {
   for (tracker::Claim& claim : view.claims) claim.stacked = !map.at(claim.position).is_one();
 }
 
+// The votes of those on probation are last words, and are also in the ballots by which they judge each other.
+void count_once(sight::LookList& all, const tracker::Tracks& tracks) {
+  for (sight::Look& look : all) {
+    const tracker::Ballot& heard = tracks[look.slot].tally.on_trial;
+    const int missed = std::min<int>(look.unheard_missed, heard.missed);
+    look.unheard_seen -= std::min<int>(look.unheard_seen, heard.seen);
+    look.unheard_missed -= missed;
+    look.yet_to_speak -= missed;
+  }
+}
+
 }  // namespace
 
 Engine::Engine(const City& city, RegionId region, const judge::SensorModel& model,
@@ -115,6 +126,8 @@ void Engine::date(Arrival& arrival, const judge::Dossier& dossier, Now now) {
   if (fits_better_at(now.mono, last_view_, tracker_.tracks())) arrival.measured = now.mono;
 }
 
+// Those on probation bear each other out as those on trial do, or a whole fleet of them would never have
+// weight.
 Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, judge::Dossier& dossier,
                         Instant now) {
   const VehicleId vehicle = arrival.sender.vehicle;
@@ -132,6 +145,8 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, judge::D
   tracker::View& view = last_view_;
   const judge::Alignment last = dossier.bearings.alignment;
   place(arrival, {last.shift, last.turn_rad, last.lead_s});
+  Identity sender = arrival.sender;
+  view.sender.on_trial = sender.on_trial |= committed.on_probation;
   const bool has_old_votes =
       witnesses_.locate(view, dossier.bearings.lost() || elapsed_s > kAlignmentHoldsS, now);
   source.take(arrival, view, tracker_, now, elapsed_s);
@@ -142,13 +157,14 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, judge::D
       witnesses_.could_see(view.standpoint, std::max(sight::kLookRangeM, last_reach_m()), 1);
   const Focus focus{&backdrop_, !lacks_witnesses && judge::is_due_a_sample(dossier, elapsed_s), dossier.pairs,
                     elapsed_s, &arrival.report};
-  sight::Examination examination{.sender = arrival.sender,
+  sight::Examination examination{.sender = sender,
                                  .report = arrival.report,
                                  .position = view.standpoint,
                                  .ahead = arrival.report.heading() ? kDirections[view.ahead] : Vec2{},
                                  .elapsed_s = elapsed_s,
                                  .looks = looks.fill(tracker_, view, area_, resident.denials, now, focus),
                                  .unheard = witnesses_};
+  if (committed.on_probation) count_once(examination.looks, tracker_.tracks());
   source.examine(examination, view, tracker_.tracks(), past, now);
   if (arrival.sender.thinned) intake::carry_on(dossier.source.absences, arrival, examination);
   bool& omits_senders = dossier.precedent.omits_senders;
@@ -182,9 +198,11 @@ Judgement Engine::judge(const Arrival& arrival, const Stamp& committed, judge::D
       (weightless || verdict.in_doubt()) && committed.say() > 0 ? std::nullopt : std::optional(committed),
       resident.clips.record({tracker_, examination, verdict, dossier, resident.denials, now}),
       std::move(verdict.events)};
-  if (has_voice) view.sight = court_.word_on_sight();
-  view.keeps_voice = has_voice && verdict.in_doubt();
-  if (has_voice) looks.list_misses(court_.glances(), view.misses);
+  if (has_voice) {
+    view.sight = court_.word_on_sight();
+    view.keeps_voice = committed.on_probation ? !arrival.sender.on_trial : verdict.in_doubt();
+    looks.list_misses(court_.glances(), view.misses);
+  }
   source.keep_known(view.misses);
   tracker_.update(view, judgement.stamp, now);
   source.close(view, tracker_.tracks());
@@ -315,7 +333,7 @@ void Engine::show_view(VehicleId vehicle, GroupId group, ByteView view, Instant 
 }
 
 void Engine::restamp(VehicleId vehicle, const Stamp& committed) {
-  if (committed.down_weighted()) witnesses_.dismiss(vehicle);
+  if (committed.say() == 0) witnesses_.dismiss(vehicle);
   if (tracker::Voter* voter = tracker_.voters().find(vehicle)) tracker_.voters().restamp(*voter, committed);
 }
 

@@ -229,7 +229,6 @@ class Region {
   void take_fall(const pb::ForHolder& message, Resident& resident, Now now);
   void note_fall_taken(const pb::ForHolder& message);
   void void_stamp(VehicleId vehicle, Resident& resident, Now now);
-  Identity as_witness(Identity sender, const Resident* resident) const;
   bool is_closed(const FlagRecord& flag) const;
   std::set<VehicleId> erased_since(WallTime time) const;
 

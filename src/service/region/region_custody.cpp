@@ -147,8 +147,7 @@ void Region::take_stray(const pb::StrayReport& stray, VehicleId vehicle, Residen
     return;
   const auto origin = static_cast<RegionId>(stray.origin());
   const Duration age = std::max(schema::duration_of(stray.age_us()), Duration{});
-  const Identity witness = as_witness(*sender, &resident);
-  const intake::Arrival arrival{witness, *report, city.plane().to_plane(report->position), now.mono - age,
+  const intake::Arrival arrival{*sender, *report, city.plane().to_plane(report->position), now.mono - age,
                                 stray.age_is_guessed()};
   // The stray itself shows that its origin is up, unless it lay long in a queue or on a link. A receipt says
   // that only the vehicle's own doing can keep its dossier here.

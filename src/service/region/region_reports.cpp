@@ -37,15 +37,14 @@ void Region::expect(VehicleId vehicle) {
   engine_.expect(vehicle);
 }
 
-Reception Region::accept(const Identity& enrolled, const Report& report, std::optional<Waiter> waiter,
-                         Now now, std::optional<std::uint32_t> sequence) {
+Reception Region::accept(const Identity& sender, const Report& report, std::optional<Waiter> waiter, Now now,
+                         std::optional<std::uint32_t> sequence) {
   wake(now.mono);
   shedding_.heed_drops(panel_, now.mono);
-  if (is_unbound(enrolled.vehicle)) return accept_unbound(enrolled, report, waiter, now);
-  Resident* resident = holdings_.find(enrolled.vehicle);
+  if (is_unbound(sender.vehicle)) return accept_unbound(sender, report, waiter, now);
+  Resident* resident = holdings_.find(sender.vehicle);
   if (resident != nullptr) hint(*resident);
-  expect(enrolled.vehicle);
-  const Identity sender = as_witness(enrolled, resident);
+  expect(sender.vehicle);
 
   const City& city = setup_.city;
   const Vec2 position = city.plane().to_plane(report.position);
@@ -275,7 +274,7 @@ void Region::conclude(Case& one, const intake::Arrival& arrival) {
   if (!only_shown || !shedding_.withholds(arrival.report, now))
     neighbours_.share(engine_, arrival, one.name, stamp, only_shown, reach_m);
   if (!one.segment) return;
-  counters_.null_trust_reports += (stamp && !stamp->on_probation) || only_shown ? 0 : 1;
+  counters_.null_trust_reports += static_cast<int>((!stamp || stamp->on_probation) && !only_shown);
   // Its dossier may have come since it was admitted.
   note_member(arrival, one.resident != nullptr ? one.resident : holdings_.find(vehicle), *one.segment,
               reach_m, now);
@@ -292,7 +291,7 @@ void Region::note_member(const intake::Arrival& arrival, Resident* resident, Seg
     resident->dossier.bearings.range_m = resident->range_m;
   }
   const bool lacking = lacks_dossier(sender.vehicle, resident);
-  if (!sender.on_trial && (lacking || (resident != nullptr && !resident->dossier.stamp().down_weighted()))) {
+  if (!sender.on_trial && (lacking || (resident != nullptr && resident->dossier.stamp().say() > 0))) {
     const float speed_mps =
         resident != nullptr ? resident->dossier.bearings.speed_mps : std::abs(report.speed().value_or(0));
     witnesses_.roll().hear({sender.vehicle, arrival.position, speed_mps, range_m, {}, lacking}, now);

@@ -101,14 +101,6 @@ void Region::void_stamp(VehicleId vehicle, Resident& resident, Now now) {
   sync_now_ = true;
 }
 
-// Those on probation bear each other out as those on trial do, or a whole fleet of them would never have
-// weight.
-Identity Region::as_witness(Identity sender, const Resident* resident) const {
-  if (resident != nullptr && resident->dossier.may_be_old())
-    sender.on_trial |= stamps_.usable(sender.vehicle).value_or(resident->dossier.stamp()).on_probation;
-  return sender;
-}
-
 bool Region::is_closed(const FlagRecord& flag) const {
   return holdings_.shows_closed(flag) || outlet_.rows().find(flag.vehicle).has_closed(flag.key());
 }

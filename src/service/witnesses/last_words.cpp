@@ -40,7 +40,10 @@ void LastWords::keep(const Voter& voter, bool late) {
   for (const tracker::SeenVote& vote : voter.sightings) {
     if (take(vote)) word.sightings.push_back(figure_of(vote.claim));
   }
-  for (const Vote& vote : voter.misses) take(vote);
+  for (const Vote& vote : voter.misses) {
+    // The word of one on probation has just what its ballot has, so that nothing is taken for unheard.
+    if (vote.nats > 0 || vote.standing != tracker::Standing::kOnTrial) take(vote);
+  }
   with_words_.emplace_back(voter.standpoint, vehicle);
 }
 

@@ -62,7 +62,9 @@ void Witnesses::take_back(VehicleId vehicle, const intake::Omissions& omissions,
 void Witnesses::note_votes(const intake::Omissions& omissions, bool late, Instant now) {
   const Voter& voter = tracker_.voter();
   roll_.latest = now;
-  if (voter.sender.on_trial || (voter.stamp && voter.stamp->down_weighted()))
+  // One on probation would have weight but for a fault, so its votes count as late ones do.
+  const Stamp stamp = voter.stamp.value_or(Stamp{.trust = 1});
+  if (stamp.on_probation ? !late : voter.sender.on_trial || stamp.down_weighted())
     return dismiss(voter.sender.vehicle);
   Witness& witness = roll_.note_votes(voter, omissions, late, now);
   hearings_.note_votes();
