@@ -5,6 +5,7 @@ import itertools
 import json
 from dataclasses import replace
 
+import pytest
 from lateness import give_up
 from machines import Machines
 from open_bug import require, with_control
@@ -18,6 +19,7 @@ ROADS = {f"road-{index}": [(500 * index - 250, 0), (500 * index + 250, 0)] for i
 TRUCK = Thing("truck", (0, 0), fields={"length": 10, "width": 2.5, "height": 3.5, "heading": 90})
 SCENERY = [Thing(kind, (east, north)) for kind, east, north in
            [("pedestrian", -25, 9), ("pedestrian", 24, -9), ("car", -30, -5), ("car", 30, 5)]]
+with_and_without_the_cut = pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 
 
 def home_of(name):
@@ -83,7 +85,7 @@ def test_vehicles_on_trial_get_no_admitted_vehicle_flagged_after_a_power_cut(tmp
     assert "doubted" not in flagged_in(log)
 
 
-@with_control("TP2: witnesses on probation are neither counted nor awaited")
+@with_and_without_the_cut
 def test_two_hiders_convict_nobody_whom_three_on_probation_bear_out(tmp_path, trigger):
     sketch = round_a_truck("hider", "hider", "honest", *["doubted"] * 3)
     log = play(tmp_path, trigger, sketch, expects_flag=True)
@@ -104,14 +106,14 @@ def test_four_whose_probation_is_over_convict_three_inventors(tmp_path, trigger)
     assert flagged_in(log) == {"inventor"}
 
 
-@with_control("TP4: a vehicle on probation holds no spot, so those that miss it show no fog")
+@with_and_without_the_cut
 def test_fog_gets_nobody_flagged_after_a_power_cut(tmp_path, trigger):
     vehicles = [Car("doubted", place) for place in [(-6, 3), *circle(4, 24)]]
     street = Street(in_fog(vehicles, 15), [Box("pedestrian", (0, 0))], seconds=5)
     assert not play(tmp_path, trigger, street, expects_flag=trigger).flags
 
 
-@with_control("TP5: on probation, makes that detect no people convict one that does")
+@with_and_without_the_cut
 def test_cameras_get_no_lidar_flagged_in_the_night_after_a_power_cut(tmp_path, trigger):
     lidar, *cameras = (Car("doubted", place, fields={"make": "camera" if index else "lidar"})
                        for index, place in enumerate(circle(4, 21)))

@@ -1,4 +1,5 @@
 // The votes of vehicles on probation decide nothing for those with weight, but keep a question open.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/region/cast.h"
@@ -75,6 +76,38 @@ TEST_F(MixedStreetTest, HidersOnProbationConvictNobodyWithWeightAndRefuteNothing
   play(4500ms);
   EXPECT_EQ(scenes_with_the_truck(Status::kRefuted), 0);
   EXPECT_TRUE(flagged().empty());
+}
+
+class WallTest : public MixedStreetTest {
+ protected:
+  // Four with weight are south of a wall that no map has. The last is alone north of it, with the truck.
+  void play_behind_a_wall(bool is_on_probation) {
+    things = {{ObjectClass::kTruck, kTruck + Vec2{-12, 20}},
+              {ObjectClass::kPedestrian, kTruck + Vec2{-3, 14}},
+              {ObjectClass::kCar, kTruck + Vec2{-27, -20}}};
+    for (const auto& [name, offset] :
+         {std::pair("a", Vec2{-13, 1}), {"b", {-3, -3}}, {"c", {7, 2}}, {"d", {15, -4}}})
+      add_with_weight(name, offset);
+    is_on_probation ? add_on_probation("behind", {6, 17}) : add_with_weight("behind", {6, 17});
+    for (Car& car : cars) {
+      car.tamper = [is_north = car.place.y > 8](std::vector<Thing>& seen) {
+        std::erase_if(seen, [&](const Thing& thing) { return (thing.place.y > 8) != is_north; });
+      };
+    }
+    play(15s);
+  }
+};
+
+TEST_F(WallTest, OneWithWeightIsNotFlaggedBehindIt) {
+  play_behind_a_wall(false);
+  EXPECT_TRUE(flagged().empty());
+}
+
+// Expected to fail: it shows no wall to those with weight. See
+// journal/bugs/TP4-fog-convicts-those-on-probation.md.
+TEST_F(WallTest, NorIsOneOnProbation) {
+  play_behind_a_wall(true);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(flagged().empty()), "flagged");
 }
 
 }  // namespace
