@@ -4,6 +4,7 @@ import json
 import math
 from dataclasses import replace
 
+import pytest
 from open_bug import require, with_control
 from rig import harborline
 from sketch import Sketch, Thing, Vehicle
@@ -45,7 +46,7 @@ def without_senders(*places):
     return lambda _, seen: [thing for thing in seen if thing.place not in places]
 
 
-@with_control("GP1: lists that never become reports still swallow their sender's CAMs")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_sender_whose_lists_are_lost_is_still_reported_by_its_cams(tmp_path, trigger):
     crowd = [Thing("pedestrian", (2 * (n % 15) - 15, 5 + 2 * (n // 15))) for n in range(210)]
     bus = Vehicle("bus", (0, 0), fields=BUS | {"range": 80}, tells=lambda _, seen: crowd)

@@ -262,6 +262,14 @@ TEST_P(BothKinds, OnceListsStopItIsStillAnObjectAndTheirGapIsTold) {
   EXPECT_FALSE(list(1600ms).report.follows_loss);
 }
 
+TEST_P(BothKinds, AListThatMakesNoReportDoesNotStandForItsSender) {
+  const Report report = samples::report_with(3);
+  const Bytes message = said(report, GetParam().first);
+  ASSERT_EQ(translator_.translate(message, report.measured).outcome, Translation::kReport);
+  ASSERT_EQ(translator_.translate(message, report.measured + 1400ms).outcome, Translation::kRepeat);
+  EXPECT_EQ(tell(1500ms).outcome, Translation::kReport);
+}
+
 INSTANTIATE_TEST_SUITE_P(Families, BothKinds,
                          testing::Values(std::pair(Format::kCpm241, Format::kCam),
                                          std::pair(Format::kSdsm, Format::kBsm)));

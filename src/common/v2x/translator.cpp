@@ -260,7 +260,6 @@ Report SenderTranslator::read_cpm(const cpm::Payload& payload, std::size_t inher
 void SenderTranslator::translate_cpm(const Envelope& envelope, WallTime arrives, IsTimely is_timely,
                                      Translation& result) {
   cpm::Payload payload = decode_cpm(envelope, result);
-  list_came_ = arrives;
   result.flaw = Translation::kUnusable;
   const bool may_continue = !payload.management.segment && time_of(payload) == parts_.date();
   if (!may_continue && !admits(time_of(payload), is_timely, result)) return;
@@ -281,7 +280,7 @@ void SenderTranslator::translate_cpm(const Envelope& envelope, WallTime arrives,
     if (adds_ground || parts_.is_continued_by(report, arrives)) std::erase(passed_on_, report.measured);
     if (!admits(report.measured, is_timely, result)) return;
   }
-  note_passed_on(report.measured);
+  note_passed_on(report.measured, arrives);
   if (segments_.was_scattered() || parts_.is_scattered_with(report)) allow_for_several_poles(outfit_, report);
   const bool joins = parts_.join(report, arrives, has<cpm::Regions>(*whole));
   if (time_of(*whole) == parts_.date()) heads_ = latest_heads(std::move(whole->containers));
@@ -292,7 +291,6 @@ void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives
                                       Translation& result) {
   const sdsm::Message message = sdsm::decode(
       envelope.message, envelope.syntax == Syntax::kBareSdsm ? sdsm::Framing::kBare : sdsm::Framing::kFramed);
-  list_came_ = arrives;
   result.flaw = Translation::kUnusable;
   if (!is_enrolled_)
     outfit_.station =
@@ -300,7 +298,7 @@ void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives
   Report report = report_of(message, outfit_, arrives);
   if (parts_.is_continued_by(report, arrives)) std::erase(passed_on_, report.measured);
   if (!admits(report.measured, is_timely, result)) return;
-  note_passed_on(report.measured);
+  note_passed_on(report.measured, arrives);
   add_motion(envelope, report);
   if (parts_.is_scattered_with(report)) allow_for_several_poles(outfit_, report);
   if (parts_.join(report, arrives)) finish(std::move(report), result);
@@ -313,7 +311,8 @@ bool SenderTranslator::admits(WallTime date, IsTimely is_timely, Translation& re
   return result.outcome == Translation::kSegment;
 }
 
-void SenderTranslator::note_passed_on(WallTime date) {
+void SenderTranslator::note_passed_on(WallTime date, WallTime arrives) {
+  list_came_ = arrives;
   if (passed_on_.size() == kRememberedReports) passed_on_.pop_front();
   passed_on_.push_back(date);
 }

@@ -67,7 +67,7 @@ class SenderTranslator {
   void translate_cpm(const Envelope& envelope, WallTime arrives, IsTimely is_timely, Translation& result);
   void translate_sdsm(const Envelope& envelope, WallTime arrives, IsTimely is_timely, Translation& result);
   bool admits(WallTime date, IsTimely is_timely, Translation& result) const;
-  void note_passed_on(WallTime date);
+  void note_passed_on(WallTime date, WallTime arrives);
   void add_motion(const Envelope& envelope, Report& report);
   void finish(Report report, Translation& result);
 
@@ -89,7 +89,7 @@ class SenderTranslator {
   std::optional<Report> self_;        // What it last told of itself.
   std::optional<WallTime> stood_in_;  // The date of the last such report that went on since its last list.
   bool has_listed_ = false;
-  std::optional<WallTime> list_came_;
+  std::optional<WallTime> list_came_;  // The last that makes a report. No other stands for its sender.
 };
 
 // For a capture, in which a station id is taken at its word and no signature is checked.
