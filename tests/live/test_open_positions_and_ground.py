@@ -81,7 +81,7 @@ def test_the_ground_behind_an_unbound_bus_is_not_clear(tmp_path, trigger):
     assert max(counts(log, person.place)) < 2
 
 
-@with_control("GP4: ground is cleared by a heading that is only a guess")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_no_ground_is_clear_under_a_standing_bus_that_is_listed_with_no_heading(tmp_path, trigger):
     bus = Box("bus", (0, 8), heading=0)
     witnesses = cars((-16, 2), (-18, 14), (16, 2), (17, 15))

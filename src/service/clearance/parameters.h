@@ -29,6 +29,9 @@ inline constexpr float kWalkingMps = 1;
 // An object is taken to be so much larger, and by so many standard deviations of its place.
 inline constexpr float kObjectMarginM = 0.2F;
 inline constexpr float kObjectSigmas = 0.2F;
+// An object that is faster lies along its course. A slower one's heading may be a guess, unless it is borne
+// out.
+inline constexpr float kSureCourseMps = 3;
 
 // A witness sees people as far as it lacks no greater share of what others see.
 inline constexpr float kMostMissed = 0.5F;

@@ -159,15 +159,14 @@ HARBORLINE_VECTORISED void SegmentCount::erase(std::span<const SceneObject> obje
   for (const SceneObject& object : objects) {
     if (object.status == Status::kRefuted) continue;
     while (last != erased_.end() && last->id < object.id) ++last;
-    if (last != erased_.end() && last->id == object.id && last->size == object.size &&
+    const Footprint box = ground_under(object);
+    if (last != erased_.end() && last->id == object.id && last->size == box.size &&
         last->heading_deg == object.heading_deg &&
         norm_squared(last->position - object.position) < square(kStrayM)) {
       erased.push_back(*last);
       continue;
     }
-    erased.push_back({object.id, object.position, object.size, object.heading_deg});
-    const Footprint box{object.position, kDirections[heading_from_degrees(object.heading_deg)],
-                        size_or_typical(object.size, object.kind)};
+    erased.push_back({object.id, object.position, box.size, object.heading_deg});
     for_cells_under(ground_.lattice, box, kObjectMarginM + kObjectSigmas * object.sigma_m,
                     [&](int row, int first, int last_column) { eraser.erase(row, first, last_column); });
   }

@@ -23,6 +23,13 @@ float weight_as_evidence(const tracker::Track& track, bool is_listed, VehicleId 
 
 }  // namespace
 
+Footprint ground_under(const SceneObject& object) {
+  const Size size = size_or_typical(object.size, object.kind);
+  const bool has_axis = object.borne_out.heading || norm_squared(object.velocity) > square(kSureCourseMps);
+  return {object.position, kDirections[heading_from_degrees(object.heading_deg)],
+          has_axis ? size : lying_any_way(size)};
+}
+
 HARBORLINE_VECTORISED void Surroundings::gather(const City& city, const Lattice& lattice,
                                                 const tracker::Voter& voter, const tracker::Tracks& tracks,
                                                 Levels level, Instant now) {
@@ -55,7 +62,8 @@ HARBORLINE_VECTORISED void Surroundings::gather(const City& city, const Lattice&
       continue;
     std::tie(x_[count], y_[count]) = std::pair(offset.x, offset.y);
     std::tie(axis_x_[count], axis_y_[count]) = std::pair(track.axis().x, track.axis().y);
-    std::tie(length_m_[count], width_m_[count]) = std::pair(track.size.length, track.size.width);
+    const Size size = track.has_heading ? track.size : lying_any_way(track.size);
+    std::tie(length_m_[count], width_m_[count]) = std::pair(size.length, size.width);
     height_m_[count] = track.size.height;
     samples_[count++] = {
         .weight = levels == level ? weight_as_evidence(track, is_listed, voter.sender.vehicle, now) : 0,

@@ -9,6 +9,15 @@ namespace harborline::clearance {
 // Until then, a sensor's own tracker may still be confirming an object.
 inline constexpr int kRoundsToConfirm = 5;
 
+// With the margins that every box gets, it holds a box of that size whichever way that lies.
+inline Size lying_any_way(Size size) {
+  size.length = size.width = std::max(size.length, size.width);
+  return size;
+}
+
+// Where it may stand, by what its scene says.
+Footprint ground_under(const SceneObject& object);
+
 class Surroundings {
  public:
   // The witness is surely on that level.
