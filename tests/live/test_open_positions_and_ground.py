@@ -67,7 +67,7 @@ def test_a_bus_is_shown_though_its_drivers_phone_was_on_the_air_before_it(tmp_pa
     assert all("bus" in {one["class"] for one in scene["objects"]} for scene in scenes)
 
 
-@with_control("GP3: what only an unbound sender reports casts no shadow on the ground")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_the_ground_behind_an_unbound_bus_is_not_clear(tmp_path, trigger):
     bus, person = Box("bus", (0, 4)), Box("pedestrian", (0, 9))
     unlisted = [bus.place] if trigger else []

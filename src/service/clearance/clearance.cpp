@@ -39,6 +39,7 @@ SceneGround Clearance::ground_of(const Scene& scene, fusion::Engine& engine, Ins
     state.swept = now;
   }
   asked_until_ = now + kAskedFor;
+  state.lookout.note(scene, engine.tracks(), now);
   if (scene.degraded || scene.truncated) return {state.lattice};
   return state.segments.try_emplace(scene.segment, engine.city(), scene.segment, state.lattice)
       .first->second.ground_for(scene.objects, engine, state.lookout, now);

@@ -43,6 +43,19 @@ void Lookout::note(VehicleId vehicle, Gaze gaze, Instant now) {
   witness.noted = now;
 }
 
+void Lookout::note(const Scene& scene, const tracker::Tracks& tracks, Instant now) {
+  thread_local std::vector<tracker::Slot> slots;
+  std::erase_if(untracked_, [&](const Untracked& one) {
+    return one.segment == scene.segment || now - one.shown > fusion::Rumours::kLongestLife;
+  });
+  for (const SceneObject& object : scene.objects) {
+    if (object.witnesses > 0) continue;
+    tracks.near(Bounds::around(object.position, kApartM), now, slots);
+    if (std::ranges::none_of(slots, [&](tracker::Slot slot) { return tracks[slot].id == object.id; }))
+      untracked_.push_back({scene.segment, now, ground_under(object), object.velocity});
+  }
+}
+
 void Lookout::forget_before(Instant time) {
   absl::erase_if(witnesses_, [&](const auto& entry) { return entry.second.noted < time; });
   absl::erase_if(
@@ -80,7 +93,7 @@ void Lookout::look(Witness& witness, const tracker::Voter& voter, const tracker:
   }
 
   const Heading ahead = heading_along(lattice_.turned_in(way));
-  surroundings_.gather(city_, lattice_, voter, tracks, outlook.level, now);
+  surroundings_.gather(city_, lattice_, voter, tracks, untracked_, outlook.level, now);
   Rays rays = surroundings_.rays_from({}, gaze, ahead);
   const Keenness evidence =
       surroundings_.evidence_in(rays, std::clamp(in_seconds(since), 0.0F, sight::kLongestStepS));

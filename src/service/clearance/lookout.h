@@ -19,6 +19,8 @@ class Lookout {
 
   // Of the report whose votes now stand.
   void note(VehicleId vehicle, Gaze gaze, Instant now);
+  // Of a scene that is cut now. Those of its objects that have no track cast shadows too.
+  void note(const Scene& scene, const tracker::Tracks& tracks, Instant now);
   // Its ground as it was when it last looked, less the edges over which anyone may have come since. Null if
   // it has none.
   const Outlook* outlook_of(const tracker::Voter& voter, const tracker::Tracks& tracks, Instant now);
@@ -50,6 +52,7 @@ class Lookout {
   absl::node_hash_map<VehicleId, Witness> witnesses_;
   absl::node_hash_map<std::uint64_t, Shared> makes_;
   Shared all_;
+  std::vector<Untracked> untracked_;  // Of the last scene of each segment.
   Surroundings surroundings_;
 };
 

@@ -32,7 +32,8 @@ Footprint ground_under(const SceneObject& object) {
 
 HARBORLINE_VECTORISED void Surroundings::gather(const City& city, const Lattice& lattice,
                                                 const tracker::Voter& voter, const tracker::Tracks& tracks,
-                                                Levels level, Instant now) {
+                                                std::span<const Untracked> untracked, Levels level,
+                                                Instant now) {
   enum class Listing : std::uint8_t { kNone, kListed, kOwnBody };
   thread_local std::vector<tracker::Slot> slots;
   tracks.near(Bounds::around(voter.standpoint, Rays::kLongestM), voter.instant, slots);
@@ -42,15 +43,22 @@ HARBORLINE_VECTORISED void Surroundings::gather(const City& city, const Lattice&
     if (tracks.holds(vote.slot, vote.generation))
       listings[vote.slot] = vote.claim.own_body ? Listing::kOwnBody : Listing::kListed;
   }
-  if (samples_.size() < slots.size()) {
-    samples_.resize(slots.size());
+  if (const std::size_t most = slots.size() + untracked.size(); samples_.size() < most) {
+    samples_.resize(most);
     for (auto* column : {&x_, &y_, &axis_x_, &axis_y_, &length_m_, &width_m_, &height_m_})
-      column->resize(slots.size());
+      column->resize(most);
   }
 
   const tracker::Forecast forecast = tracks.forecast(voter.instant);
   const bool has_levels = city.levels().any_near(voter.standpoint, Rays::kLongestM);
   std::size_t count = 0;
+  const auto add = [&](Vec2 offset, Vec2 axis, Size size, Keenness::Sample sample) {
+    std::tie(x_[count], y_[count]) = std::pair(offset.x, offset.y);
+    std::tie(axis_x_[count], axis_y_[count]) = std::pair(axis.x, axis.y);
+    std::tie(length_m_[count], width_m_[count]) = std::pair(size.length, size.width);
+    height_m_[count] = size.height;
+    samples_[count++] = sample;
+  };
   for (const tracker::Slot slot : slots) {
     const tracker::Track& track = forecast.tracks[slot];
     const Vec2 offset = forecast[slot] - voter.standpoint;
@@ -60,15 +68,16 @@ HARBORLINE_VECTORISED void Surroundings::gather(const City& city, const Lattice&
     if (!is_listed && (listings[slot] == Listing::kOwnBody || is_disproved(track) || !levels.meets(level) ||
                        !(track.tally.reporters > 0 || tracker::shows(track, voter.instant))))
       continue;
-    std::tie(x_[count], y_[count]) = std::pair(offset.x, offset.y);
-    std::tie(axis_x_[count], axis_y_[count]) = std::pair(track.axis().x, track.axis().y);
-    const Size size = track.has_heading ? track.size : lying_any_way(track.size);
-    std::tie(length_m_[count], width_m_[count]) = std::pair(size.length, size.width);
-    height_m_[count] = track.size.height;
-    samples_[count++] = {
-        .weight = levels == level ? weight_as_evidence(track, is_listed, voter.sender.vehicle, now) : 0,
-        .is_person = is_small(track.family),
-        .is_listed = is_listed};
+    add(offset, track.axis(), track.has_heading ? track.size : lying_any_way(track.size),
+        {.weight = levels == level ? weight_as_evidence(track, is_listed, voter.sender.vehicle, now) : 0,
+         .is_person = is_small(track.family),
+         .is_listed = is_listed});
+  }
+  for (const Untracked& one : untracked) {
+    const Vec2 place = one.box.centre + one.velocity * tracker::in_seconds(voter.instant - one.shown);
+    if (norm_squared(place - voter.standpoint) <= square(Rays::kLongestM + one.box.size.length / 2) &&
+        (!has_levels || city.levels().at(place).meets(level)))
+      add(place - voter.standpoint, one.box.axis, one.box.size, {});
   }
   count_ = count;
   const auto turn_in = [count, lattice](float* __restrict x, float* __restrict y) {

@@ -18,11 +18,19 @@ inline Size lying_any_way(Size size) {
 // Where it may stand, by what its scene says.
 Footprint ground_under(const SceneObject& object);
 
+// An object that a scene shows and no track stands for, as only unbound senders report it.
+struct Untracked {
+  SegmentId segment{};  // Of the scene.
+  Instant shown;
+  Footprint box;
+  Vec2 velocity;
+};
+
 class Surroundings {
  public:
   // The witness is surely on that level.
   void gather(const City& city, const Lattice& lattice, const tracker::Voter& voter,
-              const tracker::Tracks& tracks, Levels level, Instant now);
+              const tracker::Tracks& tracks, std::span<const Untracked> untracked, Levels level, Instant now);
   // From a sensor at that offset from the witness, as east and north.
   Rays rays_from(Vec2 sensor, const Gaze& gaze, Heading ahead);
   // What it lists and lacks of the things that others see where those rays reach.
