@@ -42,8 +42,8 @@ class ARelay : public testing::Test {
                   {"segment", "quay"},
                   {"witnessed_by", {"tram"}}};
     };
-    const Json node{{"node", "n1"}, {"state", node_state_}, {"clock_offset_ms", 0}};
-    const Json overview{{"regions", Json::array()}, {"nodes", Json::array({node})}, {"makes", Json::array()}};
+    const Json node{{"node", "n1"}, {"state", node_state_}, {"clock_offset_ms", clock_offset_ms_}};
+    const Json overview{{"regions", regions_}, {"nodes", Json::array({node})}, {"makes", makes_}};
     for (const Instant end = now_.mono + span; now_.mono < end; now_.mono += 1s, now_.wall += 1s) {
       chronicle_->note_flags(ledger_, flag);
       for (console::Standing& standing : standings_) standing.time = now_.wall;
@@ -80,6 +80,9 @@ class ARelay : public testing::Test {
   console::Ledger ledger_;
   std::vector<console::Standing> standings_;
   std::string node_state_ = "up";
+  double clock_offset_ms_ = 0;
+  Json regions_ = Json::array();
+  Json makes_ = Json::array();
   std::vector<Json> heard_;
 };
 
@@ -157,6 +160,23 @@ TEST_F(ARelay, KeepsAlarmsThatCameAndWentWhileTheReceiverWasDown) {
   EXPECT_THAT(deliver(),
               ElementsAre("Alarm: node_silent n1", "Alarm ended: node_silent n1", "Alarm: node_silent n1"));
   EXPECT_NE(heard_[0]["id"], heard_[2]["id"]);
+}
+
+TEST_F(ARelay, EndsNoAlarmWhileThoseWhoWouldTellOfItAreSilent) {
+  const auto show = [&](const char* state, bool is_wrong) {
+    node_state_ = state;
+    clock_offset_ms_ = is_wrong ? 500 : 0;
+    regions_[0] = {{"region", "r0"},
+                   {"health", "exposed"},
+                   {"leader", node_state_ == "silent" ? Json() : Json("n1")},
+                   {"alarms", is_wrong ? Json::array({"lost"}) : Json::array()}};
+    makes_[0] = {{"make", "acme"}, {"alarm", is_wrong}};
+    watch(5s);
+    return deliver();
+  };
+  EXPECT_EQ(show("out", true).size(), 4);
+  EXPECT_THAT(show("silent", false), ElementsAre("Alarm: node_silent n1"));
+  EXPECT_EQ(show("up", false).size(), 5);
 }
 
 TEST_F(ARelay, KeepsNoTraceOfAnErasedVehicleOrOfWhatIsDelivered) {

@@ -7,12 +7,13 @@ import signal
 import threading
 from contextlib import suppress
 
+import pytest
 from exchange import Exchange
 from open_bug import with_control
 from rig import BASE_PORT, PROGRAM, eventually
 
 
-@with_control("GP7: an alarm ends when the node that tells of it falls silent")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_the_alarm_of_a_failed_disk_lasts_while_its_node_is_silent(trio, tmp_path, trigger):
     def told(kind):
         lines = (tmp_path / "printed").read_text().split("\n")[:-1]

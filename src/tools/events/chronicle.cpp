@@ -23,21 +23,33 @@ Event event_of(EventId id, VehicleId vehicle, WallTime time, const Json& fields)
 }
 
 // Each as its kind, a space and its subject.
-std::set<std::string> alarms_in(const Json& overview) {
-  std::set<std::string> alarms;
-  const auto raise = [&](bool holds, const char* kind, const Json& subject) {
-    if (holds) alarms.insert(fmt::format("{} {}", kind, plain(subject)));
+struct Alarms {
+  std::set<std::string> raised;
+  std::set<std::string> unknown;  // Not raised, but a node that would tell of it is silent.
+};
+
+Alarms alarms_in(const Json& overview) {
+  Alarms alarms;
+  const auto raise = [&](bool holds, const char* kind, const Json& subject, bool is_known = true) {
+    if (holds || !is_known)
+      (holds ? alarms.raised : alarms.unknown).insert(fmt::format("{} {}", kind, plain(subject)));
   };
-  for (const Json& region : overview["regions"]) {
-    raise(region["health"] == "down", "region_down", region["region"]);
-    raise(!region["alarms"].empty(), "records_lost", region["region"]);
-  }
   for (const Json& node : overview["nodes"]) {
-    raise(node["state"] == "silent", "node_silent", node["node"]);
-    raise(node["state"] == "out", "disk_failed", node["node"]);
-    raise(std::abs(node["clock_offset_ms"].get<double>()) > kWrongClockMs, "wrong_clock", node["node"]);
+    const bool answers = node["state"] != "silent";
+    raise(!answers, "node_silent", node["node"]);
+    raise(node["state"] == "out", "disk_failed", node["node"], answers);
+    raise(std::abs(node["clock_offset_ms"].get<double>()) > kWrongClockMs, "wrong_clock", node["node"],
+          answers);
   }
-  for (const Json& make : overview["makes"]) raise(make["alarm"] == true, "too_many_flags", make["make"]);
+  bool all_are_led = true;
+  for (const Json& region : overview["regions"]) {
+    const bool is_led = !region["leader"].is_null();
+    all_are_led &= is_led;
+    raise(region["health"] == "down", "region_down", region["region"]);
+    raise(!region["alarms"].empty(), "records_lost", region["region"], is_led);
+  }
+  for (const Json& make : overview["makes"])
+    raise(make["alarm"] == true, "too_many_flags", make["make"], all_are_led);
   return alarms;
 }
 
@@ -129,12 +141,12 @@ void Chronicle::note_weights(std::span<const console::Standing> standings,
 }
 
 void Chronicle::note_alarms(const Json& overview, Now now) {
-  const std::set<std::string> raised = alarms_in(overview);
+  const auto [raised, unknown] = alarms_in(overview);
   std::set<std::string> keys = raised;
   for (const auto& [key, id] : memory_.lasting) keys.insert(key);
   for (const auto& [key, since] : differing_since_) keys.insert(key);
   for (const std::string& key : keys) {
-    const bool holds = raised.contains(key);
+    const bool holds = raised.contains(key) || (unknown.contains(key) && memory_.lasting.contains(key));
     if (key.starts_with(kWeight) || !has_changed(key, holds, now.mono)) continue;
     const std::size_t space = key.find(' ');
     turn(key, {}, now.wall,
