@@ -9,7 +9,6 @@ from contextlib import suppress
 
 import pytest
 from exchange import Exchange
-from open_bug import with_control
 from rig import BASE_PORT, PROGRAM, eventually
 
 
@@ -41,7 +40,7 @@ class Hook(http.server.BaseHTTPRequestHandler):
         self.close_connection = True
 
 
-@with_control("GP8: an interim answer of a webhook is taken for a refusal")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_webhook_may_say_continue_before_it_confirms(trio, tmp_path, trigger):
     with Exchange(trio) as beside, http.server.HTTPServer(("127.0.0.1", BASE_PORT + 58), Hook) as hook:
         hook.interim, hook.ids = b"HTTP/1.1 100 Continue\r\n\r\n" * trigger, []

@@ -56,7 +56,7 @@ Address address_in(const std::string& url) {
   return address;
 }
 
-// Returns the status of the answer. Each event has a connection of its own.
+// Returns the status of the final answer. Each event has a connection of its own.
 unsigned post(const Address& address, const beast::http::request<beast::http::string_body>& request,
               asio::ssl::context& trust) {
   asio::io_context io;
@@ -77,10 +77,14 @@ unsigned post(const Address& address, const beast::http::request<beast::http::st
     beast::http::async_write(stream, request, check);
     finish();
     beast::flat_buffer buffer;
-    beast::http::response_parser<beast::http::empty_body> answer;
-    beast::http::async_read_header(stream, buffer, answer, check);
-    finish();
-    return answer.get().result_int();
+    // Any number of interim answers may come first, until the stream expires. After 101, no HTTP follows.
+    while (true) {
+      beast::http::response_parser<beast::http::empty_body> answer;
+      beast::http::async_read_header(stream, buffer, answer, check);
+      finish();
+      if (const unsigned status = answer.get().result_int(); status / 100 != 1 || status == 101)
+        return status;
+    }
   };
   if (!address.uses_tls) return exchange(plain);
   SSL_set_tlsext_host_name(secure.native_handle(), address.host.c_str());
