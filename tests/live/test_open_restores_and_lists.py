@@ -35,7 +35,7 @@ def dossier_once_it_drives(cluster, name):
             drive.kill()
 
 
-@with_control("UP1: a restore holds an erased vehicle's flag before it has read that it was cleared")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_a_restore_reopens_no_cleared_flag_of_an_erased_vehicle(sole, tmp_path, trigger):
     liars.catch(sole, ["bus"])
     sole.run("backup", "--out", tmp_path / "backup")

@@ -16,7 +16,7 @@
 #include "custody/custody.h"
 #include "host/eraser.h"
 #include "host/erasure.h"
-#include "judge/dossier.h"
+#include "judge/merging.h"
 #include "link/row_book.h"
 #include "model/incarnation.h"
 #include "node/row_file.h"
@@ -73,8 +73,10 @@ Bytes with_flags_held(VehicleId vehicle, const Bytes& stored, WallTime now, regi
   return judge::stored(dossier);
 }
 
-Bytes stripped(const Bytes& stored) {
+// Stripping holds the open flags, and a hold undoes a closing that did not see it. So the row comes first.
+Bytes stripped(VehicleId vehicle, const Bytes& stored, const record::Rows& rows) {
   judge::Dossier dossier = judge::read_dossier(stored).value_or(judge::Dossier{});
+  if (const auto row = rows.find(vehicle); row != rows.end()) judge::absorb(row->second, dossier);
   region::strip(dossier);
   return judge::stored(dossier);
 }
@@ -90,7 +92,8 @@ std::set<VehicleId> erased_since(const cluster::Cluster& then, const cluster::Cl
 }
 
 // Every dossier is parked at its home, so no transfer is under way, and no two regions have to agree.
-admin::FirstRecords first_records(const Backup& backup, const cluster::Cluster& cluster, WallTime now) {
+admin::FirstRecords first_records(const Backup& backup, const cluster::Cluster& cluster,
+                                  const record::Rows& rows, WallTime now) {
   const auto then = opened(backup.cluster_file, cluster.authority, "the backup's cluster file").cluster;
   const std::set<VehicleId> erased = erased_since(*then, cluster);
   // What the backup has of a vehicle that had been admitted again is from after its erasure, whatever the
@@ -115,8 +118,9 @@ admin::FirstRecords first_records(const Backup& backup, const cluster::Cluster& 
     const std::size_t home = raw(custody::home_of(vehicle, records.size()));
     custody::pb::Home parked;
     parked.set_hop(1);
-    parked.set_dossier(schema::field_of(
-        erased.contains(vehicle) ? stripped(stored) : with_flags_held(vehicle, stored, now, archives[home])));
+    parked.set_dossier(schema::field_of(erased.contains(vehicle)
+                                            ? stripped(vehicle, stored, rows)
+                                            : with_flags_held(vehicle, stored, now, archives[home])));
     records[home].push_back({{Table::kParked, raw(vehicle)}, schema::serialize(parked)});
   }
 
@@ -217,8 +221,8 @@ void restore(admin::Publication& next, const Backup& backup, const std::vector<c
 
   for (const std::string& name : erased) admin::erase_name(next, name, admin::Risk::kAccept);
   const std::vector<cluster::NodeFolder> folders = admin::replace_every_node(next, nodes);
-  const admin::FirstRecords first = first_records(backup, draft, now);
   const record::Rows rows = rows_for(next, backup);
+  const admin::FirstRecords first = first_records(backup, draft, rows, now);
   admin::side_by_side(folders.size(), available_cores(), [&](std::size_t index) {
     const cluster::NodeFolder& folder = folders[index];
     admin::write_genesis(folder, draft, first);
