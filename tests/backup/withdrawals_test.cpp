@@ -37,6 +37,7 @@ class Withdrawing : public testing::Test, protected Site {
   void make_ledger_old(WallTime expires) const {
     node::Database(directory().ledger_path())
         .execute(fmt::format("INSERT OR IGNORE INTO withdrawals SELECT DISTINCT vehicle, 1 FROM ends;"
+                             "DROP TRIGGER end_on_update; DROP TRIGGER end_on_insert;"
                              "DROP TABLE ends; DROP TABLE withdrawn; DROP TABLE lapsed;"
                              "UPDATE bindings SET expires_us = {} WHERE pseudonym = {}",
                              expires.time_since_epoch().count(), raw(kOther))

@@ -2,12 +2,12 @@
 
 import json
 
-from open_bug import with_control
+import pytest
 from releases import released
 from rig import PROGRAM, Cluster
 
 
-@with_control("UP6: the last release's `bind` extends a pseudonym whose withdrawal has an end in the future")
+@pytest.mark.parametrize("trigger", [False, True], ids=["control", "trigger"])
 def test_the_last_releases_bind_revives_no_pseudonym_that_was_given_an_end(tmp_path, city, trigger):
     old = released()
 

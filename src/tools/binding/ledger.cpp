@@ -14,6 +14,17 @@ constexpr const char* kApplyEnds =
     "WHERE bindings.pseudonym IN (SELECT pseudonym FROM main.ends) "
     "AND ends.pseudonym = bindings.pseudonym AND expires_us > max(end_us, unixepoch() * 1000000)";
 
+// 0.7.0 does not read the ends, but obeys rules that are in the file.
+constexpr const char* kSetRules = R"(
+  CREATE TRIGGER IF NOT EXISTS main.end_on_update BEFORE UPDATE ON bindings
+    WHEN new.expires_us > max(old.expires_us, (SELECT end_us FROM ends WHERE pseudonym = new.pseudonym))
+    BEGIN SELECT RAISE(IGNORE); END;
+  CREATE TRIGGER IF NOT EXISTS main.end_on_insert AFTER INSERT ON bindings
+    WHEN new.expires_us > max(unixepoch() * 1000000, (SELECT end_us FROM ends WHERE pseudonym = new.pseudonym))
+    BEGIN UPDATE bindings SET expires_us = (SELECT end_us FROM ends WHERE pseudonym = new.pseudonym)
+      WHERE pseudonym = new.pseudonym; END)";
+constexpr const char* kDropRules = "DROP TRIGGER main.end_on_update; DROP TRIGGER main.end_on_insert";
+
 std::int64_t stored(WallTime time) { return time.time_since_epoch().count(); }
 std::int64_t stored(auto id) { return static_cast<std::int64_t>(raw(id)); }
 
@@ -38,10 +49,11 @@ node::Database opened(const std::filesystem::path& path, WallTime as_of) {
                                "CREATE UNIQUE INDEX IF NOT EXISTS withdrawn_once ON withdrawn (pseudonym)",
                                stored(as_of))
                        .c_str());
-  // Earlier releases infer withdrawals by these, and can extend a pseudonym that has an end.
+  // Earlier releases infer withdrawals by these.
   for (const char* trigger : {"withdraw", "keep_out", "mark_on_insert", "mark_on_update"})
     database.execute(fmt::format("DROP TRIGGER IF EXISTS {}", trigger).c_str());
   database.execute(kApplyEnds);
+  database.execute(kSetRules);
   return database;
 }
 
@@ -126,6 +138,7 @@ void Ledger::merge(const std::filesystem::path& copy, WallTime as_of) {
   }
   const std::string name = absl::StrReplaceAll(absolute(copy).string(), {{"'", "''"}});
   database_.execute(fmt::format("ATTACH '{}' AS other", name).c_str());
+  database_.execute(kDropRules);
   for (const auto& [one, another] : {std::pair{"main", "other"}, std::pair{"other", "main"}}) {
     constexpr const char* kDropGuesses = R"(
       DELETE FROM {0}.withdrawn WHERE pseudonym NOT IN {0}.lapsed AND pseudonym IN
@@ -155,6 +168,7 @@ void Ledger::merge(const std::filesystem::path& copy, WallTime as_of) {
       ON CONFLICT DO UPDATE SET end_us = min(end_us, excluded.end_us);
     DROP TABLE leads)");
   database_.execute(kApplyEnds);
+  database_.execute(kSetRules);
   commit();
 }
 
