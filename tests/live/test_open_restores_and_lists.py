@@ -5,7 +5,7 @@ import shutil
 
 import liars
 import pytest
-from open_bug import open_bug, require, with_control
+from open_bug import require, with_control
 from rig import Cluster, eventually
 from sketch import Sketch, Vehicle
 
@@ -66,7 +66,6 @@ def test_a_vehicle_that_drove_before_a_restore_is_on_probation_though_enrolled_a
     assert dossier["on_probation"]
 
 
-@open_bug("UP3: `vehicles` lists only those that some scene names")
 def test_vehicles_lists_one_whose_reports_are_all_too_late(sole):
     reports = Sketch([Vehicle("punctual", (100, 0)), Vehicle("tardy", (300, 0))], seconds=90).reports()
     for report in reports:
@@ -78,6 +77,8 @@ def test_vehicles_lists_one_whose_reports_are_all_too_late(sole):
 
     with play(sole, sorted(reports, key=lambda report: report["arrives"])) as drive:
         try:
+            # The first watch may have ended just as the drive began.
+            eventually(whole_list, timeout=60)
             answer = eventually(whole_list, timeout=60)
             require(drive.poll() is None, "the drive has ended")
         finally:

@@ -48,6 +48,8 @@ void Lookout::hear(link::Reply&& reply) {
   if (const auto* event = std::get_if<FlagEvent>(record)) book_.hear(*event);
   auto* arrival = std::get_if<host::ArrivedReport>(&reply);
   if (arrival == nullptr) return;
+  if (!is_unbound(arrival->sender.vehicle))
+    last_reports_[arrival->sender.vehicle] = {now, arrival->arrived, arrival->report.position};
   if (waiting_.size() >= kMostWaiting) {
     ++unexamined_;
     return;
@@ -62,6 +64,9 @@ void Lookout::hear(link::Reply&& reply) {
 void Lookout::examine() {
   std::unique_lock lock(mutex_);
   std::vector<RecordedReport> reports = std::exchange(waiting_, {});
+  absl::erase_if(last_reports_, [now = read_clocks().mono](const auto& item) {
+    return now - item.second.heard > WeightBook::kLately;
+  });
   lock.unlock();
   const std::scoped_lock turn(diagnosis_turn_);
   diagnosis_->add(std::move(reports));
@@ -102,6 +107,22 @@ std::vector<Standing> Lookout::standings() {
   return standings;
 }
 
+std::vector<Standing> Lookout::standings_with(const std::function<bool(VehicleId)>& is_faulty) {
+  std::vector<Standing> all = standings();
+  std::unique_lock lock(mutex_);
+  auto unshown = last_reports_;
+  lock.unlock();
+  for (const Standing& standing : all) unshown.erase(standing.vehicle);
+  const City city = desk_.city();
+  const Erasures erased(*desk_.client().cluster());
+  for (const auto& [vehicle, last] : unshown) {
+    if (is_faulty(vehicle) && !erased.covers(vehicle, last.arrived))
+      all.push_back(
+          {vehicle, std::nullopt, Cause::kOverdue, last.arrived, city.plane().to_plane(last.position)});
+  }
+  return all;
+}
+
 Json Lookout::list(const FlagFilter& filter) {
   std::unique_lock turn(diagnosis_turn_);
   const std::map<std::string, diagnosis::Verdict> faults = diagnosis_->faults();
@@ -111,7 +132,8 @@ Json Lookout::list(const FlagFilter& filter) {
   std::size_t heard = 0;
   // Those with no weight come first.
   std::map<std::pair<bool, std::string>, Json> listed;
-  for (const Standing& standing : standings()) {
+  for (const Standing& standing :
+       standings_with([&](VehicleId vehicle) { return faults.contains(key_of(vehicle)); })) {
     Json json = presenter.standing(standing);
     if (!filter.accepts(json)) continue;
     ++heard;

@@ -33,8 +33,16 @@ class Lookout {
   Json list(const FlagFilter& filter);
 
  private:
+  struct LastReport {
+    Instant heard;
+    WallTime arrived;
+    LatLon position;
+  };
+
   void hear(link::Reply&& reply);
   void examine();
+  // With the faulty ones that no scene names, though their reports are coming.
+  std::vector<Standing> standings_with(const std::function<bool(VehicleId)>& is_faulty);
 
   Desk& desk_;
   const Reports reports_;
@@ -44,6 +52,7 @@ class Lookout {
   std::mutex mutex_;
   WeightBook book_;
   std::map<RegionId, Instant> regions_heard_;
+  absl::flat_hash_map<VehicleId, LastReport> last_reports_;
   std::vector<RecordedReport> waiting_;
   std::uint64_t unexamined_ = 0;
 
