@@ -7,6 +7,12 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 
 ## Records and keys
 
+- If the directory is lost too, enrolling a vehicle again after a restore skips its probation (UP2). *Test:* `test_a_vehicle_that_drove_before_a_restore_is_on_probation_though_enrolled_again`.
+- No event tells that a flag with only a row was cleared (UP4). *Test:* `test_the_clearing_of_a_flag_that_has_only_a_row_is_an_event`.
+- After a restore, a parked vehicle's later flag is listed as open (UP5). *Test:* `test_a_flag_from_after_the_backup_is_listed_as_held`.
+- After a restore, an erased vehicle's flag whose clearing only another administrator's directory knows must be cleared again (UP1). *No test.*
+- After a vehicle's program crashes, old disks can give it the same frame numbers again (FK5). *Test:* `test_nor_does_it_to_a_program_that_crashed`.
+- A store's file that is overwritten in place goes unnoticed while its node runs (WK2). *No test.*
 - If every disk is put back from a copy, which the runbook forbids, a flag that no administrator's command has seen is lost with no alarm. Other flags come back without their evidence and audit, and a fall of trust with no flag is lost (Z7). *Tests:* `test_flags_that_were_lost_with_every_disk_come_back`, `EveryDiskPutBackIsAPowerCutAtTheTimeOfTheCopy`.
 - On probation, a liar in short bursts can keep a trust of 0.5 after its lost dossier would have been flagged, if the row that told of its lapses is lost too. It also has weight after ten minutes of truth where that flag would have been held ([probation](../rows-and-probation.md#a-row-that-tells-of-lapses)). *Tests:* `ALiarOnProbationHasNoWeightOnceItsTwinIsFlagged`, `ALiarWhoseRowIsLostTooIsTheSameAsAVehicleThatLapsesOnce`.
 - A restart by a majority with an old disk can lack, until another member returns, a flag that neither a fourth member nor the panel had synced 40 ms after it was raised. The region is on probation. It is new since 0.7.0. *No test.*
@@ -45,6 +51,10 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 
 ## Scenes that are wrong, and not marked
 
+- A vehicle that nobody else sees is shown only as a pedestrian, if a phone inside it was on the air first (GP2). *Test:* `test_a_bus_is_shown_though_its_drivers_phone_was_on_the_air_before_it`.
+- A takeover from or by a node of 0.7.0 can refute a real person. So can one in whose first 0.6 s alone two saw her, or one that comes 0.3 s after an unbelieved track's last listing (QR1). *No test.*
+- Before witnesses on probation, a liar with weight shapes an unverified object (TP2). *No test.*
+- Of two unbound cars with one id, only one is itself shown (WK3). *No test.*
 - Two like vehicles that move together, one above the other, are one object if a level has one witness, or both levels' witnesses share much else (J15). *Tests:* `test_a_car_above_another_with_one_witness_and_one_car_that_all_see`, `test_two_platoons_one_above_the_other_and_one_platoon`.
 - In a crowd, a neighbour's sighting within the sensors' noise can be a person's third witness (FA12). *Tests:* `test_one_that_sees_only_her_neighbour_is_not_a_persons_third_witness`, `test_a_third_witness_that_is_a_little_off_and_one_that_sees_only_her_neighbour`.
 - Two liars can add an unverified person beside a real one or move her by up to 6 m, and go unflagged (SG1). *Tests:* `test_two_liars_add_no_person_beside_a_real_one_unflagged`, `test_two_people_either_side_of_a_screen_and_one_whom_two_liars_move`.
@@ -59,6 +69,10 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 
 ## Honest vehicles that are accused, or have no weight
 
+- Vehicles on trial get admitted ones on probation flagged, and shield liars there (TP1). *Test:* `test_vehicles_on_trial_get_no_admitted_vehicle_flagged_after_a_power_cut`.
+- A vehicle on probation is flagged behind an unmapped wall or in a low sun, once its accusers have weight (TP4). *Test:* `NorIsOneOnProbation`.
+- A passenger's phone that is enrolled with a person's size is flagged for altering her vehicle (GP5). *Test:* `test_a_passengers_phone_is_not_accused`.
+- A bus that sends only CAMs loses its weight among lists that leave out connected vehicles (GP6). *Test:* `test_a_bus_keeps_its_weight_among_lists_that_leave_out_connected_vehicles`.
 - A fleet of several makes has over 2% of its honest vehicles accused in ten minutes, most for trucks and phantom people, and many of its liars are late. So has one of the four models of a single make ([figures](../../docs/detection.md), G9, G21). *Tests:* `test_a_make_whose_ghosts_last_for_seconds`, `test_under_two_in_a_hundred_honest_vehicles_are_accused`.
 - Honest vehicles get about 12 held flags in 1,000 hours. The aim is 1. *No test.*
 - In banks of fog, a mixed fleet can have well over 2% accused (Q1). *Tests:* `test_a_sensor_that_slips_may_lose_a_far_truck_for_a_while`, `test_a_sensor_that_slips_may_misplace_a_person_for_a_while`, `test_those_that_lose_only_a_truck_in_a_low_sun_are_not_flagged`, `test_under_two_in_a_hundred_of_a_mixed_fleet_are_accused`, `test_those_that_look_into_a_low_sun_are_not_flagged`.
@@ -79,6 +93,8 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 
 ## Liars that are caught late, or never
 
+- A probation leaves half of the weight, so outnumbered liars keep 0.9 (TP3). *Test:* `test_four_whose_probation_is_over_convict_three_inventors`.
+- Twelve strong runs that wait keep out a thirteenth that also waits (LM10). *No test.*
 - With KITTI's errors or research-grade sensors, no phantom person is caught in 3 s, and few ever. 0.7.0 caught more, and accused far more honest vehicles. One generator's mixed fleet also has fewer liars caught in time than in 0.7.0 ([figures](../../docs/detection.md)). *No test.*
 - With sensors that err a little, a phantom car is flagged only after 4.6 to 5.6 s, and a cyclist or motorcycle after up to 3.5 s, even in the open before four witnesses. 0.7.0 took 2.7 s. It is refuted meanwhile. *Test:* `test_a_phantom_car_that_four_witnesses_deny_is_flagged_in_time`.
 - A liar whose own clock jumps during its phantom's run was not flagged after 4 s. It could do that on purpose ([the seeds](seeds-that-still-fail.md)). *No test.*
@@ -145,11 +161,14 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 
 ## Clear ground
 
+- What only an unbound sender reports casts no shadow if it is outside every scene that is asked for ground (GP3). *No test.*
 - In mixed fleets, only 58 to 79% of the ground that two witnesses see well is clear, and about 35% in the yard or with research-grade detectors. The aim is 80%. With echoing positions, 0.135% of people stand on clear ground ([figures](../../docs/detection.md#clear-ground)). *No test.*
 - Where nothing is in view that others see, an undeclared fog or a make's blindness to people can't be known, and the stated range is believed up to 42 m. What a region has learnt of makes for this is lost in a takeover. *No test.*
 
 ## Gateways
 
+- A part that the next list overtakes is dropped, and its sender may be flagged (CN3). *Test:* `OneThatTheNextListOvertakesIsPassedOn`.
+- One gateway's partial list voids another's whole one (CN6). *Test:* `AWholeListCountsThoughAnotherGatewayHasSentAPartOfIt`.
 - In a city that has only gateways, a leader with under three senders withholds its scenes if its clock is wrong by under 300 ms, or the gateway has under three senders in all (GD2). *Test:* `test_a_small_error_of_its_leaders_clock_stops_no_road_with_one_sender`.
 - A GeoNetworking header's heading can't be checked until its sender has moved. It is believed meanwhile, unless it is exactly 0. *No test.*
 - Two gateways with different keys both send to one roadside unit on another machine (GA17). *Test:* `test_one_of_two_gateways_sends_to_a_roadside_unit_on_another_machine`.
@@ -173,6 +192,8 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 
 ## Recordings and other tools
 
+- `vehicles` leaves out those on trial, and shows a sender whose reports are all late only with a reviewer's key (UP3). *No test.*
+- `events` exits with 2 if it is started while no node answers, and sends no `weight_lost` for a vehicle that is put on trial. Each was seen once. *No test.*
 - `prove` has not been seen to pass a simulated make. It refused a broken one, and asked for 26 more hours of a production-grade one. It can fit one sample twice ([the runs](prove-on-simulated-makes.md), TA1). *No test.*
 - A radio path that gets slower and also loses over 7% can pass for a full cell for 90 s. The library then asks for as few as two scenes a second (VA7). *Test:* `NorDoesOneThatAlsoLosesMuch`.
 - A few vehicles of a live `fleet` can send other reports than `simulate` writes for the same seed, so `check --reports` can name objects as missing that were never sent. That was 2 of 87, on a map with added roads. *No test.*
@@ -185,6 +206,8 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 
 ## Seen, and not traced
 
+- In nine campaigns of `bench.promises`, an honest car was flagged (`takeovers`, seed 8801), a liar was free for 3.4 s (`restore`, seed 8802), and eight verified objects seemed to lack witnesses (`disks`, seed 8802). The machine was very busy. *No test.*
+- An upgrade that stopped the cluster once left 98.6% of the next scenes fresh, where its test demands 99%. The machine's load was 90, and the logs were not kept. *No test.*
 - On 8 nodes, some runs of the pilot lose up to 5% of the fresh scenes at its busiest junction. 0.6.0 does so too, though less often. One such run of three also broke promise 5 with a late liar, and another accused one honest vehicle. *No test.*
 - In campaigns of mixed faults, a takeover now and then lowers an object's belief, and among thinned senders a liar has twice kept its weight for too long, once for 6 s. *No test.*
 - Among slow senders, a truck changed its id in two takeovers. One steady lie twice raised two flags, and colluders' trust once rose at 10% loss. *No test.*
