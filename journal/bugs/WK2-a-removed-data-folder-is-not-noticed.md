@@ -12,6 +12,6 @@ The node then starts afresh, as from a blank or old disk. `RowFile` has every ro
 
 **Test.** tests/node/removed_store_test.cpp. All four cases fail without the fix.
 
-**Cost.** Four `stat` calls for each commit. If every copy of a region is removed at once, it stops within seconds and needs a `vouch`, where a rolling restart might have saved it unnoticed. Its flags survive in the rows.
+**Cost.** Four `stat` calls for each commit. If most copies of a region are removed at once, it stops within seconds and needs a `vouch`, where a rolling restart might have saved it unnoticed. Its flags survive in the rows.
 
 **Left.** A file that is written over in place keeps its inode, and is not noticed until the next start.
