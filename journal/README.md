@@ -233,7 +233,8 @@ Each entry records one design decision: the problem, the options with their numb
 - [The fault checks for 0.6.0](fault-checks-for-0.6.0.md)
 - [Three rare seeds, traced](three-rare-seeds.md)
 - [An independent check of 0.6.0](independent-check-0.6.md)
-- [The time of CI](the-time-of-ci.md)
+- [The time of CI](the-time-of-ci.md). **Partly overturned** by [A CI that a sound commit passes](a-ci-that-a-sound-commit-passes.md)
+- [A CI that a sound commit passes](a-ci-that-a-sound-commit-passes.md)
 - [Bounds on time with no weight](bounds-on-no-weight.md)
 - [The tests that 0.7.0 loosened](tests-loosened-in-0.7.md)
 - [Tests that changed since 0.7.0, read a second time](tests-changed-since-0.7.md)
@@ -248,4 +249,5 @@ Each entry records one design decision: the problem, the options with their numb
 - [A fourth reading of the changed tests](a-fourth-reading-of-the-changed-tests.md)
 - [The independent check of 0.8.0](the-last-independent-check.md)
 - [What 0.8.0 promises, beside 0.7.0](what-0.8.0-promises.md)
+- [A fifth reading of the changed tests](a-fifth-reading-of-the-changed-tests.md)
 - [A fifth reading of the changed tests](a-fifth-reading-of-the-changed-tests.md)
