@@ -1,0 +1,11 @@
+# CN15: `limit_rate` is exceeded by up to a half
+
+Found by a tester of 0.7.0, whose figures these are. It has not been shown again in 0.8.0, and no change was made for it.
+
+**How it shows.** A vehicle that reports 30 times a second, and asks for at most 20 scenes a second, gets 30.
+
+**Cause, from reading 0.7.0.** `kSceneLeeway` is granted anew for each scene.
+
+**Fix.** It is not fixed.
+
+**Test.** No test yet.

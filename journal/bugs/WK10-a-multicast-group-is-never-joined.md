@@ -1,0 +1,11 @@
+# WK10: a multicast group is never joined
+
+Found by a tester of 0.7.0, whose figures these are. It has not been shown again in 0.8.0, and no change was made for it.
+
+**How it shows.** A gateway's `listen` takes a multicast address. It hears nothing, and is healthy.
+
+**Cause, from reading 0.7.0.** `bound_socket` binds the address, and neither joins the group nor refuses it.
+
+**Fix.** It is not fixed.
+
+**Test.** No test yet.
