@@ -1,6 +1,6 @@
 # OP7: erasing a fleet fails run after run
 
-Found by a tester of 0.7.0, whose figures these are. It has not been shown again in 0.8.0, and no change was made for it.
+Found by a tester of 0.7.0, whose figures these are. The tester's case still shows it in 0.8.0.
 
 **How it shows.** On a healthy cluster, an `erase` of about 2,000 vehicles that witnessed each other's flags exits with 1 after 70 s. So does its repeat.
 

@@ -1,6 +1,6 @@
 # WK10: a multicast group is never joined
 
-Found by a tester of 0.7.0, whose figures these are. It has not been shown again in 0.8.0, and no change was made for it.
+Found by a tester of 0.7.0, whose figures these are. The tester's case still shows it in 0.8.0.
 
 **How it shows.** A gateway's `listen` takes a multicast address. It hears nothing, and is healthy.
 

@@ -1,6 +1,6 @@
 # WK13: a gateway's new files lose their owner
 
-Found by a tester of 0.7.0, whose figures these are. It has not been shown again in 0.8.0, and no change was made for it.
+Found by a tester of 0.7.0, whose figures these are. The tester's case still shows it in 0.8.0.
 
 **How it shows.** A gateway's key and bindings belong to its own user. Root runs `gateways add` into that folder again, and that user can no longer read them. The command does not say so.
 

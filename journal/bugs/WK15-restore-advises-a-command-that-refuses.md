@@ -1,6 +1,6 @@
 # WK15: `restore` advises a command that refuses
 
-Found by a tester of 0.7.0, whose figures these are. It has not been shown again in 0.8.0, and no change was made for it.
+Found by a tester of 0.7.0, whose figures these are. The tester's case still shows it in 0.8.0.
 
 **How it shows.** After a restore for nodes on other machines, it advises `harborline up`, which refuses such nodes.
 

@@ -1,6 +1,6 @@
 # WK9: a gateway with an old map calls itself healthy
 
-Found by a tester of 0.7.0, whose figures these are. It has not been shown again in 0.8.0, and no change was made for it.
+Found by a tester of 0.7.0, whose figures these are. The tester's case still shows it in 0.8.0.
 
 **How it shows.** A new map renames a road. A gateway that still has its old file publishes nothing for that road, and is healthy. Only `publish` warned.
 
