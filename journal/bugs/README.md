@@ -34,6 +34,18 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 - A flag that has only a row leaves `flags list` once it is cleared. The `audit` keeps the clearance. *No test.*
 - In a log whose last entry 0.6.0 wrote, a sender that guessed the next serial can have its bytes believed, or the store set aside (SA4). *Test:* `ThatGuessedTheNextSerialIsNotBelievedThoughTheLastEntryHasNoSeal`.
 - What the archive stored while its keeper's date was far ahead counts only the time in which a keeper runs towards `--max-days` (KH4). *Test:* `DropsWhatItStoredUnderADateFarAheadOnceWhatFollowedIsOld`.
+- While a vehicle has four open flags, a further lie raises none, so an operator who clears those never learns of it (LM8). *Test:* `test_a_lie_after_four_flags_raises_a_flag_of_its_own`.
+- The flag of a liar that switches off in its lie is not held until it reports again (QR5). *Test:* `test_the_flag_of_a_liar_that_switches_off_in_its_lie_is_held`.
+- In a cluster that was once restored, a `vouch` for blank disks sends frame numbers back, and vehicles that were served before take no scenes (AU2). *No test.*
+- A `restore` in a new directory, with no later cluster file, revives the keys that were revoked and the names that were erased since the backup, and exits with 0 (AU5). *No test.*
+- After a restore in a new directory, the `audit` can lack an enrolment that was made while the nodes were down (OP9). *No test.*
+- Two machines can run as one node, and `status --wait` passes. After a cut between them both sides serve, unmarked, and records are lost (WK1). *No test.*
+- With few vehicles about, the archive files a region's reports and scenes under its leader's wrong time. `archive show` then finds none, and declares no hole (QR3). *No test.*
+- An archive that is cut off from a region with no reporting vehicle lacks the scenes that its neighbours' reports made, and declares no hole (QR4, OP4). *No test.*
+- A closed flag's evidence is dropped once its region has raised 256 more, even if it was never exported, and `audit --evidence` does not say so (AU15). *No test.*
+- While one node's host name goes unanswered, a new cluster file, as from an enrolment, makes a declared hole in the archive (DS4). *No test.*
+- In a large fleet, an `erase` of 1,000 names runs for over a minute, and a `revoke` waits behind it in silence (OP6). *No test.*
+- An `erase` of thousands of vehicles that witnessed each other's flags runs out of time, and so does its repeat (OP7). *No test.*
 
 ## Service that does not return
 
@@ -48,6 +60,16 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 - Vehicles whose clocks are wrong alike by under 120 ms can move a lane's time by that much. If every node and one vehicle share a wrong time, up to 12 right vehicles for each node are refused. *No test.*
 - Probation does not end while a witness may be unheard, as within about 250 m of a stopped region, nor for a vehicle that meets no witnesses. The first is new since 0.7.0. *Test:* `NorFromAnybodyWithinIt`.
 - After a `vouch`, a restore or a restart by a majority, a vehicle that had a key before the cluster file listed it begins on probation. That is so for those that `drive` enrols, or `enrol` while their home is not served. *No test.*
+- After an interrupted `nodes replace` on three nodes, `status --wait` exits with 0 though stopping one more node stops every region (OP8). *No test.*
+- After about 120,000 rekeyings, a crash costs every vehicle about a second of scenes, and a power cut up to 28 s. The history never shrinks (CO2). *No test.*
+- After about 120,000 rekeyings, a planned restart or a single enrolment stops service for seconds (OP5). *No test.*
+- Nodes that are listed by host name don't start while the name server is down (DS1). *No test.*
+- A path between nodes that drops full-sized packets in silence stops a busy region, though the idle cluster is healthy (DS3). *No test.*
+- One host name that goes unanswered holds up every node's start and every command, and a `revoke` by 40 s (DS2). *No test.*
+- A node that returns at another IP address leads where no tool reaches it. Until it is drained, its flags can't be listed and no backup can be taken (WK7). *No test.*
+- A node with one unwritable store file restarts every 5 s without end, and writes about 260 GB a day (DS8). *No test.*
+- While a vehicle's own disk hangs, the library gives it no scenes from the next segment on (AU13). *No test.*
+- A node dies when it logs to a closed pipe, so one crash can then kill every successor. Those under systemd or `up` are safe (DS7). *No test.*
 
 ## Scenes that are wrong, and not marked
 
@@ -66,6 +88,13 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 - Two takeovers within half a second, after a power cut, can lose an object's belief, as in `fault-simulator --seed 7300256`. *No test.*
 - A truck that brakes hard in an outage of 2 s can change its id, or take that of an unseen follower (RL4). *No test.*
 - In a `drive` of a recording from `convert`, a list that was cut short marks only its sender's segment (GA24). *No test.*
+- Beside a queue of over 20 connected vehicles that face away, three liars get a phantom verified before six honest witnesses (LM2). *Test:* `test_three_liars_beside_a_queue_get_no_phantom_verified_before_six_witnesses`.
+- Once most witnesses' radios have been out for 10 s, three colluders get a phantom verified (AU12). *Test:* `test_a_long_outage_of_most_witnesses_radios_verifies_no_phantom`.
+- Two people 1.1 m apart are one, if over 24 witnesses each list only one of them (LM13). *Test:* `test_two_people_who_are_each_listed_by_one_queue_stay_two`.
+- After a takeover, a lorry whose size was borne out shrinks on one vehicle's word (QR7). *Test:* `test_a_takeover_shrinks_no_lorry_on_one_vehicles_word`.
+- After a takeover, a flagged liar can turn a truck into a car until its slow witnesses next report. It is unverified meanwhile (QR6). *Test:* `test_a_takeover_lets_no_flagged_liar_turn_a_truck_into_a_car`.
+- Once a region's count of ids wraps, an unbound sender's object can get an id that is still in use (DS6). *No test.*
+- The Python library takes `None` for an object's `east` or `north` as 0 m, with no error (WK14). *Test:* `test_python_takes_none_only_for_a_field_that_has_a_default`.
 
 ## Honest vehicles that are accused, or have no weight
 
@@ -90,6 +119,8 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 - A vehicle whose position is over 2 m out has no weight meanwhile, which among tall buildings is an eighth of the time. If no shift of up to 15 m mends its reports for about 20 s, it is down-weighted with no flag. *No test.*
 - In a packed yard, a box that one or two sensors misplace can be shown unverified on another vehicle for up to 1.5 s (FA15). *Test:* `test_no_vehicle_in_a_packed_yard_has_two_tracks_for_most_of_a_second`.
 - If outages swallow the whole pause between two ghosts on one spot, or every listing that a thinned sender had due in it, they are joined, which can get their sender flagged. A steady inventor sends the same reports. Repeated outages can also charge a slow sender again for one old ghost, in 2 of 600 trials (CJ2). *Test:* `test_two_ghosts_whose_whole_pause_is_lost_and_a_steady_phantom`.
+- A thinned sender with over 384 objects in view is flagged for hiding the farthest (LM6). *Test:* `test_thinned_senders_beside_a_crowd_are_not_accused`.
+- One vehicle that sends each new list twice can fill its region's 8,192 tracks and keep its trust. A new bus is then in no scene, and an honest car is flagged for what the bus hides (LM9). *No test.*
 
 ## Liars that are caught late, or never
 
@@ -158,6 +189,13 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 - A truck that is called a car is never caught. *Test:* `test_a_truck_that_is_called_a_car`.
 - A liar can list two trucks within 1.2 m as one (YJ4). *Test:* `test_a_hider_that_lists_a_tight_queue_as_one_box`.
 - In a street with no real person, a phantom one is shown as unverified, and not as refuted. *Test:* `test_one_liars_phantom_is_refuted_in_a_street_with_no_people`.
+- Beside a queue of over 20 connected vehicles that face away, an inventor is never caught (LM3). *Test:* `test_an_inventor_beside_a_queue_is_caught`.
+- A flagged vehicle's huge boxes free another that hides a truck (LM5). *Test:* `test_a_flagged_vehicles_huge_boxes_excuse_no_other_hider`.
+- A hider that claims a range just short of what it hides goes free, unless it is enrolled with a `min_range_m` (AU6). *Test:* `test_a_hider_that_shortens_its_range_is_caught`.
+- The inventor of a small walking thing goes free if it gives it no class (AU7). *Test:* `test_the_inventor_of_a_walking_thing_of_no_class_is_caught`.
+- A vehicle that lists a truck as a car with no size goes free (AU14). *Test:* `test_a_vehicle_that_lists_a_truck_as_a_car_with_no_size_is_caught`.
+- While an overloaded node dropped 41% of its reports, a thinned hider was down-weighted only after 21 s, and had weight in a fifth of its scenes (LM11). *No test.*
+- Where a road with a `layer` and no bridge shares a node with a side street, the two count as stacked, and a hider or inventor goes free (WK4). *Test:* `test_a_liar_is_caught_where_a_road_with_a_layer_shares_a_node_with_another`.
 
 ## Clear ground
 
@@ -176,6 +214,22 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 - Forgeries that come through an honest roadside unit, or fill the kernel's buffer, make a gateway lose messages. Scenes are then marked truncated (CK3). *Test:* `LosesNoHonestMessageToForgeriesThatComeThroughItsUnit`.
 - A gateway with no senders and a wrong clock publishes nothing, unless it is fast and at least two nodes lead its roads. It calls itself unhealthy, which is all that its test asks (GW1). *Test:* `tests/live/test_gateway_clock.py`.
 - For a second after a gateway starts, signed senders count as unbound. Under the pilot's load some are dropped, and scenes are marked (CK4). *Test:* `TakesAllOfItsOwnSendersBeforeTheirCertificatesCome`.
+- An unbound sender's phantom is never refuted, so a revoked inventor gets its own back into every CPM under a new station id (AU8). *No test.*
+- One sender with no key can fill a region's room for unbound objects with 256 false ones. Every scene is then marked truncated, and lacks other unbound senders' real objects (AU9). *No test.*
+- A healthy gateway may never publish a road that another crosses at its middle, nor mark that road's scenes for what it drops (CN4). *No test.*
+- A real person who is refuted, as behind a screen that the map lacks, is left out of published CPMs with no sign (AU11). *No test.*
+- A CPM that is made from a truncated scene reads as whole (AU10). *No test.*
+- After a gateway stalls, or its buffer loses a part of a list, a few scenes lack listed objects and are not marked (CN7). *No test.*
+- If some senders leave before a gateway's clock is mended, it can go on publishing only expired scenes, and calls itself healthy (CN10). *No test.*
+- If a look-up fails as a gateway takes up new files, it does not try them again, and keeps the old ones. It shows the trouble (DS5). *No test.*
+- A roadside unit's name is looked up once. At a new address it gets no scenes, with no trouble shown, and a name that is gone keeps the gateway from starting (DS9). *No test.*
+- A gateway that publishes CPMs aborts if its clock and its node's are before 2004 (CN14). *No test.*
+- In a queue of vehicles, a healthy gateway can give the last ones' topics no scenes, on a link that is under half used (CN11). *No test.*
+- By reading, `bind` can write a file over the 384 MiB that its gateway reads. 11.8 million pseudonyms fit (CN13). *No test.*
+- A gateway calls itself healthy though the kernel refuses every scene for a roadside unit (WK8). *No test.*
+- A gateway with an old map publishes nothing for a renamed road, and calls itself healthy (WK9). *No test.*
+- A gateway takes a multicast address to `listen` on, never joins the group, and calls itself healthy (WK10). *No test.*
+- Run again by root, `gateways add` leaves files that the gateway's own user can't read (WK13). *No test.*
 
 ## Overload and narrow links
 
@@ -189,6 +243,7 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 - On a backhaul with 1.5 to 2.5 times its usual bandwidth, about one loss of a zone in 1,000 leaves a gap of over 500 ms ([doubts](../doubts-on-a-thin-backhaul.md)). *Test:* `ALeaderThatIsLostWhileCommitsAreSlowIsReplacedInTime`.
 - On a narrow backhaul a member can take minutes to fetch megabytes, and two that fetch at once can disturb scenes for seconds (SA9). *Tests:* `LeaveTheLineToTheScenesToo`, `NorDoesOneOfLargeRegionsThroughLongBuffers`.
 - A departed vehicle keeps about 170 bytes of a node's heap, but a node's resident memory drifts back to its peak. After 160,000 came and went in 14 minutes, that was 1.9 KB for each, until a restart (Z16). The test of this, which needs `HARBORLINE_SLOW`, fails in two runs of three. *No test.*
+- One vehicle that lists 255 huge boxes and 255 narrow ones by turns stops most of its region's fresh scenes, also after its flag (LM7). *No test.*
 
 ## Recordings and other tools
 
@@ -203,6 +258,13 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 - One event that a webhook always refuses holds up all later ones. The state of `events` keeps a line for each vehicle that left while it had no weight. An erasure misses a waiting decision on another vehicle whose reason names it ([the reading](../a-fourth-reading-of-the-changed-tests.md#the-new-code)). *No test.*
 - If few of a make's enrolled vehicles drive, a restart of the nodes ends its alarm until more are flagged. *No test.*
 - The warning of stranded vehicles goes by their last enrolment or rekeying, and ignores those from before a restore. *No test.*
+- A node's address that is padded with zeros is read as octal, so `192.0.2.010` is 192.0.2.8 (WK11). *Test:* `test_init_refuses_an_address_that_is_padded_with_zeros`.
+- `diagnose` finds no fault, or the wrong one, in a sender that is flagged for giving velocities in each object's own frame (WK6). *Test:* `test_diagnose_names_velocities_that_are_in_each_objects_own_frame`.
+- `backup` needs nearly five times the backup's size in memory (OP10). *No test.*
+- A vehicle that reports quickly can get half as many scenes again as its `limit_rate` allows (CN15). *No test.*
+- `nodes replace NAME HOST` resets the node's two ports to 7400 and 8400, and does not say so (WK12). *No test.*
+- `restore` advises `harborline up` even for nodes on other machines, which `up` refuses (WK15). *No test.*
+- `init` takes a metrics port that is the node's own port, and the node then serves no `/metrics` or `/health` (WK16). *Test:* `test_init_refuses_a_metrics_port_that_is_the_nodes_own`.
 
 ## Seen, and not traced
 
