@@ -14,6 +14,13 @@ constexpr wire::PublicKey kOwner{1};
 
 std::vector<replica::DiskWrite> header_write(std::uint8_t header) { return {{.header = {header}}}; }
 
+std::vector<replica::DiskWrite> parking(std::uint64_t count) {
+  Changes changes;
+  for (std::uint64_t vehicle = 1; vehicle <= count; ++vehicle)
+    changes.push_back({Key{Table::kParked, vehicle}, Bytes(100, 7)});
+  return {{.header = {1}, .changes = std::make_shared<const Changes>(std::move(changes))}};
+}
+
 record::Rows flagged(std::uint64_t vehicle) {
   return {{VehicleId{vehicle}, record::Row({{.key = {1}, .firmness = record::Firmness::kConfirmed}})}};
 }
@@ -42,7 +49,7 @@ class RemovedData : public testing::Test {
 };
 
 TEST_F(RemovedData, AStoreThatLacksAnyOfItsFilesConfirmsNoWrite) {
-  for (const char* name : {"", "log.0", "log.1", "parked.db", "replicas.db"}) {
+  for (const char* name : {"", "log.0", "log.1", "parked.db", "parked.db-wal", "replicas.db"}) {
     empty_the_folder();
     Store store(folder, kOwner);
     store.commit(header_write(1));
@@ -78,6 +85,44 @@ TEST_F(RemovedData, RowsThatOnlyMemoryHasAreWrittenBeforeAFreshStart) {
     empty_the_folder();
   }
   EXPECT_EQ(rows_in(folder), 1);
+}
+
+TEST_F(RemovedData, DossiersStayInTheLogIfTheShelfHasLostItsWal) {
+  Store(folder, kOwner).commit(parking(100));
+  Store store(folder, kOwner);
+  ASSERT_TRUE(fs::remove(folder / "parked.db-wal"));
+  EXPECT_THROW(store.tidy(), Error);
+  fs::copy(folder, copy);
+  EXPECT_EQ(Store(copy, kOwner).read({}).size(), 100);
+}
+
+TEST_F(RemovedData, ARowDoesNotCountAsStoredInAWalThatWasRemoved) {
+  empty_the_folder();
+  RowFile file(folder, kOwner);
+  store_row(file, 1);
+  ASSERT_TRUE(fs::remove(folder / "rows.db-wal"));
+  store_row(file, 2);
+  fs::copy(folder, copy);
+  EXPECT_EQ(rows_in(copy), 2);
+}
+
+TEST_F(RemovedData, NeitherLinksNorScrubsNorReopeningLookLikeARemoval) {
+  const fs::path link = scratch.path() / "link";
+  Store(folder, kOwner).commit(header_write(1));
+  fs::create_directory_symlink(folder, link);
+  for (const char* name : {Shelf::kName, RowFile::kName}) {
+    if (!fs::exists(folder / name)) RowFile::begin_with(folder, kOwner, {});
+    fs::rename(folder / name, scratch.path() / name);
+    fs::create_symlink(scratch.path() / name, folder / name);
+  }
+  for (const std::uint64_t opening : {1, 2}) {
+    Store store(link, kOwner);
+    store.commit(parking(100));
+    for (store.begin_scrub(); store.needs_tidying();) store.tidy();
+    EXPECT_NO_THROW(store.commit(header_write(2)));
+    RowFile file(link, kOwner);
+    store_row(file, opening);
+  }
 }
 
 }  // namespace

@@ -16,4 +16,11 @@ void FileAnchor::require() const {
   if (!holds()) throw Error("{} was removed or replaced while it was open", path_.filename().string());
 }
 
+// SQLite follows a link, and puts it beside the real file.
+std::filesystem::path wal_of(std::filesystem::path database) {
+  std::error_code unreadable;
+  if (is_symlink(database, unreadable)) database = canonical(database, unreadable);
+  return database += "-wal";
+}
+
 }  // namespace harborline::node

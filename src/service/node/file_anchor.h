@@ -27,4 +27,8 @@ class FileAnchor {
   Identity opened_ = identify();
 };
 
+// Where SQLite commits for a database in WAL mode. Under an exclusive lock it is one file from the first read
+// until the database is closed, since a checkpoint at most empties it.
+std::filesystem::path wal_of(std::filesystem::path database);
+
 }  // namespace harborline::node

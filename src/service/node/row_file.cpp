@@ -34,6 +34,10 @@ Database open_in(const std::filesystem::path& folder) {
   return database;
 }
 
+std::vector<FileAnchor> anchors_in(const std::filesystem::path& folder) {
+  return {FileAnchor(folder / RowFile::kName), FileAnchor(wal_of(folder / RowFile::kName))};
+}
+
 void remove_from(const std::filesystem::path& folder) {
   for (const char* suffix : {"-wal", ""})
     std::filesystem::remove(folder / (std::string(RowFile::kName) + suffix));
@@ -59,7 +63,7 @@ RowFile::RowFile(const std::filesystem::path& folder, const wire::PublicKey& own
   const bool is_whole = (!exists(folder / kName, unreadable) && !unreadable) || read(found);
   rows_ = std::make_shared<record::SharedRows>(is_whole ? found : record::Rows{});
   if (!is_whole) rows_->merge(found);
-  if (database_) anchor_.emplace(folder_ / kName);
+  if (database_) anchors_ = anchors_in(folder_);
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -125,11 +129,11 @@ bool RowFile::write_changes() try {
     remove_from(folder_);
     database_.emplace(open_in(folder_));
   }
-  const FileAnchor anchor = is_reopened ? FileAnchor(folder_ / kName) : *anchor_;
+  std::vector<FileAnchor> anchors = is_reopened ? anchors_in(folder_) : anchors_;
   if (is_reopened) unstored.rows = rows_->read(std::mem_fn(&record::RowTable::all));
   write(unstored.rows, owner_, *database_);
-  anchor.require();
-  anchor_ = anchor;
+  for (const FileAnchor& anchor : anchors) anchor.require();
+  anchors_ = std::move(anchors);
   is_damaged_ = false;
   rows_->note_stored(unstored.revision);
   return true;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <condition_variable>
 #include <thread>
 
@@ -32,12 +33,12 @@ class RowFile {
   void run(const std::stop_token& stop);
   bool read(record::Rows& into);
   bool write_changes();
-  bool is_adrift() const { return anchor_ && !anchor_->holds(); }
+  bool is_adrift() const { return !std::ranges::all_of(anchors_, &FileAnchor::holds); }
 
   const std::filesystem::path folder_;
   const wire::PublicKey owner_;
   std::optional<Database> database_;
-  std::optional<FileAnchor> anchor_;  // Of the last file that is known to have had every stored row.
+  std::vector<FileAnchor> anchors_;  // Of the last files that are known to have had every stored row.
   bool is_damaged_ = false;
   std::shared_ptr<record::SharedRows> rows_;
   std::mutex mutex_;

@@ -97,6 +97,7 @@ Store::Store(const std::filesystem::path& folder, const wire::PublicKey& owner, 
       shelf_(folder) {
   label_.execute("PRAGMA journal_mode = DELETE");
   for (const char* name : {kLabelName, Shelf::kName, "log.0", "log.1"}) anchors_.emplace_back(folder / name);
+  anchors_.emplace_back(wal_of(folder / Shelf::kName));
   for (const auto& [region, replica] : log_.replicas()) {
     loaded_.push_back(shelf_.with_stubs(replica));
     if (replica.state.contains(region::kErasedKey)) begin_scrub();  // The last may have been cut short.
@@ -114,10 +115,14 @@ void Store::commit(std::span<const replica::DiskWrite> writes) {
   // A turn would copy a long backlog just before it is dropped.
   if (Shelf::backlog(log_.replicas()) < Shelf::kLongBacklog) log_.turn_if_full();
   log_.append(shelf_.to_log(writes, log_.replicas()));
-  for (const FileAnchor& anchor : anchors_) anchor.require();
+  require_files();
   for (const replica::DiskWrite& write : writes) {
     if (write.changes && contains(*write.changes, region::kErasedKey, &Change::key)) begin_scrub();
   }
+}
+
+void Store::require_files() const {
+  for (const FileAnchor& anchor : anchors_) anchor.require();
 }
 
 void Store::keep_superseded(std::span<const replica::DiskWrite> writes) {
@@ -139,7 +144,9 @@ void Store::keep_superseded(std::span<const replica::DiskWrite> writes) {
 
 void Store::tidy() {
   if (scrubs_shelf_ || !log_scrub_ || shelf_.needs_tidying(log_.replicas())) {
-    if (const auto writes = shelf_.tidy(log_.replicas()); !writes.empty()) log_.append(writes);
+    const std::vector<replica::DiskWrite> drops = shelf_.tidy(log_.replicas());
+    require_files();  // The log may drop only what the next start will find on the shelf.
+    if (!drops.empty()) log_.append(drops);
   } else if (log_.go_on_with(*log_scrub_)) {
     log_scrub_.reset();
   }

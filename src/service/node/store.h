@@ -36,6 +36,8 @@ class Store {
   // that the writes supersede go first to a store of their own, in a new folder inside this one. It also
   // throws if one of the store's files is no longer in the folder.
   void commit(std::span<const replica::DiskWrite> writes);
+  // Throws Error in that case, and writes nothing.
+  void require_files() const;
   Changes read(const replica::DiskRead& read) { return shelf_.read(read, log_.replicas()); }
   // Work that no commit waits for. Each call of `tidy` does a few milliseconds of it.
   bool needs_tidying() const { return is_scrubbing() || shelf_.needs_tidying(log_.replicas()); }
