@@ -1,6 +1,9 @@
 // A node's files are removed or replaced while it has them open.
 #include <gtest/gtest.h>
 
+#include <future>
+
+#include "node/disk_thread.h"
 #include "node/row_file.h"
 #include "node/store.h"
 #include "tests/base/scratch_folder.h"
@@ -123,6 +126,17 @@ TEST_F(RemovedData, NeitherLinksNorScrubsNorReopeningLookLikeARemoval) {
     RowFile file(link, kOwner);
     store_row(file, opening);
   }
+}
+
+TEST_F(RemovedData, ADiskWithNothingToWriteFailsOnceItsFilesAreGoneAndNotBefore) {
+  std::promise<std::string> failed;
+  std::future<std::string> cause = failed.get_future();
+  DiskThread disk(folder, kOwner);
+  disk.start({.on_failed = [&](const std::string& said) { failed.set_value(said); }, .on_mended = [] {}});
+  ASSERT_EQ(cause.wait_for(1500ms), std::future_status::timeout);
+  fs::remove_all(folder);
+  ASSERT_EQ(cause.wait_for(30s), std::future_status::ready);
+  EXPECT_TRUE(cause.get().ends_with("was removed or replaced while it was open"));
 }
 
 }  // namespace

@@ -16,6 +16,9 @@ constexpr int kMaxWatchesOfOneSync = 10;
 // A sync is allowed one more for each of these. Fewer bytes allow for slower disks, and find a hung one
 // later.
 constexpr std::size_t kBytesPerWatch = 512 << 10;
+// A disk with nothing to write is checked for its files this often. Less notices a removal sooner, and wakes
+// an idle node more.
+constexpr Duration kIdleCheckInterval = 1s;
 // A failed disk is tried this often. Less heals sooner, and lets a flapping disk disturb its regions more.
 constexpr Duration kProbeInterval = 5s;
 // It is mended when it has room for this much, as the store's log needs, and syncs each step of that within
@@ -156,7 +159,7 @@ bool DiskThread::commit_next(const std::stop_token& stop) {
   const bool is_untidy = store_ && store_->needs_tidying();
   std::unique_lock lock(mutex_);
   watches_left_.reset();
-  changed_.wait(lock, stop, [&] {
+  changed_.wait_for(lock, stop, kIdleCheckInterval, [&] {
     return !pending_.empty() || !reads_.empty() || !scrubs_.empty() || is_untidy ||
            !counters_.failure.empty();
   });
@@ -174,6 +177,7 @@ bool DiskThread::commit_next(const std::stop_token& stop) {
     if (stop.stop_requested() || !commit(batch)) return false;
   }
   answer(std::exchange(reads_under_way_, {}));
+  if (batches.empty()) store_->require_files();
   if (is_untidy) store_->tidy();
   follow_scrub(std::move(scrubs));
   return true;
