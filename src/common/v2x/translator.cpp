@@ -281,7 +281,7 @@ void SenderTranslator::translate_cpm(const Envelope& envelope, WallTime arrives,
     if (!admits(report.measured, is_timely, result)) return;
   }
   note_passed_on(report.measured, arrives);
-  if (segments_.was_scattered() || parts_.is_scattered_with(report)) allow_for_several_poles(outfit_, report);
+  note_pole(report, segments_.was_scattered() || parts_.is_scattered_with(report));
   const bool joins = parts_.join(report, arrives, has<cpm::Regions>(*whole));
   if (time_of(*whole) == parts_.date()) heads_ = latest_heads(std::move(whole->containers));
   if (joins) finish(std::move(report), result);
@@ -300,7 +300,7 @@ void SenderTranslator::translate_sdsm(const Envelope& envelope, WallTime arrives
   if (!admits(report.measured, is_timely, result)) return;
   note_passed_on(report.measured, arrives);
   add_motion(envelope, report);
-  if (parts_.is_scattered_with(report)) allow_for_several_poles(outfit_, report);
+  note_pole(report, parts_.is_scattered_with(report));
   if (parts_.join(report, arrives)) finish(std::move(report), result);
 }
 
@@ -325,7 +325,18 @@ void SenderTranslator::add_motion(const Envelope& envelope, Report& report) {
                                         : StatedMotion{});
 }
 
+// A stranger has no weight to lose, and may be two that share an id.
+void SenderTranslator::note_pole(Report& part, bool is_scattered) {
+  if (is_scattered) allow_for_several_poles(outfit_, part);
+  if (is_enrolled_ && outfit_.station == Station::kRoadside) poles_.note(part, is_scattered);
+}
+
 void SenderTranslator::finish(Report report, Translation& result) {
+  if (poles_.bring_together(report)) {
+    const float fov_deg = report.fov_deg;  // It alone says whether the enrolled range is excused.
+    deny_nothing(report);
+    report.fov_deg = fov_deg;
+  }
   motion_.allow_for_a_turn(report);
   if (is_enrolled_) long_objects_.allow_for(outfit_.format, report);
   if (self_) report.kind = self_->kind;

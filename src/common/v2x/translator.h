@@ -11,6 +11,7 @@
 #include "v2x/long_objects.h"
 #include "v2x/motion.h"
 #include "v2x/parts.h"
+#include "v2x/poles.h"
 #include "v2x/segments.h"
 
 namespace harborline::v2x {
@@ -69,6 +70,7 @@ class SenderTranslator {
   bool admits(WallTime date, IsTimely is_timely, Translation& result) const;
   void note_passed_on(WallTime date, WallTime arrives);
   void add_motion(const Envelope& envelope, Report& report);
+  void note_pole(Report& part, bool is_scattered);
   void finish(Report report, Translation& result);
 
   Outfit outfit_;  // With the size that the sender tells, where none is enrolled.
@@ -80,6 +82,7 @@ class SenderTranslator {
   std::set<std::string> unknown_fields_;
   Segments segments_;
   Parts parts_;
+  Poles poles_;
   cpm::Containers heads_;  // Sensors and regions, from the unnumbered CPMs of the latest date.
   CpmReader cpms_;
   Motion motion_;
