@@ -320,6 +320,33 @@ TEST_F(Takeover, LetsTwoWhoGoOnSeeingHerShieldHerFromTheirLastSighting) {
   }
 }
 
+TEST_F(Takeover, DoesNotShieldWhatOneVehicleAloneHasListed) {
+  play(20, 1, 0);
+  change_leader();
+  play(10, 1, 3);
+  change_leader();
+  EXPECT_EQ(play(2, 1, 3), 2);
+}
+
+TEST_F(Takeover, DoesNotProlongTheShieldOfWhatIsStillBelieved) {
+  play(15, 2, 0);
+  play(20, 1, 0);
+  change_leader();
+  EXPECT_EQ(play(20, 1, 3), 0);
+  EXPECT_GT(play(3, 1, 3), 0);
+}
+
+TEST_F(Takeover, LetsASecondWitnessShieldABelievedPersonBeforeTheDeniersAreHeard) {
+  for (int wait = 0; wait < kRoundsToConfirm; ++wait) {
+    clear_street();
+    play(20, 1, 0);
+    change_leader();
+    play(wait, 1, 0);
+    play(1, 2, 0);
+    EXPECT_EQ(play(40, 1, 3), 0) << wait;
+  }
+}
+
 TEST_F(TrackerTest, AVeryLargeBoxIsRestoredWhole) {
   Claim crane = car({60, 0});
   crane.size = {56, 20, 3.4F};

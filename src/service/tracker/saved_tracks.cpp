@@ -51,6 +51,11 @@ struct Row {
   }
 };
 
+// Most believed tracks have a whole shield and most others none, so a save lists only those that differ.
+std::uint8_t usual_shield(Existence::Packed existence) {
+  return Existence::of(existence).mean() > kVerifiedAbove ? kRoundsShielded : 0;
+}
+
 void restore(const Row& row, Vec2 position, bool misdated, bool guessed, Duration age, Instant now,
              Tracks& tracks) {
   const auto trait = [&](int bit) { return (row.traits >> bit & 1) != 0; };
@@ -86,13 +91,11 @@ void restore(const Row& row, Vec2 position, bool misdated, bool guessed, Duratio
     if (plausible && now - track.seen <= kTrackLifetime)
       track.seen_by_two = track.seen_by_three = now - kThirdMayLapse;
   }
-  const Existence existence = Existence::of(row.existence);
-  track.belief = {.working = existence,
+  track.belief = {.working = Existence::of(row.existence),
                   .proposed = row.existence,
                   .witnesses = row.witnesses > 0 ? row.witnesses : std::uint8_t{UINT8_MAX}};
   track.belief.commit();
-  // Its witnesses may have shielded it, and two that lose it just now can't show that they did.
-  if (existence.mean() > kVerifiedAbove) track.rounds_unrefutable = kRoundsShielded;
+  track.rounds_unrefutable = usual_shield(row.existence);
   tracks.update_shape(slot, now);
 }
 
@@ -101,11 +104,13 @@ struct Reprieve {
   static constexpr int kConfirmBits = 4;
   static constexpr int kBits = 10;
 
-  std::uint32_t shielded = 0;
+  std::uint32_t shielded = 0;  // Exclusive-or its usual shield.
   std::uint32_t to_confirm = 0;
 
-  static Reprieve of(const Track& track, bool believed) {
-    return {believed ? 0U : std::min(track.rounds_unrefutable, kRoundsShielded),
+  static Reprieve of(const Track& track, std::uint32_t usual) {
+    // Under a new leader two can only renew a shield at first, so a believed track has one for that long.
+    const auto least = std::min<std::uint32_t>(usual, kRoundsToConfirm - kRoundsToBeHeard);
+    return {std::clamp<std::uint32_t>(track.rounds_unrefutable, least, kRoundsShielded) ^ usual,
             track.confirmable ? 0U : std::uint32_t{kRoundsToConfirm} - track.rounds};
   }
   static Reprieve of(std::uint32_t packed) {
@@ -114,7 +119,7 @@ struct Reprieve {
   std::uint32_t packed() const { return shielded << kConfirmBits | to_confirm; }
 
   void give_to(Track& track) const {
-    track.rounds_unrefutable = std::max<std::uint8_t>(track.rounds_unrefutable, shielded);
+    track.rounds_unrefutable ^= shielded;
     track.confirmable = to_confirm == 0;
     if (!track.confirmable) track.rounds = std::max(kRoundsToConfirm - static_cast<int>(to_confirm), 0);
   }
@@ -217,7 +222,7 @@ void save_tracks(const Tracks& tracks, Instant now, Bytes& out) {
     if (track.rests_on_outvoted) saved.add_outvoted(row.id);
     if (track.covariance.velocity > square(kUnknownVelocityMps) && !track.tally.ballot.bears_out(kVelocity))
       saved.add_guessed(row.id - std::exchange(last_guessed, row.id));
-    if (const auto reprieve = Reprieve::of(track, Existence::of(existence).mean() > kVerifiedAbove).packed())
+    if (const auto reprieve = Reprieve::of(track, usual_shield(existence)).packed())
       saved.add_spared(std::exchange(rows_since_spared, 0) << Reprieve::kBits | reprieve);
     ++rows_since_spared;
     last = row;
