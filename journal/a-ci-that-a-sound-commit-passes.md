@@ -5,7 +5,7 @@
 | refused for | cause | remedy |
 | --- | --- | --- |
 | the crowd's fronts | A follower and the leader dropped copies of reports. Tests also tied their nodes to the same cores | [FK1 and FK2](steadying-three-fault-tests.md), and reserved cores |
-| the alarms | No liar had weight. An honest car lacked it, since a takeover stalled the search for its dossier. The outcome also turned on which epoch old disks reached | That search was mended, and [each outcome is staged](bugs/FK5-tests-of-old-disks-left-epochs-to-chance.md) |
+| the alarms | No liar had weight. An honest car lacked it, since a takeover stalled the search for its dossier. The outcome also turned on which epoch old disks reached | [Objects also leapt between two drives](bugs/an-honest-car-with-no-weight-after-a-rollback.md). Both are mended, and [each outcome is staged](bugs/FK5-tests-of-old-disks-left-epochs-to-chance.md) |
 | faults, and continuity | Not proven. Both fail beside busy processes that have sessions of their own | Precedence, and a watcher on each core |
 | a zone's loss | One slow sync made four members not `working` | [FK3](bugs/FK3-one-slow-sync-makes-a-member-not-working.md), and bulky files in memory |
 
@@ -14,7 +14,7 @@
 **Processors.** Linux shares them among sessions first. All workers, their checkers and their Python vehicles had one session, and so the share of one node. Now each worker has a session, and workers, nodes, drives and the watchers are at nice -15.
 Commands with no deadline, such as `simulate` and `check`, leave the worker's session.
 
-**The disk.** The first guess was the kernel's writing back of dirty pages. But this machine keeps those for ten minutes, and a test's folder is gone by then. It was the program itself: it syncs each output as it ends, so a crowd's 575 MB went to the disk at once, ahead of every other cluster's commits.
+**The disk.** The first guess was the kernel's writing back of dirty pages. But this machine keeps those for ten minutes, and a test's folder is gone by then. By reading, it is the program itself: it syncs each output as it ends, so a crowd's 575 MB went to the disk at once, ahead of every other cluster's commits.
 
 | option | verdict |
 | --- | --- |

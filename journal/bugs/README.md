@@ -12,7 +12,7 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 - After a restore, a parked vehicle's later flag is listed as open (UP5). *Test:* `test_a_flag_from_after_the_backup_is_listed_as_held`.
 - After a restore, an erased vehicle's flag whose clearing only another administrator's directory knows must be cleared again (UP1). *No test.*
 - After a vehicle's program crashes, old disks can give it the same frame numbers again (FK5). *Test:* `test_nor_does_it_to_a_program_that_crashed`.
-- A store's file that is overwritten in place goes unnoticed while its node runs (WK2). *No test.*
+- A store's file that is overwritten in place goes unnoticed while its node runs, and so does the removal of `rows.db` alone until a row changes. A power cut within seconds of a WAL's removal loses what it held (WK2, FX1, FX2). *No test.*
 - If every disk is put back from a copy, which the runbook forbids, a flag that no administrator's command has seen is lost with no alarm. Other flags come back without their evidence and audit, and a fall of trust with no flag is lost (Z7). *Tests:* `test_flags_that_were_lost_with_every_disk_come_back`, `EveryDiskPutBackIsAPowerCutAtTheTimeOfTheCopy`.
 - On probation, a liar in short bursts can keep a trust of 0.5 after its lost dossier would have been flagged, if the row that told of its lapses is lost too. It also has weight after ten minutes of truth where that flag would have been held ([probation](../rows-and-probation.md#a-row-that-tells-of-lapses)). *Tests:* `ALiarOnProbationHasNoWeightOnceItsTwinIsFlagged`, `ALiarWhoseRowIsLostTooIsTheSameAsAVehicleThatLapsesOnce`.
 - A restart by a majority with an old disk can lack, until another member returns, a flag that neither a fourth member nor the panel had synced 40 ms after it was raised. The region is on probation. It is new since 0.7.0. *No test.*
@@ -100,6 +100,7 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 
 - Vehicles on trial get admitted ones on probation flagged, and shield liars there (TP1). *Test:* `test_vehicles_on_trial_get_no_admitted_vehicle_flagged_after_a_power_cut`.
 - A vehicle on probation is flagged behind an unmapped wall or in a low sun, once its accusers have weight (TP4). *Test:* `NorIsOneOnProbation`.
+- An object that vanishes before an honest vehicle leaves a dispute open for a minute, so its probation can't end ([entry](an-honest-car-with-no-weight-after-a-rollback.md)). *No test.*
 - A passenger's phone that is enrolled with a person's size is flagged for altering her vehicle (GP5). *Test:* `test_a_passengers_phone_is_not_accused`.
 - A bus that sends only CAMs loses its weight among lists that leave out connected vehicles (GP6). *Test:* `test_a_bus_keeps_its_weight_among_lists_that_leave_out_connected_vehicles`.
 - A fleet of several makes has over 2% of its honest vehicles accused in ten minutes, most for trucks and phantom people, and many of its liars are late. So has one of the four models of a single make ([figures](../../docs/detection.md), G9, G21). *Tests:* `test_a_make_whose_ghosts_last_for_seconds`, `test_under_two_in_a_hundred_honest_vehicles_are_accused`.
@@ -125,6 +126,7 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 ## Liars that are caught late, or never
 
 - A probation leaves half of the weight, so outnumbered liars keep 0.9 (TP3). *Test:* `test_four_whose_probation_is_over_convict_three_inventors`.
+- Over twelve runs that flicker shut out a hidden truck (FX3). *Test:* `tests/live/test_open_flickering_runs.py`.
 - Twelve strong runs that wait keep out a thirteenth that also waits (LM10). *No test.*
 - With KITTI's errors or research-grade sensors, no phantom person is caught in 3 s, and few ever. 0.7.0 caught more, and accused far more honest vehicles. One generator's mixed fleet also has fewer liars caught in time than in 0.7.0 ([figures](../../docs/detection.md)). *No test.*
 - With sensors that err a little, a phantom car is flagged only after 4.6 to 5.6 s, and a cyclist or motorcycle after up to 3.5 s, even in the open before four witnesses. 0.7.0 took 2.7 s. It is refuted meanwhile. *Test:* `test_a_phantom_car_that_four_witnesses_deny_is_flagged_in_time`.
@@ -206,6 +208,7 @@ Most of these tests are expected to fail, so a fix shows itself. *No test* means
 ## Gateways
 
 - A part that the next list overtakes is dropped, and its sender may be flagged (CN3). *Test:* `OneThatTheNextListOvertakesIsPassedOn`.
+- A roadside unit whose poles are over 300 m apart seems to leap, and loses its weight (FX4). *No test.*
 - One gateway's partial list voids another's whole one (CN6). *Test:* `AWholeListCountsThoughAnotherGatewayHasSentAPartOfIt`.
 - In a city that has only gateways, a leader with under three senders withholds its scenes if its clock is wrong by under 300 ms, or the gateway has under three senders in all (GD2). *Test:* `test_a_small_error_of_its_leaders_clock_stops_no_road_with_one_sender`.
 - A GeoNetworking header's heading can't be checked until its sender has moved. It is believed meanwhile, unless it is exactly 0. *No test.*

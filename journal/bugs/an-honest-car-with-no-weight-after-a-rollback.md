@@ -11,4 +11,8 @@
 
 **A third fault was the test's own,** and showed in 2 of 48 runs. It chose the one disk to keep before a restart, which can change the leader. If that node became a standby, every copy of the decision was destroyed. It now keeps the disk of the node that led when the decision was made.
 
+**The leap came once more,** in 1 of 48 runs, from two earlier drives of the same test. `catch_liars` ends at 8 s of the convoy's time, and the next drive begins at 10 s. The kept dossier of `w1` had an open pair for a hidden truck, whose place fitted that leap.
+A replay of the two drives, with each gap from 0 to 3.6 s in steps of 40 ms, held back the trust of `w1` at 0.68 to 0.76 s, and at no other gap. A busy machine starts the next drive about so late.
+The three tests that drive twice in a row, and later need a probation to end, now let the street empty first. That is before their faults, which are as they were. The product is unchanged: an object that vanishes before an honest vehicle can prolong its probation by a minute.
+
 **Wrong guesses.** I first looked for a dossier that was stuck between two histories of a channel, and for a sleeping region that never answered.

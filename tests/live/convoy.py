@@ -6,6 +6,7 @@ Each of six connected vehicles sees 40 objects. "hider" omits the truck, and "in
 import json
 import math
 import random
+import time
 
 START = 1799150000.0
 LAT, LON = 53.54, 9.97
@@ -91,6 +92,11 @@ def catch_liars(cluster):
     folder = cluster.dir.parent
     log = cluster.drive(write_reports(folder / "lies.jsonl", (1, 8)), folder / "lies.log").finish()
     assert {flag["vehicle"] for flag in log["flag"]} == {"hider", "inventor"}
+
+
+def let_the_street_empty():
+    """Between drives, so that no object leaps. One that does leaves a dispute, which holds up a probation."""
+    time.sleep(3)
 
 
 def drive_honestly(cluster, seconds=2):

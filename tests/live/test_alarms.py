@@ -63,6 +63,7 @@ def test_a_member_that_returns_with_later_commits_brings_its_flags_back(tmp_path
         if ahead == "member":
             outrun_old_disks(cluster)
         convoy.catch_liars(cluster)
+        convoy.let_the_street_empty()
         convoy.assert_liars_remembered(cluster)
         shown = confirm_the_hider(cluster)
         # A restart can change the leader, and a standby may not have the decision yet.

@@ -39,6 +39,7 @@ def test_three_members_go_on_without_their_leader_and_keep_its_flags_and_the_ord
     with Machines(tmp_path, city, nodes=6) as cluster:
         convoy.catch_liars(cluster)
         cluster.run("flags confirm", "hider-1", "--reason", "on camera")
+        convoy.let_the_street_empty()
         before = frames_in(convoy.drive_honestly(cluster).finish())
         off = cluster.segment("road-1")["replicas"][:2]
         cluster.stop(*cluster.names)

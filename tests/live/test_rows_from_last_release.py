@@ -63,6 +63,7 @@ def test_the_upgrade_gives_a_parked_dossiers_flags_a_row_and_reopens_none_that_w
     old = released()
     with Cluster(tmp_path, city, nodes=3, program=old) as cluster:
         convoy.catch_liars(cluster)
+        convoy.let_the_street_empty()
         cluster.run("down")
         start_upgraded(cluster)
         convoy.assert_liars_remembered(cluster)  # The nodes and the directory have their rows now.
