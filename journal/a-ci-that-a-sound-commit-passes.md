@@ -40,10 +40,24 @@ Precedence and the files in memory went in together, so neither has a gain of it
 | 13 cases that a reader thought racy, among them three rolling upgrades, 20 times each | 260 | 0 |
 | 12 more cases, with both upgrades that stop the cluster, 16 times each | 192 | 0 |
 | the new tests of probation, events and restores, 20 times each | 420 | 0 |
+| the eight tests that CI had failed, in turn, 14 at once | 170 | **1**, the alarms' test, for the leap between two drives |
+| that test and two like it, once mended, 20 times each | 100 | 0 |
 
-One failure is not traced, and its logs were lost. An upgrade that stops the cluster left 98.6% of scenes fresh, against 99%, at a load of 90. It did not recur in the 32 runs above.
+Another failure is not traced, and its logs were lost. An upgrade that stops the cluster left 98.6% of scenes fresh, against 99%, at a load of 90. It did not recur in the 32 runs above.
 
 A gentler machine also shows less. A fault that needs starved nodes now shows only in the tests that starve them on purpose. [A second reader](a-fifth-reading-of-the-changed-tests.md) went through every changed test.
+
+## Full runs
+
+Every full run of `.ci/run` with this schedule is here, up to the commit of this entry, on which the next one runs. It had a compiler cache.
+
+| commit | result | minutes |
+| --- | --- | --- |
+| 97bc2cdc | passed | 55: 10 for the builds and quick checks, 22 on real nodes, and 23 for the sanitizers. The first and last stages shared the machine with other work |
+
+A rolling upgrade from 0.7.0 to that commit, back and forward again, kept all 75 decisions and every flag of 140 driving vehicles, with 100% of scenes fresh.
+
+With the later fixes too, `scripts/bench --nodes 120 --seed 4711 --warm-up 8 --duration 20 --kill-at 8` kept promises 1 to 4, with every scene fresh and a longest gap of 212 ms. It broke the fifth, since 1 of 8 hidden trucks was never flagged. A report cost 294 µs, and a node wrote 20 GB a day. That is one run.
 
 ## Races that were only read
 
